@@ -181,11 +181,9 @@ impl Node {
             OwnerToNode::DefineJob(job) => executor.define_job(ctx, owner, job),
             OwnerToNode::DefineFunction(id, code) => executor.client(owner).define_function(id, code.0),
             OwnerToNode::ForgetFunction(id) => executor.client(owner).forget_function(id),
-            OwnerToNode::DefineInputList { id, sources } => {
-                executor.client(owner).define_input_list(id, &sources.0, ctx.scale())
-            }
+            OwnerToNode::DefineInputList { id, sources } => executor.client(owner).define_input_list(id, &sources.0),
             OwnerToNode::ForgetInputList(id) => executor.client(owner).forget_input_list(id),
-            OwnerToNode::RunTasks { batch, specs } => executor.accept_tasks(ctx, owner, batch, specs),
+            OwnerToNode::RunTasks { batch, specs } => executor.accept_tasks(ctx, store.parts(), owner, batch, specs),
             OwnerToNode::RecallIfUnstarted(attempt_id) => executor.recall_if_unstarted(ctx, attempt_id),
             OwnerToNode::RecallAttempt(attempt_id) => executor.recall_attempt(ctx, attempt_id),
             OwnerToNode::RecallQueuedTasks { resources, constraint, most } => {

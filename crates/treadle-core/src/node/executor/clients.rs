@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
+use super::input_size::InputMeter;
 use crate::Map;
-use crate::node::reader::BULK_FROM_BYTES;
 use crate::protocol::ids::{FunctionId, InputListId, JobId};
 use crate::protocol::message::{InputIndices, Sources};
 use crate::protocol::piece::{ColumnHashes, IdHash};
-use crate::protocol::scale::Scale;
 use crate::protocol::task::Function;
 use crate::protocol::wire;
 use crate::protocol::wire::Blob;
@@ -24,9 +23,7 @@ pub(crate) struct Client {
 pub(super) struct InputList {
     pub id: InputListId,
     pub sources: Arc<Sources>,
-    /// The size of one task's stored inputs, estimated from the mean size of each record's pieces.
-    pub expected_bytes: u64,
-    pub is_bulk: bool,
+    pub meter: InputMeter,
     column_hashes: ColumnHashes,
 }
 
@@ -68,12 +65,10 @@ impl Client {
         self.functions.remove(&id);
     }
 
-    pub fn define_input_list(&mut self, id: InputListId, encoded: &[u8], scale: Scale) {
+    pub fn define_input_list(&mut self, id: InputListId, encoded: &[u8]) {
         let sources: Sources = wire::from_bytes(encoded).expect("an owner with this protocol version encoded the list");
         let column_hashes = ColumnHashes::of(sources.0.iter().map(|(record, _)| *record));
-        let expected_bytes = sources.expected_bytes();
-        let is_bulk = expected_bytes > scale.of(BULK_FROM_BYTES);
-        let list = InputList { id, expected_bytes, is_bulk, sources: sources.into(), column_hashes };
+        let list = InputList { id, meter: InputMeter::new(&sources), sources: sources.into(), column_hashes };
         self.input_lists.insert(id, Arc::new(list));
     }
 

@@ -9,6 +9,7 @@ use super::result_reporter::Storage;
 use super::tasks::{Task, TaskState};
 use crate::Set;
 use crate::node::context::Context;
+use crate::node::store::PartTable;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, AttemptId, JobId, OwnerId, RecordId};
 use crate::protocol::member::Health;
@@ -85,7 +86,14 @@ impl Executor {
 /// These methods accept, cancel and hand back tasks, and commit large puts.
 impl Executor {
     /// Takes in a batch of attempts that an owner has placed here, queues them, and may begin to fetch their inputs.
-    pub fn accept_tasks(&mut self, ctx: &mut Context, owner: OwnerId, batch: Arc<Batch>, specs: Vec<TaskSpec>) {
+    pub fn accept_tasks(
+        &mut self,
+        ctx: &mut Context,
+        parts: &PartTable,
+        owner: OwnerId,
+        batch: Arc<Batch>,
+        specs: Vec<TaskSpec>,
+    ) {
         // If the job has ended, the sender is about to be killed.
         let Some(job) = self.job_of(owner) else { return };
         let function = self.clients[&owner].function(batch.template.function);
@@ -95,7 +103,8 @@ impl Executor {
                 AttemptId { record: RecordId { owner, serial: spec.serial, item: 0 }, attempt: spec.attempt };
             let input_list = spec.inputs.take().map(|(id, indices)| (self.clients[&owner].input_list(id), indices));
             let has_inputs = input_list.is_some();
-            self.tasks.insert(attempt_id, Task::new(ctx, job, batch.clone(), function.clone(), spec, input_list));
+            self.tasks
+                .insert(attempt_id, Task::new(ctx, parts, job, batch.clone(), function.clone(), spec, input_list));
             match batch.call {
                 Some(call) => self.enqueue_call(ctx, call, attempt_id),
                 None => self.enqueue(ctx, attempt_id),

@@ -33,6 +33,7 @@ mod dispatch;
 mod ended_actors;
 mod history;
 mod idle_workers;
+mod input_size;
 mod installations;
 mod intake;
 mod jobs;

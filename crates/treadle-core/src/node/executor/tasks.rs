@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::clients::InputList;
+use super::input_size::InputSize;
 use crate::Set;
 use crate::node::context::Context;
 use crate::node::reader::InputRequest;
+use crate::node::store::PartTable;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::message::{Batch, Execution, InputIndices, InputPieces, ReadMiss, TaskSpec};
 use crate::protocol::resources::Resources;
@@ -51,6 +53,7 @@ pub(super) struct Task {
     pub ends_window: bool,
     pub state: TaskState,
     pub input_list: Option<(Arc<InputList>, InputIndices)>,
+    pub input_size: InputSize,
     pub inputs: Inputs,
     /// The worker that has been sent some of the task's inputs ahead of the task itself.
     pub streamed_to: Option<OwnerId>,
@@ -100,13 +103,17 @@ pub(super) enum Inputs {
 impl Task {
     pub fn new(
         ctx: &mut Context,
+        parts: &PartTable,
         job: JobId,
         batch: Arc<Batch>,
         function: Option<Arc<Function>>,
         spec: TaskSpec,
         input_list: Option<(Arc<InputList>, InputIndices)>,
     ) -> Self {
+        let measure =
+            |(list, indices): &(Arc<InputList>, _)| list.meter.measure(ctx.scale(), parts, &list.sources, indices);
         Self {
+            input_size: input_list.as_ref().map(measure).unwrap_or_default(),
             job,
             batch,
             function,
@@ -150,12 +157,12 @@ impl Task {
 
     /// About how much memory the task takes in a worker that has yet to start it. Only stored inputs have a known size.
     pub fn queued_bytes(&self) -> u64 {
-        let inputs = self.input_list.as_ref().map_or(0, |(list, _)| list.expected_bytes.max(LEAST_INPUT_BYTES));
+        let inputs = self.input_list.as_ref().map_or(0, |_| self.input_size.bytes.max(LEAST_INPUT_BYTES));
         self.arguments.len() as u64 + inputs
     }
 
     pub fn has_bulk_inputs(&self) -> bool {
-        self.input_list.as_ref().is_some_and(|(list, _)| list.is_bulk)
+        self.input_size.is_bulk
     }
 
     /// Returns whether a worker may hold this task together with other tasks. It is not always known which of a
@@ -232,7 +239,7 @@ impl TaskTable {
     /// Returns whether the prefetch budget had room for the task's inputs.
     pub fn reserve_prefetch(&mut self, ctx: &Context, attempt_id: AttemptId) -> bool {
         let Some(task) = self.tasks.get_mut(&attempt_id) else { return false };
-        let bytes = task.input_list.as_ref().map_or(0, |(list, _)| list.expected_bytes);
+        let bytes = task.input_size.bytes;
         let has_room = self.prefetch_bytes + bytes <= PREFETCH_BYTES.min(ctx.member().store_bytes / 4);
         if has_room {
             task.prefetch_bytes = bytes;

@@ -97,11 +97,7 @@ impl Fixture {
         let spec = |serial| {
             let sources =
                 Sources(vec![(attempt(1000 + serial).record, Outcome::Stored(locations(input_bytes).into()))]);
-            self.executor.client(owner).define_input_list(
-                InputListId(serial),
-                &wire::to_bytes(&sources),
-                Default::default(),
-            );
+            self.executor.client(owner).define_input_list(InputListId(serial), &wire::to_bytes(&sources));
             let inputs = (input_bytes > 0).then_some((InputListId(serial), InputIndices::Same(0)));
             TaskSpec {
                 serial,
@@ -114,7 +110,7 @@ impl Fixture {
             }
         };
         let specs = serials.map(spec).collect();
-        self.executor.accept_tasks(&mut self.ctx, owner, batch.into(), specs);
+        self.executor.accept_tasks(&mut self.ctx, &Default::default(), owner, batch.into(), specs);
     }
 
     fn submit(&mut self, batch: Batch, serials: Range<u64>) {

@@ -12,14 +12,9 @@ use crate::node::context::Context;
 use crate::node::executor::tasks::{Task, TaskTable};
 use crate::node::executor::worker_pool::WorkerPool;
 use crate::protocol::ids::{AttemptId, ObjectId};
-use crate::protocol::outcome::Outcome;
 use crate::protocol::time::Time;
 use crate::protocol::wire::SHARE_FROM_BYTES;
 use crate::{Map, Set};
-
-/// In a list of up to this many inputs, an object in shared memory counts once however many tasks read it. A longer
-/// list is counted whole, which saves going through the list at every decision.
-const MOST_ITEMISED_INPUTS: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Admission {
@@ -92,16 +87,14 @@ impl Admission {
     }
 }
 
-/// Returns the bytes that a task's inputs add to those of the shared objects that are already `counted`.
+/// Returns the bytes that a task's inputs add to those of the shared objects that are already `counted`. In a short list, an
+/// object in shared memory counts once however many tasks read it. A long list is counted whole.
 fn added_bytes(task: &Task, counted: &mut Set<ObjectId>) -> u64 {
     let Some((list, input_indices)) = &task.input_list else { return 0 };
-    if list.sources.0.len() > MOST_ITEMISED_INPUTS {
-        return list.expected_bytes;
-    }
-    let added = list.sources.0.iter().enumerate().map(|(position, (record, outcome))| {
-        let bytes = if let Outcome::Stored(locations) = outcome { locations.mean_piece_bytes() } else { 0 };
-        let is_counted = bytes >= SHARE_FROM_BYTES as u64 && !counted.insert(record.object(input_indices.at(position)));
-        if is_counted { 0 } else { bytes }
-    });
-    added.sum()
+    let is_counted = |&(position, &bytes): &(usize, &u64)| {
+        bytes >= SHARE_FROM_BYTES as u64
+            && !counted.insert(list.sources.0[position].0.object(input_indices.at(position)))
+    };
+    task.input_size.bytes
+        - task.input_size.items.iter().enumerate().filter(is_counted).map(|(_, bytes)| bytes).sum::<u64>()
 }
