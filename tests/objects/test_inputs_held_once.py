@@ -1,6 +1,7 @@
-"""A worker holds a long list of inputs once, whatever they are and wherever they come from."""
+"""A worker holds a long list of inputs once, whatever they are and wherever they come from. Tasks are admitted by them."""
 
 import random
+import time
 from pathlib import Path
 
 import numpy as np
@@ -56,3 +57,21 @@ def test_a_reducer_needs_little_more_memory_than_its_inputs(store):
             for ends, peak in treadle.get(reducer.take.remote(*refs)), treadle.get(reducer.fetch.remote(refs)):
                 assert ends == numbers
                 assert peak <= 1.1 * len(refs) * PIECE_BYTES + 64 * MIB, kind
+
+
+@pytest.mark.parametrize("maps", [10, 100])
+def test_hot_reducers_whose_inputs_exceed_the_store_together_run_one_at_a_time(maps):
+    @treadle.remote(num_returns=100)
+    def skewed():
+        return [bytes(20 * MIB // maps if n < 2 else 1) for n in range(100)]
+
+    @treadle.remote
+    def span(*_):
+        began = time.monotonic()
+        time.sleep(1)
+        return began, time.monotonic()
+
+    with connected_fleet(1, cpus=2, object_store_memory="32MiB"):
+        rows = [skewed.remote() for _ in range(maps)]
+        first, second = sorted(treadle.get([span.remote(*[row[n] for row in rows]) for n in range(2)]))
+        assert first[1] <= second[0]

@@ -199,6 +199,12 @@ impl MemorySample {
         self.available < 2 * self.margin(self.used())
     }
 
+    /// Returns how much memory the store keeps free by spilling. It is twice the workers' margin, counting the store as
+    /// theirs, so that the store gives way before they reach their limit.
+    pub fn kept_free(&self) -> u64 {
+        2 * self.margin((self.used() + self.stored).saturating_add(self.available))
+    }
+
     /// Returns the memory that all workers together may use, if `bytes` more become available than this sample shows.
     pub(crate) fn limit_after_freeing(&self, bytes: u64) -> u64 {
         let reachable = (self.used() + bytes).saturating_add(self.available);

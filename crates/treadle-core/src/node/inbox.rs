@@ -76,13 +76,13 @@ impl Node {
         if sample.available < sample.limit / 5 {
             reader.drop_idle_shared_pieces(now);
         }
-        executor.on_memory_sampled(ctx, sample);
+        executor.on_memory_sampled(ctx, sample, store.spillable_bytes(now));
         invitations.on_memory_sampled(ctx, cluster.peers());
         reader.on_memory_sampled();
         if ctx.memory.shortfall() > 0 {
             reader.shrink_cache(now, Duration::ZERO);
-            store.on_memory_short();
         }
+        store.on_memory_sampled(ctx);
     }
 
     fn on_exited(&mut self, owner: OwnerId, reason: &str) {

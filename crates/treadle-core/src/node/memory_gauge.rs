@@ -5,6 +5,8 @@
 //! starts from the shell's latest sample, and subtracts what it has given out since. Whoever finds no room asks again at
 //! the next sample, and the store spills meanwhile. A shell that takes no samples is never refused anything.
 //!
+//! The store is a cache in the machine's memory. It spills what the gauge says is short, so workers and drivers get its room.
+//!
 //! The gauge also has the budget that the replicas share with their metadata. Metadata cannot be spilled, so the replicas in
 //! memory give way to it, and new replicas are refused once it has taken nearly all of the budget.
 
@@ -29,6 +31,8 @@ pub(crate) struct MemoryGauge {
     reservations: Vec<Weak<u64>>,
     /// The largest amount that has lately found no room, and when it was last asked for.
     wanted: Option<(u64, Time)>,
+    /// What must be free for the workers to grow, and to take the inputs that are on their way to them.
+    for_workers: u64,
     has_been_asked: bool,
     is_store_spilling: bool,
     metadata: [u64; 2],
@@ -122,7 +126,12 @@ impl MemoryGauge {
     /// Returns how many bytes the store and the caches should give up, although they are within their sizes.
     pub fn shortfall(&self) -> u64 {
         let Some(Reading { limit, available, .. }) = self.reading else { return 0 };
-        (SPILL_BELOW_BYTES.min(limit / 4) + self.wanted.map_or(0, |(bytes, _)| bytes)).saturating_sub(available)
+        let least = SPILL_BELOW_BYTES.min(limit / 4) + self.wanted.map_or(0, |(bytes, _)| bytes);
+        least.max(self.for_workers).saturating_sub(available)
+    }
+
+    pub fn keep_free_for_workers(&mut self, bytes: u64) {
+        self.for_workers = bytes;
     }
 
     pub fn set_metadata(&mut self, tables: Tables, bytes: u64) {

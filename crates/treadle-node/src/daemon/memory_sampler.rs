@@ -1,6 +1,6 @@
 //! Measures the memory of the node's workers, off the core loop's thread. The core decides what to do about a sample.
 //!
-//! A node that runs nothing is not sampled. A busy node is sampled once a second while its workers are far from their
+//! A node that runs nothing and holds little is not sampled. A busy node is sampled once a second while its workers are far from their
 //! limit, and more often as they near it.
 
 use std::cell::LazyCell;
@@ -32,6 +32,9 @@ const LARGE_WORKER_BYTES: u64 = 512 << 20;
 /// or less than an eighth of the limit.
 const MEASURE_SHARED_BELOW_BYTES: u64 = 128 << 20;
 
+/// A node that holds this much is sampled although it runs nothing, because a driver may come to need the room.
+const WATCH_STORE_FROM_BYTES: u64 = 64 << 20;
+
 pub struct MemorySampler {
     /// Only the thread that is taking a sample locks the meter.
     meter: Arc<Mutex<Meter>>,
@@ -56,6 +59,7 @@ impl MemorySampler {
         stored: u64,
         workers: impl Iterator<Item = (OwnerId, Pid)>,
     ) -> Option<Time> {
+        let is_busy = is_busy || stored >= WATCH_STORE_FROM_BYTES;
         self.is_stale |= is_busy;
         let due_at = self.not_before.filter(|_| self.is_stale)?;
         if now < due_at {
@@ -108,6 +112,11 @@ impl Meter {
         let (limit, available) = memory_limits::tightest_and_least_available();
         let mut sample =
             MemorySample { workers, shared: Vec::new(), stored, limit, available, allowance: self.allowance };
+        // What the store has spilled is of use to others only once the kernel has its pages.
+        if available < sample.kept_free() && treadle_net::memory::has_freed_pages() {
+            treadle_net::memory::release_freed_pages_beyond(0);
+            (_, sample.available) = memory_limits::tightest_and_least_available();
+        }
         if available < MEASURE_SHARED_BELOW_BYTES.max(limit / 8) {
             sample.shared =
                 trees.iter().map(|(&id, tree)| (id, tree.iter().map(|&pid| shared_bytes(pid)).sum())).collect();

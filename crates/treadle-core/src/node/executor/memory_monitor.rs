@@ -4,6 +4,8 @@
 //! as free, however long the worker takes to exit. Idle workers go first, then tasks, and an actor goes only if the
 //! actor is itself the cause. The same goes for a worker that has been retired, and stays because others need it.
 //!
+//! The store gives way before any task or actor does: there is no victim while spilling would end the shortage.
+//!
 //! It leaves measuring to the shell, ending workers to the executor, and the victim's retry to the scheduler.
 
 use std::cmp::Reverse;
@@ -103,11 +105,12 @@ impl MemoryKill {
 
 impl MemoryMonitor {
     /// Returns what must end, if the workers are over their limit. `resources_of` gives the resources that a worker
-    /// holds.
+    /// holds, and `spillable` is what the store can give up.
     pub fn on_sample<'d>(
         &mut self,
         now: Time,
         sample: &MemorySample,
+        spillable: u64,
         workers: &WorkerPool,
         tasks: &TaskTable,
         resources_of: impl Fn(OwnerId) -> Option<&'d Resources>,
@@ -153,7 +156,10 @@ impl MemoryMonitor {
         // If objects are the larger part of a shortage, the store is spilling them. That is worth waiting for, rather than
         // end an actor or a task that cannot run again.
         let is_stores_fault = is_machine_full && used + shared.values().sum::<u64>() < sample.stored;
-        let must_die = |victim: &&Candidate| used > limit && (victim.is_retryable || !is_stores_fault);
+        // Spilling an object that a worker has mapped frees nothing.
+        let spillable = spillable.min(sample.stored).saturating_sub(shared.values().sum());
+        let is_over_limit = used > sample.limit_after_freeing(being_freed + spillable);
+        let must_die = |victim: &&Candidate| is_over_limit && (victim.is_retryable || !is_stores_fault);
         let victim = choose_victim(&candidates).filter(must_die).map(|victim| {
             let mut kill = kill_of(victim, &candidates, limit + if is_machine_full { sample.in_objects() } else { 0 });
             // A task that waits is no competitor, but one that is not an ancestor of the victim ends without it.

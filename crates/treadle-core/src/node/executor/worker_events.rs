@@ -391,11 +391,15 @@ impl Executor {
     }
 
     /// Retires the idle workers and kills at most one other worker, if the workers use more memory than they may.
-    pub fn on_memory_sampled(&mut self, ctx: &mut Context, sample: &MemorySample) {
+    /// `spillable` is the memory that the store can give up for them.
+    pub fn on_memory_sampled(&mut self, ctx: &mut Context, sample: &MemorySample, spillable: u64) {
+        ctx.memory.keep_free_for_workers(sample.kept_free() + self.inputs_to_come(sample));
         self.scheduler.set_memory_short(ctx, sample.are_workers_near_their_limit());
         self.judge_shrunk_workers(ctx, sample);
         let resources_of = |worker| self.scheduler.resources_of(worker);
-        let Some(relief) = self.memory.on_sample(ctx.now(), sample, &self.workers, &self.tasks, resources_of) else {
+        let Some(relief) =
+            self.memory.on_sample(ctx.now(), sample, spillable, &self.workers, &self.tasks, resources_of)
+        else {
             return;
         };
         relief.idle_workers.into_iter().for_each(|id| self.workers.retire(ctx, id, RetirePolicy::WhenUnneeded));
@@ -415,6 +419,15 @@ impl Executor {
             Some(task) => self.kill_worker_to_stop(ctx, id, task, self.failure_of(ctx, task, &kill)),
             None => self.workers.kill_after_handover(ctx, id),
         }
+    }
+
+    /// Returns how much the workers have yet to grow by, to hold the bulk inputs that are being read for them.
+    fn inputs_to_come(&self, sample: &MemorySample) -> u64 {
+        let to_come = |&(id, used): &(OwnerId, u64)| {
+            let task = &self.tasks[*self.workers.get(id)?.unsent.first()?];
+            (task.has_bulk_inputs() && !task.has_inputs()).then(|| task.input_size.bytes.saturating_sub(used))
+        };
+        sample.workers.iter().filter_map(to_come).sum()
     }
 
     fn judge_shrunk_workers(&mut self, ctx: &mut Context, sample: &MemorySample) {

@@ -61,6 +61,7 @@ use crate::protocol::message::{Message, NodeToNode};
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::piece;
 use crate::protocol::segment::Segment;
+use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, REPLACE_UNREADABLE_AFTER};
 
 #[derive(Debug, Default)]
@@ -188,8 +189,13 @@ impl Store {
         spill_manager::capacity(ctx, &self.parts).saturating_sub(self.parts.memory_bytes() + ctx.memory.shortfall())
     }
 
-    pub fn on_memory_short(&mut self) {
-        self.is_dirty = true;
+    pub fn on_memory_sampled(&mut self, ctx: &Context) {
+        self.is_dirty |= ctx.memory.shortfall() > 0 || self.spill_manager.has_parts_awaiting_room();
+    }
+
+    /// Returns how much memory the store can be expected to give up if memory is short.
+    pub fn spillable_bytes(&self, now: Time) -> u64 {
+        spill_manager::spillable_bytes(now, &self.parts, self.io.disk())
     }
 
     pub fn are_writes_stalled(&self, ctx: &Context) -> bool {

@@ -13,7 +13,8 @@
 //! Parts of many pieces are merged into runs, which are ordered for a shuffle's readers. Small parts of one piece share a
 //! plain file.
 //!
-//! While the machine is short of memory, parts are spilled however little the store holds.
+//! While the machine is short of memory, parts are spilled however little the store holds. New parts then wait until it
+//! is down to an eighth of its size, or they would take the room as fast as it is made. That alone refuses no part.
 //!
 //! Backup replicas are spilled earlier, while there is still room. Each new part then reuses the pages that a backup
 //! has left, which costs several times less than touching fresh pages. Nothing waits for an early spill, so a slow disk
@@ -176,6 +177,11 @@ pub(super) fn capacity(ctx: &Context, parts: &PartTable) -> u64 {
     size.min(ctx.memory.budget(size).saturating_sub(taken))
 }
 
+/// Returns what a shortage of memory would have the store spill.
+pub(super) fn spillable_bytes(now: Time, parts: &PartTable, disk: &DiskMonitor) -> u64 {
+    if disk.is_unwritable(now) { 0 } else { parts.memory_bytes().saturating_sub(SHARED_FILE_BYTES) }
+}
+
 pub(super) fn is_nearly_full(ctx: &Context, parts: &PartTable, bytes_in_memory: u64) -> bool {
     bytes_in_memory > capacity(ctx, parts) / 5 * 4
 }
@@ -261,7 +267,9 @@ impl SpillManager {
             parts.remove_part(attempt_id, part);
             return Some((reply_to, Admission::Full));
         }
-        if parts.memory_bytes() <= capacity(ctx, parts) {
+        let is_giving_way =
+            ctx.memory.shortfall() > 0 && spillable_bytes(ctx.now(), parts, disk) > capacity(ctx, parts) / 8;
+        if parts.memory_bytes() <= capacity(ctx, parts) && !is_giving_way {
             let (attempt_id, part, reply_to) = self.awaiting_room.pop_front()?;
             self.in_need.remove(&attempt_id);
             return Some((reply_to, parts.get(attempt_id, part).map_or(Admission::Full, |_| Admission::Admitted)));

@@ -17,7 +17,11 @@ impl Fixture {
 
     /// Returns the serials whose workers are killed, and lets those workers exit.
     fn take(&mut self, sample: &MemorySample) -> Vec<u64> {
-        self.executor.on_memory_sampled(&mut self.ctx, sample);
+        self.take_with_spillable(sample, 0)
+    }
+
+    fn take_with_spillable(&mut self, sample: &MemorySample, spillable: u64) -> Vec<u64> {
+        self.executor.on_memory_sampled(&mut self.ctx, sample, spillable);
         let mut killed = Vec::new();
         for effect in effects(&mut self.ctx) {
             if let Effect::KillWorker(worker) = effect {
@@ -241,6 +245,18 @@ fn a_task_that_cannot_run_again_is_not_killed_for_objects_that_the_store_can_spi
         let sample = fixture.sample_of(&[(0, 200)]);
         let sample = MemorySample { available: 10 * MIB, allowance: None, stored: stored * MIB, ..sample };
         assert_eq!(fixture.take(&sample), killed);
+    }
+}
+
+#[test]
+fn no_task_is_killed_while_spilling_would_end_the_shortage() {
+    for (spillable, mapped, allowance, killed) in
+        [(400, 0, None, vec![]), (20, 0, None, vec![0]), (400, 400, None, vec![0]), (400, 0, Some(MIB), vec![0])]
+    {
+        let mut fixture = Fixture::with_tasks(1);
+        let (sample, shared) = (fixture.sample_of(&[(0, 900)]), vec![(fixture.worker_of(0), mapped * MIB)]);
+        let sample = MemorySample { available: 10 * MIB, allowance, stored: 400 * MIB, shared, ..sample };
+        assert_eq!(fixture.take_with_spillable(&sample, spillable * MIB), killed);
     }
 }
 

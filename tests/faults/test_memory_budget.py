@@ -1,0 +1,64 @@
+"""A node's store is a cache in its machine's memory, and gives way to workers and drivers before anything is killed."""
+
+import contextlib
+import subprocess
+import sys
+import time
+
+import pytest
+
+import treadle
+from faultkit import Fleet
+from support import KIB, MIB, eventually
+from support.control_groups import MemoryGroups
+
+pytestmark = [pytest.mark.treadle_only("starts Treadle's own nodes"), pytest.mark.disruptive]
+
+LIMIT = 768 * MIB
+MAPS = 280
+
+
+@treadle.remote(num_returns=4)
+def make(n):
+    return [bytes([n % 256]) * size for size in (900 * KIB, 900 * KIB, 100, 100)]
+
+
+@contextlib.contextmanager
+def full_store():
+    """Yields a node whose store could take most of its memory, and the refs that fill two thirds of it."""
+    with MemoryGroups() as groups, Fleet(cpus=1, object_store_memory="640MiB") as fleet:
+        with groups.new(LIMIT):
+            [node] = fleet.start(1)
+        with treadle.init(address=node.address):
+            rows = [make.remote(n) for n in range(MAPS)]
+            treadle.wait([row[0] for row in rows], num_returns=MAPS, fetch_local=False)
+            assert node.metrics()["store_memory_bytes"] > 400 * MIB
+            yield node, rows, groups
+            assert node.metrics()["workers_killed_for_memory_total"] == 0
+        assert groups.kills_by_kernel() == 0
+
+
+def test_a_reducer_gets_the_room_that_its_inputs_had_in_the_store():
+    ends = treadle.remote(lambda *pieces: [piece[-1] for piece in pieces])
+    with full_store() as (_, rows, _):
+        pieces = [piece for row in rows for piece in row[:2]]
+        assert treadle.get(ends.remote(*pieces), timeout=60) == [n % 256 for n in range(MAPS) for _ in range(2)]
+
+
+def test_a_task_that_grows_gets_the_stores_room():
+    @treadle.remote
+    def grow():
+        return len([time.sleep(0.002) or b"x" * (MIB + n) for n in range(480)])
+
+    with full_store():
+        assert treadle.get(grow.remote(), timeout=60) == 480
+
+
+def test_an_idle_node_gives_way_to_another_program():
+    with full_store() as (node, _, groups):
+        before = node.metrics()["store_memory_bytes"]
+        program = "import sys; input(); kept = b'x' * (170 << 20); sys.stdin.read()"
+        with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, bufsize=0) as other:
+            groups.add_to_latest(other.pid)
+            other.stdin.write(b"\n")
+            eventually(lambda: node.metrics()["store_memory_bytes"] < before)
