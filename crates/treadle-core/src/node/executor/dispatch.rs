@@ -1,5 +1,6 @@
 //! The steps that the executor takes in each poll to give tasks to workers. `schedule` declares their order.
 
+use std::mem;
 use std::time::Duration;
 
 use super::actor_host::{MissedCall, ReadyCalls};
@@ -8,11 +9,18 @@ use super::tasks::Task;
 use super::{Executor, ExecutorEvent};
 use crate::BUDGET;
 use crate::node::context::Context;
+use crate::node::reader::send_ahead;
 use crate::protocol::ids::{AttemptId, OwnerId};
-use crate::protocol::message::{AttemptReport, AttemptResult, NodeToOwner, RetirePolicy};
+use crate::protocol::message::{
+    AttemptReport, AttemptResult, Execution, InputPieces, NodeToOwner, RetirePolicy, StreamId,
+};
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{EXTRA_SLOT_DELAY, TICK};
+use crate::protocol::wire::{Blobs, SHARE_FROM_BYTES};
+
+/// This is about what a link's shared arena takes, which streamed pieces do not use.
+const MOST_BYTES_WITH_A_TASK: u64 = 24 << 20;
 
 impl Executor {
     pub fn grants_due_at(&self, now: Time) -> Option<Time> {
@@ -183,7 +191,11 @@ impl Executor {
         let gpus = self.scheduler.gpus_of(worker).unwrap_or_default();
         let mut messages = Vec::new();
         for &attempt_id in attempt_ids {
-            let (batch, execution) = self.tasks.send(ctx, attempt_id, worker, gpus);
+            let is_bulk = self.tasks[attempt_id].has_bulk_inputs();
+            let (batch, mut execution) = self.tasks.send(ctx, attempt_id, worker, gpus);
+            if is_bulk {
+                stream_surplus(ctx, worker, &mut execution);
+            }
             match messages.last_mut() {
                 Some(NodeToOwner::Execute { batch: same, executions }) if same == batch => executions.push(execution),
                 _ => messages.push(NodeToOwner::Execute { batch: batch.clone(), executions: vec![execution] }),
@@ -221,4 +233,18 @@ impl Executor {
             reports.into_iter().for_each(|report| self.results.report(ctx, report));
         }
     }
+}
+
+/// Sends ahead the small inputs that would make one `Execute` bulk. Otherwise the node would hold all of them, spilled or
+/// not, until the worker had all of them too. Large pieces are shared, and not copied.
+fn stream_surplus(ctx: &mut Context, worker: OwnerId, execution: &mut Execution) {
+    let (mut pieces, mut bytes) = (mem::take(&mut execution.inputs).into_list(), 0);
+    let small = (0..).zip(&pieces).filter(|(_, piece)| (1..SHARE_FROM_BYTES).contains(&piece.len()));
+    let surplus = small.skip_while(|(_, piece)| {
+        bytes += piece.len() as u64;
+        bytes <= ctx.scale().of(MOST_BYTES_WITH_A_TASK)
+    });
+    let surplus = Vec::from_iter(surplus.map(|(position, _)| position));
+    send_ahead(ctx, worker, StreamId::Task(execution.attempt_id), &mut pieces, &surplus);
+    execution.inputs = InputPieces::Listed(Blobs(pieces));
 }

@@ -128,17 +128,23 @@ impl Gather {
             unsent = (0..).zip(&self.pieces).filter(|(_, piece)| !piece.is_empty()).map(|(at, _)| at).collect();
         }
         self.unsent_bytes = 0;
-        let (mut positions, mut pieces, mut bytes) = (Vec::new(), Vec::new(), 0);
-        for (nth, &position) in unsent.iter().enumerate() {
-            let piece = mem::take(&mut self.pieces[position as usize]);
-            bytes += piece.len() as u64;
-            positions.push(position);
-            pieces.push(piece);
-            if bytes >= ctx.scale().of(BULK_FROM_BYTES) || nth + 1 == unsent.len() {
-                let (positions, pieces) = (mem::take(&mut positions), Blobs(mem::take(&mut pieces)));
-                ctx.send_to_owner(process, NodeToOwner::Streamed { stream, positions, pieces });
-                bytes = 0;
-            }
+        send_ahead(ctx, process, stream, &mut self.pieces, &unsent);
+    }
+}
+
+/// Takes the pieces at these positions out of a list, and streams them to a process. A message keeps its pieces in memory
+/// until all of it has arrived, so they go in several.
+pub(crate) fn send_ahead(ctx: &mut Context, process: OwnerId, stream: StreamId, list: &mut [Bytes], unsent: &[u32]) {
+    let (mut positions, mut pieces, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for (nth, &position) in unsent.iter().enumerate() {
+        let piece = mem::take(&mut list[position as usize]);
+        bytes += piece.len() as u64;
+        positions.push(position);
+        pieces.push(piece);
+        if bytes >= ctx.scale().of(BULK_FROM_BYTES) || nth + 1 == unsent.len() {
+            let (positions, pieces) = (mem::take(&mut positions), Blobs(mem::take(&mut pieces)));
+            ctx.send_to_owner(process, NodeToOwner::Streamed { stream, positions, pieces });
+            bytes = 0;
         }
     }
 }
