@@ -110,6 +110,8 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [spilling](spilling.md) | A store spills from 80% full, and delays its acknowledgements. | No rival was built. 6 GiB passed through 2 GiB of stores in 9.6 s. |
 | [merged-runs](merged-runs.md) | Spilled stripes are merged by index, and read in bands. | A shuffle reads its data about once, in reads of hundreds of KiB. |
 | [metadata](metadata.md) | Metadata is kept in compact trees, and shares a budget with the replicas in memory. | A small result costs a node 150 bytes and not 700. |
+| [inputs-held-once](inputs-held-once.md) | A worker frees the buffers of its inputs while it decodes them. | 381 MiB of inputs take 395 to 439 MiB, against 762 to 777. |
+| [one-memory-budget](one-memory-budget.md) | The store spills before a worker is killed, and tasks are admitted by their real inputs. | A reducer that needs over half of its machine runs, with nothing killed. |
 | [fresh-pages](fresh-pages.md) | Backup replicas spill early, and freed pages are kept for 7 s. | A node's CPU time for a job fell from 5.31 to 4.38 s. |
 | [saturated-machines](saturated-machines.md) | A slow machine keeps its readers and makes fewer results. Short tasks stay with warm workers. | A job on ten one-core machines fell from 20.9 to 16 s. |
 | [pending-task-size](pending-task-size.md) | Pending tasks share or defer their input lists. | 371 bytes for a task, and 451 against 627 with arguments. |

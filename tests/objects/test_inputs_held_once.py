@@ -1,4 +1,4 @@
-"""A worker holds a long list of inputs once, whatever they are and wherever they come from. Tasks are admitted by them."""
+"""A worker holds a long list of inputs once, and a node admits tasks by the real size of their inputs."""
 
 import random
 import time
