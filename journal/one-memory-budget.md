@@ -35,6 +35,10 @@ For the size of a task's inputs:
 34 s with nothing killed. On the same data 0.1.0 killed the reducer twice, at 557 MiB, and failed. That is one run of each, with [inputs held once](inputs-held-once.md), on a host with a load of 200. It does not say what
 each change gains alone. `tests/faults/test_memory_budget.py` has the cases of a reducer, a growing task and another program.
 
+[Merged runs](merged-runs.md) then brought two kills back. Their bands use the room that the store's replicas leave, so they took what
+was spilled for the reducer, and the monitor did not count them as memory that could be freed. They now get no room in a shortage. Two
+further runs were right in 23 and 11 s, with nothing killed.
+
 ## What is left
 
 - A task none of whose inputs are on its node is still admitted by their means, and so is one whose only large piece is in a record that is

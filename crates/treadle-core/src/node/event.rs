@@ -168,6 +168,8 @@ pub struct MemorySample {
     pub shared: Vec<(OwnerId, u64)>,
     /// What the objects in the node's store and cache take.
     pub stored: u64,
+    /// What has been read ahead from the disk, and is dropped as soon as memory is short.
+    pub read_ahead: u64,
     /// The size of the machine's memory, or a control group's limit if that is less.
     pub limit: u64,
     /// What is left of the machine's memory, or of a control group's memory if that is less.
@@ -202,7 +204,7 @@ impl MemorySample {
     /// Returns how much memory the store keeps free by spilling. It is twice the workers' margin, counting the store as
     /// theirs, so that the store gives way before they reach their limit.
     pub fn kept_free(&self) -> u64 {
-        2 * self.margin((self.used() + self.stored).saturating_add(self.available))
+        2 * self.margin((self.used() + self.stored + self.read_ahead).saturating_add(self.available))
     }
 
     /// Returns the memory that all workers together may use, if `bytes` more become available than this sample shows.

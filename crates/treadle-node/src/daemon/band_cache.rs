@@ -84,7 +84,15 @@ impl BandCache {
 
     /// Bands take the room that the store's replicas leave, which is usually the fifth that spilling keeps free.
     pub fn set_room(&self, bytes: u64) {
-        self.most_bytes.store(bytes.max(LEAST_ROOM_BYTES), Ordering::Relaxed);
+        let most_bytes = bytes.max(LEAST_ROOM_BYTES);
+        if self.most_bytes.swap(most_bytes, Ordering::Relaxed) > most_bytes {
+            self.state().drop_oldest_while(|state, _| state.bytes > most_bytes);
+        }
+    }
+
+    /// Returns what would be freed if the bands were given no room.
+    pub fn droppable_bytes(&self) -> u64 {
+        self.state().bytes.saturating_sub(LEAST_ROOM_BYTES)
     }
 
     /// Returns the band with the first byte of `wanted`, in a run of `size` bytes that is one of `runs`.

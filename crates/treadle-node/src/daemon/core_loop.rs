@@ -172,12 +172,15 @@ impl CoreLoop {
                 }
                 self.owners.worker_ended(owner, reason)
             }
-            Input::MemorySampled { sample, pause } => {
+            Input::MemorySampled { mut sample, pause } => {
+                sample.read_ahead = self.io_pool.read_ahead_bytes();
                 self.memory_sampler.on_sampled(now, pause);
                 if sample.is_machine_short() {
                     self.housekeeping.on_memory_short(now);
                 }
-                Some(Event::MemorySampled(sample))
+                self.node.handle(now, Event::MemorySampled(sample));
+                self.io_pool.limit_read_ahead(self.node.unused_store_bytes());
+                None
             }
             Input::CompareIsolation(isolation, reply) => {
                 _ = reply.send(self.node.is_better_off_than(isolation));

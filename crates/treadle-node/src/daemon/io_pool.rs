@@ -37,10 +37,19 @@ impl IoPool {
         Ok(Self { disk, deleting: Arc::new(Semaphore::new(MOST_DELETES_AT_ONCE)), inbox })
     }
 
+    pub fn limit_read_ahead(&self, unused_store_bytes: u64) {
+        self.disk.bands.set_room(unused_store_bytes);
+    }
+
+    /// Returns how much memory the lowest limit would free.
+    pub fn read_ahead_bytes(&self) -> u64 {
+        self.disk.bands.droppable_bytes()
+    }
+
     /// Starts the job at once. The core limits how many jobs run, and it would mistake a wait for a thread for a
     /// stalled disk.
     pub fn start(&self, id: IoJobId, job: IoJob, unused_store_bytes: u64) {
-        self.disk.bands.set_room(unused_store_bytes);
+        self.limit_read_ahead(unused_store_bytes);
         let (disk, inbox, has_moved) = (self.disk.clone(), self.inbox.clone(), Arc::new(AtomicBool::new(false)));
         let progress = has_moved.clone();
         let mut work = spawn_blocking(move || disk.perform(job, &|| progress.store(true, Ordering::Relaxed)));

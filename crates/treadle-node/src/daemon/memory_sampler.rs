@@ -110,8 +110,15 @@ impl Meter {
         };
         let workers = trees.iter().map(quick_count).collect();
         let (limit, available) = memory_limits::tightest_and_least_available();
-        let mut sample =
-            MemorySample { workers, shared: Vec::new(), stored, limit, available, allowance: self.allowance };
+        let mut sample = MemorySample {
+            workers,
+            shared: Vec::new(),
+            stored,
+            read_ahead: 0,
+            limit,
+            available,
+            allowance: self.allowance,
+        };
         // What the store has spilled is of use to others only once the kernel has its pages.
         if available < sample.kept_free() && treadle_net::memory::has_freed_pages() {
             treadle_net::memory::release_freed_pages_beyond(0);

@@ -158,7 +158,7 @@ impl MemoryMonitor {
         let is_stores_fault = is_machine_full && used + shared.values().sum::<u64>() < sample.stored;
         // Spilling an object that a worker has mapped frees nothing.
         let spillable = spillable.min(sample.stored).saturating_sub(shared.values().sum());
-        let is_over_limit = used > sample.limit_after_freeing(being_freed + spillable);
+        let is_over_limit = used > sample.limit_after_freeing(being_freed + spillable + sample.read_ahead);
         let must_die = |victim: &&Candidate| is_over_limit && (victim.is_retryable || !is_stores_fault);
         let victim = choose_victim(&candidates).filter(must_die).map(|victim| {
             let mut kill = kill_of(victim, &candidates, limit + if is_machine_full { sample.in_objects() } else { 0 });

@@ -184,9 +184,11 @@ impl Store {
         self.parts.spill_first(|owner| self.worker_jobs.job_of(owner).is_some_and(|job| silent.contains(&job.driver)));
     }
 
-    /// Returns how much of the store's memory the replicas leave unused.
+    /// Returns how much of the store's memory the replicas leave unused. In a shortage there is none, since that room
+    /// was made for others.
     pub fn unused_bytes(&self, ctx: &Context) -> u64 {
-        spill_manager::capacity(ctx, &self.parts).saturating_sub(self.parts.memory_bytes() + ctx.memory.shortfall())
+        let unused = spill_manager::capacity(ctx, &self.parts).saturating_sub(self.parts.memory_bytes());
+        if ctx.memory.shortfall() > 0 { 0 } else { unused }
     }
 
     pub fn on_memory_sampled(&mut self, ctx: &Context) {
