@@ -61,6 +61,9 @@ named actors are kept, and the rule of which calls inherit the mark of a last ca
 The first plan had the driver's one deadline of 25 s stand. A hundred named producers with hooks of half a second would then have
 been ended together with their writer, which the order by class had got right.
 
+A tester then showed that a program can tell, through a file, that actors which nobody can call had not waited. They now
+[take turns too](bugs/unnamed-siblings-ran-their-hooks-together.md), and only one without a hook can exit early.
+
 ## The tests
 
 `tests/objects/test_order_of_endings.py`, `tests/objects/test_lost_last_calls.py`, and the unit test in `owner/actors/end_order.rs`.

@@ -588,7 +588,7 @@ def report_failed_ending(what: str) -> None:
 def serves_last_call() -> bool:
     """Whether the running task was started, directly or not, by a program that was ending."""
 
-def keep_named_actors() -> None:
+def keep_family() -> None:
     """Has the named actors of this worker's ending actor wait for their turns to end, even if their handles go."""
 
 def exit_actor() -> None:

@@ -363,3 +363,46 @@ def test_a_named_sibling_does_not_keep_its_cpus_from_a_last_task(tmp_path):
     with connected_fleet(1, cpus=2):
         treadle.get(Keeper.remote().call.remote(employ))
         eventually((tmp_path / "output").exists, within_s=20)
+
+
+@pytest.mark.parametrize("held_by", ["an attribute", "a global"])
+def test_unnamed_siblings_that_nobody_holds_take_turns_too(job, log, held_by):
+    @treadle.remote(num_cpus=0)
+    class Member:
+        def __init__(self, name):
+            self.name = name
+            atexit.register(log.add, "exit")
+
+        def __ray_shutdown__(self):
+            log.add(f"{self.name} begins")
+            time.sleep(0.2)
+            log.add(f"{self.name} ends")
+
+    def employ(items):
+        family = [Keeper.remote(), *(Member.remote(name) for name in "abc")]
+        treadle.get([family[0].call.remote(lambda _: bool(atexit.register(log.add, "exit")))])
+        treadle.get([actor.__ray_ready__.remote() for actor in family])
+        items.append(family) if held_by == "an attribute" else setattr(sys, "family", family)
+
+    treadle.get(Keeper.remote().call.remote(employ))
+    assert log.wait_for(10) == [f"{name} {what}" for name in "cba" for what in ("begins", "ends")] + ["exit"] * 4
+
+
+@pytest.mark.parametrize("through", ["a handle", "a name", "a helper"])
+def test_a_sibling_without_a_hook_makes_its_last_calls_before_the_hook_that_they_feed(job, tmp_path, through):
+    def flush_at_exit(items):
+        atexit.register(lambda: (items[0] if items else treadle.get_actor("writer")).add.remote("data"))
+
+    def delegate(items):
+        items.append(helper := Keeper.remote())
+        treadle.get([helper.add.remote(items.pop(0)), helper.call.remote(flush_at_exit)])
+
+    def employ(items):
+        items += [producer := Keeper.remote(), Stage.options(name="writer" if through == "a name" else None).remote()]
+        treadle.get([] if through == "a name" else [producer.add.remote(items[1])])
+        treadle.get(producer.call.remote(delegate if through == "a helper" else flush_at_exit))
+        return treadle.get(items[1].connect.remote(path=tmp_path / "output"))
+
+    writer = treadle.get(Keeper.remote().call.remote(employ))
+    eventually(lambda: is_gone(writer))
+    assert (tmp_path / "output").read_text() == "data"

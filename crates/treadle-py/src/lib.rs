@@ -70,7 +70,7 @@ mod _native {
     #[pymodule_export]
     use crate::worker::{
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
-        serve::{announce_hook, exit_actor, hand_over, keep_named_actors, serve, set_concurrency},
+        serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},
         serve::{report_failed_ending, serves_last_call},
         task::ancestry::{ancestry, ask_about_attempts, this_process},
         task::{

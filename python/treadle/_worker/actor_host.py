@@ -67,7 +67,7 @@ class ActorHost:
     def close(self) -> None:
         """Lets go of the actor, after its hook has run. The worker calls this when the actor ends normally."""
         self.run_hook()
-        _native.keep_named_actors()
+        _native.keep_family()
         self._instance, self._methods = None, {}
 
     def _clean_up(self, method: Callable[[], object]) -> None:

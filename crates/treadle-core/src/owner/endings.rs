@@ -36,9 +36,9 @@ impl Owner {
     }
 
     /// Call this as the actor is about to be dropped.
-    pub fn keep_named_actors(&mut self) {
+    pub fn keep_family(&mut self) {
         if self.worker.is_retiring_at_once() {
-            self.actors.keep_named_actors(&mut self.ctx, &mut self.objects);
+            self.actors.keep_family(&mut self.ctx, &mut self.objects);
         }
     }
 }
@@ -94,7 +94,7 @@ impl Owner {
         let Self { ctx, objects, placement, tasks, worker, actors, .. } = self;
         worker.begin_turn_if_idle(ctx);
         if worker.last_calls().has_hook_returned() && !worker.is_retiring_at_once() {
-            actors.keep_named_actors(ctx, objects);
+            actors.keep_family(ctx, objects);
             let living = Vec::from_iter(actors.living());
             if tasks.unfinished_count() <= living.len()
                 && !actors.advance_family(ctx, objects, placement, tasks, &living, FamilyGoal::RunHooks)

@@ -347,7 +347,7 @@ impl Owner {
             TurnBegun => actors.wind_down_mut().count_turn_of(from),
             Ending(news) => actors.endings_mut().on_news(from, news),
             PrintUnreadErrors => self.report_unread_errors(Unread::All),
-            MayMakeLastCalls(actor) => actors.expect_last_calls(actor),
+            MayMakeLastCalls { actor, has_hook } => actors.expect_last_calls(actor, has_hook),
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),
             ActorNames(operation, names) => actors.on_names_listed(ctx, operation, names),
             HasActorOn(node) => actors.wind_down_mut().add_host(ctx, node, from),

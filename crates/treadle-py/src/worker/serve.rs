@@ -80,9 +80,9 @@ pub fn serves_last_call(py: Python<'_>) -> PyResult<bool> {
 }
 
 #[pyfunction]
-pub fn keep_named_actors() {
+pub fn keep_family() {
     if let Some(session) = session::connect::existing() {
-        _ = session.with(Owner::keep_named_actors);
+        _ = session.with(Owner::keep_family);
     }
 }
 

@@ -1,10 +1,11 @@
 //! The order in which an actor's own actors, its *family*, end with it. Their deaths would otherwise race with their last calls.
 //!
-//! An actor that has no name, and whose handle no other worker has, can be called by nobody, and so ends at once. The others take
-//! *turns*: each runs its `__ray_shutdown__`, and then stays, with its name. One that has another's handle goes first, and
-//! otherwise the youngest does. They exit once every hook has returned, again in the order of handles. The creator's process
-//! stays until theirs have exited, so its exit tells its own creator that its whole family has ended. If the job is about to
-//! end, all that are left end at once, since it would kill them unflushed.
+//! They take *turns*: each runs its `__ray_shutdown__`, and then stays, with its name. One that has another's handle goes first.
+//! Those that can be called by name or from outside the family go last, and otherwise the youngest goes first. They exit once
+//! every hook has returned, again in the order of handles. An actor without a hook makes its last calls as it exits, so it exits
+//! before the hooks that it may be able to call, if nobody can call it. The creator's process stays until theirs have exited, so
+//! its exit tells its own creator that its whole family has ended. If the job is about to end, all that are left end at once,
+//! since it would kill them unflushed.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -65,25 +66,28 @@ impl Actors {
         all.filter(|&(_, at)| ctx.now() - at < ENDED_ACTOR_AWAITED_FOR).map(|(process, _)| process)
     }
 
-    pub fn expect_last_calls(&mut self, id: RecordId) {
+    pub fn expect_last_calls(&mut self, id: RecordId, has_hook: bool) {
         self.family.expects_last_calls = true;
-        self.all.entry(id).and_modify(|actor| actor.may_make_last_calls = true);
+        self.all.entry(id).and_modify(|actor| (actor.may_make_last_calls, actor.has_hook) = (true, has_hook));
     }
 
     pub fn on_turn_taken(&mut self, process: OwnerId) {
         self.family.in_turn.remove(&process);
     }
 
-    /// This worker's actor is about to let go of its handles. Its named actors must stay, since a last call may look them up.
-    pub fn keep_named_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
+    /// This worker's actor is about to let go of its handles. Its actors must stay for their turns, and since a last call may look
+    /// them up. One without a name that has yet to be constructed ends with its last handle, as it does at any time.
+    pub fn keep_family(&mut self, ctx: &mut Context, objects: &mut Objects) {
         if self.family.is_ending() {
             return;
         }
         self.family.ending_since = Some(ctx.now());
         // An actor says whether it has a hook only as it is constructed.
         if self.family.expects_last_calls || self.living().any(|id| self.all[&id].process.is_none()) {
-            for (id, actor) in self.all.iter_mut().filter(|(_, actor)| actor.is_alive() && actor.is_named) {
-                actor.is_kept_for_its_name = true;
+            let has_turns = self.has_any_hook();
+            let stays = |it: &super::Actor| it.is_alive() && (it.is_named || (has_turns && it.process.is_some()));
+            for (id, actor) in self.all.iter_mut().filter(|(_, actor)| stays(actor)) {
+                actor.is_kept = true;
                 objects.add_refs(ctx, &[id.span(0..1)]);
             }
         }
@@ -93,7 +97,7 @@ impl Actors {
     pub(super) fn release_kept_resources(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: &Tasks) {
         if self.family.is_held_up(ctx.now()) {
             for (&id, actor) in self.all.iter_mut().filter(|(id, _)| !needs_only_cpus(tasks, **id)) {
-                if mem::take(&mut actor.is_kept_for_its_name) {
+                if mem::take(&mut actor.is_kept) {
                     objects.release(ctx, id.span(0..1));
                 }
             }
@@ -103,7 +107,7 @@ impl Actors {
     /// Whether a process that wants this actor's name should wait for that, since the actor will soon end. The family itself must not.
     pub fn will_free_name_for(&self, ctx: &Context, id: RecordId, claimant: OwnerId) -> bool {
         let is_ending = |actor: &super::Actor| {
-            self.family.have_turns_begun || (actor.is_kept_for_its_name && !self.family.is_held_up(ctx.now()))
+            self.family.have_turns_begun || (actor.is_kept && !self.family.is_held_up(ctx.now()))
         };
         self.all.get(&id).is_some_and(|actor| actor.is_alive() && is_ending(actor))
             && claimant != ctx.id()
@@ -124,13 +128,13 @@ impl Actors {
         let (is_uncalled, may_end) =
             (|id: &RecordId| self.possible_last_callers(ctx, objects, *id).next().is_none(), goal == FamilyGoal::End);
         let uncalled = Vec::from_iter(actors.iter().copied().filter(is_uncalled));
-        let unreachable = Vec::from_iter(uncalled.iter().copied().filter(|id| may_end && !self.all[id].is_named));
         let waiting = Vec::from_iter(actors.iter().copied().filter(|id| !self.all[id].has_had_its_turn));
+        let early = if may_end { self.exiting_before_hooks(ctx, objects, &uncalled, &waiting) } else { Vec::new() };
         let due_to_end = if may_end && self.wind_down.is_last_turn() {
             actors.to_vec()
-        } else if !unreachable.is_empty() || self.awaits_any_process(ctx) {
+        } else if !early.is_empty() || self.awaits_any_process(ctx) {
             // A caller that is not one of these actors may be working for one that has ended, so those are waited for first.
-            unreachable
+            early
         } else if waiting.iter().any(|id| self.all[id].may_make_last_calls) {
             self.next_turn(ctx, objects, &waiting).into_iter().for_each(|id| self.give_turn(ctx, id));
             return true;
@@ -148,16 +152,56 @@ impl Actors {
         actors.iter().any(|&id| self.is_alive(id)) || self.awaits_any_process(ctx)
     }
 
-    fn next_turn(&self, ctx: &Context, objects: &Objects, waiting: &[RecordId]) -> Vec<RecordId> {
-        let done: Set<_> = self.all.values().filter(|it| it.has_had_its_turn).filter_map(|it| it.process).collect();
-        let has_no_caller_left = |id: &RecordId| {
-            !self.all[id].is_named && self.possible_last_callers(ctx, objects, *id).all(|it| done.contains(&it))
-        };
-        let without_callers = Vec::from_iter(waiting.iter().copied().filter(has_no_caller_left));
-        if !without_callers.is_empty() {
-            return without_callers;
+    fn has_any_hook(&self) -> bool {
+        self.all.values().any(|it| it.is_alive() && it.has_hook)
+    }
+
+    /// Chooses those of the uncalled actors that have no hook to wait for, or whose exit handlers could otherwise call a sibling
+    /// after its hook.
+    fn exiting_before_hooks(
+        &self,
+        ctx: &Context,
+        objects: &Objects,
+        uncalled: &[RecordId],
+        waiting: &[RecordId],
+    ) -> Vec<RecordId> {
+        let mut early =
+            Vec::from_iter(uncalled.iter().copied().filter(|id| !self.all[id].is_named && !self.all[id].has_hook));
+        if early.is_empty() || !self.has_any_hook() {
+            return early;
         }
-        next_in_order(&self.last_calls_among(ctx, objects, waiting), |id| self.all[&id].may_make_last_calls)
+        let callers = self.last_calls_among(ctx, objects, waiting);
+        let hooks = || waiting.iter().copied().filter(|id| self.all[id].may_make_last_calls);
+        let exposed = self.exposed_among(ctx, objects, &callers);
+        if !hooks().any(|id| exposed.contains(&id)) {
+            let (_, feeders) = search(&callers, hooks().flat_map(|id| callers[&id].iter().copied()));
+            // One that has not been constructed has no hook to wait for.
+            early.retain(|id| feeders.contains(id) || self.all[id].process.is_none());
+        }
+        early
+    }
+
+    /// The actors that can be reached by a name, or through a handle that is outside the family.
+    fn exposed_among(&self, ctx: &Context, objects: &Objects, callers: &Graph) -> Set<RecordId> {
+        let siblings: Set<_> = self.all.values().filter_map(|it| it.process).collect();
+        let is_exposed = |id: &RecordId| {
+            self.all[id].is_named || self.possible_last_callers(ctx, objects, *id).any(|it| !siblings.contains(&it))
+        };
+        search(&reversed(callers), callers.keys().copied().filter(is_exposed)).1
+    }
+
+    fn next_turn(&self, ctx: &Context, objects: &Objects, waiting: &[RecordId]) -> Vec<RecordId> {
+        let (callers, has_hook) =
+            (self.last_calls_among(ctx, objects, waiting), |id| self.all[&id].may_make_last_calls);
+        let exposed = self.exposed_among(ctx, objects, &callers);
+        // The others may be among the unknown callers of those.
+        let others: Set<_> = waiting.iter().copied().filter(|id| !exposed.contains(id)).collect();
+        if others.iter().copied().any(has_hook) {
+            return next_in_order(&restricted(&callers, &others), has_hook);
+        }
+        // Those without a hook may still be passing calls on.
+        let relays = first_to_end(&restricted(&callers, &others));
+        if relays.is_empty() { next_in_order(&callers, has_hook) } else { relays }
     }
 
     fn give_turn(&mut self, ctx: &mut Context, id: RecordId) {

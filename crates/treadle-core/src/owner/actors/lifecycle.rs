@@ -46,8 +46,9 @@ impl Actors {
                 subscribers,
                 is_named,
                 has_had_its_turn: false,
-                is_kept_for_its_name: false,
+                is_kept: false,
                 may_make_last_calls: false,
+                has_hook: false,
             },
         );
     }

@@ -2,7 +2,7 @@
 //!
 //! A silent process may come back, and a dead one may have passed its handle to a silent one, so such an actor is not ended.
 //! Its node is told instead to lend its resources, for as long as no live handle turns up. So does one that
-//! is kept only so that a last call can find it by name, if it holds nothing but CPUs.
+//! is kept only for its family's turns, if it holds nothing but CPUs.
 
 use super::Actors;
 use super::end_order::needs_only_cpus;
@@ -23,7 +23,8 @@ impl Actors {
         for (&id, actor) in &mut self.all {
             let Some((node, epoch)) = actor.instance else { continue };
             actor.unreferenced_since = unreferenced.contains(&id).then(|| actor.unreferenced_since.unwrap_or(now));
-            let is_unreferenced = (actor.is_kept_for_its_name && needs_only_cpus(tasks, id))
+            let is_only_kept = actor.is_kept && (actor.is_named || objects.other_holders_of(id).next().is_none());
+            let is_unreferenced = (is_only_kept && needs_only_cpus(tasks, id))
                 || actor.unreferenced_since.is_some_and(|at| now - at >= LEND_UNREFERENCED_ACTOR_AFTER);
             if is_unreferenced != (actor.on_loan == Some(epoch)) {
                 actor.on_loan = is_unreferenced.then_some(epoch);

@@ -84,10 +84,11 @@ struct Actor {
     is_named: bool,
     /// Whether the actor has been told to run its hook, and to stay until its siblings have run theirs.
     has_had_its_turn: bool,
-    /// Whether the actor's ending creator keeps it in case a last call looks it up.
-    is_kept_for_its_name: bool,
+    /// Whether the actor's ending creator keeps it until its turn, or in case a last call looks it up.
+    is_kept: bool,
     /// Whether the actor has a `__ray_shutdown__`, or actors of its own.
     may_make_last_calls: bool,
+    has_hook: bool,
 }
 
 /// A node's report that one instance of an actor has ended.

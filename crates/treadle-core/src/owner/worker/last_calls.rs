@@ -55,7 +55,7 @@ impl LastCalls {
         if let Some(&(actor, _)) = self.actor.as_ref().filter(|(actor, _)| !actor.owner.is_driver())
             && !mem::replace(&mut self.is_announced, true)
         {
-            ctx.send_to_owner(actor.owner, OwnerToOwner::MayMakeLastCalls(actor));
+            ctx.send_to_owner(actor.owner, OwnerToOwner::MayMakeLastCalls { actor, has_hook: self.has_hook });
         }
     }
 

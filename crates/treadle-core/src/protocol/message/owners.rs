@@ -112,7 +112,7 @@ pub enum OwnerToOwner {
     /// From an actor's owner, or a process that it has told, to the job's driver: releases the name of an actor that has ended.
     RemoveActorName(RecordId),
     /// From an actor to the worker that created it: says that it has a `__ray_shutdown__`, or actors of its own.
-    MayMakeLastCalls(RecordId),
+    MayMakeLastCalls { actor: RecordId, has_hook: bool },
     /// From an ending creator to the worker of one of its actors: has the actor run its hook, and stay. Answered by `TurnTaken`.
     TakeTurn,
     /// Answers `TakeTurn`, once the actor's hook, its calls and the turns of its own actors have ended.
