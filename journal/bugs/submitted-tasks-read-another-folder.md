@@ -16,9 +16,8 @@ A submitted folder only stands in for the driver's. Workers start where the driv
 path if the driver had left the copy. A `Pool` and an `Executor` follow later changes in the same way. If a machine lacks that path, the job gets an
 empty folder there, and not the node's own.
 
-Two cases are left as they are, because programs rely on them and Ray does the same. A `working_dir` that the program names is where its workers start,
-wherever the driver is. And the workers of a driver that was not submitted start in the node's folder if they lack the driver's, which is how an image's
-data files are found. An empty folder there would also turn files that survive today into files that are deleted, with no job to fail.
+A `working_dir` that the program names is still where its workers start, wherever the driver is, since the program has asked for that. A later
+`chdir`, and a driver that was not submitted, were left at first, and [cured afterwards](relative-path-meant-another-file-in-a-task.md).
 
 ## The cost
 

@@ -25,7 +25,8 @@ Two things that the old shortcut gave had to be kept, or working programs would 
 ## The cost
 
 Hooks no longer overlap, so 64 of 2 s each take 128 s, and hooks that meet at a barrier wait out their turns. A creator that drops their handles in its
-own hook still has them end together. COST
+own hook still has them end together. On a very busy machine, in three alternating runs, `shutdown` after a family of 100 with empty hooks took
+1.0 to 1.8 s, against 0.8 to 1.7 s in 0.1.0.
 
 ## The test
 

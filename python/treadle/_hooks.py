@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, TypeVar
 from treadle import exceptions
 from treadle._objects import futures
 from treadle._objects.ref_list import ObjectRefList
+from treadle._runtime_env.task_folder import describe_folder
 from treadle._serialization.errors import failure_error, lost_error
 from treadle._serialization.imports import import_module
 from treadle._serialization.own_members import put_members_back
@@ -26,6 +27,7 @@ if TYPE_CHECKING:
 
 __all__ = [
     "coroutine_task",
+    "describe_folder",
     "encode_error",
     "ensure_connected",
     "ensure_job",

@@ -106,6 +106,9 @@ class Hooks(Protocol):
     def coroutine_task(self) -> Task | None:
         """Returns the task of the running coroutine. Only a worker calls this, on a thread outside `Task.run`."""
 
+    def describe_folder(self, path: str, /) -> bytes:
+        """Returns the `Task.folder` of what this process submits from `path`, which is "" if it has been removed."""
+
     def follow_thread_pools(self) -> None:
         """Makes thread pools pass a `Submitter` on with their work. This is called when a function leaves a thread."""
 
@@ -472,6 +475,8 @@ class Task:
     def function_id(self) -> bytes: ...
     @property
     def details(self) -> bytes: ...
+    @property
+    def folder(self) -> bytes: ...
     @property
     def environment(self) -> bytes: ...
     @property

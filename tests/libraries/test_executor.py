@@ -176,14 +176,16 @@ def test_joblib_shares_large_arrays_takes_options_and_carries_on_after_an_error(
         assert parallel(joblib.delayed(abs)(-number) for number in range(3000)) == list(range(3000))
 
 
-def test_a_new_executors_calls_have_the_present_folder_and_variables_and_other_tasks_do_not(tmp_path, monkeypatch):
+def test_a_new_executors_calls_have_the_present_folder_and_variables_and_other_tasks_lack_those_variables(
+    tmp_path, monkeypatch
+):
     def look():
         return os.getcwd(), os.getenv("MONTH")
 
     def seen_by_tasks():
         return set(treadle.get([treadle.remote(look).remote() for _ in range(20)]))
 
-    before = seen_by_tasks()
+    assert seen_by_tasks() == {(os.getcwd(), None)}
     for month in ("january", "february"):
         (tmp_path / month).mkdir()
         monkeypatch.chdir(tmp_path / month)
@@ -191,7 +193,7 @@ def test_a_new_executors_calls_have_the_present_folder_and_variables_and_other_t
         with treadle.Executor() as executor:
             assert {call.result() for call in [executor.submit(look) for _ in range(20)]} == {look()}
             assert isinstance(executor.submit(explode).exception(), Boom)
-    assert seen_by_tasks() == before
+    assert seen_by_tasks() == {(os.getcwd(), None)}
     with treadle.Executor(runtime_env={"env_vars": {"MONTH": "kept"}}) as executor:
         assert executor.submit(look).result() == (os.getcwd(), "kept")
 

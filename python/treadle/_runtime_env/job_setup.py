@@ -36,6 +36,8 @@ _REFERENCE = re.compile(r"\$(?:(\w+)|\{(\w+)\})")
 PATHS_LABEL = "treadle: paths"
 # This worker's copy of its `working_dir`.
 _working_copy = ""
+# The folder in which this worker's node was started.
+_node_folder = ""
 
 
 class CodePackage(NamedTuple):
@@ -164,7 +166,8 @@ class JobSetup(NamedTuple):
         The worker uses the copies that the driver has shipped, and otherwise the driver's own paths on this machine,
         except those that another user of this machine could have prepared.
         """
-        global _working_copy
+        global _working_copy, _node_folder
+        _node_folder = _node_folder or current_folder()
         self._check_python(_native.identity()["address"], _python_version())
         self._check_start_up()
         self._check_hash_seed()
@@ -172,9 +175,7 @@ class JobSetup(NamedTuple):
         working_dir = next((package for package in copies if package.is_working_dir), None)
         _working_copy = copies[working_dir] if working_dir else ""
         self._warn_of_unsafe_paths(working_dir)
-        if not self._enter_folder(self._in_copy(self.folder) if self._follows_driver() else _working_copy):
-            # A submitted job's files all come from its command, so it must not find the node's under the same names.
-            self._enter_folder(_empty_folder(code_cache) if self.is_submitted else ".", "/")
+        self.enter_folder(code_cache)
         self._warn_of_unsafe_entries()
         if self.requirements is None:
             self.set_environment(copies)
@@ -199,6 +200,36 @@ class JobSetup(NamedTuple):
         # Other jobs get what is built, so it must come from the files as they were sent, and not as tasks left them.
         with contextlib.chdir(packages.receive(working_dir, code_cache, "build")):
             installer.activate(requirements, working_dir.digest)
+
+    def enter_folder(self, code_cache: CodeCache) -> None:
+        """Enters this machine's counterpart of `folder`. A worker stays in a named `working_dir`."""
+        if not self._enter(self._in_copy(self.folder) if self._follows_driver() else _working_copy):
+            # The node's own folder could have other files under the same names.
+            self._enter(self._stand_in(code_cache), "/")
+
+    def enter_other_folder(self, folder: str, places: Places, code_cache: CodeCache) -> None:
+        """Follows a process of the job that has changed to `folder`."""
+        moved = self._replace(folder=folder, places=places, module_path=[])
+        if self._follows_driver():
+            moved._replace(folder=self._in_copy(folder))._warn_of_unsafe_paths(None)
+        moved.enter_folder(code_cache)
+
+    def _stand_in(self, code_cache: CodeCache) -> str:
+        """Returns an empty folder that stands for `folder` on this node. `leftovers.rs` clears up after it.
+
+        A driver that was not submitted cannot be failed if what its tasks write is deleted, so their files are kept.
+        """
+        import hashlib
+
+        name = hashlib.blake2b(os.fsencode(self.folder), digest_size=8).hexdigest()
+        if not self.is_submitted and _node_folder and self._safe([_node_folder]):
+            kept = os.path.join(_node_folder, "treadle-{job_id}-{node_id}".format_map(_native.identity()))
+            with contextlib.suppress(OSError):
+                for folder in (kept, os.path.join(kept, name)):
+                    os.makedirs(folder, 0o755, exist_ok=True)
+                return folder
+        mode = 0o777 if self.is_submitted else 0o555
+        return code_cache.copy_for_this_job("files", name, lambda path: os.mkdir(path, mode))
 
     def _follows_driver(self) -> bool:
         """Whether workers start where the driver is. They do, unless the program has named a `working_dir`."""
@@ -252,13 +283,8 @@ class JobSetup(NamedTuple):
             paths += self._safe([entry])
         return paths
 
-    def follow(self, folder: str | None, variables: Mapping[str, str | None]) -> None:
-        """Makes the changes that another process has made since it started. It stays in a named `working_dir`."""
-        if folder is not None and self._follows_driver():
-            folder = self._in_copy(folder)
-            self._replace(folder=folder, module_path=[])._warn_of_unsafe_paths(None)
-            # If this machine lacks the folder, its files must not be looked for in the earlier one.
-            self._enter_folder(folder, "/")
+    def follow(self, variables: Mapping[str, str | None]) -> None:
+        """Makes the changes that another process has made to its variables since it started."""
         changed = {name: value for name, value in variables.items() if name not in _READ_AT_START}
         for name in changed:
             if changed[name] is None:
@@ -280,7 +306,7 @@ class JobSetup(NamedTuple):
     def _safe(self, paths: Iterable[str]) -> list[str]:
         return [path for path in paths if self.places.weak_spot(path) is None]
 
-    def _enter_folder(self, *candidates: str) -> bool:
+    def _enter(self, *candidates: str) -> bool:
         """Enters the first that it can, and returns whether there was one.
 
         Programs read configuration and code from the current folder, so that is never one that others control.
@@ -341,8 +367,12 @@ class JobSetup(NamedTuple):
             )
 
 
-def _empty_folder(code_cache: CodeCache) -> str:
-    return code_cache.copy_for_this_job("files", "empty", os.mkdir)
+def current_folder() -> str:
+    """Returns "" if the folder has been removed."""
+    try:
+        return os.getcwd()
+    except OSError:
+        return ""
 
 
 def _warn_of_unused(path: str, spot: str) -> None:

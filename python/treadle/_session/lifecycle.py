@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 from treadle import _native, _options
 from treadle._options import checks
 from treadle._options.labels import check_node_labels
-from treadle._runtime_env import drift
+from treadle._runtime_env import drift, task_folder
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.task_environment import PackedRuntimeEnv
 from treadle._session import job_ending
@@ -205,6 +205,7 @@ def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
             )
         setup.check_nodes(nodes)
         drift.note_start()
+        task_folder.note_start(None)
         archives: dict[str, _native.ObjectRef[bytes]] = {}
         _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes), archives, is_for_job=True).encode())
         pickle.dumps(archives)  # A ref that is pickled with plain `pickle` keeps its object until the job ends.

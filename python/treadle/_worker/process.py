@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, NoReturn
 
 from treadle import _native
-from treadle._runtime_env import drift, task_environment
+from treadle._runtime_env import drift, task_environment, task_folder
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._serialization import errors
@@ -75,7 +75,9 @@ class _Worker:
             return None
         # This must come before the function is unpickled, which imports the libraries that read these settings.
         resource_variables.set_for(task)
+        task_folder.enter(task.folder)
         target: Callable[..., object] = task.function()
+        task_folder.enter(task.folder)  # A module may change the folder as it is imported.
         if task.kind == "function":
             return generators.adapted(target, details_of(task))
         details: ActorDetails = details_of(task)
@@ -112,6 +114,7 @@ class _Worker:
         setup = task_environment.setup_of_this_process()
         setup.apply(self._code_cache)
         drift.note_start()
+        task_folder.note_start(self._code_cache)
         if setup.as_ray:
             install_as_ray()
         self._resource_variables = _ResourceVariables(setup)

@@ -128,6 +128,7 @@ pub fn template(name: &str) -> Template {
         serves_rerun: None,
         concurrency_group: 0,
         details: Blob::default(),
+        folder: Blob::default(),
         preload: Blob::default(),
         environment: Default::default(),
     }

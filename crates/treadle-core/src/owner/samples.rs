@@ -74,6 +74,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         serves_rerun: None,
         concurrency_group: 0,
         details: Default::default(),
+        folder: Default::default(),
         preload: Default::default(),
         environment: Default::default(),
     })

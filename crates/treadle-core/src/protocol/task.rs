@@ -45,6 +45,8 @@ pub struct Template {
     /// The options that only Python reads, such as the method's name, the exceptions to retry and an actor's
     /// concurrency.
     pub details: Blob,
+    /// The folder in which the task or the actor starts, in terms that only Python reads. It is empty for the job's own.
+    pub folder: Blob,
     /// Which libraries a worker that is started for this task may be forked with, in terms that only Python reads.
     /// Workers with equal requests are forked from the same zygote. It is empty for most tasks.
     pub preload: Blob,

@@ -314,7 +314,7 @@ pub(super) mod tests {
         let folder = tempfile::tempdir().unwrap();
         let config = config_in(folder.path());
         let (node, (inbox, mut inputs)) = (NodeId::from_bits(1), inbox::channel());
-        let zygote = Zygote::start(&config, node, inbox, Leftovers::new(&config, String::new()), Blob::default());
+        let zygote = Zygote::start(&config, node, inbox, Leftovers::new(&config, node, String::new()), Blob::default());
         let mut expect = async |number, words| match inputs.recv().await.unwrap() {
             Input::WorkerEnded { owner, reason } => {
                 assert!(owner.number == number && reason.contains(words), "{reason}")

@@ -81,7 +81,7 @@ mod tests {
         let config = config_in(folder.path());
         install_fake_python(&config);
         let (node, (inbox, mut inputs)) = (NodeId::from_bits(1), inbox::channel());
-        let mut zygotes = Zygotes::start(&config, node, inbox, Leftovers::new(&config, String::new()));
+        let mut zygotes = Zygotes::start(&config, node, inbox, Leftovers::new(&config, node, String::new()));
         let worker = |number: u32| OwnerId { home: node, number: 100 + number };
         let mut request_of_parent = async |zygotes: &Zygotes, number| {
             zygotes.kill(worker(number));

@@ -4,10 +4,11 @@
 //! call has only its arguments to encode.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
-use std::{mem, slice};
+use std::{env, mem, slice};
 
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
@@ -25,7 +26,6 @@ use super::actors;
 use super::stream::Stream;
 use crate::convert::parse_node_id;
 use crate::hooks::Problem;
-use crate::interpreter;
 use crate::refs::{ObjectRef, lazy};
 use crate::session::{self, Session};
 use crate::sync::lock;
@@ -33,6 +33,7 @@ use crate::values::arguments::Arguments;
 use crate::values::encode::Encoded;
 use crate::values::pack;
 use crate::worker::task::{ancestry, running};
+use crate::{hooks, interpreter};
 
 /// A pickled function or class, with the refs that it has captured.
 #[pyclass(frozen, module = "treadle._native")]
@@ -112,6 +113,29 @@ struct Prepared {
     check: Option<Py<PyAny>>,
     /// The number of positional arguments that `check` last accepted.
     accepted: AtomicUsize,
+    /// The folder that this process was in at the last call, and the template for calls from there.
+    last_used: Mutex<Option<(PathBuf, Arc<task::Template>)>>,
+}
+
+impl Prepared {
+    /// A task or an actor starts in the folder that its submitter is in, unless that has been removed.
+    fn template_for_this_folder(&self, py: Python<'_>) -> PyResult<Arc<task::Template>> {
+        if self.template.kind == Kind::Method {
+            return Ok(Arc::clone(&self.template));
+        }
+        let here = env::current_dir().unwrap_or_default();
+        if let Some((_, template)) = lock(&self.last_used).as_ref().filter(|(it, _)| it.as_os_str() == here) {
+            return Ok(Arc::clone(template));
+        }
+        let folder: Vec<u8> = hooks::call(py, "describe_folder", (here.as_os_str(),))?.extract()?;
+        let mut template = Arc::clone(&self.template);
+        if !folder.is_empty() {
+            Arc::make_mut(&mut template).folder = folder.into();
+        }
+        // In a worker, a removed folder stands for that of whichever task is running.
+        *lock(&self.last_used) = (!here.as_os_str().is_empty()).then(|| (here, Arc::clone(&template)));
+        Ok(template)
+    }
 }
 
 #[pyclass(frozen, module = "treadle._native")]
@@ -206,12 +230,21 @@ impl Template {
             serves_rerun: None,
             concurrency_group,
             details: details.to_vec().into(),
+            folder: Default::default(),
             preload: preload.to_vec().into(),
             environment: task::Environment { settings: environment.to_vec().into(), installs_packages },
         });
         let (returns_nothing, accepted) = (num_returns == Some(0), AtomicUsize::new(usize::MAX));
         Ok(Self {
-            prepared: Arc::new(Prepared { template, function, archives, returns_nothing, check, accepted }),
+            prepared: Arc::new(Prepared {
+                template,
+                function,
+                archives,
+                returns_nothing,
+                check,
+                accepted,
+                last_used: Mutex::default(),
+            }),
             actor: None,
             max_pending_calls: None,
         })
@@ -306,7 +339,7 @@ impl Template {
         arguments: &mut Arguments,
         is_named: bool,
     ) -> PyResult<Submission> {
-        let mut template = Arc::clone(&self.prepared.template);
+        let mut template = self.prepared.template_for_this_folder(py)?;
         let mut nested = arguments.nested();
         let target = match (&self.prepared.function, &self.actor) {
             (Some(function), _) => {

@@ -3,6 +3,8 @@
 //! The loop asks Python what to call for the first task of each kind, and caches the answer. Later tasks of that kind
 //! are called directly, with no Python code in between.
 
+use std::env;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -183,16 +185,20 @@ pub fn hand_over(py: Python<'_>) -> PyResult<()> {
     Ok(())
 }
 
-/// What Python said to call for a task. It also serves later tasks with the same template and the same GPUs.
+/// What Python said to call for a task. It also serves later tasks with the same template and the same GPUs, unless
+/// a function has changed the worker's folder.
 struct CachedDispatch<'py> {
     template: Arc<Template>,
     gpus: Vec<u32>,
+    folder: Option<PathBuf>,
     function: Bound<'py, PyAny>,
 }
 
 impl CachedDispatch<'_> {
     fn serves(&self, task: &Task) -> bool {
-        (Arc::ptr_eq(&self.template, &task.template) || self.template == task.template) && self.gpus == task.gpus
+        (Arc::ptr_eq(&self.template, &task.template) || self.template == task.template)
+            && self.gpus == task.gpus
+            && (task.template.kind == Kind::Method || self.folder == env::current_dir().ok())
     }
 }
 
@@ -223,8 +229,12 @@ impl<'py> DispatchCache<'py> {
             return Ok(None);
         }
         if template.kind != Kind::Actor {
-            let cached =
-                CachedDispatch { template: Arc::clone(template), gpus: gpus.clone(), function: function.clone() };
+            let cached = CachedDispatch {
+                template: Arc::clone(template),
+                gpus: gpus.clone(),
+                folder: env::current_dir().ok(),
+                function: function.clone(),
+            };
             self.0.insert(template.function, cached);
         }
         Ok(Some(function))

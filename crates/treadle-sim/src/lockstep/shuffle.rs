@@ -89,6 +89,7 @@ pub fn template(returns: u32) -> Template {
         serves_rerun: None,
         concurrency_group: 0,
         details: Default::default(),
+        folder: Default::default(),
         preload: Default::default(),
         environment: Default::default(),
     }

@@ -204,6 +204,7 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         serves_rerun: None,
         concurrency_group: 0,
         details: Default::default(),
+        folder: Default::default(),
         preload: Default::default(),
         environment: Default::default(),
     };

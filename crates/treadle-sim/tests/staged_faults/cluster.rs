@@ -424,6 +424,7 @@ impl Cluster {
             serves_rerun: None,
             concurrency_group: 0,
             details: Default::default(),
+            folder: Default::default(),
             preload: Default::default(),
             environment: Default::default(),
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io::{Write, stderr};
 use std::mem::discriminant;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, fs};
@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use treadle_core::Map;
 use treadle_core::job_history::choose_replicas;
 use treadle_core::node::Event;
-use treadle_core::protocol::ids::{JobId, OwnerId};
+use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
 
 use super::{Config, Context, JobReply, JobRequest, LONGEST_WAIT_FOR_DISK, TIME_FOR_LAST_PUSH, routed};
@@ -45,6 +45,8 @@ pub enum Lost {
     /// One of the files, by its path in the copy.
     Files(String),
     Processes(String),
+    /// Nothing is lost, but the files in this folder are not where the driver would look for them.
+    Elsewhere(String),
 }
 
 impl fmt::Display for Loss {
@@ -61,6 +63,11 @@ impl fmt::Display for Loss {
                 "The files that tasks wrote in the job's copy of its folder at {address}, such as {name:?}, are deleted. Write \
                  results by absolute paths."
             ),
+            Lost::Elsewhere(folder) => write!(
+                f,
+                "The node at {address} could not use your folder, so the files that tasks wrote by relative paths are in \
+                 {folder:?} on its machine."
+            ),
         }
     }
 }
@@ -68,6 +75,7 @@ impl fmt::Display for Loss {
 #[derive(Clone, Debug)]
 pub struct Leftovers {
     code: Arc<Path>,
+    node: NodeId,
     address: String,
     /// The node belongs to one driver, and shares its standard error. Nobody will read its log.
     is_embedded: bool,
@@ -90,9 +98,9 @@ enum Stage {
 }
 
 impl Leftovers {
-    pub fn new(config: &Config, address: String) -> Self {
+    pub fn new(config: &Config, node: NodeId, address: String) -> Self {
         let code = config.socket.with_file_name(CODE).into();
-        Self { code, address, is_embedded: config.history.is_none(), state: Default::default() }
+        Self { code, node, address, is_embedded: config.history.is_none(), state: Default::default() }
     }
 
     pub fn on_worker_started(&self, worker: OwnerId, job: JobId) {
@@ -175,6 +183,12 @@ impl Leftovers {
         if let Some(name) = written {
             self.record(job, Lost::Files(name.display().to_string())).await;
         }
+        // `_runtime_env/job_setup.py` makes this in the node's current folder, for a driver that was not submitted.
+        let stand_in = PathBuf::from(format!("treadle-{job}-{}", self.node));
+        let if_written = move || has_files_after_pruning(&stand_in).then(|| path::absolute(stand_in).ok())?;
+        if let Some(folder) = spawn_blocking(if_written).await.ok()? {
+            self.record(job, Lost::Elsewhere(folder.display().to_string())).await;
+        }
         self.state.send_modify(|state| _ = state.jobs.remove(&job));
         spawn_blocking(move || copies.iter().for_each(|copy| drop(fs::remove_dir_all(copy)))).await.ok()
     }
@@ -229,6 +243,15 @@ fn inspect(code: &Path, job: JobId) -> (Vec<PathBuf>, Option<PathBuf>) {
     let mut searched = names.iter().filter(|name| name.starts_with(&worked_in) && !name.contains('.'));
     let written = searched.find_map(|name| written_file(&code.join(name)));
     (names.iter().map(|name| code.join(name)).collect(), written)
+}
+
+/// Removes the empty folders in a folder, and then that one if it is empty. Returns whether it is left.
+fn has_files_after_pruning(stand_in: &Path) -> bool {
+    if !stand_in.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+        return false;
+    }
+    fs::read_dir(stand_in).into_iter().flatten().flatten().for_each(|entry| drop(fs::remove_dir(entry.path())));
+    fs::remove_dir(stand_in).is_err()
 }
 
 /// `_runtime_env/archives.py` gives a file this time as it unpacks it.

@@ -148,7 +148,7 @@ impl Jobs {
             copies,
             review,
             must_confirm,
-            leftovers: Leftovers::new(config, member.address()),
+            leftovers: Leftovers::new(config, member.id, member.address()),
             routed,
             stops: Stops::new(config.history.is_some()),
             submitted: SubmittedJobs::new(config),

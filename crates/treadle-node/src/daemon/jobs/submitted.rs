@@ -393,7 +393,7 @@ impl Supervisor {
         }
         for loss in losses_everywhere(&self.context, drivers, LONGEST_WAIT_FOR_WORKERS).await {
             match loss.what {
-                Lost::Processes(_) => self.add_notice(loss.to_string()),
+                Lost::Processes(_) | Lost::Elsewhere(_) => self.add_notice(loss.to_string()),
                 Lost::Files(_) if self.discard_files => {}
                 Lost::Files(_) => self
                     .add_notice(format!("{ERROR_PREFIX}{loss} If they are not needed, submit with --discard-files.")),

@@ -129,6 +129,11 @@ impl Task {
     }
 
     #[getter]
+    fn folder(&self) -> &[u8] {
+        &self.template.folder
+    }
+
+    #[getter]
     fn environment(&self) -> &[u8] {
         &self.template.environment.settings
     }
