@@ -192,7 +192,7 @@ class ActorDiedError(RayActorError):
     @property
     def is_final(self) -> bool:
         """False if only a fault that may pass has failed the constructor, so that creating the actor again can help."""
-        return not isinstance(self.cause, TaskInterruptedError)
+        return self.cause.is_final if isinstance(self.cause, TaskInterruptedError | ActorDiedError) else True
 
 
 class ActorUnavailableError(RayActorError):

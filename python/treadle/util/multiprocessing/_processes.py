@@ -13,8 +13,10 @@ from __future__ import annotations
 import contextlib
 import multiprocessing.pool
 import multiprocessing.util
+import os
 import threading
 import time
+import traceback
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -28,7 +30,7 @@ from treadle._objects.resumable import is_transient
 from treadle._runtime_env.drift import Drift
 from treadle._session import lifecycle
 from treadle._worker.wind_down import finish_pools, join_threads, run_for_limited_time
-from treadle.exceptions import ActorDiedError, RayActorError, RayError, RaySystemError
+from treadle.exceptions import ActorDiedError, RayActorError, RayError, RaySystemError, TaskInterruptedError
 from treadle.util.multiprocessing._globals import Globals
 from treadle.util.multiprocessing._parcels import Message
 from treadle.util.multiprocessing._snapshot import Outgoing
@@ -61,6 +63,13 @@ class Chunk:
         return [PoolTaskError(error)] * self.size
 
 
+def _as_outcome(error: Exception) -> Exception:
+    """A call is not run again, so its error must not tell the caller to ask again."""
+    if not is_transient(error):
+        return error
+    return TaskInterruptedError("Pool", "".join(traceback.format_exception(error)), error, os.getpid())
+
+
 class PoolActor:
     def __init__(self, drift: Drift, catalog: Any) -> None:
         drift.apply()
@@ -75,7 +84,7 @@ class PoolActor:
                 results.append(function(*item) if unpack else function(item))
             except Exception as error:
                 # This wrapper is unpickled as the error itself, with the text of the remote traceback as its cause.
-                traced = multiprocessing.pool.ExceptionWithTraceback(error, error.__traceback__)  # type: ignore[attr-defined]
+                traced = multiprocessing.pool.ExceptionWithTraceback(_as_outcome(error), error.__traceback__)  # type: ignore[attr-defined]
                 results.append(PoolTaskError(traced))
         return self._globals.outgoing(results)
 
