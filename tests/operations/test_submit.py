@@ -11,6 +11,7 @@ import sys
 import pytest
 
 import treadle
+from faultkit import Fleet
 from support import eventually
 from support.command import COMMAND, alive, ask, attempt, past_job, refusal, run, submit, up
 from support.needs import need
@@ -279,6 +280,23 @@ def test_a_job_does_not_succeed_if_a_file_that_a_task_wrote_has_gone_with_a_drai
     (project := tmp_path / "project").mkdir()
     done = attempt("submit", "--address", address, "--", "python", "-c", program, drained, project)
     assert done.returncode == 75 and f'{drained}, such as "result"' in done.stderr
+
+
+def test_a_job_that_is_stopped_while_its_losses_are_collected_does_not_succeed(tmp_path):
+    program = """if True:
+        import os, sys, treadle
+        treadle.init(runtime_env={"working_dir": sys.argv[1]})
+        treadle.get(treadle.remote(resources={"near": 1})(lambda: os.system("echo 1 > result")).remote())
+    """
+    (project := tmp_path / "project").mkdir()
+    with Fleet() as fleet:
+        [near], [silent] = fleet.start(resources="near=1"), fleet.start()
+        script = f'python -c "$0" {project}; kill -STOP {silent.pid}; echo paused; sleep 2.5'
+        with following("--name=job", "--address", near.address, "--", "sh", "-c", script, program) as client:
+            # The stop waits for the silent node too, and so arrives after the command's exit.
+            assert client.stdout.readline() == "paused\n"
+            attempt("stop", "job", "--address", near.address)
+            assert client.wait() in (75, 143)
 
 
 def test_a_relative_path_means_the_same_file_in_a_submitted_driver_and_its_tasks(tmp_path):

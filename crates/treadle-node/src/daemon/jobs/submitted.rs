@@ -301,13 +301,14 @@ impl Supervisor {
                 }
             }
         };
-        let interruption = *self.handle.interruption.borrow();
         let mut interrupted = self.handle.interruption.subscribe();
         tokio::select! {
             biased;
             _ = interrupted.wait_for(Option::is_some) => {}
             () = self.notice_losses_of_workers() => {}
         }
+        // A job whose losses were not all heard of must not succeed.
+        let interruption = *self.handle.interruption.borrow();
         let ending = match interruption {
             Some(state) => JobEnding::new((state == JobState::Lost).then_some(NODE_LEFT), None),
             None if exit_status != 0 => JobEnding::new(self.last_traceback().as_deref(), Some(exit_status)),
