@@ -5,7 +5,7 @@
 A submitted job's task wrote a file in its copy. The command exited while another node was silent, and the job was stopped during the wait for that node.
 It succeeded, although the file was deleted.
 
-Found by a tester, by reading.
+Found by a tester, by reading, and then shown.
 
 ## The cause
 
