@@ -56,11 +56,18 @@ impl Oracle {
                 })
             };
             // A node or a disk is given up on with all that it has, including what was stored there since it failed.
-            let are_gone = |it: &[Replica]| it.is_empty() || self.was_long(period, |time| is_out_of_reach(it, time));
+            let is_given_up_on = |all: &[Replica]| {
+                all.iter().any(|it| it.listed) && self.was_long(period, |time| is_out_of_reach(all, time))
+            };
+            // A value that has no replicas is in its owner's memory, and lasts as long as that process.
+            let holders_at = |time| match self.replicas(object, time) {
+                None if !self.was_alive(id.owner.into(), time) => Some(&[][..]),
+                replicas => replicas,
+            };
             let saved = self.moments(period).filter(|&time| self.was_saved(object.record, time));
-            let mut holders = Vec::from_iter(saved.map(|time| self.replicas(object, time).unwrap_or_default()));
+            let mut holders = Vec::from_iter(saved.filter_map(holders_at));
             holders.dedup();
-            holders.into_iter().any(are_gone)
+            holders.into_iter().any(|it| it.is_empty() || is_given_up_on(it))
         };
         // A piece that its owner has freed may stay in a store beside the pieces that are kept.
         let needs_a_freed_piece = |(&reader, it): (&RecordId, &Task)| {
@@ -97,7 +104,7 @@ impl Oracle {
         );
     }
 
-    /// Whether the task is a generator, and a worker that was running it was out of its owner's reach.
+    /// Whether the task is a generator, and a worker that was running it has long been out of its owner's reach.
     pub(super) fn had_a_silent_source(&self, id: RecordId, period: Period) -> bool {
         self.tasks.get(&id).filter(|task| task.template.returns == Returns::Stream).is_some_and(|task| {
             let is_silent = |time| {
@@ -106,7 +113,11 @@ impl Oracle {
                     self.is_silent(id.owner, run.worker, time) || !self.was_alive(run.worker.home.into(), time)
                 })
             };
-            task.template.kind == Kind::Function && !task.yielded.is_empty() && self.moments(period).any(is_silent)
+            let life = Period { from: task.submitted_at.earlier_by(GIVE_UP_AFTER), until: self.now };
+            task.template.kind == Kind::Function
+                && !task.yielded.is_empty()
+                && self.moments(period).any(is_silent)
+                && self.was_long(life, is_silent)
         })
     }
 
