@@ -359,6 +359,10 @@ impl Session {
         if reason == MoveReason::NodeLost && self.link.may_only_be_lossy(ctx.now) {
             candidates.retain(|member| ctx.health(member.id) != Health::GivenUp);
         }
+        // Another node may have been started at the address of one that has gone, and may be the only one within reach.
+        if self.link.is_broken() && candidates.iter().all(|member| member.id != ctx.node().id) {
+            candidates.push(ctx.node().clone());
+        }
         if !candidates.is_empty() {
             ctx.emit(Effect::Reattach(candidates, reason.isolation()));
         }

@@ -9,7 +9,7 @@ use crate::Set;
 use crate::owner::samples::{at_second, other_worker, sample_member, sample_node, sample_template};
 use crate::owner::types::Effect;
 use crate::protocol::ids::{Attempt, AttemptId};
-use crate::protocol::member::Health;
+use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{OwnerToNode, TaskSpec};
 use crate::protocol::task::{Kind, Template};
 use crate::protocol::timing::GIVE_UP_AFTER;
@@ -80,6 +80,16 @@ fn a_driver_whose_node_does_not_answer_asks_to_move_and_can_then_reach_nobody() 
     session.on_reattached(&mut ctx, sample_member(2, 1));
     assert_eq!([1, 3].map(|number| ctx.health(sample_node(number))), [Health::Suspect, Health::Healthy]);
     session.check_invariants(&ctx);
+}
+
+#[test]
+fn a_driver_whose_node_has_left_tries_its_address_last() {
+    let (mut ctx, mut session) = (Context::sample_driver(), Session::new(sample_member(1, 1)));
+    session.on_reattached(&mut ctx, sample_member(2, 1));
+    ctx.set_member(2, MemberStatus::Dead);
+    session.on_link_broken(&mut ctx);
+    let is_tried_last = |effect: &Effect| matches!(effect, Effect::Reattach(nodes, _) if nodes.last().is_some_and(|it| it.id == sample_node(2)));
+    assert!(ctx.take_output().0.iter().any(is_tried_last));
 }
 
 #[test]
