@@ -1,7 +1,11 @@
 //! Rewrites a part (a stored result or stripe) without its freed pieces, once those are a good share of the part.
+//!
+//! Parts are compacted file by file. A part's pieces are spread over all of its run, so reading one part reads most of the
+//! run, and its neighbours cost nothing only if they come straight afterwards.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::io_scheduler::IO_JOBS_AT_ONCE;
 use super::parts::{Part, PartId, PartTable, Place, Role};
@@ -20,10 +24,15 @@ const MOST_LOADED_BYTES: u64 = 32 << 20;
 #[derive(Debug, Default)]
 pub(super) struct Compactor {
     running: usize,
-    waiting: VecDeque<(AttemptId, LivePieces)>,
+    /// The parts to judge, by the file that each was in when it was asked for. No queue is empty.
+    waiting: BTreeMap<Option<FileId>, VecDeque<Request>>,
+    /// The file whose turn it is.
+    turn: Option<FileId>,
     /// The requests that met a transient error, each with when to try it again, soonest first.
-    backing_off: VecDeque<(Time, AttemptId, LivePieces)>,
+    backing_off: VecDeque<(Time, AttemptId, Arc<LivePieces>)>,
 }
+
+type Request = (AttemptId, PartId, Arc<LivePieces>);
 
 /// The pieces of an attempt's output to which some process still has a ref.
 #[derive(Clone, Debug)]
@@ -41,7 +50,7 @@ pub(super) struct Compaction {
     /// What the part will contain afterwards.
     contents: Contents,
     /// The live pieces of the whole output, which a retry needs in order to judge the output's other parts.
-    live: LivePieces,
+    live: Arc<LivePieces>,
     /// The spill file that is read and the spill file that is written. `None` stands for memory.
     from: Option<FileId>,
     to: Option<FileId>,
@@ -58,7 +67,7 @@ impl Compaction {
 
     /// Returns the compaction and the extents to keep, or `None` if compacting the part is neither required nor
     /// worthwhile.
-    fn plan(attempt_id: AttemptId, part: &Part, live: &LivePieces) -> Option<(Self, Vec<Extent>)> {
+    fn plan(attempt_id: AttemptId, part: &Part, live: &Arc<LivePieces>) -> Option<(Self, Vec<Extent>)> {
         let pieces: Vec<_> = live.indices.iter().flat_map(|indices| part.contents.within(indices.clone())).collect();
         let contents = Contents::packed(pieces.iter().map(|(index, range)| (*index, range.end - range.start)));
         let saves_a_fifth = contents.bytes() * 5 < part.contents.bytes() * 4;
@@ -70,20 +79,36 @@ impl Compaction {
 }
 
 impl Compactor {
-    pub fn request(&mut self, attempt_id: AttemptId, live: LivePieces) {
-        self.waiting.push_back((attempt_id, live));
+    pub fn request(&mut self, parts: &PartTable, attempt_id: AttemptId, live: Arc<LivePieces>) {
+        for part in parts.of(attempt_id) {
+            self.waiting.entry(part.file()).or_default().push_back((attempt_id, part.id, live.clone()));
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.running < IO_JOBS_AT_ONCE && !self.waiting.is_empty()
+    }
+
+    fn next_request(&mut self) -> Option<Request> {
+        self.turn = *self.waiting.range(self.turn..).chain(&self.waiting).next().filter(|_| self.has_work())?.0;
+        let queue = self.waiting.get_mut(&self.turn)?;
+        let request = queue.pop_front();
+        if queue.is_empty() {
+            self.waiting.remove(&self.turn);
+        }
+        request
     }
 
     /// Returns the I/O jobs to start now. A part that has no live pieces needs no I/O, and is removed here.
     pub fn start(&mut self, ctx: &mut Context, parts: &mut PartTable) -> Vec<(IoJob, Compaction)> {
         while let Some((_, attempt_id, live)) = self.backing_off.pop_front_if(|(at, ..)| *at <= ctx.now()) {
-            self.request(attempt_id, live);
+            self.request(parts, attempt_id, live);
         }
         let mut jobs = Vec::new();
         for _ in 0..BUDGET {
-            let Some((attempt_id, live)) = self.waiting.pop_front_if(|_| self.running < IO_JOBS_AT_ONCE) else { break };
-            let plans = parts.of(attempt_id).iter().filter_map(|part| Compaction::plan(attempt_id, part, &live));
-            for (mut compaction, extents) in plans.collect::<Vec<_>>() {
+            let Some((attempt_id, part, live)) = self.next_request() else { break };
+            let plan = parts.get(attempt_id, part).and_then(|part| Compaction::plan(attempt_id, part, &live));
+            if let Some((mut compaction, extents)) = plan {
                 if extents.is_empty() {
                     parts.remove_part(attempt_id, compaction.part);
                     continue;

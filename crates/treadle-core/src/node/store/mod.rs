@@ -175,7 +175,7 @@ impl Store {
     }
 
     pub fn compact(&mut self, attempt_id: AttemptId, live: LivePieces) {
-        self.compactor.request(attempt_id, live);
+        self.compactor.request(&self.parts, attempt_id, live.into());
         self.is_dirty = true;
     }
 
@@ -276,6 +276,7 @@ impl Store {
         for (job, compaction) in self.compactor.start(ctx, &mut self.parts) {
             self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Compaction(compaction.into()));
         }
+        self.is_dirty |= self.compactor.has_work();
         while let Some((reply_to, admission)) = self.spill_manager.next_admission(ctx, &mut self.parts, self.io.disk())
         {
             self.events.push_back(StoreEvent::AdmissionDecided { reply_to, admission });
@@ -535,6 +536,7 @@ impl Store {
                     self.doubt_part(ctx, compaction.attempt_id(), compaction.part());
                 }
                 self.compactor.on_ended(ctx, &mut self.parts, *compaction, result);
+                self.is_dirty = true;
             }
             IoPurpose::Reload(reload) => {
                 for (attempt_id, part) in self.repacker.on_loaded(&mut self.parts, reload, results) {

@@ -297,6 +297,28 @@ fn compaction_keeps_only_the_live_pieces() {
 }
 
 #[test]
+fn parts_are_compacted_file_by_file_whatever_the_order_of_the_requests() {
+    let mut fixture = Fixture::with_parts(0, Role::Primary, node(1));
+    let stripe = Segment::new((1..=8).map(|nth| nth * MIB / 32), vec![0; 1 << 18].into());
+    for attempt_id in (0..400).map(attempt) {
+        let (id, reply_to) = (StripeId { attempt_id, indices: 0..8 }, ReplyTo::Commit(attempt_id));
+        fixture.store.insert(&mut fixture.ctx, id, stripe.clone(), Role::Primary, reply_to);
+    }
+    let spills = fixture.make_room();
+    assert_eq!(spills.len(), 2);
+    fixture.finish(spills, Ok(Bytes::new()));
+    for serial in (0..20).flat_map(|nth| [nth, 60 + nth]) {
+        fixture.store.compact(attempt(serial), LivePieces { indices: iter::once(0..1).collect(), must_delete: false });
+    }
+    let file_of = |(_, job): &(_, IoJob)| {
+        let IoJob::Pack(extents) = job else { panic!("a small part is compacted into memory") };
+        let [Extent::Disk { file, .. }] = extents[..] else { panic!("its one live piece is on the disk") };
+        file
+    };
+    assert_eq!(Set::from_iter(fixture.make_room().iter().map(file_of)).len(), 1);
+}
+
+#[test]
 fn a_dead_workers_replicas_pass_to_its_driver_and_last_until_its_job_ends() {
     let mut fixture = Fixture::with_parts(0, Role::Primary, node(1));
     let (worker, job) = (OwnerId::worker(node(1), 1), JobId { driver: driver() });
