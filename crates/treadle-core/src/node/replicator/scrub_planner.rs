@@ -7,6 +7,7 @@
 //!   freed or has failed.
 //! - In the background, every replica that is older than [`SCRUB_FROM_AGE`] is verified about once in [`SCRUB_EVERY`],
 //!   at an average of no more than [`BACKGROUND_BYTES_PER_SECOND`]. A job whose objects are freed sooner pays nothing.
+//!   However slow its reads are, the background pass spends no more than a tenth of the time on them.
 //! - One batch of replicas is read at a time.
 //!
 //! The planner leaves it to the `scrubber` to list the replicas and to read them.
@@ -15,13 +16,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::BUDGET;
+use crate::node::event::FileId;
 use crate::node::store::{StripeId, StripeMap, StripeSet};
 use crate::protocol::ids::NodeId;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{SCRUB_EVERY, SCRUB_FROM_AGE};
 
 const BACKGROUND_BYTES_PER_SECOND: u64 = 8 << 20;
-/// A batch ends with the replica that takes it past this size.
+/// After a background batch, the pass rests this many times as long as the batch took.
+const REST_FACTOR: u32 = 9;
+/// A batch ends with the replica that takes it past this size, unless it is of one run.
 const BATCH_BYTES: u64 = 4 << 20;
 /// A smaller replica is charged this much, which bounds the number of replicas in a batch.
 const LEAST_CHARGE_BYTES: u64 = 8 << 10;
@@ -51,7 +55,16 @@ struct Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Batch {
     OfOldestRequest,
-    Background,
+    Background { started_at: Time },
+}
+
+/// Where a replica is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Medium {
+    Memory,
+    Disk,
+    /// It is in this file, and has several pieces, which may be spread over all of the file.
+    Run(FileId),
 }
 
 /// What reading one replica has shown.
@@ -99,23 +112,31 @@ impl ScrubPlanner {
     /// `None` for a replica that is no longer stored.
     ///
     /// A batch is all in memory or all on disk. Otherwise reading the memory would count as progress of a failing disk.
+    /// Reading one part of a run reads most of the run, so a batch that begins in a run takes that run's other parts too.
     pub fn start_batch(
         &mut self,
         now: Time,
         size_of: impl Fn(&StripeId) -> Option<u64>,
-        is_on_disk: impl Fn(&StripeId) -> bool,
+        medium_of: impl Fn(&StripeId) -> Medium,
     ) -> Vec<StripeId> {
         let (queue, batch) = match self.requests.front_mut() {
             _ if self.running.is_some() => return Vec::new(),
             Some(request) => (&mut request.unverified, Batch::OfOldestRequest),
-            None if now >= self.next_background_batch_at => (&mut self.background, Batch::Background),
+            None if now >= self.next_background_batch_at => {
+                (&mut self.background, Batch::Background { started_at: now })
+            }
             None => return Vec::new(),
         };
         let (mut replicas, mut bytes, mut taken) = (Vec::new(), 0, Vec::new());
-        for stripe in queue.iter() {
-            let is_placed_otherwise = |first| is_on_disk(first) != is_on_disk(&stripe);
-            if bytes >= BATCH_BYTES || taken.len() >= BUDGET || replicas.first().is_some_and(is_placed_otherwise) {
+        let first = queue.iter().next().map(|stripe| medium_of(&stripe));
+        let is_of_run = matches!(first, Some(Medium::Run(_)));
+        for stripe in queue.iter().take(BUDGET) {
+            let is_placed_otherwise = Some(medium_of(&stripe)) != first;
+            if !is_of_run && (bytes >= BATCH_BYTES || is_placed_otherwise) {
                 break;
+            }
+            if is_placed_otherwise {
+                continue;
             }
             if let Some(size) = size_of(&stripe) {
                 bytes += size.max(LEAST_CHARGE_BYTES);
@@ -124,7 +145,7 @@ impl ScrubPlanner {
             taken.push(stripe);
         }
         taken.iter().for_each(|stripe| _ = queue.remove(stripe));
-        if batch == Batch::Background {
+        if batch != Batch::OfOldestRequest {
             self.next_background_batch_at = now + time_to_read(bytes, BACKGROUND_BYTES_PER_SECOND);
         }
         self.running = (!replicas.is_empty()).then_some(batch);
@@ -133,6 +154,9 @@ impl ScrubPlanner {
 
     pub fn finish_batch(&mut self, now: Time, results: impl IntoIterator<Item = (StripeId, Verification)>) {
         let batch = self.running.take().expect("only a batch that was started finishes");
+        if let Batch::Background { started_at } = batch {
+            self.next_background_batch_at = self.next_background_batch_at.max(now + (now - started_at) * REST_FACTOR);
+        }
         for (stripe, verification) in results {
             match verification {
                 Verification::Intact => self.verified_at.insert(stripe, now),
@@ -178,10 +202,13 @@ mod tests {
 
     /// Runs one batch of replicas that are each as large as a batch may be, and returns how many it had.
     fn run_batch(planner: &mut ScrubPlanner, now: Time, verification: Verification) -> usize {
-        let batch = planner.start_batch(now, |_| Some(BATCH_BYTES), |_| false);
+        let batch = planner.start_batch(now, |_| Some(BATCH_BYTES), |_| Medium::Memory);
         let count = batch.len();
         if count > 0 {
-            assert_eq!((planner.start_batch(now, |_| Some(1), |_| false), planner.take_answer()), (Vec::new(), None));
+            assert_eq!(
+                (planner.start_batch(now, |_| Some(1), |_| Medium::Memory), planner.take_answer()),
+                (Vec::new(), None)
+            );
             planner.finish_batch(now, batch.into_iter().map(|stripe| (stripe, verification)));
         }
         count
@@ -213,7 +240,19 @@ mod tests {
     fn a_batch_does_not_mix_memory_with_disk() {
         let mut planner = ScrubPlanner::default();
         planner.request(holder(), stripes(5));
-        assert_eq!(planner.start_batch(START, |_| Some(1), |stripe| stripe.attempt_id.record.serial < 3).len(), 3);
+        let medium = |it: &StripeId| if it.attempt_id.record.serial < 3 { Medium::Disk } else { Medium::Memory };
+        assert_eq!(planner.start_batch(START, |_| Some(1), medium).len(), 3);
+    }
+
+    #[test]
+    fn a_batch_takes_a_whole_run_and_a_slow_one_is_followed_by_a_rest() {
+        let mut planner = ScrubPlanner::default();
+        planner.begin_background_pass(START, stripes(10), |_| true);
+        let medium = |it: &StripeId| Medium::Run(FileId(it.attempt_id.record.serial % 2));
+        let batch = planner.start_batch(START, |_| Some(BATCH_BYTES), medium);
+        assert!(batch.iter().map(|it| it.attempt_id.record.serial).eq([0, 2, 4, 6, 8]));
+        planner.finish_batch(START + Duration::from_secs(1), batch.into_iter().map(|it| (it, Verification::Intact)));
+        assert_eq!(planner.due_at(), Some(START + Duration::from_secs(10)));
     }
 
     #[test]

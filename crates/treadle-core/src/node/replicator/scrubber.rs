@@ -2,7 +2,7 @@
 //! the planner chooses, has it inspect those that fail, and answers the co-holders that asked.
 
 use super::replica_table::{ReplicaSet, ReplicaTable};
-use super::scrub_planner::{ScrubPlanner, Verification};
+use super::scrub_planner::{Medium, ScrubPlanner, Verification};
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
 use crate::node::event::{IoJob, IoResult};
@@ -53,7 +53,7 @@ impl Scrubber {
             Some(store.parts().sound_pieces(stripe).iter().map(|it| it.contents.bytes()).sum()).filter(|&it| it > 0)
         };
         let mut replicas = Vec::new();
-        for stripe in self.planner.start_batch(ctx.now(), size_of, |stripe| store.parts().is_on_disk(stripe)) {
+        for stripe in self.planner.start_batch(ctx.now(), size_of, |stripe| medium_of(store, stripe)) {
             let sound = store.parts().sound_pieces(&stripe);
             self.reading.push((stripe, sound.len()));
             replicas.extend(sound);
@@ -83,6 +83,12 @@ impl Scrubber {
         let loads = store.loads().filter(|load| matches!(load, LoadFor::Scrub)).count();
         assert_eq!(usize::from(!self.reading.is_empty()), loads, "a scrub waits for a load that is not running");
     }
+}
+
+fn medium_of(store: &Store, stripe: &StripeId) -> Medium {
+    let on_disk =
+        |part: &Part| part.file().map(|it| if part.contents.count() > 1 { Medium::Run(it) } else { Medium::Disk });
+    store.parts().parts_with(stripe).find_map(on_disk).unwrap_or(Medium::Memory)
 }
 
 fn stripes_where(table: &ReplicaTable, is_wanted: impl Fn(&ReplicaSet) -> bool) -> impl Iterator<Item = StripeId> {
