@@ -201,6 +201,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [queue-pool-and-lazy-refs](runs/queue-pool-and-lazy-refs.md) | A tester's attempts to break the queue's logs, the pool's snapshot and a wide call's refs. |
 | [carried-values](runs/carried-values.md) | Attacks on captured refs, large exceptions, the state that values keep and Dask's settings, and the time to pickle a result. |
 | [memory-disk-and-lineage-limits](runs/memory-disk-and-lineage-limits.md) | Attacks on the brake, the quarantine, kept arguments, the disk's reserve, shared spill files and runs. |
+| [spilled-runs-and-streamed-inputs](runs/spilled-runs-and-streamed-inputs.md) | Faults under spilled shuffles and long lists of inputs, and what upkeep reads from runs. |
 | [jobs-and-endings](runs/jobs-and-endings.md) | A tester's attempts to break submitted jobs, relative paths and the endings of actors. |
 | [against-ray](runs/against-ray.md) | Unusual programs that gave different answers on Treadle and on Ray. |
 
