@@ -33,6 +33,7 @@ def record(folder: Path, seed: int, options: argparse.Namespace) -> None:
         cluster.start()
         Nemesis(cluster, seed).run(options.seconds, options.only)
         cluster.stop_drivers()
+        cluster.check_job_history(cluster.nodes[0], 0)
 
 
 def run(options: argparse.Namespace) -> bool:

@@ -107,11 +107,15 @@ def submit(
     once: bool = False,
     timeout: float | None = None,
     host: str | None = None,
+    may_be_cut: bool = False,
 ) -> list[Named]:
-    """Submits one task with a result for each name. Unless the task is `pure`, each run gives different bytes."""
+    """Submits one task with a result for each name. Unless the task is `pure`, each run gives different bytes.
+
+    A task `may_be_cut` if its owner's lineage outgrows its budget. Its results must then have a further copy.
+    """
     given = [each.name for each in inputs]
     plan = {"names": names, "inputs": given, "pure": pure, "fails": fails, "array": array, "cpus": cpus}
-    recorder.note("declare", **plan, copies=copies, once=once, timeout=timeout)
+    recorder.note("declare", **plan, copies=copies + may_be_cut, once=once, timeout=timeout, may_be_cut=may_be_cut)
     options: dict[str, Any] = {"copies": 1} if copies == 1 else {}
     options |= ({"max_retries": 0} if once else {}) | ({"timeout": timeout} if timeout else {}) | pinned(host)
     task: Any = _produce.options(num_returns=len(names), num_cpus=cpus, scheduling_strategy="SPREAD", **options)

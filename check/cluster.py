@@ -192,7 +192,8 @@ class Cluster(contextlib.ExitStack):
             signal_all(psutil.wait_procs([jobs], timeout=_JOBS_S)[1], "kill")
         if listing := self._ask(machine, "jobs", "--all"):
             outcomes = {job["name"]: job["outcome"] for job in listing["jobs"]}
-            recorder.append(self.history, "nemesis", "listed", outcomes=outcomes)
+            repeats = {job["name"]: job["tasks"]["repeated"] for job in listing["jobs"] if job["tasks"]["repeated"]}
+            recorder.append(self.history, "nemesis", "listed", outcomes=outcomes, repeats=repeats)
         else:
             message = f"`treadle jobs` failed on {machine.name} at {time.time():.2f}"
             recorder.append(self.history, "nemesis", "surprise", message=message)

@@ -41,8 +41,9 @@ def had_one_copy(history: History, name: str, time: float) -> bool:
 
 
 def can_be_recomputed(history: History, name: str, time: float) -> bool:
-    """Whether the task is deterministic, and its owner or an heir lives."""
-    return bool(history.objects[name].get("pure")) and not history.is_ownerless(name, time)
+    """Whether the task is deterministic, is within its lineage's budget, and its owner or an heir lives."""
+    declared = history.objects[name]
+    return bool(declared.get("pure")) and not declared.get("may_be_cut") and not history.is_ownerless(name, time)
 
 
 def _may_move(history: History, name: str, fault: Fault, hosts: Set[str]) -> bool:

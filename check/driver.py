@@ -12,7 +12,7 @@ from functools import partial, update_wrapper
 from random import Random
 
 import treadle
-from check import client, ownership, recorder, results, settings, targeted_partition
+from check import client, ownership, queues, recorder, results, settings, sizes, targeted_partition
 from check.clock import now
 from check.flood import flood
 from check.rereads import Rereads
@@ -40,6 +40,7 @@ def drive(
     # About half of the jobs are idempotent, so that both ways of surviving a silence meet every fault.
     is_idempotent = zlib.crc32(name.encode()) % 2 == 1
     os.environ["TREADLE_IDEMPOTENT"] = str(int(is_idempotent))
+    os.environ["TREADLE_JOB_NAME"] = name
     treadle.init(address=address)
     recorder.note("hello", job=name, idempotent=is_idempotent, floods=floods, cpus=client.cpus_by_host(), via=via)
     rows = [[flood]] if floods else [[_targeted_workload(target_host)]] if target_host else _rows(via, basic)
@@ -79,6 +80,10 @@ def _rows(via: str | None, basic: bool) -> Sequence[Sequence[_Workload]]:
         rows += [[ownership.kept_refs], [ownership.idle_owners], [ownership.replaced_owners]]
         rows += [[results.varying_stream], [results.files]]
         rows += [[results.ended_stream, settings.environments, settings.placement]]
+        rows += [[queues.shared_queue], [sizes.broadcast]]
+    # These fill the disks and the history, so only one driver runs them.
+    if not basic and recorder.host() == min(hosts):
+        rows += [[ownership.cut_lineage], [sizes.wide_task], [sizes.spilled_shuffle], [sizes.bulk_inputs]]
     # These workloads need large or many workers, so only the driver with no node of its own runs them.
     if not basic and recorder.host() not in hosts:
         rows += [[results.table], [results.dask_files], [settings.children]]

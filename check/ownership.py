@@ -15,7 +15,7 @@ from typing import Any
 
 import treadle
 from check import client, recorder, remotes
-from check.client import SMALL, STORED, Named, PlannedError
+from check.client import LARGE, SMALL, STORED, Named, PlannedError
 from check.remotes import Handle
 from check.workloads import STOPPING, after_a_rest, read_each, revisit
 
@@ -76,6 +76,31 @@ def replaced_owners(name: str, _rng: Random) -> None:
     revisit(begin, every_s=2, after_s=_KEPT_S)
 
 
+def cut_lineage(name: str, _rng: Random) -> None:
+    """Keeps only copies whose tasks read dropped puts. Each must be computed again, or have got a further copy.
+
+    A budget is a process's own, so an actor submits these tasks, and no other workload's lineage is cut.
+    """
+    keeper = _Keeper.remote()  # type: ignore[attr-defined]
+    owner = Handle.create(f"{name}/actor", restarts=True, retries=True)
+
+    def begin(turn: int) -> Callable[[], None]:
+        key = f"{name}/{turn}"
+        client.get([owner.run(_pass_on_a_chain, f"{key}/call", key, keeper)])
+        return lambda: _await(keeper.read.remote(key))
+
+    revisit(begin, every_s=0.7, after_s=_KEPT_S)
+
+
+def _pass_on_a_chain(name: str, keeper: Any) -> None:
+    mine = f"{name}/{recorder.unique()}"
+    link: list[Named] = []
+    for index in range(2):
+        dropped = client.put(f"{mine}/put{index}", LARGE)
+        link = client.submit([f"{mine}/link{index}"], STORED, link + dropped, copies=1, may_be_cut=True)
+    _await(keeper.keep.remote(name, client.wait(link, 1)))
+
+
 def long_calls(name: str, _rng: Random) -> None:
     """Waits for one long call after another, so that the nemesis can kill an actor that its driver is waiting for."""
     actor = Handle.create(name, restarts=False, retries=False)
@@ -87,8 +112,10 @@ def long_calls(name: str, _rng: Random) -> None:
 def large_reads(name: str, _rng: Random) -> None:
     """Reads a large value again and again, so that on a slow link the news of a loss has something to queue behind."""
     objects = client.submit([name], _LARGE_READ_BYTES)
+    # It keeps to one value through errors too. `Rereads` holds each that is lost, and hundreds would fill the disks.
     for _ in range(30):
-        if not client.get(objects) or STOPPING.wait(1):
+        client.get(objects)
+        if STOPPING.wait(1):
             return
 
 

@@ -1,6 +1,6 @@
 """The rules of PROMISES.md for how tasks run and end, and for the values that readers keep."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
 
@@ -97,6 +97,18 @@ def _may_cause_a_repeat(fault: Fault, start: float, end: float) -> bool:
     return is_fatal or (fault.kind != "clock" and min(fault.end, end) - fault.start > PAUSE_S + SKEW_S)
 
 
+def repeats_are_counted(history: History) -> Findings:
+    """A job that has succeeded is listed with at least as many repeats as its driver's tasks were seen to have."""
+    seen: Counter[str] = Counter()
+    for name, runs in _runs_of_tasks(history):
+        if process_of(history.objects[name]) == history.driver_of(name):
+            seen[name.partition("/")[0]] += len(runs[1:])
+    for listing in history.events["listed"][-1:]:
+        for job, count in seen.items():
+            if listing["outcomes"].get(job) == "succeeded" and (listed := listing["repeats"].get(job, 0)) < count:
+                yield f"{job} was listed with {listed} repeats at {listing['time']:.2f}, but had {count}"
+
+
 def superseded_attempts_stop(history: History) -> Findings:
     """An attempt that has lost to another makes nothing once every fault has healed."""
     for name, runs in _runs_of_tasks(history):
@@ -176,6 +188,7 @@ WORK_RULES: list[Callable[[History], Findings]] = [
     actors_outlast_partitions,
     tasks_run_once,
     repeats_have_a_cause,
+    repeats_are_counted,
     superseded_attempts_stop,
     cpus_are_a_limit,
     submissions_return,

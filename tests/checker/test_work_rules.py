@@ -115,6 +115,17 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         [declare("job/y"), Y_MADE, fault("damage", 2, 3, "n0"), fault("kill", 35, 36, "n1"), *lost("job/y", 95)],
         lost("job/y", 31),
     ),
+    "a result whose lineage was cut is lost with one machine": (
+        rules.no_needless_error,
+        [
+            declare("job/y", pure=True, may_be_cut=True, copies=2),
+            Y_MADE,
+            fault("kill", 2, 3, "n0"),
+            fault("kill", 60, 61, "n1", "n2"),
+            *lost("job/y", 80),
+        ],
+        lost("job/y", 31),
+    ),
     "a stalled disk has its node given up on": (
         rules.healthy_nodes_stay,
         [fault("stall", 2, 16, "n1")],
@@ -130,6 +141,11 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         work_rules.repeats_have_a_cause,
         [run_of_x(2, "n1"), fault("freeze", 3, 30, "n1")],
         [run_of_x(6, "n2")],
+    ),
+    "a repeat is not counted": (
+        work_rules.repeats_are_counted,
+        [run_of_x(2, "n1"), run_of_x(18, "n2"), event("listed", 50, outcomes={"job": "succeeded"}, repeats={"job": 1})],
+        [run_of_x(39, "n0")],
     ),
     "an attempt that has lost runs on": (
         work_rules.superseded_attempts_stop,
