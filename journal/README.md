@@ -162,6 +162,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [strict-simulator](strict-simulator.md) | The simulator judges an error by what really happened. | The old core fails 618 of 5,000 seeds, and the new one 3. |
 | [strict-check](strict-check.md) | The black-box check allows only the promised exceptions. | One loose excuse had been used 468 times in a run that passed. |
 | [unlisted-excuses](unlisted-excuses.md) | Every excuse that the promises do not list is removed. | Six of them had hidden bugs. |
+| [ci-side-by-side](ci-side-by-side.md) | CI's stages share the machine under one lock, and cost is checked by counts. | The Python tests passed with 28 at once, in 6.6 minutes. |
 
 ## The code
 
@@ -205,6 +206,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [spilled-runs-and-streamed-inputs](runs/spilled-runs-and-streamed-inputs.md) | Faults under spilled shuffles and long lists of inputs, and what upkeep reads from runs. |
 | [jobs-and-endings](runs/jobs-and-endings.md) | A tester's attempts to break submitted jobs, relative paths and the endings of actors. |
 | [against-ray](runs/against-ray.md) | Unusual programs that gave different answers on Treadle and on Ray. |
+| [store-baselines](runs/store-baselines.md) | Out-of-core shuffles, the main job and everyday operations against 0.1.0, on a quiet machine. |
 
 ## Words that the entries use
 
