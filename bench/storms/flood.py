@@ -35,6 +35,7 @@ import treadle
 from treadle import _native
 
 GIVE_UP_AFTER_S = 15
+RECOVERED_AFTER_S = 5
 
 
 @treadle.remote
@@ -138,6 +139,18 @@ def await_subscriptions(node: dict, count: int) -> None:
     until(lambda: total([node], "treadle_subscriptions") >= count, f"every wait at {node['Address']} is subscribed")
 
 
+def await_thawed(wait: treadle.ObjectRef, was_given_up_on: bool) -> None:
+    """An actor that was given up on may be unreachable after its thaw, but only for the promised time."""
+    recovered_at = time.monotonic() + RECOVERED_AFTER_S
+    while True:
+        try:
+            return treadle.get(wait, timeout=TIMEOUT_S)
+        except treadle.exceptions.ActorUnreachableError:
+            if not was_given_up_on or time.monotonic() > recovered_at:
+                raise
+            time.sleep(0.1)
+
+
 def storm(args, report: Report) -> None:
     # The last node has the frozen waiter and nothing else of note, so that it can be frozen whole.
     *nodes, last = living_nodes()
@@ -176,7 +189,7 @@ def storm(args, report: Report) -> None:
     finally:
         signal_frozen(signal.SIGCONT)
     down_for_long = time.monotonic() - released > GIVE_UP_AFTER_S - 1
-    treadle.get(waits[-1], timeout=TIMEOUT_S)
+    await_thawed(waits[-1], down_for_long)
     after = get([owner.figures.remote() for owner in owners])
     small_gets.stop(report)
     heartbeats.stop(report, node_is_down=args.freeze_node, may_give_up=down_for_long)
@@ -198,7 +211,10 @@ def main() -> None:
     options.add_argument("--fail", action="store_true", help="release the tasks by failing their input")
     options.add_argument("--first-way", type=int, default=0, help="the first waiter's way: wait is 0, get is 1...")
     options.add_argument("--freeze-node", action="store_true", help="freeze that waiter's node, on this machine")
+    options.add_argument("--idempotent", action="store_true", help="do not wait 15 s for a frozen node's tasks")
     args = options.parse_args()
+    if args.idempotent:
+        os.environ["TREADLE_IDEMPOTENT"] = "1"
     if args.freeze_node and args.address:
         options.error("--freeze-node needs a cluster of its own")
     with joined(args):

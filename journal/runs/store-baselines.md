@@ -42,3 +42,24 @@ Release builds of d757a03a and of 92827788, which has the cures for lost data an
 
 The first run of all paid for the machine's fresh memory. In `micro.py` each new median is inside the old range, or above it. The furthest
 below the old median is that of task round trips, at 5,864 a second against 6,888.
+
+## With the new store
+
+Release builds of d757a03a and of ac44db1b, on another such machine, whose host kept each run waiting for 14 to 40 core-seconds.
+
+| | 0.1.0 | ac44db1b |
+|---|---|---|
+| The main job, embedded, seconds | 2.34, 2.32, 2.30 | 2.31, 2.41, 2.97 |
+| On 32 nodes: the first job | 5.73, 3.44, 3.92 | 3.35, 3.74, 3.50 |
+| The second | 2.97, 2.94, 2.84 | 2.71, 3.10, 2.98 |
+| Arrow, 1,000 squared | 3.42, 3.23, 3.08 | 3.12, 3.37, 3.26 |
+| pandas, 500 squared | 4.19, 4.13, 4.79 | 4.39, 4.26, 4.04 |
+| **Tasks from one driver,** thousands a second | 249, 246, 229 | 223, 169, 209 |
+| **Hops of a chain** | 6.7, 6.4, 6.7 | 5.8, 4.0, 5.8 |
+| **Waits, one at a time** | 15.2, 15.6, 15.3 | 13.2, 14.3, 14.3 |
+
+The last three are slower beyond their ranges, and the other rates of `micro.py` overlap. They were not slower at 92827788. We suspect the `getcwd` that each `.remote()` now
+makes, so that a task starts in its caller's folder, but have not measured that by itself.
+
+At ac44db1b, `shuffle.py --size 10000 --reduces 200 --mean-bytes 10240` ran once, on four machines of 3.5 GiB under `bench/out_of_core/rig.py`. It was right, in 53.7 s,
+and no worker was killed. Its 20.5 GB were pushed once. The disks wrote 38.3 GB and read 17.5 GB, in reads of 448 KiB.

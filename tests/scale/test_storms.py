@@ -29,6 +29,7 @@ LONG = 40_000
     [
         "flood --nodes 3 --tasks 20000 --waiters 8 --hold 0.5",
         "flood --nodes 3 --tasks 20000 --waiters 8 --hold 0.5 --owners 3 --fail",
+        "flood --nodes 3 --tasks 2000 --waiters 4 --hold 0 --freeze-node --idempotent",
         "flood --nodes 3 --tasks 2000 --waiters 4 --hold 0 --freeze-node",
         "fan_out --nodes 3 --tasks 1000 --submitters 4 --kib 4 2048",
         "node_death --nodes 2 --tasks 5000",
