@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::Map;
+use crate::node::run_layout::RunRow;
 use crate::protocol::frame::{Frame, Lane};
 use crate::protocol::ids::RecordId;
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
@@ -229,13 +230,21 @@ pub struct FileId(pub u64);
 #[derive(Debug)]
 pub enum IoJob {
     /// Writes a new file that holds the extents back to back. It gives one empty result. A failure leaves no file.
-    Spill { file: FileId, extents: Vec<Extent>, caching: Caching },
+    Spill { file: FileId, extents: Vec<Extent> },
+    /// Works like `Spill`, but writes a run: see [`RunLayout`](super::RunLayout). Each row comes with its data.
+    SpillRun { file: FileId, rows: Vec<RunRow>, data: Vec<Bytes> },
     /// Gives one result for each extent.
     Load(Vec<Extent>),
     /// Gives one result: a new buffer that holds the extents back to back.
     Pack(Vec<Extent>),
     /// Gives one result for each replica, which is what [`StoredPieces::verify`] returns.
     Verify(Vec<StoredPieces>),
+}
+
+impl IoJob {
+    pub fn is_write(&self) -> bool {
+        matches!(self, Self::Spill { .. } | Self::SpillRun { .. })
+    }
 }
 
 /// Pieces of one record that lie back to back in the store.
@@ -265,13 +274,6 @@ impl StoredPieces {
         }
         Ok(Bytes::new())
     }
-}
-
-/// Says which bytes of a new file are worth keeping in the kernel's page cache. It affects only speed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Caching {
-    All,
-    Only(Range<u64>),
 }
 
 #[derive(Clone, Debug)]

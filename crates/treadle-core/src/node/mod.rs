@@ -34,6 +34,7 @@ mod memory_gauge;
 mod reader;
 mod replicator;
 mod router;
+mod run_layout;
 mod schedule;
 mod sharing;
 mod store;
@@ -47,7 +48,7 @@ use self::cluster::Cluster;
 use self::context::Context;
 use self::drain::Drain;
 pub use self::event::{
-    Caching, Effect, Event, Extent, FileId, IoError, IoJob, IoJobId, IoResult, JobEvent, JobRecordCopies, MemorySample,
+    Effect, Event, Extent, FileId, IoError, IoJob, IoJobId, IoResult, JobEvent, JobRecordCopies, MemorySample,
 };
 use self::executor::Executor;
 pub use self::incident::Incident;
@@ -55,6 +56,7 @@ use self::invitations::Invitations;
 use self::reader::Reader;
 use self::replicator::Replicator;
 use self::router::Router;
+pub use self::run_layout::{RunLayout, RunRow};
 use self::schedule::Ticker;
 use self::sharing::Sharing;
 use self::store::Store;

@@ -108,7 +108,13 @@ impl Contents {
         }
     }
 
-    fn entry(&self, rank: usize) -> (u32, Range<u64>) {
+    /// Returns how many of the pieces end at or before this offset, which is the rank of the piece that has that byte.
+    pub(crate) fn rank_at(&self, offset: u64) -> usize {
+        self.ends.partition_point(|&end| end <= offset)
+    }
+
+    /// Returns the index and the byte range of the piece that has `rank` others before it.
+    pub(crate) fn entry(&self, rank: usize) -> (u32, Range<u64>) {
         let index = match &self.indices {
             Indices::From(first) => first + rank as u32,
             Indices::Listed(indices) => indices[rank],

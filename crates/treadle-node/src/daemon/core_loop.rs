@@ -71,7 +71,12 @@ impl CoreLoop {
             node.look_for_cluster();
         }
         let core_loop = Self {
-            io_pool: IoPool::new(&config.spill, config.spill_limit_bytes, context.inbox.clone())?,
+            io_pool: IoPool::new(
+                &config.spill,
+                config.spill_limit_bytes,
+                context.member.store_bytes,
+                context.inbox.clone(),
+            )?,
             node,
             peers: Peers::new(context.clone()),
             owners: Owners::new(context.inbox.clone()),

@@ -1,8 +1,11 @@
 //! Performs the store's blocking I/O jobs in the spill folder. The files are never synced, because a restarted node
 //! never reads the files of an earlier run.
+//!
+//! A plain file goes through the kernel's page cache. A run bypasses it, and is read in bands.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -10,11 +13,12 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use treadle_core::Map;
-use treadle_core::node::{Caching, Extent, FileId, IoError, IoJob, IoResult};
+use treadle_core::node::{Extent, FileId, IoError, IoJob, IoResult, RunLayout, RunRow};
 use treadle_core::protocol::timing::DISK_SUSPECT_AFTER;
 use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 use treadle_net::memory::Buffer;
 
+use super::band_cache::BandCache;
 use super::direct_io;
 use super::spill_quota::SpillQuota;
 
@@ -23,6 +27,7 @@ const MOST_OPEN_FILES: usize = 256;
 /// not know on which of its files a load hangs.
 const HUNG_READS_FOR_EACH_FILE: usize = 4;
 const LOAD_TOGETHER_BYTES: usize = 256 << 10;
+const PREPARE_FROM_BYTES: usize = 16 << 10;
 const WRITE_TOGETHER_BYTES: usize = 32 << 10;
 /// Long reads and writes are made in steps of this size, so that their progress can be seen.
 const STEP_BYTES: usize = 512 << 10;
@@ -35,6 +40,20 @@ pub struct Disk {
     open: Mutex<Map<FileId, OpenFile>>,
     /// The file of each read that is under way, and when that read began.
     reads: Mutex<Vec<(FileId, Instant)>>,
+    runs: Mutex<Map<FileId, Arc<Run>>>,
+    bands: BandCache,
+}
+
+struct Run {
+    layout: RunLayout,
+    size: u64,
+    is_direct: bool,
+}
+
+/// A range of a run's file, and where in a buffer it is wanted.
+struct Span {
+    range: Range<u64>,
+    to: usize,
 }
 
 #[derive(Clone)]
@@ -45,7 +64,7 @@ struct OpenFile {
 }
 
 impl Disk {
-    pub fn wiped(folder: &Path, limit: Option<u64>) -> io::Result<Self> {
+    pub fn wiped(folder: &Path, limit: Option<u64>, band_bytes: u64) -> io::Result<Self> {
         if folder.try_exists()? {
             fs::remove_dir_all(folder)?;
         }
@@ -55,23 +74,26 @@ impl Disk {
             quota: SpillQuota::new(limit),
             open: Mutex::default(),
             reads: Mutex::default(),
+            runs: Mutex::default(),
+            bands: BandCache::new(band_bytes),
         })
+    }
+
+    pub fn expire_bands(&self) {
+        self.bands.expire(Instant::now());
     }
 
     /// Performs the job, and calls `on_progress` after each step that it reads or writes.
     pub fn perform(&self, job: IoJob, on_progress: &dyn Fn()) -> Vec<IoResult> {
         match job {
-            IoJob::Spill { file, extents, caching } => {
-                let size = extents.iter().map(Extent::bytes).sum();
-                let written = self.quota.spend(&self.folder, (file, size), || match (&extents[..], caching) {
-                    ([Extent::Memory(bytes)], Caching::Only(cached)) => {
-                        direct_io::write(&self.path(file), bytes, cached, STEP_BYTES, on_progress).map_err(failed_write)
-                    }
-                    _ => self.write(file, &extents, on_progress),
-                });
-                vec![written.map(|()| Bytes::new()).inspect_err(|_| self.delete(file))]
+            IoJob::Spill { file, extents } => {
+                self.spill(file, extents.iter().map(Extent::bytes).sum(), || self.write(file, &extents, on_progress))
             }
-            IoJob::Load(extents) => runs(&extents).flat_map(|run| self.load_together(run, on_progress)).collect(),
+            IoJob::SpillRun { file, rows, data } => {
+                let size = data.iter().map(|it| it.len() as u64).sum();
+                self.spill(file, size, || self.write_run((file, size), &rows, &data, on_progress))
+            }
+            IoJob::Load(extents) => groups(&extents).flat_map(|it| self.load_together(it, on_progress)).collect(),
             IoJob::Pack(extents) => vec![self.pack(extents, on_progress)],
             IoJob::Verify(replicas) => {
                 let read = |extent| match extent {
@@ -81,6 +103,25 @@ impl Disk {
                 replicas.iter().map(|replica| replica.verify(read)).collect()
             }
         }
+    }
+
+    fn spill(&self, file: FileId, size: u64, write: impl FnOnce() -> Result<(), IoError>) -> Vec<IoResult> {
+        let written = self.quota.spend(&self.folder, (file, size), write);
+        vec![written.map(|()| Bytes::new()).inspect_err(|_| self.delete(file))]
+    }
+
+    fn write_run(
+        &self,
+        (file, size): (FileId, u64),
+        rows: &[RunRow],
+        data: &[Bytes],
+        on_progress: &dyn Fn(),
+    ) -> Result<(), IoError> {
+        let (layout, order) = RunLayout::new(rows);
+        let pieces = order.map(|(row, range)| &data[row][range.start as usize..range.end as usize]);
+        let is_direct = direct_io::write(&self.path(file), pieces, on_progress).map_err(failed_write)?;
+        self.runs().insert(file, Arc::new(Run { layout, size, is_direct }));
+        Ok(())
     }
 
     fn write(&self, file: FileId, extents: &[Extent], on_progress: &dyn Fn()) -> Result<(), IoError> {
@@ -113,26 +154,81 @@ impl Disk {
         let total = extents.iter().map(length).sum();
         let has_large = extents.iter().any(|extent| length(extent) >= SHARE_FROM_BYTES);
         let mut buffer = if has_large { Buffer::shared(total) } else { Buffer::private(total) }.map_err(transient)?;
-        let mut filled = 0;
+        // The pieces in runs are read last, file by file, since neighbours in a file need not be neighbours here.
+        let (mut filled, mut in_runs) = (0, Map::<FileId, Option<(Arc<Run>, Vec<Span>)>>::default());
         for extent in extents {
+            if let Extent::Disk { file, range } = &extent
+                && let Some((run, spans)) =
+                    in_runs.entry(*file).or_insert_with(|| Some((self.run_in(*file)?, Vec::new())))
+            {
+                for range in run.layout.locate(range.clone()) {
+                    let to = filled;
+                    filled += (range.end - range.start) as usize;
+                    spans.push(Span { range, to });
+                }
+                continue;
+            }
             for step in steps(&extent) {
                 let place = filled..filled + length(&step);
                 filled = place.end;
-                buffer.prepare(place.clone());
-                match step {
-                    Extent::Memory(bytes) => buffer[place.clone()].copy_from_slice(&bytes),
-                    Extent::Disk { file, range } => self.read(file, range.start, &mut buffer[place.clone()])?,
-                }
-                if total > MOST_MAPPED_BYTES {
-                    buffer.unmap_filled(place);
-                }
-                on_progress();
+                fill(&mut buffer, place, on_progress, |into| match step {
+                    Extent::Memory(bytes) => Ok(into.copy_from_slice(&bytes)),
+                    Extent::Disk { file, range } => self.read(file, |open| open.read_exact_at(into, range.start)),
+                })?;
             }
+        }
+        for (file, (run, spans)) in in_runs.into_iter().filter_map(|(file, run)| Some((file, run?))) {
+            self.read_run(file, &run, spans, &mut buffer, on_progress)?;
         }
         Ok(buffer.freeze())
     }
 
-    fn read(&self, file: FileId, offset: u64, into: &mut [u8]) -> Result<(), IoError> {
+    fn read_run(
+        &self,
+        file: FileId,
+        run: &Run,
+        mut spans: Vec<Span>,
+        buffer: &mut Buffer,
+        on_progress: &dyn Fn(),
+    ) -> Result<(), IoError> {
+        spans.sort_unstable_by_key(|span| span.range.start);
+        let (mut spans, run_count) = (&mut spans[..], self.runs().len());
+        while let [first, ..] = spans {
+            let start = first.range.start;
+            let is_joined = |one: &Span, next: &Span| {
+                one.range.end == next.range.start && one.range.end < start + STEP_BYTES as u64
+            };
+            let end = spans.chunk_by(is_joined).next().and_then(<[_]>::last).map_or(start, |last| last.range.end);
+            let band = self.bands.band((file, run.size), start..end, run_count);
+            let loaded = self
+                .read(file, |open| Ok(band.get_or_load(|| direct_io::read(open, band.range.clone()).ok()).cloned()))?;
+            // An error must count only against the pieces that have it, so they are read again without their band.
+            let (held, bytes) = match loaded {
+                Some(bytes) => (band.range.clone(), bytes),
+                None => {
+                    self.bands.note_taken(&band, band.range.end - band.range.start);
+                    let exact = start..end.min(band.range.end);
+                    (exact.clone(), self.read(file, |open| direct_io::read(open, exact))?)
+                }
+            };
+            let mut taken = 0;
+            while let [Span { range, to }, ..] = spans
+                && held.contains(&range.start)
+            {
+                let from = &bytes[(range.start - held.start) as usize..(range.end.min(held.end) - held.start) as usize];
+                fill(buffer, *to..*to + from.len(), on_progress, |into| Ok(into.copy_from_slice(from)))?;
+                (range.start, *to, taken) =
+                    (range.start + from.len() as u64, *to + from.len(), taken + from.len() as u64);
+                if range.is_empty() {
+                    spans = &mut spans[1..];
+                }
+            }
+            self.bands.note_taken(&band, taken);
+        }
+        Ok(())
+    }
+
+    fn read<T>(&self, file: FileId, read: impl FnOnce(&File) -> io::Result<T>) -> Result<T, IoError> {
         let (now, mut reads) = (Instant::now(), self.reads());
         let hung = reads.iter().filter(|&&(other, began_at)| other == file && now - began_at >= DISK_SUSPECT_AFTER);
         if hung.count() >= HUNG_READS_FOR_EACH_FILE {
@@ -140,7 +236,7 @@ impl Disk {
         }
         reads.push((file, now));
         drop(reads);
-        let result = self.open(file).and_then(|open| open.read_exact_at(into, offset));
+        let result = self.open(file).and_then(|open| read(&open));
         self.reads().extract_if(.., |read| *read == (file, now)).next();
         result.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
@@ -155,7 +251,7 @@ impl Disk {
         if let Some(open) = self.open_files().get(&file) {
             return Ok(open.file.clone());
         }
-        let opened = Arc::new(File::open(self.path(file))?);
+        let opened = Arc::new(direct_io::open(&self.path(file), self.run_in(file).is_some_and(|run| run.is_direct))?);
         self.keep_open(file, opened.clone());
         // If the file was deleted meanwhile, nothing else would close it, and its blocks would stay allocated.
         if opened.metadata()?.nlink() == 0 {
@@ -197,11 +293,20 @@ impl Disk {
         // A file that cannot be removed now is removed with the folder when the node exits.
         let _ = fs::remove_file(self.path(file));
         self.quota.release(file);
+        let _freed_with_the_rest_unlocked = self.runs().remove(&file);
         let _closed_with_the_rest_unlocked = self.open_files().remove(&file);
     }
 
     fn open_files(&self) -> MutexGuard<'_, Map<FileId, OpenFile>> {
         self.open.lock().expect("a panic ends the process")
+    }
+
+    fn runs(&self) -> MutexGuard<'_, Map<FileId, Arc<Run>>> {
+        self.runs.lock().expect("a panic ends the process")
+    }
+
+    fn run_in(&self, file: FileId) -> Option<Arc<Run>> {
+        self.runs().get(&file).cloned()
     }
 
     fn reads(&self) -> MutexGuard<'_, Vec<(FileId, Instant)>> {
@@ -213,9 +318,29 @@ impl Disk {
     }
 }
 
+/// Has `write` fill a range of a buffer.
+fn fill(
+    buffer: &mut Buffer,
+    place: Range<usize>,
+    on_progress: &dyn Fn(),
+    write: impl FnOnce(&mut [u8]) -> Result<(), IoError>,
+) -> Result<(), IoError> {
+    // Either call costs more than the pages of a small piece do.
+    let is_large = place.len() >= PREPARE_FROM_BYTES;
+    if is_large {
+        buffer.prepare(place.clone());
+    }
+    write(&mut buffer[place.clone()])?;
+    if is_large && buffer.len() > MOST_MAPPED_BYTES {
+        buffer.unmap_filled(place);
+    }
+    on_progress();
+    Ok(())
+}
+
 /// Groups neighbouring extents that may share a buffer. Each group is small, because a reader of any one extent keeps
 /// the whole buffer alive.
-fn runs(extents: &[Extent]) -> impl Iterator<Item = &[Extent]> {
+fn groups(extents: &[Extent]) -> impl Iterator<Item = &[Extent]> {
     let mut before_last = 0;
     extents.chunk_by(move |last, next| {
         let so_far = before_last + length(last);
@@ -267,16 +392,13 @@ mod tests {
     }
 
     fn spill(disk: &Disk, file: FileId, text: &'static str) {
-        assert_eq!(
-            disk.run(IoJob::Spill { file, extents: vec![Extent::Memory(text.into())], caching: Caching::All }),
-            [Ok(Bytes::new())]
-        );
+        assert_eq!(disk.run(IoJob::Spill { file, extents: vec![Extent::Memory(text.into())] }), [Ok(Bytes::new())]);
     }
 
     #[test]
     fn what_was_spilled_is_read_back_until_it_is_deleted() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None).unwrap();
+        let disk = Disk::wiped(folder.path(), None, 8 << 20).unwrap();
         let file = FileId(7);
         let on_disk = |range| Extent::Disk { file, range };
         spill(&disk, file, "warp and weft");
@@ -293,7 +415,7 @@ mod tests {
     #[test]
     fn an_open_file_that_someone_else_has_deleted_or_moved_stays_readable_however_many_others_are_opened() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None).unwrap();
+        let disk = Disk::wiped(folder.path(), None, 8 << 20).unwrap();
         let read = |file| disk.run(IoJob::Pack(vec![Extent::Disk { file, range: 0..4 }]));
         let files = Vec::from_iter((0..3 * MOST_OPEN_FILES as u64).map(FileId));
         let (deleted, others) = files.split_at(MOST_OPEN_FILES / 4);
@@ -309,7 +431,7 @@ mod tests {
     #[test]
     fn an_error_other_than_a_missing_or_short_file_is_transient() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None).unwrap();
+        let disk = Disk::wiped(folder.path(), None, 8 << 20).unwrap();
         let file = FileId(7);
         fs::create_dir(disk.path(file)).unwrap();
         assert_eq!(disk.run(IoJob::Load(vec![Extent::Disk { file, range: 0..1 }])), [Err(IoError::Transient)]);
@@ -318,7 +440,7 @@ mod tests {
     #[test]
     fn an_extent_that_cannot_be_read_does_not_fail_those_that_are_loaded_with_it() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None).unwrap();
+        let disk = Disk::wiped(folder.path(), None, 8 << 20).unwrap();
         let (bad, good) = (FileId(7), FileId(8));
         fs::create_dir(disk.path(bad)).unwrap();
         spill(&disk, good, "weft");
@@ -329,7 +451,7 @@ mod tests {
     #[test]
     fn a_file_that_is_deleted_as_it_is_read_does_not_stay_open() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None).unwrap();
+        let disk = Disk::wiped(folder.path(), None, 8 << 20).unwrap();
         let together = Barrier::new(2);
         for file in (0..2000).map(FileId) {
             spill(&disk, file, "weft");
@@ -346,9 +468,10 @@ mod tests {
     fn files_of_an_earlier_run_are_never_read() {
         let folder = tempfile::tempdir().unwrap();
         let file = FileId(0);
-        spill(&Disk::wiped(folder.path(), None).unwrap(), file, "old");
-        let loaded =
-            Disk::wiped(folder.path(), None).unwrap().run(IoJob::Load(vec![Extent::Disk { file, range: 0..3 }]));
+        spill(&Disk::wiped(folder.path(), None, 8 << 20).unwrap(), file, "old");
+        let loaded = Disk::wiped(folder.path(), None, 8 << 20)
+            .unwrap()
+            .run(IoJob::Load(vec![Extent::Disk { file, range: 0..3 }]));
         assert_eq!(loaded, [Err(IoError::Damaged)]);
     }
 }

@@ -3,10 +3,11 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use treadle_core::node::{Event, FileId, IoJob, IoJobId};
 use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
@@ -15,6 +16,10 @@ use super::disk::Disk;
 use super::inbox::Inbox;
 
 const MOST_DELETES_AT_ONCE: usize = 16;
+/// The bands of runs may take a quarter of the store's size, within these bounds.
+const LEAST_BAND_BYTES: u64 = 8 << 20;
+const MOST_BAND_BYTES: u64 = 1 << 30;
+const EXPIRE_BANDS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct IoPool {
     disk: Arc<Disk>,
@@ -23,9 +28,18 @@ pub struct IoPool {
 }
 
 impl IoPool {
-    pub fn new(folder: &Path, limit: Option<u64>, inbox: Inbox) -> Result<Self, Error> {
-        let disk = Disk::wiped(folder, limit).map_err(|cause| Error::File { path: folder.to_owned(), cause })?;
-        Ok(Self { disk: Arc::new(disk), deleting: Arc::new(Semaphore::new(MOST_DELETES_AT_ONCE)), inbox })
+    pub fn new(folder: &Path, limit: Option<u64>, store_bytes: u64, inbox: Inbox) -> Result<Self, Error> {
+        let band_bytes = (store_bytes / 4).clamp(LEAST_BAND_BYTES, MOST_BAND_BYTES);
+        let disk =
+            Disk::wiped(folder, limit, band_bytes).map_err(|cause| Error::File { path: folder.to_owned(), cause })?;
+        let disk = Arc::new(disk);
+        let expiring = Arc::downgrade(&disk);
+        tokio::spawn(async move {
+            while expiring.upgrade().inspect(|disk| disk.expire_bands()).is_some() {
+                sleep(EXPIRE_BANDS_EVERY).await;
+            }
+        });
+        Ok(Self { disk, deleting: Arc::new(Semaphore::new(MOST_DELETES_AT_ONCE)), inbox })
     }
 
     /// Starts the job at once. The core limits how many jobs run, and it would mistake a wait for a thread for a

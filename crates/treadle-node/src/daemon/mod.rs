@@ -5,6 +5,7 @@
 
 mod accept;
 pub mod admin;
+mod band_cache;
 mod config;
 mod connection_limiter;
 mod core_loop;

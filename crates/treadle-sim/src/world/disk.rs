@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use treadle_core::node::{Event, Extent, FileId, IoError, IoJob, IoResult};
+use treadle_core::node::{Event, Extent, FileId, IoError, IoJob, IoResult, RunLayout};
 use treadle_core::protocol::frame::{Frame, Packet};
 use treadle_core::protocol::ids::AttemptId;
 use treadle_core::protocol::message::{Message, NodeToNode};
@@ -16,6 +16,7 @@ use crate::rng::Rng;
 #[derive(Debug, Default)]
 pub struct Disk {
     files: BTreeMap<FileId, Bytes>,
+    runs: BTreeMap<FileId, RunLayout>,
     pub full_until: Time,
     pub stalled_until: Time,
     /// Until this time every read and write gives an error, as when the process has no free descriptor.
@@ -28,7 +29,7 @@ pub struct Disk {
 impl Disk {
     pub fn is_touched_by(job: &IoJob) -> bool {
         match job {
-            IoJob::Spill { .. } => true,
+            IoJob::Spill { .. } | IoJob::SpillRun { .. } => true,
             IoJob::Verify(replicas) => replicas.iter().any(|replica| matches!(replica.extent, Extent::Disk { .. })),
             IoJob::Load(extents) | IoJob::Pack(extents) => {
                 extents.iter().any(|extent| matches!(extent, Extent::Disk { .. }))
@@ -51,12 +52,17 @@ impl Disk {
             {
                 vec![Err(IoError::Transient)]
             }
-            IoJob::Spill { .. } if now < self.full_until => vec![Err(IoError::Full)],
+            IoJob::Spill { .. } | IoJob::SpillRun { .. } if now < self.full_until => vec![Err(IoError::Full)],
             IoJob::Spill { file, extents, .. } => vec![self.pack(&extents).map(|data| {
                 assert!(self.files.insert(file, data).is_none(), "a spill file was written twice: {file:?}");
                 Bytes::new()
             })],
-
+            IoJob::SpillRun { file, rows, data } => {
+                let (layout, order) = RunLayout::new(&rows);
+                let extents = order.map(|(row, range)| Extent::Memory(data[row].clone()).slice(range)).collect();
+                self.runs.insert(file, layout);
+                self.perform(now, IoJob::Spill { file, extents })
+            }
             IoJob::Pack(extents) => vec![self.pack(&extents)],
         }
     }
@@ -69,13 +75,19 @@ impl Disk {
         match extent {
             Extent::Memory(bytes) => Ok(bytes.clone()),
             Extent::Disk { file, range } => {
-                Ok(self.files.get(file).ok_or(IoError::Damaged)?.slice(range.start as usize..range.end as usize))
+                let data = self.files.get(file).ok_or(IoError::Damaged)?;
+                let slice = |range: Range<u64>| data.slice(range.start as usize..range.end as usize);
+                Ok(match self.runs.get(file) {
+                    Some(layout) => Vec::from_iter(layout.locate(range.clone()).map(slice)).concat().into(),
+                    None => slice(range.clone()),
+                })
             }
         }
     }
 
     pub fn delete(&mut self, file: FileId) {
         self.files.remove(&file);
+        self.runs.remove(&file);
     }
 
     pub fn files(&self) -> usize {
@@ -91,6 +103,7 @@ impl Disk {
     /// Returns whether this job is the first to read some damaged file.
     pub fn finds_damage(&mut self, job: &IoJob) -> bool {
         let extents: Vec<&Extent> = match job {
+            IoJob::SpillRun { .. } => Vec::new(),
             IoJob::Verify(replicas) => replicas.iter().map(|replica| &replica.extent).collect(),
             IoJob::Spill { extents, .. } | IoJob::Load(extents) | IoJob::Pack(extents) => extents.iter().collect(),
         };

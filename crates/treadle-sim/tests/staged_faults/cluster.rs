@@ -318,9 +318,8 @@ impl Cluster {
                     self.attach(Owner::worker(worker, self.members[id.machine() as usize].clone(), 0, self.now));
                 }
                 node::Effect::KillWorker(worker) => self.kill_worker(worker),
-                node::Effect::Io { job: IoJob::Spill { .. }, .. } if self.node_with_stalled_disk == Some(id) => {}
-                node::Effect::Io { job, .. }
-                    if self.node_with_stalled_reads == Some(id) && !matches!(job, IoJob::Spill { .. }) => {}
+                node::Effect::Io { job, .. } if job.is_write() && self.node_with_stalled_disk == Some(id) => {}
+                node::Effect::Io { job, .. } if self.node_with_stalled_reads == Some(id) && !job.is_write() => {}
                 node::Effect::Io { id: job_id, job } => {
                     let results = self.perform(id, job);
                     self.tell(id, Event::IoDone { id: job_id, results });
@@ -376,6 +375,9 @@ impl Cluster {
         match job {
             IoJob::Load(extents) => extents.iter().map(read).collect(),
             IoJob::Pack(extents) => vec![pack(&extents)],
+            IoJob::SpillRun { file, data, .. } => {
+                self.perform(node, IoJob::Spill { file, extents: data.into_iter().map(Extent::Memory).collect() })
+            }
             IoJob::Spill { .. } if self.node_with_full_disk == Some(node) => vec![Err(IoError::Full)],
             IoJob::Spill { file, extents, .. } => {
                 let bytes = pack(&extents);

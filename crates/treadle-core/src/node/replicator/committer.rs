@@ -170,9 +170,7 @@ impl Committer {
         let locations = ReplicaLocations { attempt: attempt_id.attempt, pieces, bytes, home, row, moved: Vec::new() };
         let with_target = |stripe| Some((stripe, locations.indices_of(stripe), locations.second_holder(stripe)?));
         let stripes: Vec<_> = (0..locations.stripes()).filter_map(with_target).collect();
-        let own_stripe = (0..).zip(locations.row.iter()).find(|(_, node)| **node == home);
-        let read_here = own_stripe.map_or(0..0, |(stripe, _)| locations.indices_of(stripe));
-        let role = if stripes.len() > 1 { Role::Backup { read_here } } else { Role::Primary };
+        let role = if stripes.len() > 1 { Role::Backup } else { Role::Primary };
 
         let commit = Commit {
             locations,

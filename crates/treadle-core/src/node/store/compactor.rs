@@ -7,7 +7,7 @@ use super::io_scheduler::IO_JOBS_AT_ONCE;
 use super::parts::{Part, PartId, PartTable, Place, Role};
 use crate::BUDGET;
 use crate::node::context::Context;
-use crate::node::event::{Caching, Effect, Extent, FileId, IoJob, IoResult};
+use crate::node::event::{Effect, Extent, FileId, IoJob, IoResult};
 use crate::protocol::ids::AttemptId;
 use crate::protocol::segment::Contents;
 use crate::protocol::time::Time;
@@ -94,7 +94,7 @@ impl Compactor {
                 let goes_to_disk = stays_on_disk || !ctx.memory.has_room_for_upkeep(now, compaction.contents.bytes());
                 compaction.to = goes_to_disk.then(|| FileId(ctx.new_id()));
                 let job = match compaction.to {
-                    Some(file) => IoJob::Spill { file, extents, caching: Caching::All },
+                    Some(file) => IoJob::Spill { file, extents },
                     None => IoJob::Pack(extents),
                 };
                 self.running += 1;

@@ -123,7 +123,7 @@ impl<P> IoScheduler<P> {
 
     fn run(&mut self, ctx: &mut Context, job: IoJob, purpose: P, grant: Option<Grant>) {
         let id = IoJobId(ctx.new_id());
-        if matches!(job, IoJob::Spill { .. }) {
+        if job.is_write() {
             self.disk.write_started(ctx.now(), id);
         } else if loaded_bytes(&job) > 0 {
             self.disk.read_started(ctx.now(), id);
@@ -200,7 +200,7 @@ impl<P> IoScheduler<P> {
 fn loaded_bytes(job: &IoJob) -> u64 {
     let from_disk = |extent: &Extent| if matches!(extent, Extent::Disk { .. }) { extent.bytes() } else { 0 };
     match job {
-        IoJob::Spill { .. } => 0,
+        IoJob::Spill { .. } | IoJob::SpillRun { .. } => 0,
         IoJob::Load(extents) | IoJob::Pack(extents) => extents.iter().map(from_disk).sum(),
         IoJob::Verify(replicas) => {
             replicas.iter().map(|replica| from_disk(&replica.extent)).sum::<u64>().min(BLOCK_BYTES as u64)
@@ -214,8 +214,11 @@ fn files_read_by(job: &IoJob) -> Vec<FileId> {
         IoJob::Spill { extents, .. } | IoJob::Load(extents) | IoJob::Pack(extents) => {
             extents.iter().filter_map(file_of).collect()
         }
+        IoJob::SpillRun { .. } => Vec::new(),
         IoJob::Verify(replicas) => replicas.iter().filter_map(|replica| file_of(&replica.extent)).collect(),
     };
+    files.dedup();
+    files.sort_unstable();
     files.dedup();
     files
 }
@@ -224,7 +227,7 @@ fn result_count(job: &IoJob) -> usize {
     match job {
         IoJob::Load(extents) => extents.len(),
         IoJob::Verify(replicas) => replicas.len(),
-        IoJob::Spill { .. } | IoJob::Pack(_) => 1,
+        IoJob::Spill { .. } | IoJob::SpillRun { .. } | IoJob::Pack(_) => 1,
     }
 }
 

@@ -1,5 +1,5 @@
 //! The table of the parts that this node stores. A part is a whole result or one stripe of a result, and is either in
-//! memory or in a spill file. Small parts share their files.
+//! memory or in a spill file. Parts share their files, unless they are large.
 //!
 //! A piece that is damaged or unreadable has a flaw, which leaves the other pieces of its part in use. A good copy of the
 //! piece comes as a further part, so several parts may cover one stripe.
@@ -26,7 +26,7 @@ use crate::protocol::time::Time;
 const OVERHEAD_IN_MEMORY: u64 = 224;
 
 /// Names one part for good. A part that is removed and stored again gets a new and larger id.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct PartId(pub u64);
 
 /// How likely a part is to be read soon, from least to most likely.
@@ -43,16 +43,13 @@ enum Priority {
 #[derive(Clone, Debug)]
 pub(crate) enum Role {
     Primary,
-    /// Readers are placed near the other replica. So this replica is read only if that one is lost, except for the
-    /// pieces `read_here`.
-    Backup {
-        read_here: Range<u32>,
-    },
+    /// Readers are placed near the other replicas. So this one is read only if those are lost, but for its node's own stripe.
+    Backup,
 }
 
 impl Role {
     fn priority(&self) -> Priority {
-        if matches!(self, Self::Backup { .. }) { Priority::Backup } else { Priority::Normal }
+        if matches!(self, Self::Backup) { Priority::Backup } else { Priority::Normal }
     }
 }
 
@@ -80,7 +77,7 @@ pub(crate) struct PartTable {
     changed: AttemptMap<()>,
     memory_bytes: u64,
     spilled_bytes: u64,
-    /// What the lists of the pieces' offsets take.
+    /// What the lists of the pieces' offsets take, in the parts and in the layouts of runs.
     offset_bytes: u64,
 }
 
@@ -89,6 +86,7 @@ struct FileUse {
     parts: usize,
     bytes_in_use: u64,
     size: u64,
+    layout_bytes: u64,
 }
 
 /// A pass through the table that is made a few parts at a time. It meets every part that stays in the table meanwhile.
@@ -161,7 +159,7 @@ pub(crate) enum Flaw {
 #[derive(Debug)]
 pub(crate) enum Place {
     Memory(Box<Resident>),
-    /// The part begins at `offset` in this file.
+    /// The part begins at `offset` in this file, or would if the file were not a run.
     Disk {
         file: FileId,
         offset: u32,
@@ -398,16 +396,18 @@ impl PartTable {
     }
 
     /// Notes the size of a new file, once its parts have been given their places in it. Returns false if it has none.
-    pub(super) fn note_written(&mut self, file: FileId, size: u64) -> bool {
+    pub(super) fn note_written(&mut self, file: FileId, size: u64, layout_bytes: u64) -> bool {
         let Some(used) = self.files.get_mut(&file) else { return false };
-        used.size = size;
+        (used.size, used.layout_bytes) = (size, layout_bytes);
+        self.offset_bytes += layout_bytes;
         self.review_file(file);
         true
     }
 
     fn review_file(&mut self, file: FileId) {
-        let FileUse { parts, bytes_in_use, size } = self.files[&file];
+        let FileUse { parts, bytes_in_use, size, layout_bytes } = self.files[&file];
         if parts == 0 {
+            self.offset_bytes -= layout_bytes;
             self.files.remove(&file);
             self.sparse_files.remove(&file);
             self.unused_files.push(file);
@@ -541,7 +541,7 @@ mod tests {
 
     #[test]
     fn backups_spill_before_older_replicas_and_a_dormant_job_spills_before_both() {
-        let (mut parts, backup) = (PartTable::default(), Role::Backup { read_here: 0..0 });
+        let (mut parts, backup) = (PartTable::default(), Role::Backup);
         let roles = [(0, Role::Primary), (0, backup.clone()), (1, Role::Primary), (0, backup)];
         for (serial, (job, role)) in (0..).zip(roles) {
             let attempt_id =

@@ -10,7 +10,8 @@
 //!
 //! Metadata takes its room from the parts in memory. When it has reached its own limit, every new part is refused.
 //!
-//! Small parts are spilled together, in one file.
+//! Parts of many pieces are merged into runs, which are ordered for a shuffle's readers. Small parts of one piece share a
+//! plain file.
 //!
 //! While the machine is short of memory, parts are spilled however little the store holds.
 //!
@@ -25,8 +26,9 @@ use super::io_scheduler::IO_JOBS_AT_ONCE;
 use super::parts::{Part, PartId, PartTable, Place, Role, SpillRank};
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
-use crate::node::event::{Caching, Effect, FileId, IoJob};
+use crate::node::event::{Effect, FileId, IoJob};
 use crate::node::incident::Incident;
+use crate::node::run_layout::{RunLayout, RunRow};
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::segment::Contents;
@@ -38,10 +40,16 @@ use crate::{BUDGET, Map, Set};
 const EARLY_SPILLS_AT_ONCE: usize = 3;
 /// A file for a smaller part costs more than the part's pages do.
 const EARLY_SPILL_FROM_BYTES: u64 = 1 << 20;
-/// A smaller part shares its spill file.
+/// A smaller part of one piece shares its spill file.
 const OWN_FILE_FROM_BYTES: u64 = 64 << 10;
 /// A shared file is filled to this size, or to a sixteenth of a small store.
 const SHARED_FILE_BYTES: u64 = 1 << 20;
+/// A run is filled to this size, or to an eighth of a small store. The more parts it has, the more a reader gets at once.
+const RUN_BYTES: u64 = 128 << 20;
+/// This bounds the memory in which a run's pieces are put in order.
+const RUN_PIECES: usize = 1 << 19;
+/// Larger pieces are read efficiently as they lie. Their part keeps a file of its own, which is freed with it.
+const MERGE_PIECES_UP_TO_BYTES: u64 = 256 << 10;
 
 #[derive(Debug, Default)]
 pub(super) struct SpillManager {
@@ -50,6 +58,8 @@ pub(super) struct SpillManager {
     spilling_bytes: u64,
     /// The parts up to this rank are being spilled or have been. The rank is reset whenever no spill is running.
     spilled_up_to: SpillRank,
+    /// The parts of a later rank that are being spilled too, because they share a file with an earlier one.
+    spilling_ahead: Set<PartId>,
     /// The parts that have been neither admitted nor refused, oldest first.
     awaiting_room: VecDeque<(AttemptId, PartId, ReplyTo)>,
     /// The processes that keep objects only for reruns, and free those when they are told that the disk is full.
@@ -100,6 +110,58 @@ pub(super) struct Spill {
     file: FileId,
     parts: Vec<(AttemptId, PartId, Contents)>,
     bytes: u64,
+    kind: FileKind,
+}
+
+/// The kind of file that a part goes to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum FileKind {
+    Plain { is_shared: bool },
+    Run { is_shared: bool },
+}
+
+impl FileKind {
+    fn of(part: &Part, run_bytes: u64) -> Self {
+        match (part.contents.count(), part.contents.bytes()) {
+            (..=1, bytes) => Self::Plain { is_shared: bytes < OWN_FILE_FROM_BYTES },
+            (count, bytes) => {
+                Self::Run { is_shared: bytes < run_bytes && bytes / count as u64 <= MERGE_PIECES_UP_TO_BYTES }
+            }
+        }
+    }
+}
+
+impl Spill {
+    fn plan(file: FileId, kind: FileKind, mut chosen: Vec<(AttemptId, &Part)>) -> (IoJob, Self) {
+        // Readers list their inputs in the order in which the tasks were submitted.
+        chosen.sort_by_key(|&(attempt_id, _)| attempt_id);
+        let job = if let FileKind::Run { .. } = kind {
+            let row = |(id, part): &(AttemptId, &Part)| {
+                let data = part.resident().expect("only parts in memory are ranked").data.clone();
+                (RunRow { owner: id.record.owner, contents: part.contents.clone() }, data)
+            };
+            let (rows, data) = chosen.iter().map(row).unzip();
+            IoJob::SpillRun { file, rows, data }
+        } else {
+            IoJob::Spill {
+                file,
+                extents: chosen.iter().map(|(_, part)| part.extent(0..part.contents.bytes())).collect(),
+            }
+        };
+        let bytes = chosen.iter().map(|(_, part)| part.contents.bytes()).sum();
+        let parts = chosen.into_iter().map(|(id, part)| (id, part.id, part.contents.clone())).collect();
+        (job, Self { file, parts, bytes, kind })
+    }
+
+    /// Returns the memory that the shell keeps for as long as the file exists.
+    fn layout_bytes(&self) -> u64 {
+        let of_row = |(.., it): &(_, _, Contents)| RunLayout::ROW_BYTES + it.count() as u64 * RunLayout::PIECE_BYTES;
+        if let FileKind::Run { .. } = self.kind { self.parts.iter().map(of_row).sum() } else { 0 }
+    }
+}
+
+fn is_worth_spilling_early(ctx: &Context, part: &Part) -> bool {
+    part.resident().is_some_and(|it| matches!(it.role, Role::Backup)) && part.contents.bytes() >= ctx.scale().of(EARLY_SPILL_FROM_BYTES)
 }
 
 /// Returns how many bytes of data the store may keep in memory now.
@@ -240,40 +302,55 @@ impl SpillManager {
         if self.running == 0 {
             self.spilled_up_to = SpillRank::default();
         }
-        let mut order = parts.spill_order(self.spilled_up_to).peekable();
-        let &(.., first) = order.peek()?;
         let is_urgent = is_memory_short || is_nearly_full(ctx, parts, resident);
-        let caching = if is_urgent { Caching::All } else { self.caching_for_early_spill(ctx, peers, first)? };
-        let (mut spill, mut extents) = (Spill { file: FileId(ctx.new_id()), parts: Vec::new(), bytes: 0 }, Vec::new());
-        let is_small = |part: &Part| part.contents.bytes() < OWN_FILE_FROM_BYTES;
-        while let Some((rank, attempt_id, part)) = order.next_if(|&(.., next)| {
-            let has_room = spill.bytes < SHARED_FILE_BYTES.min(capacity / 16) && spill.parts.len() < BUDGET;
-            spill.parts.is_empty() || (is_small(first) && is_small(next) && has_room)
-        }) {
-            self.spilled_up_to = rank;
-            extents.push(part.extent(0..part.contents.bytes()));
-            spill.bytes += part.contents.bytes();
-            spill.parts.push((attempt_id, part.id, part.contents.clone()));
+        let order = parts.spill_order(self.spilled_up_to).filter(|(.., part)| !self.spilling_ahead.contains(&part.id));
+        let mut order = order.take_while(|(.., part)| is_urgent || is_worth_spilling_early(ctx, part)).peekable();
+        let run_bytes = RUN_BYTES.min(capacity / 8);
+        let kind = FileKind::of(order.peek().filter(|_| is_urgent || self.may_spill_early(ctx, peers))?.2, run_bytes);
+        let full_at = match kind {
+            FileKind::Plain { is_shared: true } => SHARED_FILE_BYTES.min(capacity / 16),
+            FileKind::Run { is_shared: true } => run_bytes,
+            _ => 0,
+        };
+        let (mut chosen, mut bytes, mut pieces) = (Vec::new(), 0, 0);
+        let (mut up_to, mut ahead, mut has_skipped) = (self.spilled_up_to, Vec::new(), false);
+        for (rank, attempt_id, part) in order.take(BUDGET) {
+            if FileKind::of(part, run_bytes) != kind {
+                has_skipped = true;
+                continue;
+            }
+            if has_skipped {
+                ahead.push(part.id)
+            } else {
+                up_to = rank
+            }
+            chosen.push((attempt_id, part));
+            (bytes, pieces) = (bytes + part.contents.bytes(), pieces + part.contents.count());
+            if bytes >= full_at || pieces >= RUN_PIECES {
+                break;
+            }
         }
+        // Nothing waits for an early spill, so it waits for a whole run.
+        if !is_urgent && bytes < full_at && pieces < RUN_PIECES {
+            return None;
+        }
+        self.spilled_up_to = up_to;
+        self.spilling_ahead.extend(ahead);
         self.running += 1;
         ctx.memory.set_store_spilling(true);
-        self.spilling_bytes += spill.bytes;
-        Some((IoJob::Spill { file: spill.file, extents, caching }, spill))
+        self.spilling_bytes += bytes;
+        Some(Spill::plan(FileId(ctx.new_id()), kind, chosen))
     }
 
-    /// Returns `None` unless the part should be spilled although there is room for it. Nodes that share a machine do
-    /// not spill early, because their disk would not keep up with all of them.
-    fn caching_for_early_spill(&self, ctx: &Context, peers: &Peers, part: &Part) -> Option<Caching> {
-        let Role::Backup { read_here } = &part.resident()?.role else { return None };
-        let is_worthwhile = self.running < EARLY_SPILLS_AT_ONCE
-            && part.contents.bytes() >= ctx.scale().of(EARLY_SPILL_FROM_BYTES)
-            && !peers.membership().others().any(|node| ctx.is_on_this_machine(node));
-        let offset = |index| part.contents.bytes_within(0..index);
-        is_worthwhile.then(|| Caching::Only(offset(read_here.start)..offset(read_here.end)))
+    /// Nodes that share a machine do not spill early, because their disk would not keep up with all of them.
+    fn may_spill_early(&self, ctx: &Context, peers: &Peers) -> bool {
+        self.running < EARLY_SPILLS_AT_ONCE && !peers.membership().others().any(|node| ctx.is_on_this_machine(node))
     }
 
     pub fn on_spilled(&mut self, ctx: &mut Context, parts: &mut PartTable, spill: Spill, was_written: bool) {
-        let Spill { file, parts: written, bytes } = spill;
+        let layout_bytes = spill.layout_bytes();
+        let Spill { file, parts: written, bytes, .. } = spill;
+        written.iter().for_each(|(_, part, _)| _ = self.spilling_ahead.remove(part));
         self.running -= 1;
         ctx.memory.set_store_spilling(self.running > 0);
         self.spilling_bytes -= bytes;
@@ -289,7 +366,7 @@ impl SpillManager {
                 parts.replace(attempt_id, part, contents, Place::Disk { file, offset });
             }
         }
-        if !parts.note_written(file, bytes) {
+        if !parts.note_written(file, bytes, layout_bytes) {
             ctx.emit(Effect::Delete(file));
         }
     }

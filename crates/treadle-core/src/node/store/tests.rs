@@ -4,13 +4,10 @@ use bytes::Bytes;
 
 use super::*;
 use crate::node::cluster::Cluster;
-use crate::node::event::Caching;
 use crate::node::testing::{MIB, attempt, cluster_with, driver, effects, node, sent_to_owners, wait};
 use crate::protocol::ids::RecordId;
 use crate::protocol::member::Member;
 use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, DISK_SUSPECT_AFTER, GIVE_UP_AFTER, TICK};
-
-const BACKUP: Role = Role::Backup { read_here: 1..2 };
 
 /// A store of 100 MiB in a cluster of two nodes.
 struct Fixture {
@@ -77,22 +74,43 @@ impl Fixture {
     }
 }
 
-fn spills(parts: u64, role: Role, peer: NodeId) -> Vec<Caching> {
-    let caching = |(_, job)| if let IoJob::Spill { caching, .. } = job { Some(caching) } else { None };
-    Fixture::with_parts(parts, role, peer).make_room().into_iter().filter_map(caching).collect()
+fn spills(parts: u64, role: Role, peer: NodeId) -> usize {
+    Fixture::with_parts(parts, role, peer).make_room().iter().filter(|(_, job)| job.is_write()).count()
 }
 
 #[test]
-fn a_half_full_store_spills_a_few_backups_and_caches_only_what_is_read_here() {
-    assert_eq!(spills(25, BACKUP, node(1)), []);
-    assert_eq!(spills(40, BACKUP, node(1)), vec![Caching::Only(MIB..2 * MIB); 3]);
+fn a_half_full_store_spills_a_few_backups() {
+    assert_eq!(spills(25, Role::Backup, node(1)), 0);
+    assert_eq!(spills(40, Role::Backup, node(1)), 3);
+}
+
+#[test]
+fn stripes_are_merged_into_one_run_past_the_other_parts_between_them() {
+    let mut fixture = Fixture::with_parts(0, Role::Primary, node(1));
+    let (stripe, whole) = (Segment::new((1..=8).map(|nth| nth * MIB / 8), vec![0; 1 << 20].into()), vec![0; 1 << 20]);
+    for (serial, segment) in (0..81).zip([stripe, Segment::single(whole.into())].iter().cycle()) {
+        let stripe = StripeId { attempt_id: attempt(serial), indices: 0..segment.contents.index_limit() };
+        fixture.store.insert(
+            &mut fixture.ctx,
+            stripe,
+            segment.clone(),
+            Role::Primary,
+            ReplyTo::Commit(attempt(serial)),
+        );
+    }
+    let jobs = fixture.make_room();
+    assert!(matches!(&jobs[..], [(_, IoJob::SpillRun { rows, .. })] if rows.len() == 13));
+    let metadata = fixture.store.parts().metadata_bytes();
+    fixture.finish(jobs, Ok(Bytes::new()));
+    assert!(fixture.store.parts().spilled().map(|(id, _)| id).eq((0..26).step_by(2).map(attempt)));
+    assert!(fixture.store.parts().metadata_bytes() > metadata + 13 * 8 * 4);
 }
 
 #[test]
 fn other_replicas_and_shared_disks_wait_until_room_is_short() {
-    for (role, peer) in [(Role::Primary, node(1)), (BACKUP, NodeId::new(0, 1))] {
-        assert_eq!(spills(40, role.clone(), peer), []);
-        assert_eq!(spills(41, role, peer), [Caching::All]);
+    for (role, peer) in [(Role::Primary, node(1)), (Role::Backup, NodeId::new(0, 1))] {
+        assert_eq!(spills(40, role.clone(), peer), 0);
+        assert_eq!(spills(41, role, peer), 1);
     }
 }
 
@@ -315,8 +333,7 @@ fn a_replica_in_need_waits_for_a_slow_disk_to_answer_but_not_for_a_hung_one() {
         }
         // The disk is full. Returns whether the keepers were asked for room.
         let mut step = |fixture: &mut Fixture, reads: &mut Vec<_>| {
-            let (spills, loads) =
-                fixture.make_room().into_iter().partition(|(_, job)| matches!(job, IoJob::Spill { .. }));
+            let (spills, loads) = fixture.make_room().into_iter().partition(|(_, job)| job.is_write());
             reads.extend::<Vec<_>>(loads);
             fixture.finish(spills, Err(IoError::Full));
             reads.extend(fixture.make_room());
@@ -349,8 +366,7 @@ fn a_disk_is_called_full_only_once_it_has_answered_a_read_and_costs_no_lineage_i
                 fixture.store.on_no_room_anywhere(&mut fixture.ctx, attempt_id);
                 fixture.insert(attempt_id, Role::Primary);
             }
-            let (spills, loads) =
-                fixture.make_room().into_iter().partition(|(_, job)| matches!(job, IoJob::Spill { .. }));
+            let (spills, loads) = fixture.make_room().into_iter().partition(|(_, job)| job.is_write());
             reads.extend::<Vec<_>>(loads);
             fixture.finish(spills, Err(IoError::Full));
             reads.extend(fixture.make_room());

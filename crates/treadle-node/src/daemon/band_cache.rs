@@ -1,0 +1,181 @@
+//! Reads runs in *bands*. A band is a range of a run that holds the pieces of several adjacent indices. The first reader
+//! that wants any of it loads all of it, and the readers of the next indices then find their pieces in memory.
+//!
+//! A band is dropped once as many bytes have been taken from it as it has, when it is old, or when its room is needed.
+//! Bands are as wide as lets every run have one. They narrow while most of what is loaded goes unused, as when readers
+//! come in no order, and widen again when it is used. See journal/merged-runs.md.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use treadle_core::node::FileId;
+
+/// This also bounds how stale the bytes are by which the store judges its disk and its replicas.
+const KEEP_FOR: Duration = Duration::from_secs(4);
+const NARROWEST_BYTES: u64 = 4 << 10;
+const WIDEST_BYTES: u64 = 512 << 10;
+/// The width is judged each time that this many bands of that width have been dropped.
+const JUDGE_AFTER_BANDS: u64 = 32;
+
+pub struct BandCache {
+    most_bytes: u64,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    bands: BTreeMap<(FileId, u64), Entry>,
+    /// The bands by their serial numbers, and so oldest first.
+    by_age: BTreeMap<u64, (FileId, u64)>,
+    last_serial: u64,
+    bytes: u64,
+    width: u64,
+    /// The bands of the present width that have been dropped: their number, their size, and what was taken from them.
+    dropped: (u64, u64, u64),
+}
+
+struct Entry {
+    band: Arc<Band>,
+    width: u64,
+    created_at: Instant,
+    taken: u64,
+}
+
+pub struct Band {
+    pub range: Range<u64>,
+    file: FileId,
+    serial: u64,
+    bytes: OnceLock<Option<Bytes>>,
+}
+
+impl Band {
+    /// Only the first caller runs `load`, and the others wait for it. Returns `None` if that has failed.
+    pub fn get_or_load(&self, load: impl FnOnce() -> Option<Bytes>) -> Option<&Bytes> {
+        self.bytes.get_or_init(load).as_ref()
+    }
+}
+
+impl BandCache {
+    pub fn new(most_bytes: u64) -> Self {
+        Self { most_bytes, state: Mutex::new(State { width: WIDEST_BYTES, ..State::default() }) }
+    }
+
+    /// Returns the band with the first byte of `wanted`, in a run of `size` bytes that is one of `runs`.
+    pub fn band(&self, (file, size): (FileId, u64), wanted: Range<u64>, runs: usize) -> Arc<Band> {
+        let mut state = self.state();
+        let before = state.bands.range((file, 0)..=(file, wanted.start)).next_back().map(|(_, entry)| &entry.band);
+        if let Some(band) = before.filter(|band| band.range.contains(&wanted.start)) {
+            return band.clone();
+        }
+        let free_from = before.map_or(0, |band| band.range.end);
+        let free_to = state.bands.range((file, wanted.start)..(file, size)).next().map_or(size, |(key, _)| key.1);
+        // Readers that straddle two bands need both.
+        let share = (self.most_bytes * 2 / 3 / runs.max(1) as u64).max(NARROWEST_BYTES);
+        state.width = state.width.min(1 << share.ilog2());
+        let (width, serial) = (state.width, state.last_serial + 1);
+        let end = wanted.end.min(wanted.start + WIDEST_BYTES).next_multiple_of(width);
+        let range = (wanted.start / width * width).max(free_from)..end.min(free_to);
+        let key = (file, range.start);
+        state.bytes += range.end - range.start;
+        let band = Arc::new(Band { range, file, serial, bytes: OnceLock::new() });
+        state.last_serial = serial;
+        state.by_age.insert(serial, key);
+        state.bands.insert(key, Entry { band: band.clone(), width, created_at: Instant::now(), taken: 0 });
+        state.drop_oldest_while(|state, _| state.bytes > self.most_bytes);
+        band
+    }
+
+    pub fn note_taken(&self, band: &Band, bytes: u64) {
+        let (mut state, key) = (self.state(), (band.file, band.range.start));
+        if let Some(entry) = state.bands.get_mut(&key).filter(|entry| entry.band.serial == band.serial) {
+            entry.taken += bytes;
+            if entry.taken >= band.range.end - band.range.start {
+                state.drop_band(key);
+            }
+        }
+    }
+
+    pub fn expire(&self, now: Instant) {
+        self.state().drop_oldest_while(|_, oldest| now - oldest.created_at >= KEEP_FOR);
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the process")
+    }
+}
+
+impl State {
+    fn drop_oldest_while(&mut self, must_go: impl Fn(&Self, &Entry) -> bool) {
+        while let Some(&oldest) = self.by_age.values().next().filter(|key| must_go(self, &self.bands[key])) {
+            self.drop_band(oldest);
+        }
+    }
+
+    fn drop_band(&mut self, key: (FileId, u64)) {
+        let Entry { band, width, taken, .. } = self.bands.remove(&key).expect("the caller has seen the band");
+        let size = band.range.end - band.range.start;
+        self.by_age.remove(&band.serial);
+        self.bytes -= size;
+        if width != self.width {
+            return;
+        }
+        let (count, loaded, used) = (self.dropped.0 + 1, self.dropped.1 + size, self.dropped.2 + taken.min(size));
+        self.dropped = if count < JUDGE_AFTER_BANDS { (count, loaded, used) } else { (0, 0, 0) };
+        if count == JUDGE_AFTER_BANDS && used < loaded / 2 {
+            self.width = (width / 2).max(NARROWEST_BYTES);
+        } else if count == JUDGE_AFTER_BANDS && used > loaded / 8 * 7 {
+            self.width = (width * 2).min(WIDEST_BYTES);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RUNS: u64 = 20;
+    const COLUMNS: u64 = 2048;
+    const COLUMN_BYTES: u64 = 16 << 10;
+
+    /// Reads these columns of every run. Returns the bytes loaded over the bytes wanted, and the mean size of a load.
+    fn read(cache: &BandCache, columns: impl Iterator<Item = u64>) -> (f64, u64) {
+        let (mut loads, mut loaded) = (0, 0);
+        for (column, run) in columns.flat_map(|column| (0..RUNS).map(move |run| (column, FileId(run)))) {
+            let mut wanted = column * COLUMN_BYTES..(column + 1) * COLUMN_BYTES;
+            while !wanted.is_empty() {
+                let band = cache.band((run, COLUMNS * COLUMN_BYTES), wanted.clone(), RUNS as usize);
+                band.get_or_load(|| {
+                    (loads, loaded) = (loads + 1, loaded + band.range.end - band.range.start);
+                    Some(Bytes::new())
+                });
+                let taken = band.range.end.min(wanted.end) - wanted.start;
+                cache.note_taken(&band, taken);
+                wanted.start += taken;
+                assert!(cache.state().bytes <= cache.most_bytes);
+            }
+        }
+        (loaded as f64 / (RUNS * COLUMNS * COLUMN_BYTES) as f64, loaded / loads)
+    }
+
+    #[test]
+    fn readers_that_come_nearly_in_order_load_each_byte_once_and_leave_nothing() {
+        for (most_bytes, width) in [(32 << 20, WIDEST_BYTES), (4 << 20, 128 << 10)] {
+            let cache = BandCache::new(most_bytes);
+            assert_eq!(read(&cache, (0..COLUMNS).map(|column| column ^ 3)), (1.0, width));
+            assert_eq!(cache.state().bytes, 0);
+        }
+    }
+
+    #[test]
+    fn bands_narrow_for_readers_in_no_order_and_widen_again() {
+        let cache = BandCache::new(32 << 20);
+        let (amplification, _) = read(&cache, (0..COLUMNS).map(|column| column * 797 % COLUMNS));
+        assert!(amplification < 2.5, "{amplification}");
+        cache.expire(Instant::now() + KEEP_FOR);
+        assert_eq!(cache.state().bytes, 0);
+        assert!(read(&cache, 0..COLUMNS).1 > WIDEST_BYTES / 2);
+    }
+}
