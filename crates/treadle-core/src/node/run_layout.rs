@@ -59,13 +59,16 @@ impl RunLayout {
     }
 
     /// Translates a range of the store's addresses into the ranges of the file that hold those bytes, in the same order.
-    pub fn locate(&self, mut wanted: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    ///
+    /// `last_index` is the index of the piece that was last located. It affects only speed: a reader nearly always wants
+    /// the same index of another row, and searching that row would cost it ten misses of the CPU's cache.
+    pub fn locate(&self, mut wanted: Range<u64>, last_index: &mut u32) -> impl Iterator<Item = Range<u64>> {
         std::iter::from_fn(move || {
             if wanted.is_empty() {
                 return None;
             }
             let (offset, most) =
-                if self.offsets.is_empty() { (wanted.start, u64::MAX) } else { self.find(wanted.start) };
+                if self.offsets.is_empty() { (wanted.start, u64::MAX) } else { self.find(wanted.start, last_index) };
             let length = most.min(wanted.end - wanted.start);
             wanted.start += length;
             Some(offset..offset + length)
@@ -73,11 +76,13 @@ impl RunLayout {
     }
 
     /// Returns where one byte is in the file, and how much of its piece is left from there on.
-    fn find(&self, address: u64) -> (u64, u64) {
+    fn find(&self, address: u64, last_index: &mut u32) -> (u64, u64) {
         let row = &self.rows[self.rows.partition_point(|row| row.start <= address) - 1];
         let at = address - row.start;
-        let rank = row.contents.rank_at(at);
-        let (_, piece) = row.contents.entry(rank);
+        let has_it = |&rank: &usize| rank < row.contents.count() && row.contents.entry(rank).1.contains(&at);
+        let rank = Some(row.contents.rank(*last_index)).filter(has_it).unwrap_or_else(|| row.contents.rank_at(at));
+        let (index, piece) = row.contents.entry(rank);
+        *last_index = index;
         (u64::from(self.offsets[row.first_piece + rank]) + at - piece.start, piece.end - at)
     }
 }
@@ -114,7 +119,7 @@ mod tests {
         let file: String = order.map(|(row, at)| cut(&data[row], at)).collect();
         for end in 0..=file.len() as u64 {
             for start in 0..=end {
-                let read: String = layout.locate(start..end).map(|at| cut(&file, at)).collect();
+                let read: String = layout.locate(start..end, &mut 1).map(|at| cut(&file, at)).collect();
                 assert_eq!(read, cut(&data.concat(), start..end));
             }
         }

@@ -101,7 +101,7 @@ impl Contents {
     }
 
     /// Returns how many of the pieces have an index below `index`.
-    fn rank(&self, index: u32) -> usize {
+    pub(crate) fn rank(&self, index: u32) -> usize {
         match &self.indices {
             Indices::From(first) => (index.saturating_sub(*first) as usize).min(self.count()),
             Indices::Listed(indices) => indices.partition_point(|&listed| listed < index),

@@ -156,12 +156,13 @@ impl Disk {
         let mut buffer = if has_large { Buffer::shared(total) } else { Buffer::private(total) }.map_err(transient)?;
         // The pieces in runs are read last, file by file, since neighbours in a file need not be neighbours here.
         let (mut filled, mut in_runs) = (0, Map::<FileId, Option<(Arc<Run>, Vec<Span>)>>::default());
+        let mut last_index = 0;
         for extent in extents {
             if let Extent::Disk { file, range } = &extent
                 && let Some((run, spans)) =
                     in_runs.entry(*file).or_insert_with(|| Some((self.run_in(*file)?, Vec::new())))
             {
-                for range in run.layout.locate(range.clone()) {
+                for range in run.layout.locate(range.clone(), &mut last_index) {
                     let to = filled;
                     filled += (range.end - range.start) as usize;
                     spans.push(Span { range, to });
@@ -172,7 +173,7 @@ impl Disk {
                 let place = filled..filled + length(&step);
                 filled = place.end;
                 fill(&mut buffer, place, on_progress, |into| match step {
-                    Extent::Memory(bytes) => Ok(into.copy_from_slice(&bytes)),
+                    Extent::Memory(bytes) => copy(&bytes, into),
                     Extent::Disk { file, range } => self.read(file, |open| open.read_exact_at(into, range.start)),
                 })?;
             }
@@ -216,7 +217,7 @@ impl Disk {
                 && held.contains(&range.start)
             {
                 let from = &bytes[(range.start - held.start) as usize..(range.end.min(held.end) - held.start) as usize];
-                fill(buffer, *to..*to + from.len(), on_progress, |into| Ok(into.copy_from_slice(from)))?;
+                fill(buffer, *to..*to + from.len(), on_progress, |into| copy(from, into))?;
                 (range.start, *to, taken) =
                     (range.start + from.len() as u64, *to + from.len(), taken + from.len() as u64);
                 if range.is_empty() {
@@ -338,6 +339,11 @@ fn fill(
     Ok(())
 }
 
+fn copy(from: &[u8], into: &mut [u8]) -> Result<(), IoError> {
+    into.copy_from_slice(from);
+    Ok(())
+}
+
 /// Groups neighbouring extents that may share a buffer. Each group is small, because a reader of any one extent keeps
 /// the whole buffer alive.
 fn groups(extents: &[Extent]) -> impl Iterator<Item = &[Extent]> {
@@ -382,6 +388,9 @@ fn failed_write(error: io::Error) -> IoError {
 mod tests {
     use std::sync::Barrier;
     use std::thread;
+
+    use treadle_core::protocol::ids::{NodeId, OwnerId};
+    use treadle_core::protocol::segment::Contents;
 
     use super::*;
 
@@ -462,6 +471,68 @@ mod tests {
             });
         }
         assert_eq!(disk.open_files().len(), 0);
+    }
+
+    const ROWS: u64 = 8;
+    const COLUMNS: u64 = 64;
+    const PIECE_BYTES: u64 = 5000;
+
+    fn piece(row: u64, column: u64) -> Bytes {
+        (0..PIECE_BYTES).map(|offset| (offset % 251 + row * 7 + column * 13) as u8).collect()
+    }
+
+    fn place(file: FileId, row: u64, columns: Range<u64>) -> Extent {
+        let at = |column| (row * COLUMNS + column) * PIECE_BYTES;
+        Extent::Disk { file, range: at(columns.start)..at(columns.end) }
+    }
+
+    fn spill_run(disk: &Disk, file: FileId) -> Vec<Bytes> {
+        let row = |row| Bytes::from_iter((0..COLUMNS).flat_map(|column| piece(row, column)));
+        let data = Vec::from_iter((0..ROWS).map(row));
+        let contents = Contents::packed((0..COLUMNS as u32).map(|index| (index, PIECE_BYTES)));
+        let rows = vec![RunRow { owner: OwnerId::driver(NodeId::from_bits(1), 0), contents }; ROWS as usize];
+        assert_eq!(disk.run(IoJob::SpillRun { file, rows, data: data.clone() }), [Ok(Bytes::new())]);
+        data
+    }
+
+    #[test]
+    fn a_run_is_read_by_row_and_by_column_from_many_threads_even_with_no_room_for_bands() {
+        for band_bytes in [8 << 20, 0] {
+            let folder = tempfile::tempdir().unwrap();
+            let (disk, file) = (&Disk::wiped(folder.path(), None, band_bytes).unwrap(), FileId(7));
+            let rows = spill_run(disk, file);
+            thread::scope(|scope| {
+                for (row, whole) in (0..).zip(rows) {
+                    scope.spawn(move || {
+                        assert!(disk.run(IoJob::Pack(vec![place(file, row, 0..COLUMNS)])) == [Ok(whole)]);
+                        for column in (row..COLUMNS).step_by(ROWS as usize) {
+                            let twice = || (0..ROWS).rev().chain(0..ROWS);
+                            let extents = twice().map(|row| place(file, row, column..column + 1)).collect();
+                            assert!(
+                                disk.run(IoJob::Load(extents)).into_iter().eq(twice().map(|it| Ok(piece(it, column))))
+                            );
+                        }
+                    });
+                }
+            });
+            disk.delete(file);
+            assert!(disk.runs().is_empty());
+        }
+    }
+
+    #[test]
+    fn a_run_that_is_cut_short_loses_only_the_pieces_beyond_the_cut() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, file) = (Disk::wiped(folder.path(), None, 8 << 20).unwrap(), FileId(7));
+        spill_run(&disk, file);
+        let kept = 20 * ROWS + 3;
+        File::options().write(true).open(disk.path(file)).unwrap().set_len(kept * PIECE_BYTES + 1).unwrap();
+        for column in 0..COLUMNS {
+            let loaded = disk.run(IoJob::Load((0..ROWS).map(|row| place(file, row, column..column + 1)).collect()));
+            let expected =
+                |row| if column * ROWS + row < kept { Ok(piece(row, column)) } else { Err(IoError::Damaged) };
+            assert!(loaded.into_iter().eq((0..ROWS).map(expected)));
+        }
     }
 
     #[test]

@@ -78,7 +78,7 @@ impl Disk {
                 let data = self.files.get(file).ok_or(IoError::Damaged)?;
                 let slice = |range: Range<u64>| data.slice(range.start as usize..range.end as usize);
                 Ok(match self.runs.get(file) {
-                    Some(layout) => Vec::from_iter(layout.locate(range.clone()).map(slice)).concat().into(),
+                    Some(layout) => Vec::from_iter(layout.locate(range.clone(), &mut 0).map(slice)).concat().into(),
                     None => slice(range.clone()),
                 })
             }

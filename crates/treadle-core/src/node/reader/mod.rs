@@ -12,6 +12,7 @@
 //!
 //! - `gather` collects the list of pieces that one read wants, and streams a long list.
 //! - `resolved_inputs`, `cache` and `shared_pieces` avoid looking a piece up again and fetching it again.
+//! - `local_loads` reads many small pieces from this node's disk at once.
 //! - `puller` tries a piece's sources in turn. `request` is its state for one piece, and `pull_queues` batches and
 //!   paces its requests.
 //! - `sources` chooses which source to ask and when to stop waiting for it. A new rule about sources belongs there.
@@ -19,6 +20,7 @@
 
 mod cache;
 mod gather;
+mod local_loads;
 mod pull_queues;
 mod puller;
 mod request;
@@ -36,15 +38,16 @@ use bytes::Bytes;
 
 pub(super) use self::gather::{BULK_FROM_BYTES, ReaderEvent, describe_miss};
 use self::gather::{Gathers, PullError, Purpose, Read};
-use self::puller::{Pulled, Puller};
-use self::request::PullRequest;
-use self::resolved_inputs::ResolvedInputCache;
+use self::local_loads::{LocalLoad, LocalLoads, Wanted};
+use self::puller::{Pulled, Puller, disk_last_good};
+use self::request::{NextSource, PullRequest};
+use self::resolved_inputs::{Column, ResolvedInputCache};
 use self::server::Server;
 use self::shared_pieces::IsMapped;
 use crate::Map;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
-use crate::node::event::{Extent, IoResult};
+use crate::node::event::{Extent, IoResult, StoredPieces};
 use crate::node::store::{LoadFor, ReadLoad, Store};
 use crate::protocol::ids::{AttemptId, InputListId, NodeId, ObjectId, OwnerId};
 use crate::protocol::member::Member;
@@ -68,6 +71,7 @@ const CACHE_FROM_BYTES: u64 = 64 << 10;
 pub(crate) struct Reader {
     gathers: Gathers,
     resolved_inputs: ResolvedInputCache,
+    local_loads: LocalLoads,
     puller: Puller,
     server: Server,
 }
@@ -88,8 +92,8 @@ pub(crate) struct InputRequest {
 /// These methods read pieces for this node's own tasks and processes.
 impl Reader {
     pub fn new(me: &Member) -> Self {
-        let (gathers, resolved_inputs, server) = Default::default();
-        Self { gathers, resolved_inputs, puller: Puller::new(me.store_bytes / 5), server }
+        let (gathers, resolved_inputs, local_loads, server) = Default::default();
+        Self { gathers, resolved_inputs, local_loads, puller: Puller::new(me.store_bytes / 5), server }
     }
 
     pub fn next_event(&mut self) -> Option<ReaderEvent> {
@@ -100,11 +104,13 @@ impl Reader {
     pub fn gather_inputs(&mut self, ctx: &mut Context, peers: &Peers, store: &mut Store, request: InputRequest) {
         let InputRequest { attempt_id, input_list, sources, input_indices, recipient, prefetch_bytes } = request;
         let list = (attempt_id.record.owner, input_list);
-        if let Some(column) = self.resolved_inputs.column(store.parts(), list, &sources, &input_indices) {
-            return self.gathers.deliver_resolved_inputs(attempt_id, column);
-        }
+        let resolved = match self.resolved_inputs.column(store.parts(), list, &sources, &input_indices) {
+            Some(Column::InMemory(column)) => return self.gathers.deliver_resolved_inputs(attempt_id, column),
+            Some(Column::Spilled(parts)) => Some(parts),
+            None => None,
+        };
         let read = Read { purpose: Purpose::Task(attempt_id), recipient, prefetch_bytes, verify: false };
-        self.gather(ctx, peers, store, read, &sources, &input_indices);
+        self.gather(ctx, peers, store, read, (&sources, &input_indices), resolved.as_deref());
     }
 
     pub fn abandon_inputs(&mut self, attempt_id: AttemptId) {
@@ -145,24 +151,25 @@ impl Reader {
         verify: bool,
     ) {
         let read = Read { purpose: Purpose::Get(process, id), recipient: Some(process), prefetch_bytes: 0, verify };
-        self.gather(ctx, peers, store, read, sources, input_indices);
+        self.gather(ctx, peers, store, read, (sources, input_indices), None);
     }
 
     pub fn is_reading(&self, process: OwnerId, id: RequestId) -> bool {
         self.gathers.is_open(Purpose::Get(process, id))
     }
 
-    /// Begins a read. It takes the pieces that are in this node's memory, and starts a pull for each of the others.
+    /// Begins a read. It takes the pieces that are in this node's memory, loads the small ones that are on its disk,
+    /// and starts a pull for each of the others. `resolved` has the part of each record, if those are known.
     fn gather(
         &mut self,
         ctx: &mut Context,
         peers: &Peers,
         store: &mut Store,
         read: Read,
-        sources: &Arc<Sources>,
-        input_indices: &InputIndices,
+        (sources, input_indices): (&Arc<Sources>, &InputIndices),
+        resolved: Option<&[StoredPieces]>,
     ) {
-        let (mut missing, mut missing_bytes) = (Vec::new(), 0);
+        let (mut missing, mut on_disk, mut missing_bytes) = (Vec::new(), Vec::new(), 0);
         let mut pieces = Vec::with_capacity(sources.0.len());
         for (position, (record, outcome)) in sources.0.iter().enumerate() {
             let (found, bytes) = match outcome {
@@ -172,29 +179,45 @@ impl Reader {
                     (piece.cloned().map(Extent::Memory), 0)
                 }
                 Outcome::Stored(locations) => {
-                    let found = store.parts().find(locations.attempt_id(*record), input_indices.at(position));
+                    let found = match resolved {
+                        Some(parts) => parts[position].find(input_indices.at(position)),
+                        None => store.parts().find(locations.attempt_id(*record), input_indices.at(position)),
+                    };
                     let bytes = found.as_ref().map_or_else(|| locations.mean_piece_bytes(), Extent::bytes);
                     (found.filter(|_| !read.verify), bytes)
                 }
                 _ => (None, 0),
             };
-            pieces.push(if let Some(Extent::Memory(bytes)) = found {
-                bytes
-            } else {
-                missing.push(position);
-                missing_bytes += bytes;
-                Bytes::new()
-            });
+            if let Some(Extent::Memory(bytes)) = found {
+                pieces.push(bytes);
+                continue;
+            }
+            let is_one_of_many = matches!(outcome, Outcome::Stored(locations) if locations.pieces > 1);
+            match found {
+                Some(extent) if is_one_of_many && bytes < CACHE_FROM_BYTES => on_disk.push((position, extent)),
+                _ => missing.push(position),
+            }
+            missing_bytes += bytes;
+            pieces.push(Bytes::new());
         }
-        if missing.is_empty() {
+        let missing_count = missing.len() + on_disk.len();
+        if missing_count == 0 {
             return self.gathers.deliver(ctx, read.purpose, Ok(pieces));
         }
 
         let (is_bulk, is_scan) = (
             missing_bytes > ctx.scale().of(BULK_FROM_BYTES),
-            missing_bytes > ctx.scale().of(SCAN_FROM_BYTES) && missing.len() > 1,
+            missing_bytes > ctx.scale().of(SCAN_FROM_BYTES) && missing_count > 1,
         );
-        let first = self.gathers.open(ctx, read, sources.clone(), pieces, missing.len(), is_bulk);
+        let first = self.gathers.open(ctx, read, sources.clone(), pieces, missing_count, is_bulk);
+        if is_bulk {
+            // Only pulls wait for their reader to keep up.
+            missing.extend(on_disk.into_iter().map(|(position, _)| position));
+            missing.sort();
+        } else if !on_disk.is_empty() {
+            let wanted = Wanted { gather: first, sources: sources.clone(), input_indices: input_indices.clone() };
+            self.local_loads.start(ctx, store, self.gathers.consumer(read.purpose), wanted, on_disk);
+        }
         for position in missing {
             let (record, outcome) = &sources.0[position];
             let (object, target) = (record.object(input_indices.at(position)), first.at(position));
@@ -225,12 +248,13 @@ impl Reader {
     }
 
     pub fn has_new_pulls(&self) -> bool {
-        self.puller.has_new_requests() || self.gathers.may_have_resumed()
+        self.puller.has_new_requests() || self.local_loads.has_new || self.gathers.may_have_resumed()
     }
 
     /// Sends the requests that are ready, and queues the loads from this node's own disk.
     pub fn send_pulls(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store) {
         self.gathers.note_pulls_sent();
+        self.local_loads.has_new = false;
         while self.puller.send_ready(ctx, peers, store, &self.gathers) {
             self.fill_gathers(ctx, peers);
         }
@@ -264,10 +288,35 @@ impl Reader {
     ) {
         match load {
             ReadLoad::Pull(id) => self.puller.on_loaded(ctx, peers, store, id, results),
+            ReadLoad::Local(id) => self.on_local_load_ended(ctx, peers, store, id, results),
             ReadLoad::Reassembly(id) => self.puller.on_reassembled(ctx, id, results),
             ReadLoad::Reply(node, id) => self.server.on_loaded(ctx, store, (node, id), results),
         }
         self.fill_gathers(ctx, peers);
+    }
+
+    fn on_local_load_ended(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        store: &mut Store,
+        id: RequestId,
+        results: Vec<IoResult>,
+    ) {
+        let LocalLoad { wanted: Wanted { gather, sources, input_indices }, started_at, pieces } =
+            self.local_loads.end(id);
+        let last_good = disk_last_good(ctx.now(), started_at, store.disk_unreadable_for(ctx));
+        for ((position, file), result) in pieces.into_iter().zip(results) {
+            let (record, outcome) = &sources.0[position];
+            let (object, target) = (record.object(input_indices.at(position)), gather.at(position));
+            if let Ok(bytes) = result {
+                self.gathers.fill(ctx, peers, target, object, Ok(bytes));
+            } else {
+                let mut request = PullRequest::new(object, outcome, target, false);
+                (request.file, request.next) = (Some(file), NextSource::Holders);
+                self.puller.on_own_replica_read(ctx, peers, store, request, result, last_good);
+            }
+        }
     }
 
     /// Turns away from sources that have stopped answering or are slow, and acts on the timers of the fetches and reads
@@ -284,10 +333,12 @@ impl Reader {
 
     pub fn check_invariants(&self, store: &Store) {
         self.gathers.check_invariants();
-        self.puller.check_invariants(self.gathers.missing_pieces());
+        let to_be_pulled = |(gather, missing)| (gather, missing - self.local_loads.pieces_coming_to(gather));
+        self.puller.check_invariants(self.gathers.missing_pieces().map(to_be_pulled));
         self.resolved_inputs.check_invariants(store.parts());
         let loads = store.loads().filter(|load| matches!(load, LoadFor::Read(_))).count();
-        assert_eq!(loads, self.puller.loads() + self.server.loads(), "a read waits for a load that is not running");
+        let awaited = self.local_loads.count() + self.puller.loads() + self.server.loads();
+        assert_eq!(loads, awaited, "a read waits for a load that is not running");
     }
 }
 

@@ -286,7 +286,7 @@ impl Puller {
         }
     }
 
-    fn on_own_replica_read(
+    pub fn on_own_replica_read(
         &mut self,
         ctx: &mut Context,
         peers: &Peers,
@@ -448,8 +448,8 @@ impl Puller {
         }
         for (gather, missing) in missing_pieces {
             assert_eq!(
-                coming.get(&gather),
-                Some(&missing),
+                coming.get(&gather).copied().unwrap_or(0),
+                missing,
                 "a gather waits for a piece that is not being pulled: {gather:?}"
             );
         }
@@ -491,6 +491,6 @@ impl Puller {
 /// Returns when a disk that has failed a load was last good. The load may have stalled alone, which `unreadable_for`
 /// does not show. Any wait beyond the length of a stall was a wait for credit, during which the disk was making
 /// progress for other loads.
-fn disk_last_good(now: Time, requested_at: Time, unreadable_for: Duration) -> Time {
+pub(super) fn disk_last_good(now: Time, requested_at: Time, unreadable_for: Duration) -> Time {
     now.earlier_by(unreadable_for.max((now - requested_at).min(DISK_SUSPECT_AFTER)))
 }

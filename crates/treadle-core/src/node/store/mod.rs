@@ -107,6 +107,8 @@ pub(crate) enum LoadFor {
 pub(crate) enum ReadLoad {
     /// A batch of pieces is being loaded for readers on this node.
     Pull(RequestId),
+    /// Small pieces are being loaded for one read on this node, without pulls.
+    Local(RequestId),
     /// The ranges of a large piece are being joined into one buffer.
     Reassembly(u64),
     /// Pieces are being loaded to answer this node's fetch.
