@@ -231,8 +231,9 @@ pub struct FileId(pub u64);
 pub enum IoJob {
     /// Writes a new file that holds the extents back to back. It gives one empty result. A failure leaves no file.
     Spill { file: FileId, extents: Vec<Extent> },
-    /// Works like `Spill`, but writes a run: see [`RunLayout`](super::RunLayout). Each row comes with its data.
-    SpillRun { file: FileId, rows: Vec<RunRow>, data: Vec<Bytes> },
+    /// Works like `Spill`, but writes a run: see [`RunLayout`](super::RunLayout). Each row comes with its data. Unless
+    /// the run `is_cached`, it is written and read past the kernel's page cache, which affects only speed.
+    SpillRun { file: FileId, rows: Vec<RunRow>, data: Vec<Bytes>, is_cached: bool },
     /// Gives one result for each extent.
     Load(Vec<Extent>),
     /// Gives one result: a new buffer that holds the extents back to back.

@@ -114,6 +114,11 @@ impl MemoryGauge {
         }
     }
 
+    /// Returns the memory that was free at the latest sample, or held only the kernel's cache.
+    pub fn available(&self) -> u64 {
+        self.reading.as_ref().map_or(0, |reading| reading.available)
+    }
+
     /// Returns how many bytes the store and the caches should give up, although they are within their sizes.
     pub fn shortfall(&self) -> u64 {
         let Some(Reading { limit, available, .. }) = self.reading else { return 0 };

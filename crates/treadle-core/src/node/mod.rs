@@ -222,6 +222,11 @@ impl Node {
         self.ctx.take_incidents()
     }
 
+    /// Returns the room in the store that the shell may borrow for a moment, to read ahead in runs.
+    pub fn unused_store_bytes(&self) -> u64 {
+        self.store.unused_bytes(&self.ctx)
+    }
+
     /// Lists every piece that the store has admitted, with its index and the place of its bytes. The simulator checks
     /// its oracle against this list.
     pub fn stored_pieces(&self) -> impl Iterator<Item = (AttemptId, u32, Extent)> {

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -15,13 +16,15 @@ use treadle_core::node::FileId;
 
 /// This also bounds how stale the bytes are by which the store judges its disk and its replicas.
 const KEEP_FOR: Duration = Duration::from_secs(4);
+/// This much may be beside the store.
+const LEAST_ROOM_BYTES: u64 = 16 << 20;
 const NARROWEST_BYTES: u64 = 4 << 10;
 const WIDEST_BYTES: u64 = 512 << 10;
 /// The width is judged each time that this many bands of that width have been dropped.
 const JUDGE_AFTER_BANDS: u64 = 32;
 
 pub struct BandCache {
-    most_bytes: u64,
+    most_bytes: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -59,13 +62,21 @@ impl Band {
 }
 
 impl BandCache {
-    pub fn new(most_bytes: u64) -> Self {
-        Self { most_bytes, state: Mutex::new(State { width: WIDEST_BYTES, ..State::default() }) }
+    pub fn new() -> Self {
+        Self {
+            most_bytes: LEAST_ROOM_BYTES.into(),
+            state: Mutex::new(State { width: WIDEST_BYTES, ..State::default() }),
+        }
+    }
+
+    /// Bands take the room that the store's replicas leave, which is usually the fifth that spilling keeps free.
+    pub fn set_room(&self, bytes: u64) {
+        self.most_bytes.store(bytes.max(LEAST_ROOM_BYTES), Ordering::Relaxed);
     }
 
     /// Returns the band with the first byte of `wanted`, in a run of `size` bytes that is one of `runs`.
     pub fn band(&self, (file, size): (FileId, u64), wanted: Range<u64>, runs: usize) -> Arc<Band> {
-        let mut state = self.state();
+        let (mut state, most_bytes) = (self.state(), self.most_bytes.load(Ordering::Relaxed));
         let before = state.bands.range((file, 0)..=(file, wanted.start)).next_back().map(|(_, entry)| &entry.band);
         if let Some(band) = before.filter(|band| band.range.contains(&wanted.start)) {
             return band.clone();
@@ -73,7 +84,7 @@ impl BandCache {
         let free_from = before.map_or(0, |band| band.range.end);
         let free_to = state.bands.range((file, wanted.start)..(file, size)).next().map_or(size, |(key, _)| key.1);
         // Readers that straddle two bands need both.
-        let share = (self.most_bytes * 2 / 3 / runs.max(1) as u64).max(NARROWEST_BYTES);
+        let share = (most_bytes * 2 / 3 / runs.max(1) as u64).max(NARROWEST_BYTES);
         state.width = state.width.min(1 << share.ilog2());
         let (width, serial) = (state.width, state.last_serial + 1);
         let end = wanted.end.min(wanted.start + WIDEST_BYTES).next_multiple_of(width);
@@ -84,7 +95,7 @@ impl BandCache {
         state.last_serial = serial;
         state.by_age.insert(serial, key);
         state.bands.insert(key, Entry { band: band.clone(), width, created_at: Instant::now(), taken: 0 });
-        state.drop_oldest_while(|state, _| state.bytes > self.most_bytes);
+        state.drop_oldest_while(|state, _| state.bytes > most_bytes);
         band
     }
 
@@ -140,6 +151,10 @@ mod tests {
     const COLUMNS: u64 = 2048;
     const COLUMN_BYTES: u64 = 16 << 10;
 
+    fn with_room(bytes: u64) -> BandCache {
+        BandCache { most_bytes: bytes.into(), ..BandCache::new() }
+    }
+
     /// Reads these columns of every run. Returns the bytes loaded over the bytes wanted, and the mean size of a load.
     fn read(cache: &BandCache, columns: impl Iterator<Item = u64>) -> (f64, u64) {
         let (mut loads, mut loaded) = (0, 0);
@@ -154,7 +169,7 @@ mod tests {
                 let taken = band.range.end.min(wanted.end) - wanted.start;
                 cache.note_taken(&band, taken);
                 wanted.start += taken;
-                assert!(cache.state().bytes <= cache.most_bytes);
+                assert!(cache.state().bytes <= cache.most_bytes.load(Ordering::Relaxed));
             }
         }
         (loaded as f64 / (RUNS * COLUMNS * COLUMN_BYTES) as f64, loaded / loads)
@@ -163,7 +178,7 @@ mod tests {
     #[test]
     fn readers_that_come_nearly_in_order_load_each_byte_once_and_leave_nothing() {
         for (most_bytes, width) in [(32 << 20, WIDEST_BYTES), (4 << 20, 128 << 10)] {
-            let cache = BandCache::new(most_bytes);
+            let cache = with_room(most_bytes);
             assert_eq!(read(&cache, (0..COLUMNS).map(|column| column ^ 3)), (1.0, width));
             assert_eq!(cache.state().bytes, 0);
         }
@@ -171,7 +186,7 @@ mod tests {
 
     #[test]
     fn bands_narrow_for_readers_in_no_order_and_widen_again() {
-        let cache = BandCache::new(32 << 20);
+        let cache = with_room(32 << 20);
         let (amplification, _) = read(&cache, (0..COLUMNS).map(|column| column * 797 % COLUMNS));
         assert!(amplification < 2.5, "{amplification}");
         cache.expire(Instant::now() + KEEP_FOR);

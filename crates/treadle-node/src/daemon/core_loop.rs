@@ -71,12 +71,7 @@ impl CoreLoop {
             node.look_for_cluster();
         }
         let core_loop = Self {
-            io_pool: IoPool::new(
-                &config.spill,
-                config.spill_limit_bytes,
-                context.member.store_bytes,
-                context.inbox.clone(),
-            )?,
+            io_pool: IoPool::new(&config.spill, config.spill_limit_bytes, context.inbox.clone())?,
             node,
             peers: Peers::new(context.clone()),
             owners: Owners::new(context.inbox.clone()),
@@ -249,7 +244,7 @@ impl CoreLoop {
                 self.zygotes.fork(worker, preload);
             }
             Effect::KillWorker(worker) => self.zygotes.kill(worker),
-            Effect::Io { id, job } => self.io_pool.start(id, job),
+            Effect::Io { id, job } => self.io_pool.start(id, job, self.node.unused_store_bytes()),
             Effect::Delete(file) => self.io_pool.delete(file),
             Effect::Job { job, event } => jobs::Jobs::on_event(&self.context, job, event),
             Effect::EndSubmittedJobs => self.context.jobs.end_commands(),

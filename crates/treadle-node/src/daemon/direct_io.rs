@@ -8,6 +8,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
 use treadle_net::memory::Buffer;
 
 /// Direct I/O needs addresses, offsets and lengths to be multiples of the disk's block size, and no common disk has
@@ -24,14 +25,23 @@ fn aligned(len: usize) -> io::Result<(Buffer, Range<usize>)> {
 }
 
 pub fn open(path: &Path, is_direct: bool) -> io::Result<File> {
-    File::options().read(true).custom_flags(if is_direct { libc::O_DIRECT } else { 0 }).open(path)
+    let file = File::options().read(true).custom_flags(if is_direct { libc::O_DIRECT } else { 0 }).open(path)?;
+    // Bands are all the reading ahead that a run needs.
+    let _only_advice = fadvise(&file, 0, None, Advice::Random);
+    Ok(file)
 }
 
-/// Writes the pieces to a new file, and pads it to whole blocks. Returns false if the file system has refused to write
-/// it directly, so that it has gone through the page cache instead.
-pub fn write<'p>(path: &Path, pieces: impl Iterator<Item = &'p [u8]>, on_progress: &dyn Fn()) -> io::Result<bool> {
+/// Writes the pieces to a new file, and pads it to whole blocks. Returns whether it was written directly, which it is
+/// unless it `is_cached` or the file system refuses.
+pub fn write<'p>(
+    path: &Path,
+    pieces: impl Iterator<Item = &'p [u8]>,
+    is_cached: bool,
+    on_progress: &dyn Fn(),
+) -> io::Result<bool> {
     let buffered = File::create(path)?;
-    let mut direct = File::options().write(true).custom_flags(libc::O_DIRECT).open(path).ok();
+    let mut direct =
+        (!is_cached).then(|| File::options().write(true).custom_flags(libc::O_DIRECT).open(path).ok()).flatten();
     let mut offset = 0;
     let mut flush = |blocks: &[u8]| {
         direct.take_if(|file| file.write_all_at(blocks, offset).is_err());
@@ -88,7 +98,7 @@ mod tests {
         let path = folder.path().join("file");
         let all = Vec::from_iter((0..2 * WRITE_BYTES + 5000).map(|offset| (offset % 251) as u8));
         for (len, piece) in [(100, 7), (WRITE_BYTES, BLOCK_BYTES), (all.len(), 1001), (all.len(), all.len())] {
-            let file = open(&path, write(&path, all[..len].chunks(piece), &|| {}).unwrap()).unwrap();
+            let file = open(&path, write(&path, all[..len].chunks(piece), false, &|| {}).unwrap()).unwrap();
             for range in [0..len, len / 3..len / 2, len - 1..len] {
                 assert!(read(&file, range.start as u64..range.end as u64).unwrap() == all[range]);
             }

@@ -1,7 +1,7 @@
 //! Performs the store's blocking I/O jobs in the spill folder. The files are never synced, because a restarted node
 //! never reads the files of an earlier run.
 //!
-//! A plain file goes through the kernel's page cache. A run bypasses it, and is read in bands.
+//! A plain file goes through the kernel's page cache. A run is read in bands, and bypasses that cache if the store says so.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
@@ -41,7 +41,7 @@ pub struct Disk {
     /// The file of each read that is under way, and when that read began.
     reads: Mutex<Vec<(FileId, Instant)>>,
     runs: Mutex<Map<FileId, Arc<Run>>>,
-    bands: BandCache,
+    pub bands: BandCache,
 }
 
 struct Run {
@@ -64,7 +64,7 @@ struct OpenFile {
 }
 
 impl Disk {
-    pub fn wiped(folder: &Path, limit: Option<u64>, band_bytes: u64) -> io::Result<Self> {
+    pub fn wiped(folder: &Path, limit: Option<u64>) -> io::Result<Self> {
         if folder.try_exists()? {
             fs::remove_dir_all(folder)?;
         }
@@ -75,12 +75,8 @@ impl Disk {
             open: Mutex::default(),
             reads: Mutex::default(),
             runs: Mutex::default(),
-            bands: BandCache::new(band_bytes),
+            bands: BandCache::new(),
         })
-    }
-
-    pub fn expire_bands(&self) {
-        self.bands.expire(Instant::now());
     }
 
     /// Performs the job, and calls `on_progress` after each step that it reads or writes.
@@ -89,9 +85,9 @@ impl Disk {
             IoJob::Spill { file, extents } => {
                 self.spill(file, extents.iter().map(Extent::bytes).sum(), || self.write(file, &extents, on_progress))
             }
-            IoJob::SpillRun { file, rows, data } => {
+            IoJob::SpillRun { file, rows, data, is_cached } => {
                 let size = data.iter().map(|it| it.len() as u64).sum();
-                self.spill(file, size, || self.write_run((file, size), &rows, &data, on_progress))
+                self.spill(file, size, || self.write_run((file, size), &rows, &data, is_cached, on_progress))
             }
             IoJob::Load(extents) => groups(&extents).flat_map(|it| self.load_together(it, on_progress)).collect(),
             IoJob::Pack(extents) => vec![self.pack(extents, on_progress)],
@@ -115,11 +111,12 @@ impl Disk {
         (file, size): (FileId, u64),
         rows: &[RunRow],
         data: &[Bytes],
+        is_cached: bool,
         on_progress: &dyn Fn(),
     ) -> Result<(), IoError> {
         let (layout, order) = RunLayout::new(rows);
         let pieces = order.map(|(row, range)| &data[row][range.start as usize..range.end as usize]);
-        let is_direct = direct_io::write(&self.path(file), pieces, on_progress).map_err(failed_write)?;
+        let is_direct = direct_io::write(&self.path(file), pieces, is_cached, on_progress).map_err(failed_write)?;
         self.runs().insert(file, Arc::new(Run { layout, size, is_direct }));
         Ok(())
     }
@@ -252,7 +249,10 @@ impl Disk {
         if let Some(open) = self.open_files().get(&file) {
             return Ok(open.file.clone());
         }
-        let opened = Arc::new(direct_io::open(&self.path(file), self.run_in(file).is_some_and(|run| run.is_direct))?);
+        let opened = Arc::new(match self.run_in(file) {
+            Some(run) => direct_io::open(&self.path(file), run.is_direct)?,
+            None => File::open(self.path(file))?,
+        });
         self.keep_open(file, opened.clone());
         // If the file was deleted meanwhile, nothing else would close it, and its blocks would stay allocated.
         if opened.metadata()?.nlink() == 0 {
@@ -407,7 +407,7 @@ mod tests {
     #[test]
     fn what_was_spilled_is_read_back_until_it_is_deleted() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None, 8 << 20).unwrap();
+        let disk = Disk::wiped(folder.path(), None).unwrap();
         let file = FileId(7);
         let on_disk = |range| Extent::Disk { file, range };
         spill(&disk, file, "warp and weft");
@@ -424,7 +424,7 @@ mod tests {
     #[test]
     fn an_open_file_that_someone_else_has_deleted_or_moved_stays_readable_however_many_others_are_opened() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None, 8 << 20).unwrap();
+        let disk = Disk::wiped(folder.path(), None).unwrap();
         let read = |file| disk.run(IoJob::Pack(vec![Extent::Disk { file, range: 0..4 }]));
         let files = Vec::from_iter((0..3 * MOST_OPEN_FILES as u64).map(FileId));
         let (deleted, others) = files.split_at(MOST_OPEN_FILES / 4);
@@ -440,7 +440,7 @@ mod tests {
     #[test]
     fn an_error_other_than_a_missing_or_short_file_is_transient() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None, 8 << 20).unwrap();
+        let disk = Disk::wiped(folder.path(), None).unwrap();
         let file = FileId(7);
         fs::create_dir(disk.path(file)).unwrap();
         assert_eq!(disk.run(IoJob::Load(vec![Extent::Disk { file, range: 0..1 }])), [Err(IoError::Transient)]);
@@ -449,7 +449,7 @@ mod tests {
     #[test]
     fn an_extent_that_cannot_be_read_does_not_fail_those_that_are_loaded_with_it() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None, 8 << 20).unwrap();
+        let disk = Disk::wiped(folder.path(), None).unwrap();
         let (bad, good) = (FileId(7), FileId(8));
         fs::create_dir(disk.path(bad)).unwrap();
         spill(&disk, good, "weft");
@@ -460,7 +460,7 @@ mod tests {
     #[test]
     fn a_file_that_is_deleted_as_it_is_read_does_not_stay_open() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None, 8 << 20).unwrap();
+        let disk = Disk::wiped(folder.path(), None).unwrap();
         let together = Barrier::new(2);
         for file in (0..2000).map(FileId) {
             spill(&disk, file, "weft");
@@ -486,21 +486,21 @@ mod tests {
         Extent::Disk { file, range: at(columns.start)..at(columns.end) }
     }
 
-    fn spill_run(disk: &Disk, file: FileId) -> Vec<Bytes> {
+    fn spill_run(disk: &Disk, file: FileId, is_cached: bool) -> Vec<Bytes> {
         let row = |row| Bytes::from_iter((0..COLUMNS).flat_map(|column| piece(row, column)));
         let data = Vec::from_iter((0..ROWS).map(row));
         let contents = Contents::packed((0..COLUMNS as u32).map(|index| (index, PIECE_BYTES)));
         let rows = vec![RunRow { owner: OwnerId::driver(NodeId::from_bits(1), 0), contents }; ROWS as usize];
-        assert_eq!(disk.run(IoJob::SpillRun { file, rows, data: data.clone() }), [Ok(Bytes::new())]);
+        assert_eq!(disk.run(IoJob::SpillRun { file, rows, data: data.clone(), is_cached }), [Ok(Bytes::new())]);
         data
     }
 
     #[test]
-    fn a_run_is_read_by_row_and_by_column_from_many_threads_even_with_no_room_for_bands() {
-        for band_bytes in [8 << 20, 0] {
+    fn a_run_is_read_by_row_and_by_column_from_many_threads() {
+        for is_cached in [false, true] {
             let folder = tempfile::tempdir().unwrap();
-            let (disk, file) = (&Disk::wiped(folder.path(), None, band_bytes).unwrap(), FileId(7));
-            let rows = spill_run(disk, file);
+            let (disk, file) = (&Disk::wiped(folder.path(), None).unwrap(), FileId(7));
+            let rows = spill_run(disk, file, is_cached);
             thread::scope(|scope| {
                 for (row, whole) in (0..).zip(rows) {
                     scope.spawn(move || {
@@ -523,8 +523,8 @@ mod tests {
     #[test]
     fn a_run_that_is_cut_short_loses_only_the_pieces_beyond_the_cut() {
         let folder = tempfile::tempdir().unwrap();
-        let (disk, file) = (Disk::wiped(folder.path(), None, 8 << 20).unwrap(), FileId(7));
-        spill_run(&disk, file);
+        let (disk, file) = (Disk::wiped(folder.path(), None).unwrap(), FileId(7));
+        spill_run(&disk, file, false);
         let kept = 20 * ROWS + 3;
         File::options().write(true).open(disk.path(file)).unwrap().set_len(kept * PIECE_BYTES + 1).unwrap();
         for column in 0..COLUMNS {
@@ -539,10 +539,9 @@ mod tests {
     fn files_of_an_earlier_run_are_never_read() {
         let folder = tempfile::tempdir().unwrap();
         let file = FileId(0);
-        spill(&Disk::wiped(folder.path(), None, 8 << 20).unwrap(), file, "old");
-        let loaded = Disk::wiped(folder.path(), None, 8 << 20)
-            .unwrap()
-            .run(IoJob::Load(vec![Extent::Disk { file, range: 0..3 }]));
+        spill(&Disk::wiped(folder.path(), None).unwrap(), file, "old");
+        let loaded =
+            Disk::wiped(folder.path(), None).unwrap().run(IoJob::Load(vec![Extent::Disk { file, range: 0..3 }]));
         assert_eq!(loaded, [Err(IoError::Damaged)]);
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
@@ -16,9 +16,6 @@ use super::disk::Disk;
 use super::inbox::Inbox;
 
 const MOST_DELETES_AT_ONCE: usize = 16;
-/// The bands of runs may take a quarter of the store's size, within these bounds.
-const LEAST_BAND_BYTES: u64 = 8 << 20;
-const MOST_BAND_BYTES: u64 = 1 << 30;
 const EXPIRE_BANDS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct IoPool {
@@ -28,14 +25,12 @@ pub struct IoPool {
 }
 
 impl IoPool {
-    pub fn new(folder: &Path, limit: Option<u64>, store_bytes: u64, inbox: Inbox) -> Result<Self, Error> {
-        let band_bytes = (store_bytes / 4).clamp(LEAST_BAND_BYTES, MOST_BAND_BYTES);
-        let disk =
-            Disk::wiped(folder, limit, band_bytes).map_err(|cause| Error::File { path: folder.to_owned(), cause })?;
+    pub fn new(folder: &Path, limit: Option<u64>, inbox: Inbox) -> Result<Self, Error> {
+        let disk = Disk::wiped(folder, limit).map_err(|cause| Error::File { path: folder.to_owned(), cause })?;
         let disk = Arc::new(disk);
         let expiring = Arc::downgrade(&disk);
         tokio::spawn(async move {
-            while expiring.upgrade().inspect(|disk| disk.expire_bands()).is_some() {
+            while expiring.upgrade().inspect(|disk| disk.bands.expire(Instant::now())).is_some() {
                 sleep(EXPIRE_BANDS_EVERY).await;
             }
         });
@@ -44,7 +39,8 @@ impl IoPool {
 
     /// Starts the job at once. The core limits how many jobs run, and it would mistake a wait for a thread for a
     /// stalled disk.
-    pub fn start(&self, id: IoJobId, job: IoJob) {
+    pub fn start(&self, id: IoJobId, job: IoJob, unused_store_bytes: u64) {
+        self.disk.bands.set_room(unused_store_bytes);
         let (disk, inbox, has_moved) = (self.disk.clone(), self.inbox.clone(), Arc::new(AtomicBool::new(false)));
         let progress = has_moved.clone();
         let mut work = spawn_blocking(move || disk.perform(job, &|| progress.store(true, Ordering::Relaxed)));

@@ -57,7 +57,7 @@ impl Disk {
                 assert!(self.files.insert(file, data).is_none(), "a spill file was written twice: {file:?}");
                 Bytes::new()
             })],
-            IoJob::SpillRun { file, rows, data } => {
+            IoJob::SpillRun { file, rows, data, .. } => {
                 let (layout, order) = RunLayout::new(&rows);
                 let extents = order.map(|(row, range)| Extent::Memory(data[row].clone()).slice(range)).collect();
                 self.runs.insert(file, layout);

@@ -312,7 +312,7 @@ impl Reader {
             if let Ok(bytes) = result {
                 self.gathers.fill(ctx, peers, target, object, Ok(bytes));
             } else {
-                let mut request = PullRequest::new(object, outcome, target, false);
+                let mut request = PullRequest::new(object, outcome, target, false, ctx.scale());
                 (request.file, request.next) = (Some(file), NextSource::Holders);
                 self.puller.on_own_replica_read(ctx, peers, store, request, result, last_good);
             }

@@ -183,6 +183,11 @@ impl Store {
         self.parts.spill_first(|owner| self.worker_jobs.job_of(owner).is_some_and(|job| silent.contains(&job.driver)));
     }
 
+    /// Returns how much of the store's memory the replicas leave unused.
+    pub fn unused_bytes(&self, ctx: &Context) -> u64 {
+        spill_manager::capacity(ctx, &self.parts).saturating_sub(self.parts.memory_bytes() + ctx.memory.shortfall())
+    }
+
     pub fn on_memory_short(&mut self) {
         self.is_dirty = true;
     }

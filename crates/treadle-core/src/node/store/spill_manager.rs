@@ -132,7 +132,7 @@ impl FileKind {
 }
 
 impl Spill {
-    fn plan(file: FileId, kind: FileKind, mut chosen: Vec<(AttemptId, &Part)>) -> (IoJob, Self) {
+    fn plan(file: FileId, kind: FileKind, is_cached: bool, mut chosen: Vec<(AttemptId, &Part)>) -> (IoJob, Self) {
         // Readers list their inputs in the order in which the tasks were submitted.
         chosen.sort_by_key(|&(attempt_id, _)| attempt_id);
         let job = if let FileKind::Run { .. } = kind {
@@ -141,7 +141,7 @@ impl Spill {
                 (RunRow { owner: id.record.owner, contents: part.contents.clone() }, data)
             };
             let (rows, data) = chosen.iter().map(row).unzip();
-            IoJob::SpillRun { file, rows, data }
+            IoJob::SpillRun { file, rows, data, is_cached }
         } else {
             IoJob::Spill {
                 file,
@@ -160,8 +160,14 @@ impl Spill {
     }
 }
 
+/// Counts the other nodes on this machine.
+fn neighbours(ctx: &Context, peers: &Peers) -> u64 {
+    peers.membership().others().filter(|&node| ctx.is_on_this_machine(node)).count() as u64
+}
+
 fn is_worth_spilling_early(ctx: &Context, part: &Part) -> bool {
-    part.resident().is_some_and(|it| matches!(it.role, Role::Backup)) && part.contents.bytes() >= ctx.scale().of(EARLY_SPILL_FROM_BYTES)
+    part.resident().is_some_and(|it| matches!(it.role, Role::Backup))
+        && part.contents.bytes() >= ctx.scale().of(EARLY_SPILL_FROM_BYTES)
 }
 
 /// Returns how many bytes of data the store may keep in memory now.
@@ -339,12 +345,15 @@ impl SpillManager {
         self.running += 1;
         ctx.memory.set_store_spilling(true);
         self.spilling_bytes += bytes;
-        Some(Spill::plan(FileId(ctx.new_id()), kind, chosen))
+        // The kernel's cache spares a job the wait for a slow disk, but only while it can keep all that is spilled.
+        let is_cached = is_urgent
+            && parts.spilled_bytes() + self.spilling_bytes <= ctx.memory.available() / (1 + neighbours(ctx, peers));
+        Some(Spill::plan(FileId(ctx.new_id()), kind, is_cached, chosen))
     }
 
     /// Nodes that share a machine do not spill early, because their disk would not keep up with all of them.
     fn may_spill_early(&self, ctx: &Context, peers: &Peers) -> bool {
-        self.running < EARLY_SPILLS_AT_ONCE && !peers.membership().others().any(|node| ctx.is_on_this_machine(node))
+        self.running < EARLY_SPILLS_AT_ONCE && neighbours(ctx, peers) == 0
     }
 
     pub fn on_spilled(&mut self, ctx: &mut Context, parts: &mut PartTable, spill: Spill, was_written: bool) {
