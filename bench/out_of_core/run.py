@@ -74,7 +74,7 @@ def main() -> int:
     parser.add_argument("--dir", type=Path, default=Path(tempfile.gettempdir()), help="where the nodes spill")
     parser.add_argument("--size", type=int, help="the number of maps and of reduces, for the same data in other pieces")
     parser.add_argument("--scale", type=float, default=1, help="of each piece, for a quick try")
-    parser.add_argument("--shrink", type=int, default=1, help="divides the maps and the stores, for the same pieces")
+    parser.add_argument("--shrink", type=int, default=1, help="divides the maps and the memory, for the same pieces")
     parser.add_argument("--no-floor", action="store_true")
     args = parser.parse_args()
     if unknown := set(args.cases) - CASES.keys():
@@ -84,8 +84,10 @@ def main() -> int:
         job, shape = CASES[name]
         maps, reduces = (args.size, args.size) if args.size else (job.maps, job.reduces)
         piece_bytes = int(job.data_bytes * args.scale / maps / reduces) // 8 * 8
-        shape = replace(shape, store=shape.store // args.shrink)
-        job = replace(job, maps=maps // args.shrink, reduces=reduces, piece_bytes=piece_bytes, seed=random.randrange(2**32))
+        shape = replace(shape, memory=shape.memory // args.shrink, store=shape.store // args.shrink)
+        job = replace(
+            job, maps=maps // args.shrink, reduces=reduces, piece_bytes=piece_bytes, seed=random.randrange(2**32)
+        )
         found = report(job, shape, args)
         print(json.dumps({"case": name, "runtime": args.runtime, **vars(job), **found}), flush=True)
         are_right.append(found["correct"])

@@ -274,6 +274,9 @@ impl World {
         if now < disk.stalled_until && Disk::is_touched_by(&job) {
             return self.event_queue.at(disk.stalled_until, SimEvent::DoIo(node, id, job));
         }
+        if let Some(what) = disk.use_of_runs(&job) {
+            self.trace.note(now, format_args!("{node:?} {what}"));
+        }
         let finds_damage = disk.finds_damage(&job);
         let results = disk.perform(now, job);
         // A store drops a damaged replica at once, so the oracle might otherwise never see why the replica has gone.

@@ -17,6 +17,8 @@ use crate::rng::Rng;
 pub struct Disk {
     files: BTreeMap<FileId, Bytes>,
     runs: BTreeMap<FileId, RunLayout>,
+    /// The runs that have several parts.
+    merged: BTreeSet<FileId>,
     pub full_until: Time,
     pub stalled_until: Time,
     /// Until this time every read and write gives an error, as when the process has no free descriptor.
@@ -34,6 +36,19 @@ impl Disk {
             IoJob::Load(extents) | IoJob::Pack(extents) => {
                 extents.iter().any(|extent| matches!(extent, Extent::Disk { .. }))
             }
+        }
+    }
+
+    /// Says for the trace what the job does with a run of several parts, if anything.
+    pub fn use_of_runs(&self, job: &IoJob) -> Option<&'static str> {
+        let is_merged = |extent: &Extent| matches!(extent, Extent::Disk { file, .. } if self.merged.contains(file));
+        match job {
+            IoJob::SpillRun { rows, .. } => (rows.len() > 1).then_some("merges a run"),
+            IoJob::Load(extents) => extents.iter().any(is_merged).then_some("loads from a run"),
+            IoJob::Pack(extents) | IoJob::Spill { extents, .. } => {
+                extents.iter().any(is_merged).then_some("copies from a run")
+            }
+            IoJob::Verify(replicas) => replicas.iter().any(|it| is_merged(&it.extent)).then_some("verifies in a run"),
         }
     }
 
@@ -61,6 +76,7 @@ impl Disk {
                 let (layout, order) = RunLayout::new(&rows);
                 let extents = order.map(|(row, range)| Extent::Memory(data[row].clone()).slice(range)).collect();
                 self.runs.insert(file, layout);
+                self.merged.extend((rows.len() > 1).then_some(file));
                 self.perform(now, IoJob::Spill { file, extents })
             }
             IoJob::Pack(extents) => vec![self.pack(&extents)],

@@ -104,7 +104,7 @@ impl Reader {
     pub fn gather_inputs(&mut self, ctx: &mut Context, peers: &Peers, store: &mut Store, request: InputRequest) {
         let InputRequest { attempt_id, input_list, sources, input_indices, recipient, prefetch_bytes } = request;
         let list = (attempt_id.record.owner, input_list);
-        let resolved = match self.resolved_inputs.column(store.parts(), list, &sources, &input_indices) {
+        let resolved = match self.resolved_inputs.column(ctx.scale(), store.parts(), list, &sources, &input_indices) {
             Some(Column::InMemory(column)) => return self.gathers.deliver_resolved_inputs(attempt_id, column),
             Some(Column::Spilled(parts)) => Some(parts),
             None => None,

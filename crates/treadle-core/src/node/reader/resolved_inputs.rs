@@ -10,6 +10,7 @@ use crate::node::store::{Part, PartTable};
 use crate::protocol::ids::{AttemptId, InputListId, OwnerId};
 use crate::protocol::message::{InputIndices, InputPieces, Sources};
 use crate::protocol::outcome::Outcome;
+use crate::protocol::scale::Scale;
 use crate::protocol::segment::Segment;
 use crate::{Map, Set};
 
@@ -49,13 +50,17 @@ impl ResolvedInputCache {
     /// Returns the same piece of every record of a list, if the list has been resolved or can be resolved now.
     pub fn column(
         &mut self,
+        scale: Scale,
         parts: &PartTable,
         list: (OwnerId, InputListId),
         sources: &Sources,
         input_indices: &InputIndices,
     ) -> Option<Column> {
         let &InputIndices::Same(index) = input_indices else { return None };
-        if !self.0.contains_key(&list) && sources.0.len() >= CACHE_FROM_RECORDS && self.0.len() < MOST_LISTS {
+        if !self.0.contains_key(&list)
+            && sources.0.len() >= scale.of(CACHE_FROM_RECORDS).max(2)
+            && self.0.len() < MOST_LISTS
+        {
             self.0.insert(list, resolve(parts, sources, index)?);
         }
         let resolved = self.0.get_mut(&list).filter(|resolved| resolved.indices.contains(&index))?;

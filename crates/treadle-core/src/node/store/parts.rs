@@ -60,6 +60,16 @@ pub(super) struct SpillRank {
     id: PartId,
 }
 
+/// How far the order of spilling has been gone through. New parts join each priority at its end, so each has its own place.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SpillCursor([PartId; 3]);
+
+impl SpillCursor {
+    pub fn pass(&mut self, rank: SpillRank) {
+        self.0[rank.priority as usize] = rank.id;
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct PartTable {
     parts: AttemptMap<Part>,
@@ -369,9 +379,13 @@ impl PartTable {
         self.spilled_after(self.parts.attempt_at(position)).chain(self.spilled())
     }
 
-    /// Lists the parts in memory that are ranked after `after`, in order.
-    pub(super) fn spill_order(&self, after: SpillRank) -> impl Iterator<Item = (SpillRank, AttemptId, &Part)> {
-        let ranked = self.in_memory.range((Bound::Excluded(after), Bound::Unbounded));
+    /// Lists the parts in memory that the cursor has not passed, in order.
+    pub(super) fn spill_order(&self, cursor: SpillCursor) -> impl Iterator<Item = (SpillRank, AttemptId, &Part)> {
+        let ranked = [Priority::Dormant, Priority::Backup, Priority::Normal].into_iter().flat_map(move |priority| {
+            let rank = |id| SpillRank { priority, id };
+            self.in_memory
+                .range((Bound::Excluded(rank(cursor.0[priority as usize])), Bound::Included(rank(PartId(u64::MAX)))))
+        });
         ranked.map(|(&rank, &id)| (rank, id, self.get(id, rank.id).expect("only parts that exist are ranked")))
     }
 
@@ -536,7 +550,7 @@ mod tests {
     }
 
     fn spill_order(parts: &PartTable) -> Vec<u64> {
-        parts.spill_order(SpillRank::default()).map(|(_, it, _)| it.record.serial).collect()
+        parts.spill_order(SpillCursor::default()).map(|(_, it, _)| it.record.serial).collect()
     }
 
     #[test]
@@ -553,5 +567,12 @@ mod tests {
         assert_eq!(spill_order(&parts), [2, 1, 3, 0]);
         parts.spill_first(|_| false);
         assert_eq!(spill_order(&parts), [1, 3, 0, 2]);
+
+        // A backup that comes while other replicas are being spilled is still the next to go.
+        let mut cursor = SpillCursor::default();
+        parts.spill_order(cursor).take(3).for_each(|(rank, ..)| cursor.pass(rank));
+        let attempt_id = AttemptId { record: RecordId { owner: driver(0), serial: 4, item: 0 }, attempt: Attempt(0) };
+        parts.insert(Time(0), attempt_id, 0..1, Segment::single("piece".into()), Role::Backup);
+        assert!(parts.spill_order(cursor).map(|(_, it, _)| it.record.serial).eq([4, 2]));
     }
 }

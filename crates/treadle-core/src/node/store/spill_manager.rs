@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 
 use super::disk_monitor::DiskMonitor;
 use super::io_scheduler::IO_JOBS_AT_ONCE;
-use super::parts::{Part, PartId, PartTable, Place, Role, SpillRank};
+use super::parts::{Part, PartId, PartTable, Place, Role, SpillCursor};
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::event::{Effect, FileId, IoJob};
@@ -56,9 +56,9 @@ pub(super) struct SpillManager {
     running: usize,
     /// The total size of the parts that are being written.
     spilling_bytes: u64,
-    /// The parts up to this rank are being spilled or have been. The rank is reset whenever no spill is running.
-    spilled_up_to: SpillRank,
-    /// The parts of a later rank that are being spilled too, because they share a file with an earlier one.
+    /// The parts up to here are being spilled or have been. The cursor is reset whenever no spill is running.
+    spilled_up_to: SpillCursor,
+    /// The later parts that are being spilled too, because they share a file with an earlier one.
     spilling_ahead: Set<PartId>,
     /// The parts that have been neither admitted nor refused, oldest first.
     awaiting_room: VecDeque<(AttemptId, PartId, ReplyTo)>,
@@ -306,7 +306,7 @@ impl SpillManager {
             return None;
         }
         if self.running == 0 {
-            self.spilled_up_to = SpillRank::default();
+            self.spilled_up_to = SpillCursor::default();
         }
         let is_urgent = is_memory_short || is_nearly_full(ctx, parts, resident);
         let order = parts.spill_order(self.spilled_up_to).filter(|(.., part)| !self.spilling_ahead.contains(&part.id));
@@ -328,7 +328,7 @@ impl SpillManager {
             if has_skipped {
                 ahead.push(part.id)
             } else {
-                up_to = rank
+                up_to.pass(rank)
             }
             chosen.push((attempt_id, part));
             (bytes, pieces) = (bytes + part.contents.bytes(), pieces + part.contents.count());
