@@ -96,7 +96,6 @@ fn merge(parts: &[RunRow]) -> Vec<(u32, u32)> {
             pieces.extend(part.contents.iter().zip(0..).map(|((index, _), rank)| (index, row, rank)));
             row += 1;
         }
-        pieces.sort_by_key(|&(index, ..)| index);
         order.extend(pieces.into_iter().map(|(_, row, rank)| (row, rank)));
     }
     order
