@@ -189,7 +189,7 @@ def storm(args, report: Report) -> None:
     finally:
         signal_frozen(signal.SIGCONT)
     down_for_long = time.monotonic() - released > GIVE_UP_AFTER_S - 1
-    await_thawed(waits[-1], down_for_long)
+    await_thawed(waits[-1], down_for_long and args.freeze_node and not args.idempotent)
     after = get([owner.figures.remote() for owner in owners])
     small_gets.stop(report)
     heartbeats.stop(report, node_is_down=args.freeze_node, may_give_up=down_for_long)

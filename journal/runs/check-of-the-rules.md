@@ -73,7 +73,8 @@ starvation of 0.6 s in seeds 46302 and 46303, so its timing rules prove little t
 
 No run had a wrong value, readers that disagreed, a ready object that became pending, an actor's calls out of order, or a crash.
 
-Two workloads were changed after they had failed, and **nobody else has reviewed either change.** `large_reads` now reads the same value again
+Two workloads were changed after they had failed, and a second reader has since judged both by reading: the first is rightly
+replaced, and the second is slightly weaker, since it excuses the loss of two machines even within the budget, and does not assert that a cut happened. `large_reads` now reads the same value again
 after an error, as the documents say, where it made a new one. The disks then stayed below full, but six waits behind the backlog were still 5 to 43 s late by the
 check's rule, so a seed with that partition can still fail on a busy machine. `cut_lineage` now runs in an actor, so that it cuts no other
 workload's lineage, and its results are judged as having two copies.

@@ -59,8 +59,9 @@ fn messages() {
 #[test]
 fn the_generator_reaches_the_messages_that_are_hardest_to_make_valid() {
     let mut rng = Rng::with_seed(0);
-    // As many messages as the test above draws. Each new kind of message makes the others rarer.
-    let messages: String = (0..18_000).map(|_| format!("{:?}", value::<(Message, AttemptReport)>(&mut rng))).collect();
+    // As many of each as the test of messages draws. Each new kind of message makes the others rarer.
+    let mut messages: String = (0..18_000).map(|_| format!("{:?}", value::<Message>(&mut rng))).collect();
+    messages.extend((0..3000).map(|_| format!("{:?}", value::<AttemptReport>(&mut rng))));
     for part in ["Push {", "Put {", "Inline(Segment", "Execution {", "Stored(ReplicaLocations", "<9000 bytes>"] {
         assert!(messages.contains(part), "{part}");
     }
