@@ -119,6 +119,7 @@ def init(
     runtime_env: Mapping[str, Any] | None = None,
     job_config: JobConfig | None = None,
     key_file: str | os.PathLike[str] | None = None,
+    priority: float | None = None,
     log_to_driver: bool = True,
     ignore_reinit_error: bool = False,
     _memory: float | None = None,
@@ -135,8 +136,13 @@ def init(
     `py_modules` (packages, modules, their paths, or wheels), `excludes` (gitignore patterns), `env_vars`, and `pip`
     or `uv` (a list of packages to install, or a requirements file).
     What tasks print goes to their node's log and, if `log_to_driver`, here as well.
+
+    Users get equal shares of a busy cluster. `priority`, from 0.01 to 100, is this job's weight within its user's
+    share. The default is `$TREADLE_PRIORITY`, or else 1.
     """
     _check_ray_keywords(ray_keywords)
+    if isinstance(priority, bool) or not isinstance(priority, int | float | None):
+        raise TypeError(f"priority must be a number, not {priority!r}.")
     size = _checked_size(num_cpus, num_gpus, resources, object_store_memory, _memory)
     if labels is not None:
         check_node_labels(labels)
@@ -168,7 +174,7 @@ def init(
                     is_submitted="TREADLE_SUBMISSION" in os.environ, submitted_folder=submitted_folder
                 )
                 key_path = None if key_file is None else os.fspath(key_file)
-                _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup)
+                _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup, priority)
                 _begin_job(setup, packed)
             elif not ignore_reinit_error:
                 raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
@@ -239,20 +245,22 @@ def _checked_size(
     return _options.merged({}, size)
 
 
-def _connect(address: str | None, key_file: str | None, size: dict[str, Any], setup: JobSetup) -> None:
+def _connect(
+    address: str | None, key_file: str | None, size: dict[str, Any], setup: JobSetup, priority: float | None
+) -> None:
     if address == "local" or (address is None and size):
-        _start_embedded_node(size, setup)
+        _start_embedded_node(size, setup, priority)
     elif size:
         raise ValueError(f"{', '.join(size)} cannot be given when connecting to an existing cluster, at {address!r}.")
     elif address is not None:
-        _native.connect_driver(address, key_file, setup.encode())
-    elif not _join_local_cluster(key_file, setup.encode()):
-        _start_embedded_node(size, setup)
+        _native.connect_driver(address, key_file, setup.encode(), priority)
+    elif not _join_local_cluster(key_file, setup.encode(), priority):
+        _start_embedded_node(size, setup, priority)
 
 
-def _join_local_cluster(key_file: str | None, setup: bytes) -> bool:
+def _join_local_cluster(key_file: str | None, setup: bytes, priority: float | None) -> bool:
     try:
-        _native.connect_driver("auto", key_file, setup)
+        _native.connect_driver("auto", key_file, setup, priority)
     except ClusterUnreachableError:
         if _native.has_local_cluster():
             raise
@@ -260,13 +268,13 @@ def _join_local_cluster(key_file: str | None, setup: bytes) -> bool:
     return True
 
 
-def _start_embedded_node(size: dict[str, Any], setup: JobSetup) -> None:
+def _start_embedded_node(size: dict[str, Any], setup: JobSetup, priority: float | None) -> None:
     """Starts a node and connects to it. The node and its files go away at `shutdown`, or when this process ends."""
     from treadle import _daemon
 
     node = _daemon.Node("driver", setup.start_up_variables(), **_daemon.capacity(**size))
     try:
-        _native.connect_driver(node.address, None, setup.encode())
+        _native.connect_driver(node.address, None, setup.encode(), priority)
     except BaseException:
         node.stop()
         raise

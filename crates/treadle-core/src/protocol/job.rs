@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::ids::JobId;
 use crate::protocol::output_tail::OutputTail;
 use crate::protocol::progress::{Progress, shorten};
+use crate::protocol::share::{Claim, Priority, UserId};
 
 const LONGEST_NAME: usize = 80;
 const LONGEST_ERROR_BYTES: usize = 8 << 10;
@@ -26,9 +27,15 @@ pub struct JobOrigin {
     /// Whether the job's tasks are idempotent unless their options say otherwise.
     #[serde(default)]
     pub is_idempotent: bool,
+    #[serde(default)]
+    pub priority: Priority,
 }
 
 impl JobOrigin {
+    pub fn claim(&self) -> Claim {
+        Claim { user: UserId::of(&self.user), priority: self.priority }
+    }
+
     /// Truncates a job's or a user's name to the length that is worth showing.
     pub fn truncate_name(name: &str) -> String {
         name.chars().take(LONGEST_NAME).collect()

@@ -19,6 +19,7 @@ pub mod report;
 pub mod resources;
 pub mod scale;
 pub mod segment;
+pub mod share;
 pub mod speed;
 pub mod task;
 pub mod time;

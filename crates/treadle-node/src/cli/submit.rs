@@ -13,6 +13,7 @@ use treadle_core::job_history::JobState;
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::output_tail::OutputTail;
+use treadle_core::protocol::share::Priority;
 use treadle_net::trust;
 use treadle_node::daemon::admin::{Follower, Submission};
 use treadle_node::{exact_text, processes};
@@ -30,6 +31,9 @@ pub struct Submit {
     /// What to call the job [default: the name of its script]
     #[arg(long, env = "TREADLE_JOB_NAME")]
     name: Option<String>,
+    /// The job's weight among your own jobs when they compete for CPUs, from 0.01 to 100
+    #[arg(long, env = "TREADLE_PRIORITY", default_value_t, allow_negative_numbers = true)]
+    priority: Priority,
     /// A folder to send with the job. The command then runs in a copy of it on any node, and so do the job's tasks.
     /// Without this, the command runs on the node at --address
     #[arg(long, value_name = "FOLDER")]
@@ -65,6 +69,7 @@ impl Submit {
         let job = node.submit(Submission {
             name: self.name.filter(|name| !name.is_empty()).unwrap_or_else(|| default_name(&self.command)),
             user: user_name(),
+            priority: self.priority,
             command: self.command,
             working_dir: working_dir.unwrap_or_default().into(),
             client_folder: env::current_dir().unwrap_or_default().into_os_string().into_encoded_bytes(),
@@ -124,7 +129,8 @@ fn default_name(command: &[String]) -> String {
 }
 
 fn user_name() -> String {
-    let from_environment = ["LOGNAME", "USER"].iter().find_map(|name| env::var(name).ok().filter(|it| !it.is_empty()));
+    let from_environment =
+        ["TREADLE_USER", "LOGNAME", "USER"].iter().find_map(|name| env::var(name).ok().filter(|it| !it.is_empty()));
     from_environment.or_else(trust::user_name).unwrap_or_else(|| "unknown".to_owned())
 }
 

@@ -70,12 +70,19 @@ pub fn current_with_job(py: Python<'_>) -> PyResult<Arc<Session>> {
 }
 
 #[pyfunction]
-pub fn connect_driver(py: Python<'_>, address: &str, key_file: Option<PathBuf>, setup: Vec<u8>) -> PyResult<()> {
+pub fn connect_driver(
+    py: Python<'_>,
+    address: &str,
+    key_file: Option<PathBuf>,
+    setup: Vec<u8>,
+    priority: Option<f64>,
+) -> PyResult<()> {
+    let origin = job_origin::of_this_process(py, priority)?;
     let dial =
         || treadle_net::connect(address, key_file.as_deref(), Hello::Driver { returning: None }, CONNECT_TIMEOUT);
     let (connection, key) = py.detach(dial).map_err(|error| connection_error(address, &error))?;
     let driver = connection.welcome.owner.ok_or_else(|| connection_error(address, &Error::NotTreadle))?;
-    let job = Job { id: JobId { driver }, origin: job_origin::of_this_process(py), setup: setup.into() };
+    let job = Job { id: JobId { driver }, origin, setup: setup.into() };
     let mut owner = Owner::driver(job, Arc::new(connection.welcome.member.clone()), seed(), clock::now());
     owner.set_memory(memory_limits::tightest());
     let given_address = (address != "auto").then(|| address.to_owned());

@@ -3,24 +3,41 @@
 use std::path::Path;
 use std::{env, process};
 
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::JobOrigin;
+use treadle_core::protocol::share::Priority;
 use treadle_net::{host_name, unix_seconds};
 
-pub fn of_this_process(py: Python<'_>) -> JobOrigin {
-    let name = env::var("TREADLE_JOB_NAME").ok().filter(|name| !name.is_empty()).or_else(|| script(py));
-    let user = py.import("getpass").and_then(|getpass| getpass.call_method0("getuser")?.extract());
-    JobOrigin {
+pub fn of_this_process(py: Python<'_>, priority: Option<f64>) -> PyResult<JobOrigin> {
+    let name = variable("TREADLE_JOB_NAME").or_else(|| script(py));
+    let login = || py.import("getpass").and_then(|getpass| getpass.call_method0("getuser")?.extract()).ok();
+    let user = variable("TREADLE_USER").or_else(login);
+    Ok(JobOrigin {
         name: JobOrigin::truncate_name(name.as_deref().unwrap_or("python")),
-        user: JobOrigin::truncate_name(&user.unwrap_or_else(|_| "unknown".to_owned())),
+        user: JobOrigin::truncate_name(user.as_deref().unwrap_or("unknown")),
         host: host_name(),
         pid: process::id(),
         started: unix_seconds(),
         submission: env::var("TREADLE_SUBMISSION").ok().and_then(|id| JobId::parse(&id)),
         // This is off by default for the reasons that are given beside the `idempotent` option, in `_options`.
         is_idempotent: env::var_os("TREADLE_IDEMPOTENT").is_some_and(|value| value == "1"),
-    }
+        priority: checked_priority(priority)?,
+    })
+}
+
+fn checked_priority(given: Option<f64>) -> PyResult<Priority> {
+    let (source, text) = match (given, variable("TREADLE_PRIORITY")) {
+        (Some(number), _) => ("init()", number.to_string()),
+        (None, Some(text)) => ("TREADLE_PRIORITY", text),
+        (None, None) => return Ok(Priority::default()),
+    };
+    text.parse().map_err(|error| PyValueError::new_err(format!("In {source}, {error}.")))
+}
+
+fn variable(name: &str) -> Option<String> {
+    env::var(name).ok().filter(|value| !value.is_empty())
 }
 
 fn script(py: Python<'_>) -> Option<String> {

@@ -170,7 +170,14 @@ mod tests {
 
     fn demand(nth: u32) -> Demand {
         let owner = OwnerId::driver(NodeId::new(0, 0), nth);
-        Demand { owner, job: JobId { driver: owner }, sequence: 1, cpu: 100, stored_bytes: 0 }
+        Demand {
+            owner,
+            job: JobId { driver: owner },
+            claim: Default::default(),
+            sequence: 1,
+            cpu: 100,
+            stored_bytes: 0,
+        }
     }
 
     /// Job 0 is local and arrives first. The others follow, `gap` apart. Returns the notifier and the last arrival's

@@ -94,7 +94,14 @@ impl ClusterDemand {
     fn declare(&mut self, ctx: &mut Context, cpu: u64, stored_bytes: u64) {
         // The sequence number in between is left for the node, which withdraws the demand of an owner that falls silent.
         self.sequence += 2;
-        let demand = Demand { owner: ctx.id(), job: ctx.job_id(), sequence: self.sequence, cpu, stored_bytes };
+        let demand = Demand {
+            owner: ctx.id(),
+            job: ctx.job_id(),
+            claim: ctx.claim(),
+            sequence: self.sequence,
+            cpu,
+            stored_bytes,
+        };
         ctx.send_to_own_node(OwnerToNode::Demand(demand));
         match (mem::replace(&mut self.declared, (cpu > 0).then_some((demand, ctx.now()))), cpu) {
             (None, _) => {

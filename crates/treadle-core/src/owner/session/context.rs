@@ -17,6 +17,7 @@ use crate::protocol::failure::Loss;
 use crate::protocol::ids::{AttemptId, Endpoint, JobId, NodeId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::{Health, Member, MemberStatus};
 use crate::protocol::message::{Inheritance, Message, OwnerToNode, OwnerToOwner, RequestId};
+use crate::protocol::share::Claim;
 use crate::protocol::task::Job;
 use crate::protocol::time::{RunningClock, Time};
 use crate::protocol::timing::{FORGET_AFTER, LOSS_DEADLINE, SMALL_READ_DEADLINE};
@@ -92,6 +93,10 @@ impl Context {
 
     pub fn job_id(&self) -> JobId {
         self.job.as_ref().expect("a worker runs nothing before it has a job").id
+    }
+
+    pub fn claim(&self) -> Claim {
+        self.job.as_ref().expect("a worker runs nothing before it has a job").origin.claim()
     }
 
     pub fn driver_id(&self) -> OwnerId {

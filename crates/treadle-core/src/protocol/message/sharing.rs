@@ -4,12 +4,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::{JobId, OwnerId};
 use crate::protocol::replica_locations::StripeRow;
+use crate::protocol::share::Claim;
 
 /// How much of the cluster one owner could use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Demand {
     pub owner: OwnerId,
     pub job: JobId,
+    pub claim: Claim,
     /// The demand with the highest number is the owner's latest.
     pub sequence: u64,
     /// The CPUs that the owner could use, in [`crate::protocol::resources::UNIT`]s. Zero withdraws the demand.
