@@ -31,12 +31,12 @@ STARTS_AT_ONCE = 8
 
 
 @contextlib.contextmanager
-def machines(count: int, store: str) -> Iterator[tuple[str, list[psutil.Process]]]:
+def machines(count: int, *node_options: str) -> Iterator[tuple[str, list[psutil.Process]]]:
     """Starts the nodes, and yields the first node's address and all the nodes' processes, with that node first."""
 
     def start(nth: int, *options: str) -> str:
         listen = f"--listen=127.1.{nth // 200}.{nth % 200 + 1}"
-        return output_of(TREADLE, "up", "--cpus=1", f"--object-store-memory={store}", listen, *options)[-1]
+        return output_of(TREADLE, "up", "--cpus=1", *node_options, listen, *options)[-1]
 
     with tempfile.TemporaryDirectory(prefix="treadle-") as home, ThreadPoolExecutor(STARTS_AT_ONCE) as pool:
         os.environ["TREADLE_HOME"] = home
@@ -108,8 +108,10 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=3)
     parser.add_argument("--pause", type=float, default=4, help="seconds before each job")
     parser.add_argument("--pin", action="store_true", help="keep each node and its workers to one core")
+    parser.add_argument("--warm", action="store_true", help="obtain the store in advance, as a real machine does")
     args, passed_on = parser.parse_known_args()
-    with machines(args.nodes, args.store) as (address, nodes):
+    warm = [f"--warm-memory={args.store}"] if args.warm else []
+    with machines(args.nodes, f"--object-store-memory={args.store}", *warm) as (address, nodes):
         if args.pin:
             pin(nodes)
         for _ in range(args.jobs):

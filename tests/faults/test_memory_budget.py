@@ -5,6 +5,7 @@ import subprocess
 import sys
 import time
 
+import psutil
 import pytest
 
 import treadle
@@ -62,3 +63,24 @@ def test_an_idle_node_gives_way_to_another_program():
             groups.add_to_latest(other.pid)
             other.stdin.write(b"\n")
             eventually(lambda: node.metrics()["store_memory_bytes"] < before)
+
+
+def test_warm_memory_is_obtained_in_advance_serves_the_first_job_and_gives_way_to_a_task():
+    @treadle.remote
+    def grow():
+        return len([time.sleep(0.002) or b"x" * (MIB + n) for n in range(480)])
+
+    with MemoryGroups() as groups, Fleet(cpus=1, object_store_memory="400MiB", warm_memory="400MiB") as fleet:
+        with groups.new(LIMIT):
+            [node] = fleet.start(1)
+        daemon = psutil.Process(node.pid)
+        eventually(lambda: daemon.memory_info().rss > 400 * MIB, within_s=120)
+        with treadle.init(address=node.address):
+            before = daemon.memory_info().rss
+            rows = [make.remote(n) for n in range(100)]
+            treadle.wait([row[0] for row in rows], num_returns=len(rows), fetch_local=False)
+            assert node.metrics()["store_memory_bytes"] > 170 * MIB
+            assert daemon.memory_info().rss < before + 64 * MIB
+            assert treadle.get(grow.remote(), timeout=60) == 480
+            assert node.metrics()["workers_killed_for_memory_total"] == 0
+        assert groups.kills_by_kernel() == 0

@@ -410,6 +410,8 @@ pub const PROCESS_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(2);
 /// How long a node keeps the pages of freed buffers for its next job, unless memory is short. An idle node is small
 /// within 10 s.
 pub const NODE_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(7);
+/// How long it keeps them while it is busy. A job may take this long to fill the store that the last one has left.
+pub const BUSY_NODE_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(60);
 
 /// How often a full store may ask for garbage to be collected, and how often a process obeys. A collection holds the
 /// GIL for as long as it takes to visit every object of the process.

@@ -26,7 +26,7 @@ pub(crate) use arena::PeerArena;
 pub use arena::SharedArena;
 pub use blocks::{fill_blocks, read_blocks};
 pub use forks::expect_forks;
-pub use pool::{has_freed_pages, keep_freed_pages_for, release_freed_pages_beyond};
+pub use pool::{freed_bytes, keep_freed_pages_for, keep_pages, lacks_pages, obtain_pages, release_freed_pages_beyond};
 pub(crate) use readers::for_new_reader;
 pub use readers::{has_readers, track_readers};
 pub(crate) use shared::{FileLocation, locate, map, map_whole};

@@ -3,7 +3,7 @@
 //!
 //! Buffers are allocated from large slabs. A freed range is *warm*, meaning that it still has its pages, and is reused
 //! first. A range that stays free becomes *cold*, and the kernel gets its pages back. A slab is unmapped once all of it
-//! is cold.
+//! is cold. A node may have the pool obtain some pages in advance, and keep that many however long they stay free.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -32,10 +32,15 @@ impl PooledRange {
     pub fn new(len: usize) -> io::Result<Self> {
         let len = len.next_multiple_of(page_size());
         let mut pool = pool();
-        match pool.warm.take(len) {
-            Some(addresses) => Ok(Self { addresses, is_cold: false }),
-            None => Ok(Self { addresses: pool.take_cold(len)?, is_cold: true }),
+        let (addresses, is_cold) = match pool.warm.take(len) {
+            Some(addresses) => (addresses, false),
+            None => (pool.take_cold(len)?, true),
+        };
+        pool.used_bytes += len;
+        if is_cold {
+            pool.sweep_if_needed();
         }
+        Ok(Self { addresses, is_cold })
     }
 
     pub fn start(&self) -> *mut u8 {
@@ -47,9 +52,8 @@ impl Drop for PooledRange {
     fn drop(&mut self) {
         let mut pool = pool();
         pool.warm.add(self.addresses.clone());
-        if !pool.sweeping {
-            pool.sweeping = sweeper::register(sweep);
-        }
+        pool.used_bytes -= self.addresses.len();
+        pool.sweep_if_needed();
     }
 }
 
@@ -59,6 +63,9 @@ pub(super) struct Pool {
     slabs: BTreeMap<(usize, usize), Mapping>,
     warm: Ranges,
     cold: Ranges,
+    used_bytes: usize,
+    /// No range becomes cold by its age while the used and the warm ranges come to no more than this.
+    kept_bytes: usize,
     keep_warm: Duration,
     sweeping: bool,
 }
@@ -68,6 +75,8 @@ pub(super) fn pool() -> MutexGuard<'static, Pool> {
         slabs: BTreeMap::new(),
         warm: Ranges::new(),
         cold: Ranges::new(),
+        used_bytes: 0,
+        kept_bytes: 0,
         keep_warm: PROCESS_KEEPS_FREED_PAGES_FOR,
         sweeping: false,
     });
@@ -75,11 +84,28 @@ pub(super) fn pool() -> MutexGuard<'static, Pool> {
 }
 
 impl Pool {
+    /// Returns how many of the warm bytes may become cold by their age.
+    fn surplus(&self) -> usize {
+        self.warm.bytes().saturating_sub(self.kept_bytes.saturating_sub(self.used_bytes))
+    }
+
+    fn lack(&self) -> usize {
+        self.kept_bytes.saturating_sub(self.used_bytes + self.warm.bytes())
+    }
+
+    fn sweep_if_needed(&mut self) {
+        if !self.sweeping && self.surplus() > 0 {
+            self.sweeping = sweeper::register(sweep);
+        }
+    }
+
     fn take_cold(&mut self, len: usize) -> io::Result<Range<usize>> {
         if let Some(range) = self.cold.take(len) {
             return Ok(range);
         }
-        let slab = Mapping::anonymous(len.max(SLAB_BYTES) + page_size())?;
+        // Freed ranges merge only within a slab, so slabs grow with the pool, unless its address space is limited.
+        let roomy = len.max(SLAB_BYTES).max(self.used_bytes).max(self.kept_bytes);
+        let slab = Mapping::anonymous(roomy + page_size()).or_else(|_| Mapping::anonymous(len + page_size()))?;
         // The kernel keeps a whole huge page while any part of it is used, and in a virtual machine huge pages may be
         // slower too.
         //
@@ -105,8 +131,31 @@ pub fn keep_freed_pages_for(duration: Duration) {
     pool().keep_warm = duration;
 }
 
-pub fn has_freed_pages() -> bool {
-    !pool().warm.is_empty()
+/// Makes the pool keep pages for this many bytes, used or not, unless [`release_freed_pages_beyond`] takes them.
+pub fn keep_pages(bytes: usize) {
+    pool().kept_bytes = bytes - bytes % page_size();
+}
+
+/// Returns whether the pool has fewer pages than it is to keep.
+pub fn lacks_pages() -> bool {
+    pool().lack() > 0
+}
+
+/// Obtains up to `most_bytes` of the pages that the pool lacks, and returns whether it has obtained any.
+pub fn obtain_pages(most_bytes: usize) -> bool {
+    let len = pool().lack().min(most_bytes.next_multiple_of(page_size()));
+    let Some(Ok(range)) = (len > 0).then(|| pool().take_cold(len)) else { return false };
+    // Faults take no lock on the whole address space, which a thread of low priority might then hold for long.
+    //
+    // SAFETY: the range is mapped and on no list, so no other thread can use it or unmap its slab.
+    range.clone().step_by(page_size()).for_each(|page| unsafe { pointer(page).write_volatile(0) });
+    pool().warm.add(range);
+    true
+}
+
+/// Returns the bytes of the pages that the pool has, and that no buffer uses.
+pub fn freed_bytes() -> usize {
+    pool().warm.bytes()
 }
 
 /// Gives freed pages back to the kernel now, until only this many bytes of them are kept.
@@ -126,10 +175,13 @@ fn release(ranges: Vec<Range<usize>>) {
 }
 
 fn sweep() -> bool {
-    let keep_warm = pool().keep_warm;
-    let unused = pool().warm.take_older_than(keep_warm);
+    let unused = {
+        let mut pool = pool();
+        let (age, surplus) = (pool.keep_warm, pool.surplus());
+        pool.warm.take_older_than(age, surplus)
+    };
     release(unused);
     let mut pool = pool();
-    pool.sweeping = !pool.warm.is_empty();
+    pool.sweeping = pool.surplus() > 0;
     pool.sweeping
 }

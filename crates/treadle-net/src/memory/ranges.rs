@@ -11,15 +11,16 @@ pub(super) struct Ranges {
     by_start: BTreeMap<usize, (usize, Instant)>,
     /// The same ranges, as (length, start).
     by_length: BTreeSet<(usize, usize)>,
+    bytes: usize,
 }
 
 impl Ranges {
     pub const fn new() -> Self {
-        Self { by_start: BTreeMap::new(), by_length: BTreeSet::new() }
+        Self { by_start: BTreeMap::new(), by_length: BTreeSet::new(), bytes: 0 }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.by_start.is_empty()
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// Adds a free range, and returns the merged range that it has become part of.
@@ -45,6 +46,7 @@ impl Ranges {
     fn insert(&mut self, range: Range<usize>, freed_at: Instant) {
         self.by_start.insert(range.start, (range.end, freed_at));
         self.by_length.insert((range.len(), range.start));
+        self.bytes += range.len();
     }
 
     /// Takes `len` bytes from the shortest range that is long enough.
@@ -60,7 +62,7 @@ impl Ranges {
 
     /// Takes all but `kept` bytes, and leaves those in the longest ranges.
     pub fn take_beyond(&mut self, kept: usize) -> Vec<Range<usize>> {
-        let mut surplus = self.by_length.iter().map(|&(len, _)| len).sum::<usize>().saturating_sub(kept);
+        let mut surplus = self.bytes.saturating_sub(kept);
         let next = || {
             let len = self.by_length.first().filter(|_| surplus > 0)?.0.min(surplus);
             surplus -= len;
@@ -69,15 +71,26 @@ impl Ranges {
         std::iter::from_fn(next).collect()
     }
 
-    pub fn take_older_than(&mut self, age: Duration) -> Vec<Range<usize>> {
-        let old = self.by_start.iter().filter(|(_, (_, freed_at))| freed_at.elapsed() >= age);
-        let starts: Vec<usize> = old.map(|(&start, _)| start).collect();
-        starts.into_iter().map(|start| self.remove(start)).collect()
+    /// Takes at most `most_bytes` from the ranges that have this age, and the shortest of them first.
+    pub fn take_older_than(&mut self, age: Duration, mut most_bytes: usize) -> Vec<Range<usize>> {
+        let old = self.by_length.iter().map(|(_, start)| (*start, self.by_start[start].1));
+        let old = Vec::from_iter(old.filter(|(_, freed_at)| freed_at.elapsed() >= age));
+        let take = |(start, freed_at)| {
+            let end = (most_bytes > 0).then(|| self.remove(start).end)?;
+            let cut = end - most_bytes.min(end - start);
+            if cut > start {
+                self.insert(start..cut, freed_at);
+            }
+            most_bytes -= end - cut;
+            Some(cut..end)
+        };
+        old.into_iter().map_while(take).collect()
     }
 
     pub fn remove(&mut self, start: usize) -> Range<usize> {
         let (end, _) = self.by_start.remove(&start).expect("a range starts there");
         self.by_length.remove(&(end - start, start));
+        self.bytes -= end - start;
         start..end
     }
 }

@@ -155,6 +155,7 @@ impl Node {
             resources: options.resources(),
             labels: options.labels(),
             store_bytes: options.store_bytes(),
+            warm_bytes: options.warm_bytes(),
             worker_memory_bytes: options.memory,
             socket,
             spill: folder.join(folder::SPILL),

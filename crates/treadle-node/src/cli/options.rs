@@ -41,8 +41,15 @@ pub struct NodeOptions {
     /// Memory for each node's objects, as in 4GiB or 10%; more spills to disk [default: 40%, shared out]
     #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
     pub object_store_memory: Option<u64>,
+    // This spares a first job the first touch of its pages, which costs 0.4 to 2.5 s for each GiB. It is off on a machine
+    // that has other uses, where an idle node should be small. Turn it on in a container with a memory limit of its own. See
+    // journal/warm-store.md.
+    /// How much of that memory each node obtains in advance, and keeps until something else needs it [default: all, if
+    /// the nodes have all of the machine's CPUs and listen beyond loopback; else 0]
+    #[arg(long, value_name = "SIZE", value_parser = byte_size)]
+    pub warm_memory: Option<u64>,
     /// Disk for each node's spilled objects, as in 100GiB [default: all that is free, but for a reserve of up to 2 GiB]
-    #[arg(long, value_name = "SIZE", value_parser = disk_bytes)]
+    #[arg(long, value_name = "SIZE", value_parser = byte_size)]
     pub spill_limit: Option<u64>,
     /// Memory for each node's workers, as in 8GiB or 50%; beyond it, a task is killed [default: all that is free]
     #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
@@ -122,6 +129,14 @@ impl NodeOptions {
         self.object_store_memory.unwrap_or_else(|| default_store(1))
     }
 
+    pub fn warm_bytes(&self) -> u64 {
+        let cpus = self.cpus.unwrap_or_else(|| machine::cpus().into()) * f64::from(self.nodes_on_machine);
+        // SAFETY: this only reads a number. Unlike `machine::cpus`, it counts the CPUs beyond this process's limits too.
+        let has_the_machine = cpus >= unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) } as f64;
+        let by_default = if has_the_machine && !self.listen().is_loopback() { u64::MAX } else { 0 };
+        self.warm_memory.unwrap_or(by_default).min(self.store_bytes())
+    }
+
     pub fn listen(&self) -> IpAddr {
         let facing = || self.join.iter().find_map(|seed| machine::address_facing(seed));
         self.listen.or_else(facing).unwrap_or(Ipv4Addr::LOCALHOST.into())
@@ -157,6 +172,7 @@ impl NodeOptions {
             flag("resources", self.resources.as_ref().map(|amounts| serde_json::json!(amounts))),
             flag("labels", Some(self.labels()).filter(|it| !it.is_empty()).map(|it| serde_json::json!(it))),
             flag("object-store-memory", self.object_store_memory),
+            flag("warm-memory", self.warm_memory),
             flag("spill-limit", self.spill_limit),
             flag("memory", self.memory),
             flag("nodes-on-machine", Some(self.nodes_on_machine)),
@@ -173,7 +189,7 @@ impl NodeOptions {
     }
 }
 
-fn disk_bytes(text: &str) -> Result<u64, String> {
+fn byte_size(text: &str) -> Result<u64, String> {
     text.parse().map(|size: ByteSize| size.as_u64()).map_err(|_| "give a size, as in 100GiB".to_owned())
 }
 

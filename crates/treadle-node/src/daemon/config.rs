@@ -24,6 +24,8 @@ pub struct Config {
     pub resources: Resources,
     pub labels: Labels,
     pub store_bytes: u64,
+    /// How much of the store's memory the node obtains in advance, and keeps while it is idle.
+    pub warm_bytes: u64,
     /// The most memory that the workers may use together. The limits of the machine and its control groups always apply.
     pub worker_memory_bytes: Option<u64>,
     /// The path at which the daemon creates its Unix socket.

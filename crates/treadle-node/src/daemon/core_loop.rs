@@ -78,7 +78,7 @@ impl CoreLoop {
             zygotes: Zygotes::start(config, context.member.id, context.inbox.clone(), context.jobs.leftovers.clone()),
             heartbeat_targets,
             speed_test: SpeedTest::new(&context.member, context.inbox.clone()),
-            housekeeping: Housekeeping::new(),
+            housekeeping: Housekeeping::new(config.warm_bytes),
             memory_sampler: MemorySampler::new(
                 config.worker_memory_bytes,
                 config.resources.cpu / UNIT,

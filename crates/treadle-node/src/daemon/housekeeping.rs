@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use treadle_core::node::Event;
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::NODE_KEEPS_FREED_PAGES_FOR;
-use treadle_net::memory;
+use treadle_core::protocol::timing::{BUSY_NODE_KEEPS_FREED_PAGES_FOR, NODE_KEEPS_FREED_PAGES_FOR};
+use treadle_net::{memory, memory_limits};
 
-use treadle_net::memory_limits;
+use super::page_warmer::PageWarmer;
 
 const PERIOD: Duration = Duration::from_secs(2);
 /// A period with fewer inputs than this counts as quiet.
@@ -23,19 +23,21 @@ pub struct Housekeeping {
     inputs: usize,
     quiet_periods: u32,
     next_trim_at: Time,
+    page_warmer: PageWarmer,
     /// How many of the kernel's kills have been put down to a worker, or are too old to explain any worker's exit.
     kills_explained: u64,
     kills_at_period_start: u64,
 }
 
 impl Housekeeping {
-    pub fn new() -> Self {
+    pub fn new(warm_bytes: u64) -> Self {
         let kills = memory_limits::kills_by_kernel();
         Self {
             period_ends: Time(0),
             inputs: 0,
             quiet_periods: 0,
             next_trim_at: Time(0),
+            page_warmer: PageWarmer::new(warm_bytes),
             kills_explained: kills,
             kills_at_period_start: kills,
         }
@@ -68,8 +70,13 @@ impl Housekeeping {
         }
         self.kills_explained = self.kills_explained.max(self.kills_at_period_start);
         self.kills_at_period_start = memory_limits::kills_by_kernel();
-        let is_short = (has_workers || memory::has_freed_pages()) && memory_limits::any_is_near();
-        memory::keep_freed_pages_for(if is_short { Duration::ZERO } else { NODE_KEEPS_FREED_PAGES_FOR });
+        if self.quiet_periods > 0 {
+            memory::keep_freed_pages_for(NODE_KEEPS_FREED_PAGES_FOR);
+            self.page_warmer.top_up();
+        } else {
+            memory::keep_freed_pages_for(BUSY_NODE_KEEPS_FREED_PAGES_FOR);
+        }
+        let is_short = (has_workers || memory::freed_bytes() > 0) && memory_limits::any_is_near();
         is_short.then_some(Event::MemoryPressure)
     }
 }

@@ -18,7 +18,7 @@ use treadle_core::protocol::time::Time;
 use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
 use super::speed_test::thread_cpu_time;
-use treadle_net::memory_limits;
+use treadle_net::{memory, memory_limits};
 
 /// The next sample is due before workers that each grow this fast could reach the limit.
 const FASTEST_GROWTH_BYTES_PER_SECOND: f64 = 2e9;
@@ -34,6 +34,9 @@ const MEASURE_SHARED_BELOW_BYTES: u64 = 128 << 20;
 
 /// A node that holds this much is sampled although it runs nothing, because a driver may come to need the room.
 const WATCH_STORE_FROM_BYTES: u64 = 64 << 20;
+
+/// The pages that the node keeps for reuse go back to the kernel while less than this fraction of the memory is available.
+const KEEP_PAGES_DIVISOR: u64 = 6;
 
 pub struct MemorySampler {
     /// Only the thread that is taking a sample locks the meter.
@@ -59,7 +62,7 @@ impl MemorySampler {
         stored: u64,
         workers: impl Iterator<Item = (OwnerId, Pid)>,
     ) -> Option<Time> {
-        let is_busy = is_busy || stored >= WATCH_STORE_FROM_BYTES;
+        let is_busy = is_busy || stored + memory::freed_bytes() as u64 >= WATCH_STORE_FROM_BYTES;
         self.is_stale |= is_busy;
         let due_at = self.not_before.filter(|_| self.is_stale)?;
         if now < due_at {
@@ -120,8 +123,10 @@ impl Meter {
             allowance: self.allowance,
         };
         // What the store has spilled is of use to others only once the kernel has its pages.
-        if available < sample.kept_free() && treadle_net::memory::has_freed_pages() {
-            treadle_net::memory::release_freed_pages_beyond(0);
+        let lack = sample.kept_free().max(limit / KEEP_PAGES_DIVISOR).saturating_sub(available);
+        if lack > 0 && memory::freed_bytes() > 0 {
+            let lack = lack.next_multiple_of(procfs::page_size()) as usize;
+            memory::release_freed_pages_beyond(memory::freed_bytes().saturating_sub(lack));
             (_, sample.available) = memory_limits::tightest_and_least_available();
         }
         if available < MEASURE_SHARED_BELOW_BYTES.max(limit / 8) {
@@ -133,11 +138,9 @@ impl Meter {
             sample.workers.iter_mut().for_each(|(id, bytes)| *bytes -= self.find_overcount(*id, &trees[id], *bytes));
             (_, sample.available) = memory_limits::tightest_and_least_available();
         }
-        // The freed pages that the daemon keeps for reuse must not cost a worker its life. `Housekeeping` undoes this.
-        if sample.is_machine_short() {
-            treadle_net::memory::keep_freed_pages_for(Duration::ZERO);
-        }
         let pause = pause_after(&sample, self.cpus).max(least_pause).min(LONGEST_PAUSE);
+        // The pages that are kept for reuse are given up as they are needed, so nothing is refused or spilled for them.
+        sample.available = sample.available.saturating_add(memory::freed_bytes() as u64);
         Input::MemorySampled { sample, pause }
     }
 

@@ -26,6 +26,7 @@ mod loopback;
 mod memory_brake;
 mod memory_sampler;
 mod owners;
+mod page_warmer;
 mod peers;
 mod process_link;
 mod readiness;

@@ -292,6 +292,7 @@ pub(super) mod tests {
             resources,
             labels,
             store_bytes,
+            warm_bytes: 0,
             worker_memory_bytes: None,
             spill_limit_bytes: None,
             socket,

@@ -1,0 +1,39 @@
+//! Obtains the store's pages while the node is idle, so that no job has to wait for them. The first touch of a page costs
+//! several times more than filling it, and many times more in a virtual machine (`journal/warm-store.md`).
+
+use std::thread::{self, JoinHandle};
+
+use treadle_net::{memory, memory_limits};
+
+/// The machine's memory is looked at again after this much.
+const STEP_BYTES: usize = 8 << 20;
+const LOWEST_PRIORITY: i32 = 19;
+
+#[derive(Debug)]
+pub struct PageWarmer(Option<JoinHandle<()>>);
+
+impl PageWarmer {
+    pub fn new(warm_bytes: u64) -> Self {
+        memory::keep_pages(warm_bytes as usize);
+        Self(None)
+    }
+
+    /// Call this while the node is idle. If no thread can be started, the next call tries again.
+    pub fn top_up(&mut self) {
+        if self.0.as_ref().is_none_or(JoinHandle::is_finished) && memory::lacks_pages() && has_memory_to_spare() {
+            self.0 = thread::Builder::new().name("treadle-warm".into()).spawn(warm).ok();
+        }
+    }
+}
+
+fn warm() {
+    // On Linux this changes only the calling thread.
+    let _ = rustix::process::nice(LOWEST_PRIORITY);
+    while has_memory_to_spare() && memory::obtain_pages(STEP_BYTES) {}
+}
+
+/// This is twice what the memory sampler keeps available, so that the two do not undo each other's work.
+fn has_memory_to_spare() -> bool {
+    let (limit, available) = memory_limits::tightest_and_least_available();
+    available > limit / 3
+}
