@@ -12,6 +12,7 @@ from treadle._serialization.errors import failure_error, lost_error
 from treadle._serialization.imports import import_module
 from treadle._serialization.own_members import put_members_back
 from treadle._serialization.pickling import pickle_parts
+from treadle._serialization.table_groups import join_polars, join_pyarrow
 from treadle._serialization.tables import polars_reader, polars_survives_arrow
 from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected, ensure_job
@@ -33,6 +34,8 @@ __all__ = [
     "ensure_job",
     "failure_error",
     "follow_thread_pools",
+    "join_polars",
+    "join_pyarrow",
     "lost_error",
     "pickle_parts",
     "polars_reader",

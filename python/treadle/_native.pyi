@@ -75,6 +75,12 @@ class Hooks(Protocol):
         A quick search may miss some refs, and may put some of the first kind among the second.
         """
 
+    def join_pyarrow(self, tables: list[Any], /) -> tuple[Any, list[int | None]] | None:
+        """Returns one table with the rows of the small ones, and the length of each that it holds."""
+
+    def join_polars(self, frames: list[Any], /) -> tuple[Any, list[int | None]] | None:
+        """Does the same for frames of Polars."""
+
     def polars_reader(self, is_frame: bool, has_categories: bool, /) -> Callable[[Any], Any]:
         """Returns a function that makes a Polars value from an object with `__arrow_c_stream__`, or refuses to."""
 

@@ -7,8 +7,6 @@ import sys
 import numpy as np
 import pandas as pd
 import polars as pl
-import polars.testing
-import polars.testing.parametric
 import pyarrow as pa
 import pytest
 from hypothesis import given, settings
@@ -16,7 +14,7 @@ from hypothesis import strategies as st
 
 import treadle
 from support import KIB, ON_RAY, frames
-from support.frames import generated
+from support.frames import VALUES, assert_same, generated
 from support.tasks import echo, on
 
 if ON_RAY:
@@ -28,54 +26,7 @@ from treadle._serialization import pickling
 pytestmark = pytest.mark.usefixtures("job")
 
 
-@st.composite
-def polars_values(draw):
-    value = draw(pl.testing.parametric.dataframes(max_size=frames.MOST_ROWS) | pl.testing.parametric.series())
-    return value[draw(st.integers(0, 9)) :]
-
-
-VALUES = {
-    "arrow": frames.ARROW_VALUES,
-    "polars": polars_values(),
-    "polars chunks": frames.polars_chunks(),
-    "pandas": frames.pandas_values(),
-}
 each_library = pytest.mark.parametrize("library", VALUES)
-
-
-def is_valid(arrow_value):
-    """Whether the value is valid. pyarrow itself builds an invalid null struct around an empty dictionary."""
-    try:
-        arrow_value.validate(full=True)
-    except pa.ArrowInvalid:
-        return False
-    return True
-
-
-def hidden_state(value):
-    """What pandas' results depend on, and its comparisons ignore: the values under masks."""
-    arrays = [value.array] if value.ndim == 1 else [column.array for _, column in value.items()]
-    return [array._data.tobytes() for array in arrays if hasattr(array, "_mask")]
-
-
-def assert_same(copy, value):
-    assert type(copy) is type(value)
-    if isinstance(value, pd.DataFrame | pd.Series):
-        compare = pd.testing.assert_frame_equal if value.ndim == 2 else pd.testing.assert_series_equal
-        compare(copy, value, check_exact=True, check_index_type=True)
-        assert copy.attrs == value.attrs
-        assert hidden_state(copy) == hidden_state(value)
-        assert repr([(type(axis), axis.names) for axis in copy.axes]) == repr(
-            [(type(axis), axis.names) for axis in value.axes]
-        )
-    elif isinstance(value, pl.DataFrame | pl.Series):
-        compare = pl.testing.assert_frame_equal if isinstance(value, pl.DataFrame) else pl.testing.assert_series_equal
-        compare(copy, value, check_exact=True)
-    else:
-        assert is_valid(copy) == is_valid(value)
-        assert copy.equals(value)
-        schema = "schema" if isinstance(value, pa.Table | pa.RecordBatch) else "type"
-        assert getattr(copy, schema).equals(getattr(value, schema), check_metadata=True)
 
 
 def stored(value):

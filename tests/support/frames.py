@@ -1,4 +1,4 @@
-"""Hypothesis strategies for the tables and columns of pyarrow, Polars and pandas."""
+"""Hypothesis strategies for the tables and columns of pyarrow, Polars and pandas, and how to compare them."""
 
 import datetime as dt
 import decimal
@@ -8,6 +8,8 @@ import uuid
 import numpy as np
 import pandas as pd
 import polars as pl
+import polars.testing
+import polars.testing.parametric
 import pyarrow as pa
 from hypothesis import HealthCheck, reject, settings
 from hypothesis import strategies as st
@@ -231,3 +233,52 @@ def polars_chunks(draw):
     except (Exception, pl.exceptions.PanicException):
         reject()  # Polars cannot build every nested value from Python's objects.
     return series.to_frame() if draw(st.booleans()) else series
+
+
+@st.composite
+def polars_values(draw):
+    value = draw(pl.testing.parametric.dataframes(max_size=MOST_ROWS) | pl.testing.parametric.series())
+    return value[draw(st.integers(0, 9)) :]
+
+
+VALUES = {
+    "arrow": ARROW_VALUES,
+    "polars": polars_values(),
+    "polars chunks": polars_chunks(),
+    "pandas": pandas_values(),
+}
+
+
+def is_valid(arrow_value):
+    """Whether the value is valid. pyarrow itself builds an invalid null struct around an empty dictionary."""
+    try:
+        arrow_value.validate(full=True)
+    except pa.ArrowInvalid:
+        return False
+    return True
+
+
+def hidden_state(value):
+    """What pandas' results depend on, and its comparisons ignore: the values under masks."""
+    arrays = [value.array] if value.ndim == 1 else [column.array for _, column in value.items()]
+    return [array._data.tobytes() for array in arrays if hasattr(array, "_mask")]
+
+
+def assert_same(copy, value):
+    assert type(copy) is type(value)
+    if isinstance(value, pd.DataFrame | pd.Series):
+        compare = pd.testing.assert_frame_equal if value.ndim == 2 else pd.testing.assert_series_equal
+        compare(copy, value, check_exact=True, check_index_type=True)
+        assert copy.attrs == value.attrs
+        assert hidden_state(copy) == hidden_state(value)
+        assert repr([(type(axis), axis.names) for axis in copy.axes]) == repr(
+            [(type(axis), axis.names) for axis in value.axes]
+        )
+    elif isinstance(value, pl.DataFrame | pl.Series):
+        compare = pl.testing.assert_frame_equal if isinstance(value, pl.DataFrame) else pl.testing.assert_series_equal
+        compare(copy, value, check_exact=True)
+    else:
+        assert is_valid(copy) == is_valid(value)
+        assert copy.equals(value)
+        schema = "schema" if isinstance(value, pa.Table | pa.RecordBatch) else "type"
+        assert getattr(copy, schema).equals(getattr(value, schema), check_metadata=True)

@@ -11,6 +11,7 @@ also lays out the buffers, writes the checksums and tracks the refs inside a val
 | `padding` | Zeroes the bytes of NumPy's records and long doubles that mean nothing. |
 | `imports` | Unpickles values, and imports what they need, safely on several threads at once. |
 | `tables` | Pickles the tables of pyarrow, Polars and pandas, so that a slice stores only its own rows. |
+| `table_groups` | Joins a task's small tables, so that the extension exports them once. |
 | `pandas_frames` | Splits a pandas frame into arrays, and assembles it again without copying. |
 | `code` | Pickles code with its file's name, and a remote function's code with its source. |
 | `classes` | Adds what cloudpickle leaves out of a class that travels by value. |

@@ -94,6 +94,7 @@ impl VerifiedPiece {
             Tag::Str => PyString::from_bytes(py, &self.body)?.into_any(),
             Tag::Array => array::decode(py, &self.private_body(py, 0)?)?,
             Tag::Table => table::decode(py, self.private_body(py, 0)?)?,
+            Tag::PackedTable => table::decode_packed(py, &self.body)?,
             Tag::Frame => dataframe::decode(py, &self.private_body(py, 0)?, |tag, body| {
                 Self::inside_another(py, tag, body).decode(py, session)
             })?,
@@ -112,7 +113,7 @@ impl VerifiedPiece {
     }
 
     /// Returns the body from `start` on, in memory that the decoded value may keep.
-    fn private_body(&self, py: Python<'_>, start: usize) -> PyResult<Bytes> {
+    pub(super) fn private_body(&self, py: Python<'_>, start: usize) -> PyResult<Bytes> {
         if self.is_private { Ok(self.body.slice(start..)) } else { make_private(py, &self.body[start..]) }
     }
 
@@ -157,6 +158,19 @@ impl VerifiedPiece {
     fn envelope(&self) -> PyResult<(Envelope, usize)> {
         let end = 8 + u64::from_le_bytes(self.word()?) as usize;
         Ok((wire::from_bytes(&self.body[8..end]).map_err(malformed)?, end))
+    }
+}
+
+/// Decodes one or more of the first pieces together, which is cheaper for tables. Returns `None` for other values.
+pub fn leading_run<'py>(
+    py: Python<'py>,
+    _session: &Session,
+    pieces: &[VerifiedPiece],
+) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
+    let with_tag = |tag| pieces.iter().take_while(move |piece| piece.tag == tag);
+    match pieces.first().map(|first| first.tag) {
+        Some(tag @ Tag::PackedTable) => table::decode_leading(py, with_tag(tag).map(|it| &it.body[..])).map(Some),
+        _ => Ok(None),
     }
 }
 

@@ -24,6 +24,9 @@ const PICKLE_PROTOCOL: u8 = 5;
 /// value, cloudpickle's fixed cost no longer matters.
 const PLAIN_ITEMS: usize = 256;
 const PLAIN_DEPTH: usize = 8;
+/// At most this many tables are encoded together, so that their rows stay in the CPU's cache.
+const GROUP_VALUES: usize = 128;
+
 /// Remembers the schemas and classes of a task's earlier return values, so that each is encoded only once.
 #[derive(Debug, Default)]
 pub struct EncodingCache {
@@ -103,6 +106,21 @@ impl Encoded {
         Self::new(value, None, cache)
     }
 
+    /// Encodes the first of a task's remaining results, and the next ones too if they are tables of the same class.
+    pub fn of_leading(values: &[Bound<'_, PyAny>], cache: &mut EncodingCache) -> PyResult<SmallVec<[Self; 1]>> {
+        let first = &values[0];
+        if let Some(scalar) = Self::scalar(first) {
+            return Ok(smallvec![scalar]);
+        }
+        if table::Class::of(first).is_none() || has_serializer(first)? {
+            return Ok(smallvec![Self::new(first, None, cache)?]);
+        }
+        let alike = values.iter().take(GROUP_VALUES).take_while(|it| it.get_type_ptr() == first.get_type_ptr());
+        let group = &values[..alike.count()];
+        let mut encoded = table::encode_together(group, &mut cache.last_schema)?.unwrap_or_default().into_iter();
+        group.iter().map(|value| encoded.next().flatten().map_or_else(|| Self::new(value, None, cache), Ok)).collect()
+    }
+
     /// Encodes a function or a class. Any arrays that it has captured are copied into the pickle, so that each worker
     /// has its own, which it may change.
     pub fn function(target: &Bound<'_, PyAny>, dumps: &Bound<'_, PyAny>) -> PyResult<Self> {
@@ -133,16 +151,15 @@ impl Encoded {
         if has_serializer(value)? {
             return Self::general(value, hints_from, cache);
         }
-        let (tag, parts) = if let Some(parts) = array::encode(value) {
-            (Tag::Array, parts.into_iter().collect())
-        } else if let Some(parts) = table::encode(value, &mut cache.last_schema)? {
-            (Tag::Table, parts)
+        if let Some(parts) = array::encode(value) {
+            Ok(Self::of_parts(Tag::Array, parts.into_iter().collect()))
+        } else if let Some(table) = table::encode(value, &mut cache.last_schema)? {
+            Ok(table)
         } else if let Some(parts) = encode_pandas(value, cache)? {
-            (Tag::Frame, parts)
+            Ok(Self::of_parts(Tag::Frame, parts))
         } else {
-            return Self::general(value, hints_from, cache);
-        };
-        Ok(Self { tag, parts, nested: Nested::default() })
+            Self::general(value, hints_from, cache)
+        }
     }
 
     /// Encodes the value with cloudpickle, which can take any value.
@@ -159,7 +176,11 @@ impl Encoded {
     }
 
     pub(super) fn simple(tag: Tag, body: Part) -> Self {
-        Self { tag, parts: smallvec![body], nested: Nested::default() }
+        Self::of_parts(tag, smallvec![body])
+    }
+
+    pub(super) fn of_parts(tag: Tag, parts: Parts) -> Self {
+        Self { tag, parts, nested: Nested::default() }
     }
 
     /// Encodes a value of a builtin scalar type. A subclass is left to pickle, because it must come back as itself.

@@ -43,6 +43,8 @@ pub enum Tag {
     Keyword,
     /// A table or a column of pyarrow or Polars, as [`super::table`] describes.
     Table,
+    /// The same, if it is small.
+    PackedTable,
     /// A pandas frame or series, as [`super::dataframe`] describes.
     Frame,
     /// Used only among a call's arguments. The body lists the attempts that the task descends from.

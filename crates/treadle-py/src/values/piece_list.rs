@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use treadle_core::protocol::piece::IdHash;
 use treadle_net::memory;
 
-use super::decode::VerifiedPiece;
+use super::decode::{self, VerifiedPiece};
 use crate::session::Session;
 
 /// A process may hold this much twice, because reusing pages is several times cheaper than getting fresh ones.
@@ -23,6 +23,8 @@ const STEP_BYTES: usize = 4 << 20;
 #[derive(Debug)]
 pub struct PieceList {
     pieces: vec::IntoIter<VerifiedPiece>,
+    /// The next values, if they were decoded together with an earlier one.
+    decoded: vec::IntoIter<Py<PyAny>>,
     /// It is `None` for a short list, whose buffers are all kept for reuse.
     pages: Option<PageReturn>,
 }
@@ -61,7 +63,7 @@ impl PieceList {
     pub fn verify(py: Python<'_>, pieces: Vec<Bytes>, ids: IdHash) -> PyResult<Option<Self>> {
         if !is_long(&pieces) {
             let identified = pieces.into_iter().map(|piece| VerifiedPiece::identify(py, piece));
-            return Ok(check_ids(identified, ids).map(|pieces| Self { pieces: pieces.into_iter(), pages: None }));
+            return Ok(check_ids(identified, ids).map(|pieces| Self::new(pieces, None)));
         }
         let mut by_buffer = Vec::from_iter(pieces.into_iter().enumerate());
         by_buffer.sort_unstable_by_key(|(_, piece)| piece.as_ptr());
@@ -77,19 +79,36 @@ impl PieceList {
             pages.before_copying(py, pieces[position].body.len());
             pieces[position].leave_buffer(py)?;
         }
-        Ok(Some(Self { pieces: pieces.into_iter(), pages: Some(pages) }))
+        Ok(Some(Self::new(pieces, Some(pages))))
+    }
+
+    fn new(pieces: Vec<VerifiedPiece>, pages: Option<PageReturn>) -> Self {
+        Self { pieces: pieces.into_iter(), decoded: vec::IntoIter::default(), pages }
     }
 
     pub fn len(&self) -> usize {
-        self.pieces.len()
+        self.decoded.len() + self.pieces.len()
     }
 
     pub fn decode_next<'py>(&mut self, py: Python<'py>, session: &Session) -> Option<PyResult<Bound<'py, PyAny>>> {
+        if self.decoded.len() == 0 {
+            let run = match decode::leading_run(py, session, self.pieces.as_slice()) {
+                Ok(Some(run)) => run,
+                Ok(None) => return self.take(py).map(|piece| piece.decode(py, session)),
+                Err(error) => return self.take(py).map(|_| Err(error)),
+            };
+            run.iter().for_each(|_| drop(self.take(py)));
+            self.decoded = Vec::from_iter(run.into_iter().map(Bound::unbind)).into_iter();
+        }
+        self.decoded.next().map(|value| Ok(value.into_bound(py)))
+    }
+
+    fn take(&mut self, py: Python<'_>) -> Option<VerifiedPiece> {
         let piece = self.pieces.next()?;
         if let Some(pages) = &mut self.pages {
             pages.before_copying(py, piece.body.len());
         }
-        Some(piece.decode(py, session))
+        Some(piece)
     }
 }
 

@@ -10,6 +10,7 @@ use std::{mem, ptr, slice};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
+use smallvec::SmallVec;
 
 use crate::interpreter;
 
@@ -158,7 +159,36 @@ pub unsafe fn items<'a, T>(first: *const T, count: usize) -> &'a [T] {
     unsafe { slice::from_raw_parts(first, count) }
 }
 
+pub type Buffers = SmallVec<[*const u8; 4]>;
+
+/// Owns everything that the pointers of one exported array refer to.
+struct Memory<T> {
+    buffers: Buffers,
+    dependents: Dependents<ArrowArray>,
+    _source: T,
+}
+
+// SAFETY: the buffers point into `_source`, which may be dropped on any thread.
+unsafe impl<T: Send> Send for Memory<T> {}
+
 impl ArrowArray {
+    /// Makes an array with these counts of rows and of nulls. `source` must keep the memory of the buffers in place.
+    pub(super) fn new(
+        (rows, nulls): (usize, usize),
+        buffers: Buffers,
+        dependents: Vec<Self>,
+        is_dictionary: bool,
+        source: impl Send,
+    ) -> Self {
+        let mut memory = Box::new(Memory { buffers, dependents: Dependents::new(dependents), _source: source });
+        let mut array = Self::default();
+        (array.length, array.null_count) = (rows as i64, nulls as i64);
+        (array.n_buffers, array.buffers) = (memory.buffers.len() as i64, memory.buffers.as_mut_ptr());
+        (array.n_children, array.children, array.dictionary) = memory.dependents.links(is_dictionary);
+        array.own(memory);
+        array
+    }
+
     pub fn child(&self, index: usize) -> Option<&Self> {
         // SAFETY: a valid array has `n_children` valid children.
         unsafe { items(self.children, self.n_children as usize).get(index)?.as_ref() }
@@ -170,6 +200,7 @@ impl ArrowArray {
     }
 
     /// Returns `None` if the array has no such buffer, or if the buffer's pointer is null.
+    #[inline]
     pub fn buffer(&self, index: usize) -> Option<*const u8> {
         // SAFETY: a valid array has `n_buffers` pointers.
         unsafe { items(self.buffers, self.n_buffers as usize) }.get(index).copied().filter(|start| !start.is_null())

@@ -1,15 +1,17 @@
 //! Takes Polars frames and series apart into Arrow arrays, and assembles them again. Neither step needs pyarrow.
 
+use std::sync::Arc;
+
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
 use super::ffi::{ArrowArray, ArrowArrayStream};
-use super::schema::{Class, LastSchema, Schema, Source};
+use super::schema::{Class, LastSchema, Schema};
 use super::stream::StreamSource;
 use crate::hooks;
 use crate::interpreter::{self, are_equal, attribute};
 
-pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema) -> PyResult<Option<Source>> {
+pub fn schema_of(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema) -> PyResult<Option<Arc<Schema>>> {
     let py = value.py();
     let (names, types) = if class == Class::PolarsFrame {
         (attribute(value, "columns")?, attribute(value, "dtypes")?)
@@ -25,10 +27,11 @@ pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema)
         }
         Ok(ArrowArrayStream::of(value)?.schema().and_then(|exported| Schema::describe(class, &exported)))
     };
-    let Some(schema) = last.reuse_or(class, &own_schema, are_equal, describe)? else {
-        return Ok(None);
-    };
-    Ok(ArrowArrayStream::of(value)?.arrays().map(|batches| (schema, batches)))
+    last.reuse_or(class, &own_schema, are_equal, describe)
+}
+
+pub fn batches_of(value: &Bound<'_, PyAny>) -> PyResult<Option<Vec<ArrowArray>>> {
+    Ok(ArrowArrayStream::of(value)?.arrays())
 }
 
 pub fn assemble<'py>(py: Python<'py>, schema: &Schema, batches: Vec<ArrowArray>) -> PyResult<Bound<'py, PyAny>> {

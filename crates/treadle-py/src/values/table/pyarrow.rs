@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyList};
 
 use super::ffi::{ArrowArray, ArrowDeviceArray, ArrowSchema, address};
-use super::schema::{Class, LastSchema, Schema, Source};
+use super::schema::{Class, LastSchema, Schema};
 use crate::interpreter::{self, Cached, call};
 use crate::values::format::malformed;
 
@@ -42,12 +42,14 @@ fn has_columns(class: Class) -> bool {
     matches!(class, Class::Table | Class::RecordBatch)
 }
 
-pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema) -> PyResult<Option<Source>> {
+pub fn schema_of(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema) -> PyResult<Option<Arc<Schema>>> {
     let py = value.py();
     let own_schema = value.getattr(if has_columns(class) { intern!(py, "schema") } else { intern!(py, "type") })?;
-    let Some(schema) = last.reuse_or(class, &own_schema, are_equal, || describe(class, &own_schema))? else {
-        return Ok(None);
-    };
+    last.reuse_or(class, &own_schema, are_equal, || describe(class, &own_schema))
+}
+
+pub fn batches_of(value: &Bound<'_, PyAny>, schema: &Schema) -> PyResult<Option<Vec<ArrowArray>>> {
+    let (py, class) = (value.py(), schema.class);
     let batches = match class {
         Class::Table => export_each(&call(&value.getattr(intern!(py, "to_batches"))?, (), None)?)?,
         Class::ChunkedArray => export_each(&value.getattr(intern!(py, "chunks"))?)?,
@@ -57,7 +59,7 @@ pub fn take_apart(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema)
     // `to_batches` cuts all the columns wherever one of them has a boundary, and leaves out empty batches. That would
     // repeat a dictionary or lose it, so such a table is pickled, which encodes each of its columns alone.
     let spoils_dictionary = class == Class::Table && batches.len() != 1 && schema.root.has_dictionary();
-    Ok((!spoils_dictionary).then_some((schema, batches)))
+    Ok((!spoils_dictionary).then_some(batches))
 }
 
 /// Exports a record batch or an array. Returns `None` if its buffers are not in main memory.

@@ -5,26 +5,25 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pyo3::prelude::*;
-use smallvec::{SmallVec, smallvec};
+use smallvec::smallvec;
 use treadle_core::protocol::piece::ALIGNMENT;
 
-use super::ffi::{ArrowArray, Dependents};
+use super::buffers::number;
+use super::ffi::{ArrowArray, Buffers};
 use super::schema::{Field, Layout, Schema};
-use super::write::number;
-use crate::values::format::malformed;
+use super::{Exported, cut_short};
 
 /// Every buffer of an array without rows points here. Read as offsets, this is the single zero that Arrow requires.
 static ZEROS: u128 = 0;
 
 /// Reads a table's schema and batches. `parts` is either the whole body, or the parts in which the body was written.
 /// Each part must be aligned to [`ALIGNMENT`].
-pub fn table(parts: &Arc<[Bytes]>) -> PyResult<(Arc<Schema>, Vec<ArrowArray>)> {
-    let truncated = || malformed("its table is cut short");
+pub fn table(parts: &Arc<[Bytes]>) -> PyResult<Exported> {
     let mut reader = Reader { rest: &[], later_parts: parts, source: parts };
-    let (schema_bytes, batches) = reader.pair().ok_or_else(truncated)?;
-    let schema = Schema::parse(reader.take(schema_bytes).ok_or_else(truncated)?)?;
-    let batches = (0..batches).map(|_| reader.array(&schema.root)).collect::<Option<_>>().ok_or_else(truncated)?;
-    Ok((schema, batches))
+    let (schema_bytes, batches) = reader.pair().ok_or_else(cut_short)?;
+    let schema = Schema::parse(reader.take(schema_bytes).ok_or_else(cut_short)?)?;
+    let batches = (0..batches).map(|_| reader.array(&schema.root)).collect::<Option<_>>().ok_or_else(cut_short)?;
+    Ok(Exported { schema, batches })
 }
 
 struct Reader<'a> {
@@ -32,18 +31,6 @@ struct Reader<'a> {
     later_parts: &'a [Bytes],
     source: &'a Arc<[Bytes]>,
 }
-
-type Buffers = SmallVec<[*const u8; 4]>;
-
-/// Owns everything that the pointers of one exported array refer to.
-struct Memory {
-    buffers: Buffers,
-    dependents: Dependents<ArrowArray>,
-    _source: Arc<[Bytes]>,
-}
-
-// SAFETY: the buffers point into `_source`, which never changes and may be dropped on any thread.
-unsafe impl Send for Memory {}
 
 impl<'a> Reader<'a> {
     fn array(&mut self, field: &Field) -> Option<ArrowArray> {
@@ -53,14 +40,7 @@ impl<'a> Reader<'a> {
         for dependent in &field.dependents {
             dependents.push(self.array(dependent)?);
         }
-        let dependents = Dependents::new(dependents);
-        let mut memory = Box::new(Memory { buffers, dependents, _source: Arc::clone(self.source) });
-        let mut array = ArrowArray::default();
-        (array.length, array.null_count) = (rows as i64, nulls as i64);
-        (array.n_buffers, array.buffers) = (memory.buffers.len() as i64, memory.buffers.as_mut_ptr());
-        (array.n_children, array.children, array.dictionary) = memory.dependents.links(field.is_dictionary);
-        array.own(memory);
-        Some(array)
+        Some(ArrowArray::new((rows, nulls), buffers, dependents, field.is_dictionary, Arc::clone(self.source)))
     }
 
     fn buffers(&mut self, layout: Layout, rows: usize, nulls: usize) -> Option<Buffers> {
@@ -118,7 +98,7 @@ fn zeros() -> &'static [u8] {
     unsafe { super::ffi::items(ptr::from_ref(&ZEROS).cast(), size_of_val(&ZEROS)) }
 }
 
-fn empty_buffers(layout: Layout) -> Buffers {
+pub fn empty_buffers(layout: Layout) -> Buffers {
     let after_bitmap = match layout {
         Layout::Null => return Buffers::new(),
         Layout::Struct | Layout::FixedList { .. } => 0,

@@ -10,7 +10,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use treadle_core::protocol::wire;
 
-use super::ffi::{ArrowArray, ArrowSchema, Dependents, items};
+use super::buffers::VIEW_BYTES;
+use super::ffi::{ArrowSchema, Dependents, items};
 use crate::interpreter::Cached;
 use crate::sync::lock;
 use crate::values::format::malformed;
@@ -171,6 +172,7 @@ pub struct ParsedField {
     pub is_dictionary: bool,
     /// The field's children, or the field of its values if it is a dictionary.
     pub dependents: Vec<Field>,
+    row_bits: usize,
     format: CString,
     name: CString,
     metadata: Vec<u8>,
@@ -192,12 +194,39 @@ impl Field {
         if is_dictionary && dependents.iter().any(|values| !values.dependents.is_empty()) {
             return None;
         }
-        let dependents = dependents.into_iter().map(Self::parse).collect::<Option<_>>()?;
-        Some(Self(Arc::new(ParsedField { layout, is_dictionary, dependents, format, name, metadata, flags })))
+        let dependents: Vec<_> = dependents.into_iter().map(Self::parse).collect::<Option<_>>()?;
+        let children_bits = dependents.iter().map(|child| child.row_bits).fold(0, usize::saturating_add);
+        let value_bits = match layout {
+            Layout::Null => 0,
+            Layout::Bits => 1,
+            Layout::Fixed { width } | Layout::Binary { offset_width: width } | Layout::List { offset_width: width } => {
+                8 * width
+            }
+            Layout::BinaryView => 8 * VIEW_BYTES,
+            Layout::FixedList { size } => size.saturating_mul(children_bits),
+            Layout::Struct => children_bits,
+        };
+        let row_bits = value_bits.saturating_add(1);
+        Some(Self(Arc::new(ParsedField { layout, is_dictionary, dependents, row_bits, format, name, metadata, flags })))
     }
 
     pub fn has_dictionary(&self) -> bool {
         self.is_dictionary || self.dependents.iter().any(Self::has_dictionary)
+    }
+
+    pub fn has_list(&self) -> bool {
+        matches!(self.layout, Layout::List { .. } | Layout::FixedList { .. })
+            || self.dependents.iter().any(Self::has_list)
+    }
+
+    /// The dependents, unless they are a dictionary's values.
+    pub fn children(&self) -> &[Self] {
+        if self.is_dictionary { &[] } else { &self.dependents }
+    }
+
+    /// What this many rows take with their bitmaps, but without their strings, dictionaries and variable lists' items.
+    pub fn least_bytes(&self, rows: usize) -> usize {
+        rows.saturating_mul(self.row_bits).div_ceil(8)
     }
 
     pub fn export(&self) -> ArrowSchema {
@@ -268,9 +297,6 @@ impl Schema {
         Some(schema)
     }
 }
-
-/// A value's schema and its batches, which still belong to its library.
-pub type Source = (Arc<Schema>, Vec<ArrowArray>);
 
 /// Remembers the schema of the last value, so that a task's return values describe a shared schema only once.
 ///

@@ -4,35 +4,33 @@
 //! the fixed-width values under nulls are zero. So a slice stores only its rows, and memory that a library left
 //! uninitialised cannot change a digest. Large buffers that are already canonical are borrowed and not copied.
 
+use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
-use std::{iter, mem};
 
 use bytes::Bytes;
 use treadle_core::protocol::piece::ALIGNMENT;
 
+use super::buffers::{INLINE_STRING_BYTES, VIEW_BYTES, Views, bits_of, bytes_of, null_slots, number, validity_of};
 use super::ffi::{ArrowArray, items};
 use super::schema::{Field, Layout, Schema};
 use crate::values::format::{Part, Parts};
 
 /// A buffer of at least this size is borrowed. A smaller one is cheaper to copy than to keep track of.
 const BORROW_FROM_BYTES: usize = 16 << 10;
-const VIEW_BYTES: usize = 16;
-/// A string of at most this length lies inside its view.
-const INLINE_STRING_BYTES: usize = 12;
 
-/// Returns the parts of the body, or `None` if an array lacks the buffers or the children that its type calls for.
-pub fn table(schema: &Schema, batches: Vec<ArrowArray>) -> Option<Parts> {
-    let batches = Arc::new(batches);
-    let mut writer = Writer { parts: Parts::new(), open: Vec::with_capacity(4 << 10), source: Arc::clone(&batches) };
+/// Returns the parts of a body with these rows of each batch, or `None` if an array lacks the buffers or the children
+/// that its type calls for.
+pub fn table(schema: &Schema, batches: &Arc<Vec<ArrowArray>>, rows: &[Range<usize>]) -> Option<Parts> {
+    let mut writer = Writer { parts: Parts::new(), open: Vec::with_capacity(4 << 10), source: Arc::clone(batches) };
     let lacks_batch = batches.is_empty() && schema.class.needs_batch();
     writer.pair(schema.stored.len(), batches.len() + usize::from(lacks_batch));
     writer.copy(&schema.stored);
     if lacks_batch {
         writer.empty_array(&schema.root);
     }
-    for batch in batches.iter() {
-        writer.array(&schema.root, batch, 0..batch.length as usize)?;
+    for (batch, rows) in batches.iter().zip(rows) {
+        writer.array(&schema.root, batch, rows.clone())?;
     }
     writer.close_part();
     Some(writer.parts)
@@ -54,44 +52,6 @@ struct Borrowed {
 impl AsRef<[u8]> for Borrowed {
     fn as_ref(&self) -> &[u8] {
         self.bytes
-    }
-}
-
-/// Returns a range of one of an array's buffers. Callers must derive the range from the array's own rows and layout.
-fn bytes_of(array: &ArrowArray, buffer: usize, range: Range<usize>) -> Option<&[u8]> {
-    if range.is_empty() {
-        return Some(&[]);
-    }
-    // SAFETY: the buffers of a valid array cover its rows, and last as long as it does.
-    Some(unsafe { items(array.buffer(buffer)?.add(range.start), range.len()) })
-}
-
-/// Returns the bits of a bitmap for these rows, shifted to start at bit zero. The spare bits of the last byte are zero.
-fn bits_of(array: &ArrowArray, buffer: usize, rows: &Range<usize>) -> Option<Vec<u8>> {
-    let (source, shift) = (bytes_of(array, buffer, rows.start / 8..rows.end.div_ceil(8))?, rows.start % 8);
-    let byte_at = |at: usize| (u16::from_le_bytes([source[at], *source.get(at + 1).unwrap_or(&0)]) >> shift) as u8;
-    let mut bits: Vec<u8> = (0..rows.len().div_ceil(8)).map(byte_at).collect();
-    *bits.last_mut()? &= u8::MAX >> (rows.len().next_multiple_of(8) - rows.len());
-    Some(bits)
-}
-
-fn is_set(bits: &[u8], index: usize) -> bool {
-    bits[index / 8] >> (index % 8) & 1 == 1
-}
-
-/// The positions of a bitmap's zeros, in order.
-fn null_rows(validity: &[u8]) -> impl Iterator<Item = usize> {
-    validity.iter().enumerate().flat_map(|(at, &valid)| {
-        let remaining = iter::successors(Some(!valid), |nulls| Some(nulls & nulls.wrapping_sub(1)));
-        remaining.take_while(|&nulls| nulls != 0).map(move |nulls| 8 * at + nulls.trailing_zeros() as usize)
-    })
-}
-
-/// The little-endian number in these four or eight bytes.
-pub fn number(bytes: &[u8]) -> usize {
-    match *bytes {
-        [a, b, c, d] => u32::from_le_bytes([a, b, c, d]) as usize,
-        _ => u64::from_le_bytes(bytes.try_into().expect("a number has four or eight bytes")) as usize,
     }
 }
 
@@ -128,8 +88,10 @@ impl Writer {
             self.pair(rows.len(), rows.len());
             return Some(0..0);
         }
-        let validity = self.validity(array, &rows);
+        let (nulls, validity) = validity_of(array, &rows);
         let validity = validity.as_deref();
+        self.pair(rows.len(), nulls);
+        self.copy(validity.unwrap_or_default());
         match layout {
             Layout::Null | Layout::Struct => {}
             Layout::Bits => {
@@ -144,25 +106,15 @@ impl Writer {
                 let data = self.offsets(array, &rows, offset_width)?;
                 self.borrow_or_copy(bytes_of(array, 2, data)?);
             }
-            Layout::BinaryView => self.views(array, &rows, validity)?,
+            Layout::BinaryView => self.views(&Views::of(array, &rows, validity)?)?,
             Layout::List { offset_width } => return self.offsets(array, &rows, offset_width),
             Layout::FixedList { size } => return Some(rows.start * size..rows.end * size),
         }
         Some(rows)
     }
 
-    /// Writes the counts of rows and of nulls. If there are nulls, it writes their bitmap too, and returns it.
-    fn validity(&mut self, array: &ArrowArray, rows: &Range<usize>) -> Option<Vec<u8>> {
-        let bits = if array.null_count == 0 { None } else { bits_of(array, 0, rows) };
-        let valid = bits.as_ref().map_or(rows.len(), |bits| bits.iter().map(|byte| byte.count_ones() as usize).sum());
-        self.pair(rows.len(), rows.len() - valid);
-        bits.filter(|_| valid < rows.len()).inspect(|bits| self.copy(bits))
-    }
-
     fn fixed(&mut self, values: &[u8], width: usize, validity: Option<&[u8]>) {
-        let nulls = || null_rows(validity.unwrap_or_default()).map(|row| row * width..(row + 1) * width);
-        // The spare bits of the bitmap's last byte look like nulls, but have no value.
-        let nulls = || nulls().take_while(|slot| slot.start < values.len());
+        let nulls = || null_slots(validity.unwrap_or_default(), width, values.len());
         if nulls().all(|slot| values[slot].iter().all(|&byte| byte == 0)) {
             return self.borrow_or_copy(values);
         }
@@ -194,26 +146,20 @@ impl Writer {
     ///
     /// The strings that the rows use are gathered into one buffer, unless the source's own buffers are no larger. That
     /// is so for a whole column, and when many rows share one string.
-    fn views(&mut self, array: &ArrowArray, rows: &Range<usize>, validity: Option<&[u8]>) -> Option<()> {
-        let views = bytes_of(array, 1, rows.start * VIEW_BYTES..rows.end * VIEW_BYTES)?.as_chunks::<VIEW_BYTES>().0;
-        let length_of =
-            |row: usize| if validity.is_none_or(|bits| is_set(bits, row)) { number(&views[row][..4]) } else { 0 };
-        let count = (array.n_buffers as usize).checked_sub(3)?;
-        let sizes = bytes_of(array, count + 2, 0..8 * count)?;
-        let data_buffer = |index: usize| bytes_of(array, 2 + index, 0..number(sizes.get(8 * index..8 * index + 8)?));
-        let used: usize = (0..views.len()).map(length_of).filter(|&length| length > INLINE_STRING_BYTES).sum();
-        let gathers = used < sizes.chunks(8).map(number).sum::<usize>().min(i32::MAX as usize);
+    fn views(&mut self, source: &Views<'_>) -> Option<()> {
+        let Views { views, sizes, .. } = *source;
+        let used: usize = (0..views.len()).map(|row| source.length(row)).filter(|&it| it > INLINE_STRING_BYTES).sum();
+        let gathers = used < sizes.iter().map(|size| number(size)).sum::<usize>().min(i32::MAX as usize);
 
         let mut gathered = Vec::with_capacity(if gathers { used } else { 0 });
         self.open.reserve(views.len() * VIEW_BYTES);
         for (row, &(mut view)) in views.iter().enumerate() {
-            match length_of(row) {
+            match source.length(row) {
                 0 => view.fill(0),
                 length @ ..=INLINE_STRING_BYTES => view[4 + length..].fill(0),
-                length if gathers => {
-                    let (buffer, offset) = (data_buffer(number(&view[8..12]))?, number(&view[12..]));
+                _ if gathers => {
                     view[8..].copy_from_slice(&((gathered.len() as u64) << 32).to_le_bytes());
-                    gathered.extend_from_slice(buffer.get(offset..offset + length)?);
+                    gathered.extend_from_slice(source.string(row)?);
                 }
                 _ => {}
             }
@@ -224,10 +170,10 @@ impl Writer {
             self.copy(&(used as u64).to_le_bytes());
             self.copy(&gathered);
         } else {
-            self.pair(count, 0);
-            self.copy(sizes);
-            for index in 0..count {
-                self.borrow_or_copy(data_buffer(index)?);
+            self.pair(sizes.len(), 0);
+            self.copy(sizes.as_flattened());
+            for index in 0..sizes.len() {
+                self.borrow_or_copy(source.data_buffer(index)?);
             }
         }
         Some(())

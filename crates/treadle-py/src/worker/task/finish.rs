@@ -172,12 +172,17 @@ fn split_returns(template: &Template, record: RecordId, value: &Bound<'_, PyAny>
     } else {
         EncodingCache::of_finished_returns(value.py(), record)
     };
-    for item in items.by_ref().take(count) {
-        let mut encoded = Encoded::deterministic_with_cache(&item?, &mut cache)?;
-        if is_lazy(value) {
+    if is_lazy(value) {
+        for item in items.by_ref().take(count) {
+            let mut encoded = Encoded::deterministic_with_cache(&item?, &mut cache)?;
             encoded.copy_shared_memory();
+            values.push(encoded);
         }
-        values.push(encoded);
+    } else {
+        let items = items.by_ref().take(count).collect::<PyResult<Vec<_>>>()?;
+        while values.len() < items.len() {
+            values.extend(Encoded::of_leading(&items[values.len()..], &mut cache)?);
+        }
     }
     if values.len() < count {
         return Err(wrong(format!("{} values", values.len())));

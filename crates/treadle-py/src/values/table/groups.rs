@@ -1,0 +1,153 @@
+//! Crosses into a library once for many small tables. An export or an import costs more than copying a few dozen rows.
+//!
+//! The stored bytes are the same as if each table had been encoded alone. journal/tables-in-groups.md has the gains.
+
+use std::iter;
+use std::sync::Arc;
+
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::types::PyList;
+
+use super::ffi::ArrowArray;
+use super::packed::read::{self as packed, Batch};
+use super::schema::{Class, LastSchema, Schema};
+use super::{Exported, cut_short, read, schema_of, store};
+use crate::hooks;
+use crate::interpreter::call;
+use crate::values::decode::VerifiedPiece;
+use crate::values::encode::Encoded;
+use crate::values::format::Tag;
+use crate::values::view::View;
+
+/// Tables that are read together share at most this much memory, besides their dictionaries. So a program that keeps
+/// one of them keeps no more than this.
+const SHARED_BYTES: usize = 256 << 10;
+/// Slicing fewer tables than this out of one saves next to nothing.
+const LEAST_SLICES: usize = 8;
+/// A merged batch stays well within what offsets of 32 bits can reach, even in a list of booleans.
+const MERGED_BYTES: usize = 128 << 20;
+
+/// Encodes the rows between each two bounds as a table of its own. Returns `None` if the batch lacks those rows.
+pub fn cut(schema: &Schema, batch: ArrowArray, bounds: &[usize]) -> Option<Vec<Encoded>> {
+    if !bounds.is_sorted() || *bounds.last()? > batch.length as usize {
+        return None;
+    }
+    let batches = Arc::new(vec![batch]);
+    bounds.windows(2).map(|pair| store(schema, &batches, std::slice::from_ref(&(pair[0]..pair[1])))).collect()
+}
+
+/// Has the library join values of one class, and cuts the result. Gives `None` for each that must be encoded alone.
+pub fn encode_together(values: &[Bound<'_, PyAny>], last: &mut LastSchema) -> PyResult<Option<Vec<Option<Encoded>>>> {
+    let (py, first) = (values[0].py(), &values[0]);
+    // The other classes are no cheaper to join than to export. Joining would unify dictionaries.
+    let Some(class @ (Class::Table | Class::PolarsFrame)) = Class::of(first) else { return Ok(None) };
+    if values.len() < LEAST_SLICES || schema_of(first, class, last)?.is_none_or(|it| it.root.has_dictionary()) {
+        return Ok(None);
+    }
+    let hook = if class.is_polars() { "join_polars" } else { "join_pyarrow" };
+    let joined: Option<(Bound<'_, PyAny>, Vec<Option<usize>>)> =
+        hooks::call(py, hook, (PyList::new(py, values)?,))?.extract()?;
+    let Some((whole, lengths)) = joined else { return Ok(None) };
+    let Some(Exported { schema, batches }) = Exported::with_last_schema(&whole, last)? else { return Ok(None) };
+    let Ok([batch]) = <[_; 1]>::try_from(batches) else { return Ok(None) };
+    let bounds = Vec::from_iter(iter::once(0).chain(ends(lengths.iter().flatten().copied())));
+    let Some(mut pieces) = cut(&schema, batch, &bounds).map(Vec::into_iter) else { return Ok(None) };
+    Ok(Some(lengths.iter().map(|length| length.and_then(|_| pieces.next())).collect()))
+}
+
+fn ends(lengths: impl Iterator<Item = usize>) -> impl Iterator<Item = usize> {
+    lengths.scan(0, |end, length| {
+        *end += length;
+        Some(*end)
+    })
+}
+
+/// Consecutive packed batches that can become one.
+#[derive(Default)]
+struct Run<'a> {
+    batches: Vec<Batch<'a>>,
+    unpacked_bytes: usize,
+}
+
+impl<'a> Run<'a> {
+    fn accepts(&self, batch: &Batch<'_>, most_bytes: usize) -> bool {
+        self.batches.first().is_none_or(|first| {
+            self.unpacked_bytes + batch.unpacked_bytes <= most_bytes && first.dictionaries == batch.dictionaries
+        })
+    }
+
+    fn push(&mut self, batch: Batch<'a>) {
+        self.unpacked_bytes += batch.unpacked_bytes;
+        self.batches.push(batch);
+    }
+
+    /// Moves the rows so far, if there are any batches, to the end of `merged`.
+    fn flush(&mut self, merged: &mut Exported) -> PyResult<()> {
+        if !self.batches.is_empty() {
+            merged.batches.push(packed::concatenate(&merged.schema.root, &self.batches).ok_or_else(cut_short)?);
+            *self = Self::default();
+        }
+        Ok(())
+    }
+}
+
+/// Returns the rows of all the pieces, in few batches. Returns `None` unless they are tables of one class and schema.
+#[expect(dead_code)]
+pub fn merge(py: Python<'_>, pieces: &[VerifiedPiece]) -> PyResult<Option<Exported>> {
+    let (mut merged, mut run) = (None::<Exported>, Run::default());
+    for piece in pieces {
+        let (schema, in_place, packed) = match piece.tag {
+            Tag::Table => {
+                let parts: Arc<[_]> = Arc::new([View::aligned(piece.private_body(py, 0)?)]);
+                read::table(&parts).map(|table| (table.schema, table.batches, Default::default()))?
+            }
+            Tag::PackedTable => {
+                let table = packed::Table::parse(&piece.body).ok_or_else(cut_short)?;
+                let known = merged.as_ref().map(|it| &it.schema).filter(|known| *known.stored == *table.schema);
+                (known.cloned().map_or_else(|| Schema::parse(table.schema), Ok)?, Vec::new(), table.batches)
+            }
+            _ => return Ok(None),
+        };
+        let merged = merged.get_or_insert_with(|| Exported { schema: Arc::clone(&schema), batches: Vec::new() });
+        if merged.schema.stored != schema.stored {
+            return Ok(None);
+        }
+        for batch in in_place {
+            run.flush(merged)?;
+            merged.batches.push(batch);
+        }
+        for batch in packed {
+            if !run.accepts(&batch, MERGED_BYTES) {
+                run.flush(merged)?;
+            }
+            run.push(batch);
+        }
+    }
+    merged.map(|mut merged| run.flush(&mut merged).map(|()| merged)).transpose()
+}
+
+/// Decodes the first of these packed tables, and as many of the next as can be slices of the same import.
+pub fn decode_leading<'a, 'py>(
+    py: Python<'py>,
+    bodies: impl Iterator<Item = &'a [u8]> + Clone,
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let (mut stored_schema, mut run) = (None, Run::default());
+    for table in bodies.clone().map_while(packed::Table::parse) {
+        let is_alike = *stored_schema.get_or_insert(table.schema) == table.schema;
+        match table.batches[..] {
+            [batch] if is_alike && run.accepts(&batch, SHARED_BYTES) => run.push(batch),
+            _ => break,
+        }
+    }
+    let schema = Schema::parse(stored_schema.ok_or_else(cut_short)?)?;
+    // The `values` of a sliced list are those of all the rows, so a program that reads them would see its neighbours'.
+    if run.batches.len() < LEAST_SLICES || schema.root.has_list() {
+        return bodies.take(run.batches.len().max(1)).map(|body| super::decode_packed(py, body)).collect();
+    }
+    let lengths = Vec::from_iter(run.batches.iter().map(|batch| batch.rows()));
+    let mut whole = Exported { schema, batches: Vec::new() };
+    run.flush(&mut whole)?;
+    let slice = whole.into_value(py)?.getattr(intern!(py, "slice"))?;
+    ends(lengths.iter().copied()).zip(&lengths).map(|(end, rows)| call(&slice, (end - rows, rows), None)).collect()
+}

@@ -1,0 +1,59 @@
+"""Joins the small tables that a task returns, so that the extension exports one table and cuts it by rows.
+
+A table is joined only if cutting gives exactly that table again. So it has the schema of the first, and its columns are
+in one chunk each: chunks decide the order in which floats are added.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+from treadle._serialization.imports import import_module
+
+# Copying a longer column costs more than exporting it alone.
+_MOST_COLUMN_BYTES = 2048
+
+Joined = tuple[Any, list[int | None]]
+"""One table, and how many of its rows each of the given tables has. That is `None` for one that was left out."""
+
+
+def join_pyarrow(tables: list[Any]) -> Joined | None:
+    pa, schema = import_module("pyarrow"), tables[0].schema
+    lengths = [table.num_rows if schema.equals(table.schema, True) else None for table in tables]
+    try:
+        if parts := _small_ones(tables, lengths, lambda table: table.nbytes):
+            whole = pa.concat_tables(parts)
+            if all(column.num_chunks == len(parts) for column in whole.columns):
+                return whole.combine_chunks(), lengths
+    except pa.ArrowException:
+        pass  # pyarrow cannot measure or join every type.
+    return None
+
+
+def join_polars(frames: list[Any]) -> Joined | None:
+    pl, names, dtypes = import_module("polars"), frames[0].columns, frames[0].dtypes
+    # `concat` checks the names of the frames that have rows. It would give a column of `Null` its neighbours' type.
+    lengths = [
+        rows if ((rows := frame.height) or frame.columns == names) and frame.dtypes == dtypes else None
+        for frame in frames
+    ]
+    try:
+        if parts := _small_ones(frames, lengths, pl.DataFrame.estimated_size):
+            whole = pl.concat(parts, rechunk=False)
+            if all(chunks == len(parts) for chunks in whole.n_chunks("all")):
+                return whole.rechunk(), lengths
+    except (pl.exceptions.PolarsError, pl.exceptions.PanicException):
+        pass
+    return None
+
+
+def _small_ones(tables: list[Any], lengths: list[int | None], size_of: Callable[[Any], int]) -> list[Any]:
+    """Returns the tables to join, and strikes out the lengths of long ones. Measuring is slow, so only one is."""
+    longest = max(filter(None, lengths), default=0)
+    if not longest or not (columns := (sample := tables[lengths.index(longest)]).shape[1]):
+        return []
+    most_rows = longest * columns * _MOST_COLUMN_BYTES // max(size_of(sample), 1)
+    if longest > most_rows:
+        lengths[:] = [None if rows and rows > most_rows else rows for rows in lengths]
+    return [table for table, rows in zip(tables, lengths, strict=True) if rows]

@@ -1,0 +1,114 @@
+"""Small tables are packed, and are encoded and decoded in groups. Each must come back as its library would cut it."""
+
+from itertools import pairwise
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+import treadle
+from support import KIB, ON_RAY, frames
+from support.frames import assert_same, generated
+from support.tasks import echo
+
+if ON_RAY:
+    pytest.skip("treadle_only: they follow our own encoding", allow_module_level=True)
+
+pytestmark = pytest.mark.usefixtures("job")
+
+PIECES = 20
+VALUES = frames.VALUES | {"arrow tables of one chunk": frames.arrow_tables(frames.arrow_arrays)}
+
+
+def returned(values):
+    return treadle.get(echo.options(num_returns=len(values)).remote(values))
+
+
+def assert_all_same(copies, values):
+    for copy, value in zip(copies, values, strict=True):
+        assert_same(copy, value)
+
+
+@pytest.mark.parametrize("library", VALUES)
+def test_the_slices_of_a_generated_value_come_back_as_the_library_cuts_them(library):
+    def cut(value, seed):
+        spans = np.sort(np.random.default_rng(seed).integers(len(value) + 1, size=(PIECES, 2))).tolist()
+        return [getattr(value, "iloc", value)[start:end] for start, end in spans]
+
+    remote_cut = treadle.remote(num_returns=PIECES)(cut)
+
+    @generated
+    @given(VALUES[library], st.integers(0, 99))
+    def check(value, seed):
+        assert_all_same(treadle.get(remote_cut.remote(value, seed)), cut(value, seed))
+
+    check()
+
+
+@pytest.mark.parametrize("width", [1, 2, 3, 4, 8, 16, 32])
+def test_numbers_come_back_whichever_of_their_bytes_vary(width):
+    random, columns = np.random.default_rng(width), []
+    for start in range(width):
+        for end in range(start, width + 1):
+            values = np.tile(random.integers(256, size=width, dtype=np.uint8), (37, 1))
+            values[:, start:end] = random.integers(256, size=(37, end - start))
+            columns.append(pa.Array.from_buffers(pa.binary(width), 37, [None, pa.py_buffer(values)]))
+    assert_all_same(returned(columns), columns)
+
+
+def test_slices_on_both_sides_of_every_limit_of_size_come_back():
+    rows = np.arange(150_000)
+    text = pa.array(rows * 10 ** (rows % 12), mask=rows % 1000 == 0).cast(pa.string())
+    table = pa.table({"row": rows, "odd": rows % 2 == 1, "text": text, "view": text.cast(pa.string_view())})
+    spans = list(pairwise(np.cumsum([0, *[3, 0, 200] * 100, 2000, 9000, 70_000, *[1] * 20]).tolist()))
+    for whole in (table, pl.from_arrow(table), table.drop_columns("view").to_pandas()):
+        cut = treadle.remote(num_returns=len(spans))(lambda whole: [whole[start:end] for start, end in spans])
+        assert_all_same(treadle.get(cut.remote(whole)), [whole[start:end] for start, end in spans])
+
+
+def dictionary_of(*words):
+    return pa.table({"a": pa.DictionaryArray.from_arrays([0], list(words))})
+
+
+ODD_ONES = {
+    "arrow metadata": [pa.table({"a": [1]}, metadata={"unit": unit}) for unit in "ms"],
+    "arrow names without rows": [pa.table({"a": [1]}), pa.table({"b": [1]})[:0]],
+    "arrow dictionaries": [dictionary_of("x", "y"), dictionary_of("y", "x")],
+    "polars names": [pl.DataFrame({name: [1]}) for name in "ab"],
+    "polars names without rows": [pl.DataFrame({"a": [1]}), pl.DataFrame({"b": [1]})[:0]],
+    "polars nulls": [pl.DataFrame({"a": [value]}) for value in (1, None)],
+    "polars lists of nulls": [pl.DataFrame({"a": [value]}) for value in ([1], [])],
+    "polars zones": [pl.Series([1], dtype=pl.Datetime("us", zone)).to_frame() for zone in ("UTC", "Asia/Tokyo")],
+    "polars categories": [pl.Series([word], dtype=pl.Categorical).to_frame() for word in "xy"],
+}
+
+
+@pytest.mark.parametrize(("usual", "odd"), ODD_ONES.values(), ids=ODD_ONES)
+def test_a_table_that_differs_from_its_neighbours_stays_different(usual, odd):
+    values = [*[usual] * PIECES, odd, *[usual] * PIECES]
+    assert_all_same(returned(values), values)
+
+
+def test_a_table_keeps_its_chunks_among_others():
+    table = pa.table({"a": [0.1]})
+    assert returned([*[table] * PIECES, pa.concat_tables([table] * 3)])[-1]["a"].num_chunks == 3
+
+
+def test_small_tables_are_read_together_but_keeping_one_does_not_keep_all():
+    table = pa.table({"a": np.arange(256 * KIB)})
+    copies = returned([table[start : start + 256] for start in range(0, len(table), 256)])
+    assert copies[0].nbytes < max(copy.get_total_buffer_size() for copy in copies) <= 256 * KIB
+
+
+def test_the_values_of_a_list_that_was_read_with_others_are_its_own():
+    tables = [pa.table({"a": pa.array([[row, row]], pa.list_(pa.int8(), 2))}) for row in range(PIECES)]
+    assert returned(tables)[7]["a"].chunk(0).values.to_pylist() == [7, 7]
+
+
+def test_changing_one_polars_series_changes_no_other():
+    copies = returned([pl.Series([1, 2])] * PIECES)
+    copies[3][0] = -1
+    assert [copy[0] for copy in copies] == [1, 1, 1, -1, *[1] * (PIECES - 4)]
