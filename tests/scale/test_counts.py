@@ -21,7 +21,7 @@ LIMITS = {
     "large_outputs": {"system_calls": 2.6, "bytes_copied": 92_000, "python_calls": 3.3},
     "arrow": {"system_calls": 0.7, "bytes_copied": 6_100, "python_calls": 1.0},
     "polars": {"system_calls": 0.7, "bytes_copied": 6_700, "python_calls": 36},
-    "pandas": {"system_calls": 1.0, "bytes_copied": 7_200, "python_calls": 380},
+    "pandas": {"system_calls": 1.0, "bytes_copied": 7_200, "python_calls": 65},
 }
 
 

@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 import numpy as np
+import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
@@ -73,6 +74,8 @@ def dictionary_of(*words):
     return pa.table({"a": pa.DictionaryArray.from_arrays([0], list(words))})
 
 
+FRAME = pd.DataFrame({"a": [1, 2, 3], "b": list("xyz"), "c": pd.Categorical([7, 5, 7])})
+DAYS = FRAME.set_axis(pd.date_range("2020", periods=3))
 ODD_ONES = {
     "arrow metadata": [pa.table({"a": [1]}, metadata={"unit": unit}) for unit in "ms"],
     "arrow names without rows": [pa.table({"a": [1]}), pa.table({"b": [1]})[:0]],
@@ -83,6 +86,15 @@ ODD_ONES = {
     "polars lists of nulls": [pl.DataFrame({"a": [value]}) for value in ([1], [])],
     "polars zones": [pl.Series([1], dtype=pl.Datetime("us", zone)).to_frame() for zone in ("UTC", "Asia/Tokyo")],
     "polars categories": [pl.Series([word], dtype=pl.Categorical).to_frame() for word in "xy"],
+    "pandas labels": [FRAME, FRAME.rename(columns={"a": "z"})],
+    "pandas name of the labels": [FRAME, FRAME.rename_axis(columns="z")],
+    "pandas name of the index": [FRAME.rename_axis(1), FRAME.rename_axis(True)],
+    "pandas names": [FRAME["a"].rename(1), FRAME["a"].rename(True)],
+    "pandas objects": [FRAME[["a"]], FRAME[["a"]].astype(str).astype(object)],
+    "pandas widths": [FRAME[["a"]], FRAME[["a"]].astype("int8")],
+    "pandas categories": [FRAME, FRAME.assign(c=FRAME["c"].cat.as_ordered())],
+    "pandas flags": [FRAME, FRAME.set_flags(allows_duplicate_labels=False)],
+    "pandas frequency": [DAYS.take([1, 0, 2]), DAYS],
 }
 
 
@@ -112,3 +124,20 @@ def test_changing_one_polars_series_changes_no_other():
     copies = returned([pl.Series([1, 2])] * PIECES)
     copies[3][0] = -1
     assert [copy[0] for copy in copies] == [1, 1, 1, -1, *[1] * (PIECES - 4)]
+
+
+def test_frames_that_were_read_together_can_be_joined():
+    assert_same(pd.concat(returned([FRAME] * PIECES)), pd.concat([FRAME] * PIECES))
+
+
+def test_changing_one_pandas_frame_changes_no_other():
+    changed, *others = returned([FRAME] * PIECES)
+    changed.iloc[0] = -1, "changed", 5
+    categories = changed["c"].cat.categories
+    changed.columns.name = changed.index.name = categories.name = changed.attrs["note"] = "changed"
+    np.add.at(np.asarray(categories), [0], 1)
+    changed.insert(0, "new", 0)
+    del changed["b"]
+    assert changed.iloc[0].tolist() == [0, -1, 6]
+    for other in (*others, *returned([FRAME] * PIECES)):
+        assert_same(other, FRAME)

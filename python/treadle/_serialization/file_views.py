@@ -25,19 +25,31 @@ def reduce(value: Any) -> Any:
         if not _is_view_of_a_file(value):
             return None
         return _read_only_array, (numpy.array(value), kind) if kind is numpy.memmap else (value.copy("A"),)
-    return (_read_only_frame, (value.copy(), columns)) if (columns := columns_in(value)) else None
+    return (_read_only_frame, (value.copy(), columns)) if (columns := _columns_in(value)) else None
 
 
-def columns_in(frame: Any) -> list[int]:
+def any_in(managers: list[Any]) -> bool:
+    """Whether any block of these frames is a view of a file. The slices of an array are asked about once."""
+    plain = sys.modules["numpy"].ndarray
+    bases = [
+        values.base if type(values := block.values) is plain else values for each in managers for block in each.blocks
+    ]
+    may_be = {id(base): base for base in bases if hasattr(base, "base")}
+    return any(map(_leads_to_a_file, may_be.values()))
+
+
+def _columns_in(frame: Any) -> list[int]:
     """Returns the positions of the columns that are views of a file. A series is its own only column."""
     blocks = [block for block in frame._mgr.blocks if _is_view_of_a_file(block.values)]
     return sorted(int(position) for block in blocks for position in _columns_of(frame, block))
 
 
 def _is_view_of_a_file(array: Any) -> bool:
+    return isinstance(array, sys.modules["numpy"].ndarray) and _leads_to_a_file(array)
+
+
+def _leads_to_a_file(array: Any) -> bool:
     numpy = sys.modules["numpy"]
-    if not isinstance(array, numpy.ndarray):
-        return False
     # The base of a view from `as_strided` is not an array, but has the array as its own base.
     while array is not None and not isinstance(array, numpy.memmap):
         array = getattr(array, "base", None)

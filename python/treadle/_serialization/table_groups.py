@@ -6,10 +6,9 @@ in one chunk each: chunks decide the order in which floats are added.
 
 from __future__ import annotations
 
+import sys
 from collections.abc import Callable
 from typing import Any
-
-from treadle._serialization.imports import import_module
 
 # Copying a longer column costs more than exporting it alone.
 _MOST_COLUMN_BYTES = 2048
@@ -19,12 +18,12 @@ Joined = tuple[Any, list[int | None]]
 
 
 def join_pyarrow(tables: list[Any]) -> Joined | None:
-    pa, schema = import_module("pyarrow"), tables[0].schema
+    pa, schema = sys.modules["pyarrow"], tables[0].schema
     lengths = [table.num_rows if schema.equals(table.schema, True) else None for table in tables]
     try:
         if parts := _small_ones(tables, lengths, lambda table: table.nbytes):
             whole = pa.concat_tables(parts)
-            if all(column.num_chunks == len(parts) for column in whole.columns):
+            if {column.num_chunks for column in whole.columns} == {len(parts)}:
                 return whole.combine_chunks(), lengths
     except pa.ArrowException:
         pass  # pyarrow cannot measure or join every type.
@@ -32,7 +31,7 @@ def join_pyarrow(tables: list[Any]) -> Joined | None:
 
 
 def join_polars(frames: list[Any]) -> Joined | None:
-    pl, names, dtypes = import_module("polars"), frames[0].columns, frames[0].dtypes
+    pl, names, dtypes = sys.modules["polars"], frames[0].columns, frames[0].dtypes
     # `concat` checks the names of the frames that have rows. It would give a column of `Null` its neighbours' type.
     lengths = [
         rows if ((rows := frame.height) or frame.columns == names) and frame.dtypes == dtypes else None
@@ -41,7 +40,7 @@ def join_polars(frames: list[Any]) -> Joined | None:
     try:
         if parts := _small_ones(frames, lengths, pl.DataFrame.estimated_size):
             whole = pl.concat(parts, rechunk=False)
-            if all(chunks == len(parts) for chunks in whole.n_chunks("all")):
+            if set(whole.n_chunks("all")) == {len(parts)}:
                 return whole.rechunk(), lengths
     except (pl.exceptions.PolarsError, pl.exceptions.PanicException):
         pass

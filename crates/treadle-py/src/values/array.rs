@@ -1,7 +1,7 @@
 //! Encodes NumPy arrays of plain numbers without pickle, whose overhead is many times the cost of copying a small
 //! array.
 //!
-//! The body starts with 64-bit words: the type's format letter, the number of dimensions, and each dimension. The
+//! The body starts with 64-bit words: the type's format letter and the order's, the number of dimensions, and each dimension. The
 //! array's items follow.
 
 use bytes::Bytes;
@@ -20,20 +20,23 @@ const PLAIN_FORMATS: &[u8] = b"?bBhHiIlLqQefd";
 
 static NDARRAY: Cached<Py<PyType>> = Cached::new();
 
-/// Returns `None` unless the value is exactly an `ndarray`, in C order, whose format letter and shape describe it
+/// Returns `None` unless the value is exactly an `ndarray`, contiguous, whose format letter and shape describe it
 /// fully.
 pub(super) fn encode(value: &Bound<'_, PyAny>) -> Option<[Part; 2]> {
     let py = value.py();
     if !is_ndarray(&value.get_type()) {
         return None;
     }
-    let items = PyUntypedBuffer::get(value).ok().filter(PyUntypedBuffer::is_c_contiguous)?;
+    let items = PyUntypedBuffer::get(value).ok()?;
+    let order = if items.is_c_contiguous() { b'C' } else { items.is_fortran_contiguous().then_some(b'F')? };
     let &[letter] = items.format().to_bytes() else { return None };
     let metadata = value.getattr(intern!(py, "dtype")).ok()?.getattr(intern!(py, "metadata")).ok()?;
     if !PLAIN_FORMATS.contains(&letter) || !metadata.is_none() {
         return None;
     }
-    let words = [letter.into(), items.dimensions()].into_iter().chain(items.shape().iter().copied());
+    let words = [u16::from_le_bytes([letter, order]).into(), items.dimensions()]
+        .into_iter()
+        .chain(items.shape().iter().copied());
     Some([Part::Owned(words.flat_map(|word| (word as u64).to_le_bytes()).collect()), Part::Buffer(items)])
 }
 
@@ -44,11 +47,14 @@ fn is_ndarray(class: &Bound<'_, PyType>) -> bool {
     may_be && NDARRAY.import(py, "numpy", "ndarray").is_ok_and(|ndarray| ndarray.is(class))
 }
 
-/// Returns a read-only array that reads the body's bytes in place. They must be private to this value.
-pub(super) fn decode<'py>(py: Python<'py>, body: &Bytes) -> PyResult<Bound<'py, PyAny>> {
-    let [letter, dimensions, rest @ ..] = body.as_chunks::<8>().0 else { return Err(malformed("it has no shape")) };
+/// Returns an array that reads the body's bytes in place. They must be private to this value.
+pub(super) fn decode<'py>(py: Python<'py>, body: &Bytes, lend: fn(Bytes) -> View) -> PyResult<Bound<'py, PyAny>> {
+    let [[letter, order, ..], dimensions, rest @ ..] = body.as_chunks::<8>().0 else {
+        return Err(malformed("it has no shape"));
+    };
     let dimensions = u64::from_le_bytes(*dimensions) as usize;
     let shape = PyTuple::new(py, rest[..dimensions].iter().map(|word| u64::from_le_bytes(*word)))?;
-    let items = View::private(body.slice((8 * (2 + dimensions)).next_multiple_of(ALIGNMENT)..));
-    interpreter::call(NDARRAY.import(py, "numpy", "ndarray")?, (shape, char::from(letter[0]), items), None)
+    let items = lend(body.slice((8 * (2 + dimensions)).next_multiple_of(ALIGNMENT)..));
+    let arguments = (shape, char::from(*letter), items, 0, py.None(), char::from(*order));
+    interpreter::call(NDARRAY.import(py, "numpy", "ndarray")?, arguments, None)
 }

@@ -3,26 +3,37 @@
 //!
 //! The body starts with 64-bit words: the number of items, and then each item's tag and length. The bodies of the items
 //! follow, each aligned. An item is a scalar, a NumPy array or an Arrow column, and is encoded as it would be alone.
+//! The first is the schema. Consecutive frames that share it are taken apart together, and are assembled together.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use smallvec::smallvec;
 use treadle_core::protocol::piece::ALIGNMENT;
 
-use super::format::{Part, Parts, Tag, malformed};
+use super::decode::VerifiedPiece;
+use super::format::{GROUP_VALUES, Part, Parts, Tag, malformed};
+use super::view::View;
+use super::{array, table};
 use crate::interpreter::{self, Cached};
+use crate::session::Session;
 
-/// Takes a frame or a series apart into its items. Returns `None` for any other value, or if it must be pickled.
-pub(super) fn split<'py>(value: &Bound<'py, PyAny>) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
-    static SPLIT: Cached<Py<PyAny>> = Cached::new();
-    let (py, class) = (value.py(), value.get_type());
+/// No frame joins a run that is this large, since the run's pieces are held until all of its frames have been made.
+const RUN_BYTES: usize = 1 << 20;
+
+pub(super) fn is_pandas(value: &Bound<'_, PyAny>) -> bool {
+    let class = value.get_type();
     // Before pandas 3, whose internals differ, these classes had longer module names, so they do not match here.
-    let is_named = |names: &[&str]| class.name().is_ok_and(|name| names.iter().any(|wanted| name == *wanted));
-    if !class.module().is_ok_and(|module| module == "pandas") || !is_named(&["DataFrame", "Series"]) {
-        return Ok(None);
-    }
-    interpreter::call(SPLIT.import(py, "treadle._serialization.pandas_frames", "split")?, (value,), None)?.extract()
+    class.module().is_ok_and(|module| module == "pandas")
+        && class.name().is_ok_and(|name| name == "DataFrame" || name == "Series")
+}
+
+/// Takes frames, or series, apart into their items. Gives `None` for each that must be pickled.
+pub(super) fn split<'py>(frames: &[Bound<'py, PyAny>]) -> PyResult<Vec<Option<Bound<'py, PyTuple>>>> {
+    static SPLIT: Cached<Py<PyAny>> = Cached::new();
+    let split = SPLIT.import(frames[0].py(), "treadle._serialization.pandas_frames", "split_all")?;
+    interpreter::call(split, (frames,), None)?.extract()
 }
 
 /// Builds a frame's body from its encoded items.
@@ -34,7 +45,10 @@ pub(super) struct Body {
 
 impl Body {
     pub fn new(items: usize) -> Self {
-        Self { head: (items as u64).to_le_bytes().to_vec(), parts: smallvec![Part::Owned(Vec::new())] }
+        let mut body = Self { head: Vec::with_capacity(8 * (1 + items)), parts: Parts::with_capacity(1 + 2 * items) };
+        body.head.extend((items as u64).to_le_bytes());
+        body.parts.push(Part::Owned(Vec::new()));
+        body
     }
 
     pub fn push(&mut self, tag: Tag, body_bytes: usize, parts: Parts) {
@@ -48,25 +62,54 @@ impl Body {
     }
 }
 
-/// Assembles a frame or a series. `decode_item` decodes one of its items from the item's tag and body.
-pub(super) fn decode<'py>(
-    py: Python<'py>,
-    body: &Bytes,
-    decode_item: impl Fn(Tag, Bytes) -> PyResult<Bound<'py, PyAny>>,
-) -> PyResult<Bound<'py, PyAny>> {
-    static ASSEMBLE: Cached<Py<PyAny>> = Cached::new();
-    let [count, words @ ..] = body.as_chunks::<8>().0 else { return Err(malformed("it has no items")) };
-    let count = u64::from_le_bytes(*count) as usize;
-    let (mut items, mut end) = (Vec::with_capacity(count), 8 * (1 + count));
-    for word in &words[..count] {
-        let tag = Tag::from_repr(word[0]).ok_or_else(|| malformed("one of its items is of an unknown kind"))?;
+/// Returns the tag of each item, and where its body lies.
+fn items_in(body: &[u8]) -> Option<Vec<(Tag, Range<usize>)>> {
+    let (count, words) = body.as_chunks::<8>().0.split_first()?;
+    let words = words.get(..u64::from_le_bytes(*count) as usize).filter(|words| !words.is_empty())?;
+    let mut end = 8 * (1 + words.len());
+    let items = words.iter().map(|word| {
         let start = end.next_multiple_of(ALIGNMENT);
         end = start + (u64::from_le_bytes(*word) >> 8) as usize;
-        items.push(decode_item(tag, body.slice(start..end))?);
+        (end <= body.len()).then_some((Tag::from_repr(word[0])?, start..end))
+    });
+    items.collect()
+}
+
+/// Assembles the first of these frames, and some of the next if they have its schema.
+pub(super) fn decode_leading<'a, 'py>(
+    py: Python<'py>,
+    session: &Session,
+    pieces: impl Iterator<Item = &'a VerifiedPiece>,
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    static ASSEMBLE: Cached<Py<PyAny>> = Cached::new();
+    let (mut schema, mut by_position, mut bytes) = (None, Vec::<Vec<_>>::new(), 0);
+    for piece in pieces.take(GROUP_VALUES) {
+        let mut items = items_in(&piece.body).ok_or_else(|| malformed("its frame is cut short"))?;
+        let own_schema = &piece.body[items.remove(0).1];
+        if bytes >= RUN_BYTES || *schema.get_or_insert(own_schema) != own_schema {
+            break;
+        }
+        let body = piece.private_body(py, 0)?;
+        bytes += body.len();
+        by_position.resize_with(items.len(), Vec::new);
+        by_position.iter_mut().zip(items).for_each(|(alike, (tag, span))| alike.push((tag, body.slice(span))));
     }
-    interpreter::call(
-        ASSEMBLE.import(py, "treadle._serialization.pandas_frames", "assemble")?,
-        PyTuple::new(py, items)?,
-        None,
-    )
+    let items = by_position.iter().map(|alike| decode_items(py, session, alike)).collect::<PyResult<Vec<_>>>()?;
+    let assemble = ASSEMBLE.import(py, "treadle._serialization.pandas_frames", "assemble_all")?;
+    interpreter::call(assemble, (schema, items), None)?.extract()
+}
+
+fn decode_items<'py>(py: Python<'py>, session: &Session, items: &[(Tag, Bytes)]) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let mut values = Vec::with_capacity(items.len());
+    while let rest @ [(tag, body), ..] = &items[values.len()..] {
+        match tag {
+            Tag::Array => values.push(array::decode(py, body, View::writable)?),
+            Tag::PackedTable => {
+                let bodies = rest.iter().take_while(|(each, _)| each == tag).map(|(_, body)| &body[..]);
+                values.extend(table::decode_leading(py, bodies)?);
+            }
+            _ => values.push(VerifiedPiece::inside_another(py, *tag, body.clone()).decode(py, session)?),
+        }
+    }
+    Ok(values)
 }

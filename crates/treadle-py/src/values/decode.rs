@@ -46,7 +46,7 @@ impl VerifiedPiece {
     }
 
     /// Wraps a value that lies inside a piece which has already been verified, and made private.
-    fn inside_another(py: Python<'_>, tag: Tag, body: Bytes) -> Self {
+    pub(super) fn inside_another(py: Python<'_>, tag: Tag, body: Bytes) -> Self {
         let copy = (tag == Tag::Bytes).then(|| PyBytes::new(py, &body).unbind());
         Self { tag, copy, body, is_private: true, buffers: None }
     }
@@ -92,12 +92,10 @@ impl VerifiedPiece {
             Tag::Float => PyFloat::new(py, f64::from_le_bytes(self.word()?)).into_any(),
             Tag::Bytes => self.copy.as_ref().expect("it was copied as it was checked").bind(py).clone().into_any(),
             Tag::Str => PyString::from_bytes(py, &self.body)?.into_any(),
-            Tag::Array => array::decode(py, &self.private_body(py, 0)?)?,
+            Tag::Array => array::decode(py, &self.private_body(py, 0)?, View::private)?,
             Tag::Table => table::decode(py, self.private_body(py, 0)?)?,
             Tag::PackedTable => table::decode_packed(py, &self.body)?,
-            Tag::Frame => dataframe::decode(py, &self.private_body(py, 0)?, |tag, body| {
-                Self::inside_another(py, tag, body).decode(py, session)
-            })?,
+            Tag::Frame => dataframe::decode_leading(py, session, std::iter::once(self))?.remove(0),
             Tag::Refs => {
                 let (Envelope { refs, hints, .. }, _) = self.envelope()?;
                 session.acquire(&refs, hints)?;
@@ -164,12 +162,13 @@ impl VerifiedPiece {
 /// Decodes one or more of the first pieces together, which is cheaper for tables. Returns `None` for other values.
 pub fn leading_run<'py>(
     py: Python<'py>,
-    _session: &Session,
+    session: &Session,
     pieces: &[VerifiedPiece],
 ) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
     let with_tag = |tag| pieces.iter().take_while(move |piece| piece.tag == tag);
     match pieces.first().map(|first| first.tag) {
         Some(tag @ Tag::PackedTable) => table::decode_leading(py, with_tag(tag).map(|it| &it.body[..])).map(Some),
+        Some(tag @ Tag::Frame) => dataframe::decode_leading(py, session, with_tag(tag)).map(Some),
         _ => Ok(None),
     }
 }

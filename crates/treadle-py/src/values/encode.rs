@@ -11,7 +11,7 @@ use treadle_core::protocol::ids::{RecordId, Span};
 use treadle_core::protocol::piece::ALIGNMENT;
 use treadle_core::protocol::wire;
 
-use super::format::{Envelope, Part, Parts, Tag};
+use super::format::{Envelope, GROUP_VALUES, Part, Parts, Tag};
 use super::table::{self, LastSchema};
 use super::{array, dataframe};
 use crate::hooks;
@@ -24,8 +24,6 @@ const PICKLE_PROTOCOL: u8 = 5;
 /// value, cloudpickle's fixed cost no longer matters.
 const PLAIN_ITEMS: usize = 256;
 const PLAIN_DEPTH: usize = 8;
-/// At most this many tables are encoded together, so that their rows stay in the CPU's cache.
-const GROUP_VALUES: usize = 128;
 
 /// Remembers the schemas and classes of a task's earlier return values, so that each is encoded only once.
 #[derive(Debug, Default)]
@@ -112,11 +110,16 @@ impl Encoded {
         if let Some(scalar) = Self::scalar(first) {
             return Ok(smallvec![scalar]);
         }
-        if table::Class::of(first).is_none() || has_serializer(first)? {
+        let is_pandas = dataframe::is_pandas(first);
+        if !is_pandas && table::Class::of(first).is_none() || has_serializer(first)? {
             return Ok(smallvec![Self::new(first, None, cache)?]);
         }
         let alike = values.iter().take(GROUP_VALUES).take_while(|it| it.get_type_ptr() == first.get_type_ptr());
         let group = &values[..alike.count()];
+        if is_pandas {
+            let split = group.iter().zip(dataframe::split(group)?);
+            return split.map(|(frame, items)| Self::of_frame(frame, items, None, cache)).collect();
+        }
         let mut encoded = table::encode_together(group, &mut cache.last_schema)?.unwrap_or_default().into_iter();
         group.iter().map(|value| encoded.next().flatten().map_or_else(|| Self::new(value, None, cache), Ok)).collect()
     }
@@ -155,11 +158,31 @@ impl Encoded {
             Ok(Self::of_parts(Tag::Array, parts.into_iter().collect()))
         } else if let Some(table) = table::encode(value, &mut cache.last_schema)? {
             Ok(table)
-        } else if let Some(parts) = encode_pandas(value, cache)? {
-            Ok(Self::of_parts(Tag::Frame, parts))
+        } else if dataframe::is_pandas(value) {
+            Self::of_frame(value, dataframe::split(std::slice::from_ref(value))?.remove(0), hints_from, cache)
         } else {
             Self::general(value, hints_from, cache)
         }
+    }
+
+    /// Encodes a pandas frame or series as its items, or pickles it if it has none.
+    fn of_frame(
+        frame: &Bound<'_, PyAny>,
+        items: Option<Bound<'_, PyTuple>>,
+        hints_from: Option<&Session>,
+        cache: &mut EncodingCache,
+    ) -> PyResult<Self> {
+        let Some(items) = items else { return Self::general(frame, hints_from, cache) };
+        let mut body = dataframe::Body::new(items.len());
+        for item in items {
+            let encoded = Self::deterministic_with_cache(&item, cache)?;
+            if !encoded.nested.refs.is_empty() {
+                // Refs are listed in an envelope, which only a whole value has.
+                return Self::general(frame, hints_from, cache);
+            }
+            body.push(encoded.tag, encoded.body_bytes(), encoded.parts);
+        }
+        Ok(Self::of_parts(Tag::Frame, body.finish()))
     }
 
     /// Encodes the value with cloudpickle, which can take any value.
@@ -232,20 +255,6 @@ impl Encoded {
     pub fn body_bytes(&self) -> usize {
         self.layout().last().map_or(0, |(start, part)| start + part.len())
     }
-}
-
-/// Returns `None` if the value is not exactly a pandas frame or series, or if it must be pickled.
-fn encode_pandas(value: &Bound<'_, PyAny>, cache: &mut EncodingCache) -> PyResult<Option<Parts>> {
-    let Some(items) = dataframe::split(value)? else { return Ok(None) };
-    let mut body = dataframe::Body::new(items.len());
-    for item in &items {
-        let encoded = Encoded::deterministic_with_cache(item, cache)?;
-        if !encoded.nested.refs.is_empty() {
-            return Ok(None); // Refs are listed in an envelope, which only a whole value has.
-        }
-        body.push(encoded.tag, encoded.body_bytes(), encoded.parts);
-    }
-    Ok(Some(body.finish()))
 }
 
 struct PlainSearch {

@@ -17,6 +17,8 @@ use crate::hooks::Problem;
 
 /// Copying this many bytes, or taking their checksum, is slow enough that the GIL is released meanwhile.
 pub const RELEASE_GIL_FROM_BYTES: usize = 1 << 20;
+/// At most this many tables or frames are handled together, so that their rows stay in the CPU's cache.
+pub const GROUP_VALUES: usize = 128;
 
 /// How a piece's body is encoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromRepr)]

@@ -50,6 +50,11 @@ impl View {
         Self { bytes, access: Access::Private }
     }
 
+    /// Does what [`Self::private`] does, for a value that may be changed.
+    pub fn writable(bytes: Bytes) -> Self {
+        Self { bytes, access: Access::Writable }
+    }
+
     /// Makes a view for bytes that are read only briefly, such as a pickle while it is loaded.
     pub fn temporary(bytes: Bytes) -> Self {
         Self { bytes, access: Access::Shared }

@@ -12,14 +12,19 @@ use crate::values::table::schema::{Field, Layout, Schema};
 
 /// Packs these rows of each batch. Returns `None` if they are enough to be read in place, or if an array is malformed.
 pub fn table(schema: &Schema, batches: &[ArrowArray], rows: &[Range<usize>]) -> Option<Vec<u8>> {
-    thread_local!(static SPARE: Cell<Packer> = Cell::default());
-    let mut packer = SPARE.take();
-    let body = packer.table(schema, batches, rows).map(|()| packer.out.clone());
-    SPARE.set(packer);
-    body
+    thread_local!(static SCRATCH: Cell<Vec<u8>> = Cell::default());
+    let least_bytes = schema.stored.len() + schema.root.least_bytes(rows.iter().map(Range::len).sum());
+    if least_bytes >= SHARE_FROM_BYTES {
+        return None;
+    }
+    // What the codec saves is usually room enough for the strings.
+    let out = Vec::with_capacity(least_bytes + 16 * schema.root.dependents.len() + 32);
+    let mut packer = Packer { out, scratch: SCRATCH.take(), unpacked_bytes: schema.stored.len() };
+    let packed = packer.table(schema, batches, rows);
+    SCRATCH.set(packer.scratch);
+    packed.map(|()| packer.out)
 }
 
-#[derive(Default)]
 struct Packer {
     out: Vec<u8>,
     /// Lengths, or values with zeros under their nulls, on their way to `out`.
@@ -30,9 +35,6 @@ struct Packer {
 
 impl Packer {
     fn table(&mut self, schema: &Schema, batches: &[ArrowArray], rows: &[Range<usize>]) -> Option<()> {
-        self.out.clear();
-        self.unpacked_bytes = 0;
-        self.count(schema.stored.len())?;
         numbers::put_varint(&mut self.out, schema.stored.len() as u64);
         self.out.extend_from_slice(&schema.stored);
         if batches.is_empty() && schema.class.needs_batch() {
