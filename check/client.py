@@ -5,6 +5,7 @@ Each object has a name that the check chooses, so that the rules can follow it f
 
 import contextlib
 import functools
+import itertools
 import random
 import time
 import zlib
@@ -78,9 +79,9 @@ def look(held: Mapping[str, Any]) -> None:
 
 
 @treadle.remote
-def _produce(plan: dict[str, Any], size: int, delay: float, *inputs: Any, padding: bytes) -> Any:
+def _produce(plan: dict[str, Any], size: int, delay: float, *inputs: Any, rest: Any, padding: bytes) -> Any:
     names, start = plan["names"], now()
-    seen = dict(zip(plan["inputs"], map(digest, inputs), strict=True))
+    seen = dict(zip(plan["inputs"], map(digest, itertools.chain(inputs, rest)), strict=True))
     recorder.note("started", names=names, digests=seen)
     time.sleep(delay)
     if plan["fails"]:
@@ -107,6 +108,7 @@ def submit(
     once: bool = False,
     timeout: float | None = None,
     host: str | None = None,
+    streams: bool = False,
     may_be_cut: bool = False,
 ) -> list[Named]:
     """Submits one task with a result for each name. Unless the task is `pure`, each run gives different bytes.
@@ -121,7 +123,9 @@ def submit(
     task: Any = _produce.options(num_returns=len(names), num_cpus=cpus, scheduling_strategy="SPREAD", **options)
     asked = now()
     try:
-        refs = task.remote(plan, size, delay, *(each.ref for each in inputs), padding=bytes(padding))
+        arguments = [each.ref for each in inputs]
+        arguments, rest = ([], treadle.stream(arguments)) if streams else (arguments, ())
+        refs = task.remote(plan, size, delay, *arguments, rest=rest, padding=bytes(padding))
     except treadle.exceptions.BackpressureError:
         recorder.note("refused", names=names, start=asked)
         raise

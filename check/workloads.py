@@ -22,6 +22,7 @@ _LEAST_HELD_BYTES, _MOST_HELD_BYTES = 64 << 10, 24 << 20
 # A worker that borrows from 16 owners or more probes them less often, so `many_owners` uses more than that.
 MANY_OWNERS = 20
 _ARCHIVED_S = 60
+_PART_BYTES = 3 << 20
 
 
 def shuffle(name: str, rng: Random) -> None:
@@ -34,11 +35,20 @@ def shuffle(name: str, rng: Random) -> None:
     ]
     client.wait([pieces[0] for pieces in maps], width // 2)
     reduces = [
-        client.submit([f"{name}/reduce{column}"], SMALL, pieces)[0]
+        client.submit([f"{name}/reduce{column}"], SMALL, pieces, streams=column % 2 == 1)[0]
         for column, pieces in enumerate(zip(*maps, strict=True))
     ]
     client.get(reduces)
     client.get(rng.choice(maps))
+
+
+def streamed_inputs(name: str, rng: Random) -> None:
+    """Streams several batches of inputs, which only the reader keeps alive."""
+    copies = rng.choice([1, 2])
+    parts = [client.submit([f"{name}/part{index}"], _PART_BYTES, copies=copies)[0] for index in range(3)]
+    reader = client.submit([f"{name}/reader"], SMALL, parts, streams=True)
+    del parts
+    client.get(reader)
 
 
 def chain(name: str, rng: Random) -> None:
@@ -305,7 +315,7 @@ def many_owners(name: str, rng: Random) -> None:
 
 # A driver has one thread for each row, which repeatedly runs a random workload of that row.
 THREADS: list[list[Callable[[str, Random], None]]] = [
-    [shuffle, chain, failure],
+    [shuffle, chain, failure, streamed_inputs],
     [nondeterministic, forwarded_refs, nested],
     [mixed_cpus, stream, racing_outcomes],
     [held_values],

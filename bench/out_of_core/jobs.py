@@ -1,8 +1,9 @@
 """Shuffles, chains of shuffles and a sort, on incompressible bytes. Each computes its right answer off the clock."""
 
 import zlib
+from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import islice, pairwise
 from typing import Any, Literal
 
 import numpy as np
@@ -30,19 +31,19 @@ class Job:
 
 
 def row_sums(pieces: Any) -> np.ndarray:
-    return np.array([np.frombuffer(piece, np.uint64).sum() for piece in pieces], np.uint64)
+    return np.frombuffer(b"".join(pieces), np.uint64).reshape(len(pieces), -1).sum(1)
 
 
 @dataclass(frozen=True)
 class Shuffle(Job):
     """With several `stages`, each further one adds 1 to every word and transposes. That needs a square job.
 
-    A reducer takes its column as `arguments`, as a `ragged` list that lacks another map's piece for each reducer, or
-    as a list of refs that it gets in `batches`.
+    A reducer takes its column as `arguments`, as a `ragged` list that lacks another map's piece for each reducer, as
+    a list of refs that it gets in `batches`, or as a `stream`.
     """
 
     stages: int = 1
-    reader: Literal["arguments", "ragged", "batches"] = "arguments"
+    reader: Literal["arguments", "ragged", "batches", "stream"] = "arguments"
 
     def words(self, index: int) -> np.ndarray:
         return self.random_words(index, self.reduces * self.piece_bytes // WORD).reshape(self.reduces, -1)
@@ -61,18 +62,28 @@ class Shuffle(Job):
 
         @ray.remote
         def last(*pieces: bytes) -> int:
-            return zlib.crc32(np.frombuffer(b"".join(pieces), np.uint64).reshape(len(pieces), -1).sum(1))
+            return zlib.crc32(row_sums(pieces))
 
         @ray.remote
         def last_in_batches(refs: list[Any]) -> int:
             batches = (ray.get(refs[at : at + READ_AT_ONCE]) for at in range(0, len(refs), READ_AT_ONCE))
             return zlib.crc32(np.concatenate(list(map(row_sums, batches))))
 
+        @ray.remote
+        def last_of_stream(pieces: Iterator[bytes]) -> int:
+            batches = iter(lambda: list(islice(pieces, READ_AT_ONCE)), [])
+            return zlib.crc32(np.concatenate(list(map(row_sums, batches))))
+
+        def reduce(refs: list[Any]) -> Any:
+            if self.reader == "stream":
+                return last_of_stream.remote(ray.stream(refs))
+            return last_in_batches.remote(refs) if self.reader == "batches" else last.remote(*refs)
+
         rows = [first.remote(index) for index in range(self.maps)]
         for _ in range(self.stages - 1):
             rows = [middle.remote(*column) for column in zip(*rows, strict=True)]
         columns = (self.inputs_of(*it) for it in enumerate(zip(*rows, strict=True)))
-        results = [last_in_batches.remote(it) if self.reader == "batches" else last.remote(*it) for it in columns]
+        results = list(map(reduce, columns))
         del rows
         return ray.get(results)
 

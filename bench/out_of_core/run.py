@@ -34,6 +34,7 @@ CASES: dict[str, tuple[Shuffle | Sort, Shape]] = {
     "tall": (Shuffle(20_000, 200, 2 * KIB, 0), OUT_OF_CORE),
     "ragged": (Shuffle(2000, 2000, 2 * KIB, 0, reader="ragged"), OUT_OF_CORE),
     "batches": (Shuffle(2000, 2000, 2 * KIB, 0, reader="batches"), OUT_OF_CORE),
+    "stream": (Shuffle(2000, 2000, 2 * KIB, 0, reader="stream"), OUT_OF_CORE),
     # The stores are small, but the kernel's cache has room for all that they spill.
     "cached": (Shuffle(4000, 4000, 64, 0), replace(IN_MEMORY, store=64 << 20)),
     "chain": (Shuffle(400, 400, 32 * KIB, 0, stages=3), OUT_OF_CORE),

@@ -30,6 +30,7 @@ from treadle._ids import ActorID, JobID, NodeID, TaskID, WorkerID
 from treadle._native import ObjectRef
 from treadle._objects.as_completed import AsCompleted, as_completed
 from treadle._objects.generator import DynamicObjectRefGenerator, ObjectRefGenerator
+from treadle._objects.input_streams import stream
 from treadle._objects.operations import cancel, get, put, wait
 from treadle._remote import remote
 from treadle._session.cluster_info import available_resources, cluster_resources, nodes
@@ -101,6 +102,7 @@ __all__ = [
     "put",
     "remote",
     "shutdown",
+    "stream",
     "timeline",
     "util",
     "wait",

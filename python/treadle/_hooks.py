@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, TypeVar
 
 from treadle import exceptions
 from treadle._objects import futures
+from treadle._objects.input_streams import iterate_asynchronously
 from treadle._objects.ref_list import ObjectRefList
 from treadle._runtime_env.task_folder import describe_folder
 from treadle._serialization.errors import failure_error, lost_error
@@ -34,6 +35,7 @@ __all__ = [
     "ensure_job",
     "failure_error",
     "follow_thread_pools",
+    "iterate_asynchronously",
     "join_polars",
     "join_pyarrow",
     "lost_error",

@@ -11,7 +11,7 @@ go straight to standard error, so they appear even while Python is busy.
 import asyncio
 import concurrent.futures
 import pickle
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from types import GenericAlias
 from typing import Any, Generic, Literal, Protocol, TypeAlias, TypeVar, final, overload, type_check_only
 
@@ -45,6 +45,9 @@ class Hooks(Protocol):
 
     def ref_list(self, refs: LazyRefs, /) -> Sequence[Any]:
         """Wraps the refs in what a program can use as a list."""
+
+    def iterate_asynchronously(self, values: InputStream, /) -> AsyncIterator[Any]:
+        """Reads the stream without blocking the event loop."""
 
     def ensure_connected(self) -> None:
         """Connects to a cluster, or raises. This is called when a call that needs a session finds none."""
@@ -351,6 +354,29 @@ class LazyRefs:
     def at(self, position: int) -> Any: ...
     def become_list(self) -> list[Any]:
         """Makes all the refs, once. From then on, that list is what the other methods and every iterator see."""
+
+@final
+class Streamed:
+    """An argument that the task receives as an `InputStream` of the refs' values, or as `reader(that_stream)`."""
+
+    def __new__(
+        cls, refs: Iterable[ObjectRef[Any]], reader: Callable[[InputStream], Any] | None = None
+    ) -> Streamed: ...
+
+@final
+class InputStream:
+    """The values of a `Streamed` argument. Only the extension makes one."""
+
+    def __new__(cls, unread: object) -> InputStream: ...
+    def __iter__(self) -> InputStream: ...
+    def __next__(self) -> Any: ...
+    def __aiter__(self) -> AsyncIterator[Any]: ...
+    def __length_hint__(self) -> int:
+        """Returns exactly how many values are left."""
+
+    def would_block(self) -> bool: ...
+    def wait(self) -> None:
+        """Blocks until the next value can be taken without blocking."""
 
 @final
 class Stream:

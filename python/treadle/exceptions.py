@@ -142,7 +142,10 @@ class WorkerCrashedError(RayError):
 
 
 class OutOfMemoryError(RayError):
-    """The task's node ran out of memory and killed the task, which did not fit alone or was not allowed a retry."""
+    """The task's node ran out of memory and killed the task, which did not fit alone or was not allowed a retry.
+
+    A task whose inputs do not fit together can take them as `treadle.stream(refs)`.
+    """
 
 
 class NodeDiedError(RayError):

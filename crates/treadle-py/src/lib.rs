@@ -43,6 +43,7 @@ mod _native {
         completion_queue::CompletionQueue,
         failure::Failure,
         get::get,
+        input_stream::InputStream,
         objects::{
             cancel, failure_of, group_by_record, is_ready, lineage_store_budget, put, put_in_memory, size_with_contents,
         },
@@ -56,6 +57,7 @@ mod _native {
     #[pymodule_export]
     use crate::refs::{
         ObjectRef, lazy::LazyRefs, name_of_ref, own_ref_if_alive, ref_named, restore_items, restore_ref,
+        streamed::Streamed,
     };
     #[pymodule_export]
     use crate::session::connect::{

@@ -69,7 +69,14 @@ fn seeds_that_once_failed_keep_every_promise() {
 fn the_first_seeds_take_the_bulk_paths() {
     let mut unseen =
         vec!["InvitePush", "Streamed", "status: Large", "status: Partial", "Portion(", "Redirect {", "LineageCut"];
-    unseen.extend(["merges a run", "loads from a run", "copies from a run", "verifies in a run"]);
+    unseen.extend([
+        "merges a run",
+        "loads from a run",
+        "copies from a run",
+        "verifies in a run",
+        "asks InputBatch",
+        "asks MissedBatch",
+    ]);
     let is_all_seen = (0..200).any(|seed| {
         let trace = treadle_sim::run(seed, true).trace;
         unseen.retain(|message| !trace.contains(message));

@@ -7,6 +7,7 @@ These modules are thin wrappers. The extension tracks which objects are ready, a
 | `operations` | `put`, `get`, `wait` and `cancel`. |
 | `as_completed` | Iterates over refs in the order in which they become ready. |
 | `ref_list` | `ObjectRefList`, which stands for the list of a call's returns if there are very many. |
+| `input_streams` | `stream`, which passes refs to a task as an iterator over their values. |
 | `generator` | `ObjectRefGenerator`, the stream of refs that a generator task returns. |
 | `futures` | `ref.future()`, which gives a `concurrent.futures.Future`. |
 | `asyncio_futures` | `await ref`, and `ref.as_future()`. |

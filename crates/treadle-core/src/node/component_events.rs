@@ -46,8 +46,8 @@ impl Node {
             ExecutorEvent::InputsNeeded(request) => reader.gather_inputs(ctx, cluster.peers(), store, request),
             ExecutorEvent::InputsNotNeeded(attempt_id) => reader.abandon_inputs(attempt_id),
             ExecutorEvent::InputRecipientChanged(attempt_id, worker) => reader.set_input_recipient(attempt_id, worker),
-            ExecutorEvent::RereadNeeded { worker, id, sources, input_indices } => {
-                reader.read(ctx, cluster.peers(), store, (worker, id), &sources, &input_indices, true);
+            ExecutorEvent::ReadNeeded { worker, id, sources, input_indices, verify } => {
+                reader.read(ctx, cluster.peers(), store, (worker, id), &sources, &input_indices, verify);
             }
             ExecutorEvent::CommitNeeded(request) => replicator.commit(ctx, cluster.peers_mut(), store, request),
             ExecutorEvent::ResultDiscarded(attempt_id) => store.remove(attempt_id),

@@ -209,6 +209,9 @@ impl Node {
             OwnerToNode::Reread { id, attempt_id } => {
                 executor.reread_inputs(ctx, cluster.peers(), owner, id, attempt_id)
             }
+            OwnerToNode::ReadInputBatch { id, attempt_id, cursor, is_ahead } => {
+                executor.read_input_batch(ctx, store.parts(), (owner, id), attempt_id, cursor, is_ahead)
+            }
             OwnerToNode::ExitActor => executor.on_exit_actor(ctx, owner),
             OwnerToNode::ProgramStopped => executor.on_program_stopped(ctx, owner),
             OwnerToNode::WorkerTainted => executor.on_worker_tainted(ctx, owner),

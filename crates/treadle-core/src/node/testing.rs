@@ -126,6 +126,7 @@ pub fn template(name: &str) -> Template {
         concurrency: 1,
         replaces: None,
         serves_rerun: None,
+        streams_inputs_from: None,
         concurrency_group: 0,
         details: Blob::default(),
         folder: Blob::default(),

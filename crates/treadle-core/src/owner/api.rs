@@ -23,7 +23,8 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, Re
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
 use crate::protocol::message::{
-    ChildPolicy, ErrorItem, ExplainTarget, Explanation, NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
+    ChildPolicy, ErrorItem, ExplainTarget, Explanation, InputCursor, NamedActor, OwnerToNode, OwnerToOwner,
+    PrintedLines,
 };
 use crate::protocol::scale::Scale;
 use crate::protocol::task::Kind;
@@ -442,6 +443,20 @@ impl Owner {
     /// `Failed`, after which the task must finish with [`Ending::Unreadable`].
     pub fn reread_inputs(&mut self, task: RecordId) -> Step {
         Step::Pending(self.reads.reread_inputs(&mut self.ctx, self.worker.running_attempt(task)))
+    }
+
+    /// Begins to read the next batch of a running task's streamed inputs. The answer is an `InputBatch`, which may be empty if
+    /// it was asked for ahead of need.
+    pub fn read_input_batch(&mut self, task: RecordId, cursor: InputCursor, is_ahead: bool) -> OperationId {
+        self.reads.read_input_batch(&mut self.ctx, self.worker.running_attempt(task), cursor, is_ahead)
+    }
+
+    /// A `get` of a batch that has missed, whose deadline does not begin again. The caller must have acquired the objects.
+    pub fn get_after_miss(&mut self, spans: &[Span], outage: Outage) -> Step {
+        self.worker.end_loan_if_asked_again(&mut self.ctx, spans);
+        let step = self.reads.get_after_miss(&mut self.ctx, &mut self.objects, spans, outage);
+        self.route_component_events();
+        step
     }
 
     /// Returns a number that identifies the present run of a function, if this process is running one.

@@ -205,6 +205,7 @@ impl Owner {
                     worker.on_reread_result(reread);
                 }
             }
+            InputBatchChosen { id, objects } => reads.on_input_batch_chosen(ctx, id, objects),
             ReadChecked { id, is_under_way } => reads.on_read_checked(ctx, id, is_under_way),
             Streamed { stream, positions, pieces } => reads.on_streamed(ctx, stream, positions, pieces),
             DropInputs(attempt_id) => reads.drop_inputs(attempt_id),

@@ -72,6 +72,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         concurrency: 1,
         replaces: None,
         serves_rerun: None,
+        streams_inputs_from: None,
         concurrency_group: 0,
         details: Default::default(),
         folder: Default::default(),

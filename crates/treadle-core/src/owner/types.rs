@@ -137,6 +137,8 @@ pub enum Answer {
     /// The pieces, in the order in which they were asked for. Their checksums have not been verified. If one is wrong,
     /// the caller passes the outage to its next `get`, so that corruption does not restart the reader's deadline.
     Pieces(Vec<Bytes>, Outage),
+    /// The next of a task's streamed inputs, with their unverified pieces, or with the outage to pass to `get_after_miss`.
+    InputBatch(Vec<ObjectId>, Result<Vec<Bytes>, Outage>),
     /// The first object that was found to have failed.
     Failed(ObjectId, Arc<Failure>),
     /// The actor that has the name. After a claim, `None` means that the claim succeeded.
@@ -168,7 +170,8 @@ pub struct Assignment {
     pub template: Arc<Template>,
     pub target: Target,
     pub arguments: Bytes,
-    /// One piece for each of the submission's inputs. Their checksums have not been verified.
+    /// One piece for each input that is not streamed, and for the first batch of the others. Their checksums have not been
+    /// verified.
     pub inputs: Vec<Bytes>,
     /// The hash of the ids of `inputs`, against which their checksums are verified.
     pub input_ids: IdHash,

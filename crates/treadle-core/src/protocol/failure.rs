@@ -70,8 +70,8 @@ impl Failure {
         let address = node.address();
         Self::OutOfMemory {
             reason: format!(
-                "the node at {address} has too little memory for {what}. Work on less data at a time, or give the node \
-                 more memory"
+                "the node at {address} has too little memory for {what}. Work on less data at a time, as \
+                 treadle.stream(refs) does for a task with many inputs, or give the node more memory"
             ),
         }
     }

@@ -56,6 +56,8 @@ pub struct Template {
     pub replaces: Option<AttemptId>,
     /// The nearest rerun that this task descends from, if there is one.
     pub serves_rerun: Option<AttemptId>,
+    /// The inputs from this position on are streamed: the task reads them in batches while it runs.
+    pub streams_inputs_from: Option<u32>,
 }
 
 /// What decides, beside its resources, which nodes a task may be placed on.

@@ -82,7 +82,7 @@ fn slot_policy(owner: &Owner, spans: &[Span]) -> SlotPolicy {
 }
 
 /// One call of `get` that is in progress.
-struct GetCall<'py, 's> {
+pub(super) struct GetCall<'py, 's> {
     py: Python<'py>,
     session: &'s Arc<Session>,
     deadline: Time,
@@ -102,7 +102,12 @@ impl Drop for LongGet<'_> {
 }
 
 impl<'py, 's> GetCall<'py, 's> {
-    fn new(py: Python<'py>, session: &'s Arc<Session>, spans: &[Span], mut deadline: Time) -> PyResult<Self> {
+    pub(super) fn new(
+        py: Python<'py>,
+        session: &'s Arc<Session>,
+        spans: &[Span],
+        mut deadline: Time,
+    ) -> PyResult<Self> {
         let pending = |owner: &Owner, span| any_pending(owner, &[span]).then_some(());
         if deadline != NEVER && session.filter_map_spans(spans, pending)?.is_empty() {
             deadline = deadline.max(clock::now() + LEAST_FETCH_TIME);
@@ -162,7 +167,7 @@ impl<'py, 's> GetCall<'py, 's> {
 
     /// Fetches the pieces of `spans`, and fetches them again if a checksum fails. `question` asks the owner for the
     /// pieces. On a retry it is given the outage so far, so that the deadline for a loss does not start again.
-    fn fetch_verified(
+    pub(super) fn fetch_verified(
         &self,
         spans: &[Span],
         question: impl Fn(&mut Owner, Option<Outage>) -> Step,

@@ -115,9 +115,18 @@ struct Prepared {
     accepted: AtomicUsize,
     /// The folder that this process was in at the last call, and the template for calls from there.
     last_used: Mutex<Option<(PathBuf, Arc<task::Template>)>>,
+    last_that_streamed: Mutex<Option<Arc<task::Template>>>,
 }
 
 impl Prepared {
+    /// Consecutive calls of the same shape share one template.
+    fn template_that_streams(&self, mut template: Arc<task::Template>, from: Option<u32>) -> Arc<task::Template> {
+        Arc::make_mut(&mut template).streams_inputs_from = from;
+        let mut last = lock(&self.last_that_streamed);
+        last.take_if(|last| *last != template);
+        Arc::clone(last.get_or_insert(template))
+    }
+
     /// A task or an actor starts in the folder that its submitter is in, unless that has been removed.
     fn template_for_this_folder(&self, py: Python<'_>) -> PyResult<Arc<task::Template>> {
         if self.template.kind == Kind::Method {
@@ -228,6 +237,7 @@ impl Template {
             concurrency,
             replaces: None,
             serves_rerun: None,
+            streams_inputs_from: None,
             concurrency_group,
             details: details.to_vec().into(),
             folder: Default::default(),
@@ -244,6 +254,7 @@ impl Template {
                 check,
                 accepted,
                 last_used: Mutex::default(),
+                last_that_streamed: Mutex::default(),
             }),
             actor: None,
             max_pending_calls: None,
@@ -363,6 +374,9 @@ impl Template {
             (None, Some(actor)) => Target::Actor(actor.get().id()?.record),
             (None, None) => return Err(PyTypeError::new_err("Bind a method's template to an actor, and call that.")),
         };
+        if arguments.streams_inputs_from.is_some() {
+            template = self.prepared.template_that_streams(template, arguments.streams_inputs_from);
+        }
         let parent = if session.is_worker { running::submitting_task(py)? } else { None };
         if session.is_worker
             && !is_named

@@ -9,6 +9,7 @@
 
 pub mod lazy;
 mod shared_counts;
+pub mod streamed;
 
 use std::cell::{RefCell, RefMut};
 use std::hash::BuildHasher;

@@ -2,8 +2,9 @@
 //!
 //! A ref that is a whole argument becomes an input of the task. The row has only a placeholder for it, and consecutive
 //! placeholders share one piece. Placeholders at the end of the row are left out, so the row of a call that has only
-//! refs as arguments is empty.
+//! refs as arguments is empty. The refs of streams are inputs too, and come after all the others.
 
+use std::ops::Range;
 use std::{iter, mem};
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use super::format::{Part, Tag, malformed};
 use super::pack;
 use super::piece_list::PieceList;
 use crate::refs::ObjectRef;
+use crate::refs::streamed::Streamed;
 use crate::session::Session;
 
 /// An argument larger than this is stored with `put` and passed as an input. Otherwise it would take up room in queues,
@@ -32,6 +34,8 @@ pub struct Arguments {
     /// How many of the latest inputs have no placeholder in `row` yet.
     unwritten_inputs: u64,
     pub inputs: Vec<ObjectId>,
+    pub streams_inputs_from: Option<u32>,
+    streamed_inputs: Vec<ObjectId>,
     /// Refs to the large arguments, which must stay alive until the task is submitted.
     puts: Vec<ObjectRef>,
     pub put_bytes: u64,
@@ -54,12 +58,20 @@ impl Arguments {
             arguments.append(Encoded::simple(Tag::Keyword, Part::Str(name.extract()?)));
             arguments.add(session, &value)?;
         }
+        if !arguments.streamed_inputs.is_empty() {
+            arguments.streams_inputs_from = Some(arguments.inputs.len() as u32);
+            let given = mem::replace(&mut arguments.inputs, mem::take(&mut arguments.streamed_inputs));
+            arguments.inputs.splice(..0, given);
+        }
         Ok(arguments)
     }
 
     fn add(&mut self, session: &Session, value: &Bound<'_, PyAny>) -> PyResult<()> {
         if let Ok(reference) = value.cast_exact::<ObjectRef>() {
             return self.add_input(reference.get());
+        }
+        if let Ok(streamed) = value.cast_exact::<Streamed>() {
+            return self.add_stream(value.py(), session, streamed.get());
         }
         let mut encoded = Encoded::with_hints(value, session)?;
         let is_inline = match encoded.body_bytes() {
@@ -81,6 +93,16 @@ impl Arguments {
             self.puts.push(reference);
         }
         Ok(())
+    }
+
+    fn add_stream(&mut self, py: Python<'_>, session: &Session, Streamed { refs, reader }: &Streamed) -> PyResult<()> {
+        let refs = refs.bind(py);
+        self.streamed_inputs.reserve(refs.len());
+        for item in refs.iter_borrowed() {
+            self.streamed_inputs.push(item.cast_exact::<ObjectRef>()?.get().id()?);
+        }
+        self.append(Encoded::simple(Tag::Stream, Part::Word((refs.len() as u64).to_le_bytes())));
+        self.add(session, &reader.as_ref().into_pyobject(py)?)
     }
 
     #[inline]
@@ -144,18 +166,24 @@ pub fn rerun_note(row: &[VerifiedPiece]) -> Vec<u8> {
 
 pub type Call<'py> = (Bound<'py, PyTuple>, Option<Bound<'py, PyDict>>);
 
+/// `open_stream` is given the pieces of a stream that have come with the task, and the positions of its other inputs.
 pub fn decode<'py>(
     py: Python<'py>,
     session: &Session,
     row: &[VerifiedPiece],
     mut inputs: PieceList,
+    streams_inputs_from: Option<u32>,
+    open_stream: impl Fn(PieceList, Range<u32>) -> PyResult<Bound<'py, PyAny>>,
 ) -> PyResult<Call<'py>> {
+    let mut first_batch = streams_inputs_from.map(|from| inputs.split_off(from as usize)).unwrap_or_default();
+    let mut streams = Vec::new();
     let mut args = Vec::with_capacity(row.len() + inputs.len());
     let mut names = Vec::new();
     for piece in row {
         match piece.tag {
             Tag::Ancestry | Tag::RerunNote => {}
             Tag::Keyword => names.push(PyString::from_bytes(py, &piece.body)?),
+            Tag::Stream => streams.push((args.len(), u64::from_le_bytes(piece.word()?) as u32)),
             Tag::Inputs => {
                 for _ in 0..u64::from_le_bytes(piece.word()?) {
                     args.push(inputs.decode_next(py, session).ok_or_else(|| malformed("an input is missing"))??);
@@ -166,6 +194,14 @@ pub fn decode<'py>(
     }
     while let Some(input) = inputs.decode_next(py, session) {
         args.push(input?);
+    }
+    let mut start = streams_inputs_from.unwrap_or(0);
+    for (place, count) in streams {
+        let of_later_streams = first_batch.split_off(count as usize);
+        let unread = start + first_batch.len() as u32..start + count;
+        let (stream, reader) = (open_stream(mem::replace(&mut first_batch, of_later_streams), unread)?, &args[place]);
+        args[place] = if reader.is_none() { stream } else { reader.call1((stream,))? };
+        start += count;
     }
     // Keyword arguments come last, so the names belong to the last values.
     let kwargs = (!names.is_empty()).then(|| PyDict::new(py));

@@ -53,6 +53,9 @@ pub enum Tag {
     Ancestry,
     /// Used only among a call's arguments, after all the others. The body is what an earlier attempt has left for reruns.
     RerunNote,
+    /// Used only among a call's arguments. The body says how many of the streamed inputs the next argument stands for, and the
+    /// next piece is that stream's reader.
+    Stream,
 }
 
 /// What a reader needs to know before it unpickles a value. It is written after its own length, which takes eight

@@ -20,13 +20,14 @@ const SPARE_BYTES: usize = 32 << 20;
 const STEP_BYTES: usize = 4 << 20;
 
 /// Pieces that have passed their checksums, and have yet to be decoded.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct PieceList {
     pieces: vec::IntoIter<VerifiedPiece>,
     /// The next values, if they were decoded together with an earlier one.
     decoded: vec::IntoIter<Py<PyAny>>,
     /// It is `None` for a short list, whose buffers are all kept for reuse.
     pages: Option<PageReturn>,
+    received_bytes: usize,
 }
 
 #[derive(Debug, Default)]
@@ -61,9 +62,10 @@ pub fn release_pages_of_dropped_values() {
 impl PieceList {
     /// Returns `None` if a checksum fails. `ids` is the hash of the ids that the pieces must have, in order.
     pub fn verify(py: Python<'_>, pieces: Vec<Bytes>, ids: IdHash) -> PyResult<Option<Self>> {
+        let received_bytes = pieces.iter().map(Bytes::len).sum();
         if !is_long(&pieces) {
             let identified = pieces.into_iter().map(|piece| VerifiedPiece::identify(py, piece));
-            return Ok(check_ids(identified, ids).map(|pieces| Self::new(pieces, None)));
+            return Ok(check_ids(identified, ids).map(|pieces| Self::new(pieces, None, received_bytes)));
         }
         let mut by_buffer = Vec::from_iter(pieces.into_iter().enumerate());
         by_buffer.sort_unstable_by_key(|(_, piece)| piece.as_ptr());
@@ -79,15 +81,28 @@ impl PieceList {
             pages.before_copying(py, pieces[position].body.len());
             pieces[position].leave_buffer(py)?;
         }
-        Ok(Some(Self::new(pieces, Some(pages))))
+        Ok(Some(Self::new(pieces, Some(pages), received_bytes)))
     }
 
-    fn new(pieces: Vec<VerifiedPiece>, pages: Option<PageReturn>) -> Self {
-        Self { pieces: pieces.into_iter(), decoded: vec::IntoIter::default(), pages }
+    fn new(pieces: Vec<VerifiedPiece>, pages: Option<PageReturn>, received_bytes: usize) -> Self {
+        Self { pieces: pieces.into_iter(), decoded: vec::IntoIter::default(), pages, received_bytes }
     }
 
     pub fn len(&self) -> usize {
         self.decoded.len() + self.pieces.len()
+    }
+
+    /// The size of the pieces that were verified.
+    pub fn received_bytes(&self) -> usize {
+        self.received_bytes
+    }
+
+    /// Removes the pieces from this position on, if there are any, and returns them. None may have been decoded yet.
+    pub fn split_off(&mut self, at: usize) -> Self {
+        let mut pieces = Vec::from_iter(std::mem::take(&mut self.pieces));
+        let rest = pieces.split_off(at.min(pieces.len()));
+        self.pieces = pieces.into_iter();
+        Self { pieces: rest.into_iter(), ..Self::default() }
     }
 
     pub fn decode_next<'py>(&mut self, py: Python<'py>, session: &Session) -> Option<PyResult<Bound<'py, PyAny>>> {

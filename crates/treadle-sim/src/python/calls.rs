@@ -133,8 +133,14 @@ impl Script {
         };
         let padding = if ctx.rng.one_in(20) { ctx.draw_size() } else { 0 };
         let arguments = padded(&call, padding).into();
+        let mut template = template.clone();
+        // This takes no draw of its own, so that the seeds which once failed go on making the same calls.
+        let choice = call.sleep.as_micros() as usize;
+        if !inputs.is_empty() && choice.is_multiple_of(3) {
+            Arc::make_mut(&mut template).streams_inputs_from = Some((choice / 3 % inputs.len() / 2) as u32);
+        }
         Submission {
-            template: template.clone(),
+            template,
             target,
             arguments,
             inputs,
@@ -202,6 +208,7 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         concurrency: 1,
         replaces: None,
         serves_rerun: None,
+        streams_inputs_from: None,
         concurrency_group: 0,
         details: Default::default(),
         folder: Default::default(),

@@ -35,8 +35,23 @@ pub enum Request {
     },
     /// Reads a task's inputs again, after one of them failed its checksum.
     Inputs,
+    /// Reads the next of a task's streamed inputs.
+    InputBatch {
+        is_ahead: bool,
+    },
+    /// Gets a batch that has missed, or has failed a checksum.
+    MissedBatch {
+        outage: Outage,
+        is_corrupt: bool,
+    },
     Membership,
     Reports,
+}
+
+impl Request {
+    fn keeps_slot(self) -> bool {
+        matches!(self, Self::Inputs | Self::InputBatch { .. })
+    }
 }
 
 #[derive(Debug)]
@@ -81,7 +96,7 @@ impl Script {
 
     pub(super) fn ask(&mut self, ctx: &mut Context, request: Request, objects: Vec<ObjectId>, timeout: Option<Time>) {
         // A wait that cannot return enough objects raises the loss of any one, however few it needs.
-        let needs_all = request != Request::Inputs;
+        let needs_all = !request.keeps_slot();
         self.ask_since(ctx, request, Waiter { since: ctx.now, objects, needs_all }, timeout);
     }
 
@@ -92,6 +107,12 @@ impl Script {
         let step = match request {
             Request::Get { retry } => ctx.owner.get(&spans, retry),
             Request::Inputs => ctx.owner.reread_inputs(self.running().expect("only a task has inputs").task),
+            Request::InputBatch { is_ahead } => {
+                let running = self.running().expect("only a task has inputs");
+                Step::Pending(ctx.owner.read_input_batch(running.task, running.cursor, is_ahead))
+            }
+            Request::MissedBatch { outage, is_corrupt: true } => ctx.owner.get(&spans, Some(outage)),
+            Request::MissedBatch { outage, is_corrupt: false } => ctx.owner.get_after_miss(&spans, outage),
             Request::Name { claim } => {
                 ctx.owner.resolve_name(ctx.rng.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
             }
@@ -146,7 +167,7 @@ impl Script {
     }
 
     fn set_blocked(&self, ctx: &mut Context, request: Request, blocked: bool) {
-        if request != Request::Inputs && self.running().is_some_and(|running| running.template.kind == Kind::Function) {
+        if !request.keeps_slot() && self.running().is_some_and(|running| running.template.kind == Kind::Function) {
             ctx.owner.set_blocked(blocked);
         }
     }
@@ -160,6 +181,34 @@ impl Script {
         match (request, answer) {
             (Request::Inputs, Answer::Pieces(pieces, _)) => self.open_inputs(ctx, &pieces),
             (Request::Inputs, Answer::Failed(..)) => self.unwind(ctx),
+            (Request::InputBatch { is_ahead }, Answer::InputBatch(objects, _)) if objects.is_empty() => {
+                if is_ahead {
+                    self.ask(ctx, Request::InputBatch { is_ahead: false }, waiter.objects, None)
+                } else {
+                    self.unwind(ctx)
+                }
+            }
+            (Request::InputBatch { .. }, Answer::InputBatch(objects, pieces)) => {
+                assert!(waiter.objects.starts_with(&objects), "a batch is not the next of its stream: {objects:?}");
+                if let Some(stamps) = pieces.as_ref().ok().and_then(|pieces| self.open(ctx, &objects, pieces)) {
+                    return self.on_inputs_read(ctx, stamps);
+                }
+                self.refs.unpickle(ctx, &Vec::from_iter(objects.iter().copied().map(Ref::Object)), Default::default());
+                let request =
+                    Request::MissedBatch { is_corrupt: pieces.is_ok(), outage: pieces.err().unwrap_or_default() };
+                self.ask(ctx, request, objects, None);
+            }
+            (Request::MissedBatch { .. }, Answer::Pieces(pieces, outage)) => {
+                match self.open(ctx, &waiter.objects, &pieces) {
+                    Some(stamps) => self.on_inputs_read(ctx, stamps),
+                    None => self.ask_since(ctx, Request::MissedBatch { outage, is_corrupt: true }, waiter, None),
+                }
+            }
+            (Request::MissedBatch { .. }, Answer::Failed(object, failure)) => {
+                ctx.saw_failure(&waiter, object, &failure);
+                self.may_raise(ctx, waiter.since, object, &failure);
+                self.unwind(ctx);
+            }
             (Request::Name { claim }, Answer::Name(holder)) => self.name_resolved(ctx, claim, holder),
             (Request::Name { claim }, Answer::Failed(..)) => {
                 claim.into_iter().for_each(|it| ctx.oracle.named_handle_dropped(it))

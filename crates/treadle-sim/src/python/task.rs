@@ -6,6 +6,7 @@ use bytes::Bytes;
 use treadle_core::owner::{Assignment, Ending, Output, Status, Target};
 use treadle_core::protocol::failure::{Failure, Interruption};
 use treadle_core::protocol::ids::{AttemptId, ObjectId, RecordId};
+use treadle_core::protocol::message::InputCursor;
 use treadle_core::protocol::segment::Segment;
 use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::time::Time;
@@ -28,10 +29,14 @@ pub struct Running {
     /// The records that this attempt has made.
     pub created: Vec<RecordId>,
     pub interrupted: bool,
+    has_started: bool,
     /// A transient error that the task's code did not catch.
     uncaught: Option<Interruption>,
     actor: Option<RecordId>,
     inputs: Vec<ObjectId>,
+    /// The inputs that have yet to be read, and the stamps of the others.
+    pub cursor: InputCursor,
+    stamps: Vec<u64>,
     began: Time,
     /// The stamp that this attempt puts on every value that it makes. It is `None` until the inputs have been read.
     stamp: Option<u64>,
@@ -72,7 +77,9 @@ impl Script {
         let job = ctx.owner.job().expect("a worker knows its job before its first task").id;
         ctx.oracle.works_for(ctx.owner.id(), job.driver);
         let inputs = ctx.oracle.attempt_received(id, attempt, ctx.owner.id(), &call);
-        let expected_ids = piece::IdHash::of_spans(&super::value::spans(inputs.iter().copied()));
+        let expected_ids = piece::IdHash::of_spans(&super::value::spans(inputs[..pieces.len()].iter().copied()));
+        let least_given = template.streams_inputs_from.map_or(inputs.len(), |from| from as usize);
+        assert!(pieces.len() >= least_given, "a task came without an input that it does not stream: {id:?}");
         assert!(input_ids == expected_ids, "a task was told to expect other inputs than it was given: {id:?}");
         let (steps, refs, hints) = (call.steps, call.refs.clone(), call.hints.clone());
         let (created, began) = (Vec::new(), ctx.now);
@@ -83,8 +90,11 @@ impl Script {
             call,
             created,
             interrupted: false,
+            has_started: false,
             uncaught: None,
             actor,
+            cursor: InputCursor::over(0..inputs.len() as u32),
+            stamps: Vec::new(),
             inputs,
             began,
             stamp: None,
@@ -104,12 +114,25 @@ impl Script {
     }
 
     pub(super) fn open_inputs(&mut self, ctx: &mut Context, pieces: &[Bytes]) {
-        let inputs = self.inputs();
+        let inputs = self.inputs()[..pieces.len()].to_vec();
         let Some(stamps) = self.open(ctx, &inputs, pieces) else {
             return self.ask(ctx, Request::Inputs, inputs, None);
         };
+        ctx.oracle.started(self.running().expect("only a task has inputs").id, ctx.owner.id());
+        self.running_mut().expect("only a task has inputs").has_started = true;
+        self.on_inputs_read(ctx, stamps);
+    }
+
+    /// Reads the next batch of the task's streamed inputs, or begins its work if there is none.
+    pub(super) fn on_inputs_read(&mut self, ctx: &mut Context, stamps: Vec<u64>) {
         let running = self.running_mut().expect("only a task has inputs");
-        ctx.oracle.started(running.id, ctx.owner.id());
+        running.cursor.advance(stamps.len(), 0);
+        running.stamps.extend(stamps);
+        if !running.cursor.is_at_end() {
+            let unread = running.inputs[running.stamps.len()..].to_vec();
+            return self.ask(ctx, Request::InputBatch { is_ahead: true }, unread, None);
+        }
+        let stamps = &running.stamps;
         let noise = if running.call.deterministic { 0 } else { ctx.rng.bits() };
         running.stamp = Some(piece::block_sum(&wire::to_bytes(&(running.id, stamps, noise))));
         // The runs of a nondeterministic generator differ in length as well as in their bytes.
@@ -122,7 +145,9 @@ impl Script {
     /// Lets a transient error end the task. Half of all tasks do not catch such an error, as most users' code does not.
     pub(super) fn may_raise(&mut self, ctx: &mut Context, asked: Time, asked_for: ObjectId, failure: &Failure) {
         let Failure::Lost { object, cause } = *failure else { return };
-        if let Some(running) = self.running_mut().filter(|it| failure.is_transient() && it.id.serial % 2 == 0) {
+        if let Some(running) =
+            self.running_mut().filter(|it| failure.is_transient() && (it.id.serial % 2 == 0 || !it.cursor.is_at_end()))
+        {
             ctx.oracle.interrupted(running.id, ctx.owner.id(), asked, asked_for, object);
             running.uncaught = Some(Interruption { object, cause, occurrence: ctx.rng.bits() });
             self.unwind(ctx);
@@ -178,12 +203,18 @@ impl Script {
         if running.interrupted {
             return Ending::Cancelled;
         }
-        let Some(stamp) = running.stamp else { return Ending::Unreadable };
-        ctx.oracle.stream_ended(id, stamp, running.yielded);
+        if !running.has_started {
+            return Ending::Unreadable;
+        }
+        running.stamp.into_iter().for_each(|stamp| ctx.oracle.stream_ended(id, stamp, running.yielded));
         if let Some(by) = running.uncaught {
             return Ending::Blocked { error: wire::to_bytes(&id).into(), retryable: false, by, has_started: true };
         }
         match (running.call.end, running.actor) {
+            _ if running.stamp.is_none() => {
+                ctx.oracle.raised(id);
+                Ending::Raised { error: wire::to_bytes(&id).into(), retryable: false }
+            }
             (CallEnd::ExitActor, Some(actor)) => {
                 ctx.oracle.exited(actor);
                 Ending::ActorExited

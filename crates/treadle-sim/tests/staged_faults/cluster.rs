@@ -422,6 +422,7 @@ impl Cluster {
             concurrency: 1,
             replaces: None,
             serves_rerun: None,
+            streams_inputs_from: None,
             concurrency_group: 0,
             details: Default::default(),
             folder: Default::default(),

@@ -28,6 +28,11 @@ pub(super) struct InputList {
 }
 
 impl InputList {
+    pub fn new(id: InputListId, sources: Sources) -> Self {
+        let column_hashes = ColumnHashes::of(sources.0.iter().map(|(record, _)| *record));
+        Self { id, meter: InputMeter::new(&sources), sources: sources.into(), column_hashes }
+    }
+
     /// Returns the hash of the ids of the objects that a task reads from this list.
     pub fn id_hash(&self, input_indices: &InputIndices) -> IdHash {
         match input_indices {
@@ -67,9 +72,7 @@ impl Client {
 
     pub fn define_input_list(&mut self, id: InputListId, encoded: &[u8]) {
         let sources: Sources = wire::from_bytes(encoded).expect("an owner with this protocol version encoded the list");
-        let column_hashes = ColumnHashes::of(sources.0.iter().map(|(record, _)| *record));
-        let list = InputList { id, meter: InputMeter::new(&sources), sources: sources.into(), column_hashes };
-        self.input_lists.insert(id, Arc::new(list));
+        self.input_lists.insert(id, Arc::new(InputList::new(id, sources)));
     }
 
     pub fn forget_input_list(&mut self, id: InputListId) {

@@ -81,16 +81,16 @@ impl InputMeter {
 }
 
 #[derive(Default)]
-struct Piece {
+pub(super) struct Piece {
     /// The exact size if the piece is here, and otherwise its record's mean. It is zero unless the piece is stored.
-    bytes: u64,
-    is_here: bool,
+    pub bytes: u64,
+    pub is_here: bool,
     /// It is `None` unless the piece is one of several in its record.
     mean_of_siblings: Option<u64>,
 }
 
 impl Piece {
-    fn look_up(parts: &PartTable, sources: &Sources, indices: &InputIndices, position: usize) -> Self {
+    pub fn look_up(parts: &PartTable, sources: &Sources, indices: &InputIndices, position: usize) -> Self {
         let (record, Outcome::Stored(locations)) = &sources.0[position] else { return Self::default() };
         let mean = locations.mean_piece_bytes();
         if locations.pieces == 1 {

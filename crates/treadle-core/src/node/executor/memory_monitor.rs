@@ -97,8 +97,8 @@ impl MemoryKill {
             None => format!("on the node at {node_address}, which had no memory left"),
         };
         format!(
-            "{who} was killed {when}. Work on less data at a time, say what it needs with the option memory=, or give \
-             the node more memory"
+            "{who} was killed {when}. Work on less data at a time, as treadle.stream(refs) does for a task with many \
+             inputs, say what it needs with the option memory=, or give the node more memory"
         )
     }
 }

@@ -33,6 +33,7 @@ mod dispatch;
 mod ended_actors;
 mod history;
 mod idle_workers;
+mod input_batches;
 mod input_size;
 mod installations;
 mod intake;
@@ -41,6 +42,7 @@ mod memory_monitor;
 mod result_batcher;
 mod result_reporter;
 mod scheduler;
+mod streamed_inputs;
 mod tasks;
 #[cfg(test)]
 mod tests;
@@ -108,8 +110,9 @@ pub(crate) enum ExecutorEvent {
     InputsNotNeeded(AttemptId),
     /// From now on, the attempt's inputs may be streamed to this worker, or to none.
     InputRecipientChanged(AttemptId, Option<OwnerId>),
-    /// One of a running task's inputs has failed its checksum, so the worker needs verified copies of all of them.
-    RereadNeeded {
+    /// A running task needs a batch of its streamed inputs, or verified copies of inputs of which one has failed its checksum.
+    ReadNeeded {
+        verify: bool,
         worker: OwnerId,
         id: RequestId,
         sources: Arc<Sources>,

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use super::clients::InputList;
 use super::input_size::InputSize;
+use super::streamed_inputs::StreamedInputs;
 use crate::Set;
 use crate::node::context::Context;
 use crate::node::reader::InputRequest;
@@ -52,7 +53,9 @@ pub(super) struct Task {
     /// The task is the last call that its actor's worker is sent until the worker has started it.
     pub ends_window: bool,
     pub state: TaskState,
+    /// The inputs that go to the worker with the task.
     pub input_list: Option<(Arc<InputList>, InputIndices)>,
+    pub streamed_inputs: Option<Box<StreamedInputs>>,
     pub input_size: InputSize,
     pub inputs: Inputs,
     /// The worker that has been sent some of the task's inputs ahead of the task itself.
@@ -108,12 +111,17 @@ impl Task {
         batch: Arc<Batch>,
         function: Option<Arc<Function>>,
         spec: TaskSpec,
-        input_list: Option<(Arc<InputList>, InputIndices)>,
+        mut input_list: Option<(Arc<InputList>, InputIndices)>,
     ) -> Self {
         let measure =
             |(list, indices): &(Arc<InputList>, _)| list.meter.measure(ctx.scale(), parts, &list.sources, indices);
+        let split_off = |from| StreamedInputs::split_off(ctx.scale(), parts, &mut input_list, from);
+        let streamed_inputs = batch.template.streams_inputs_from.and_then(split_off);
+        let mut input_size = input_list.as_ref().map(measure).unwrap_or_default();
+        streamed_inputs.iter().for_each(|inputs| inputs.add_budget(ctx.scale(), parts, &mut input_size));
         Self {
-            input_size: input_list.as_ref().map(measure).unwrap_or_default(),
+            input_size,
+            streamed_inputs,
             job,
             batch,
             function,

@@ -206,7 +206,8 @@ impl Executor {
         attempt_id: AttemptId,
     ) {
         if let Some((list, input_indices)) = self.tasks.get(attempt_id).and_then(|task| task.input_list.clone()) {
-            self.events.push_back(ExecutorEvent::RereadNeeded {
+            self.events.push_back(ExecutorEvent::ReadNeeded {
+                verify: true,
                 worker,
                 id,
                 sources: list.sources.clone(),

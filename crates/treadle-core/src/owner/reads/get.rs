@@ -247,11 +247,22 @@ fn next_step(ctx: &Context, objects: &Objects, spans: &[Span]) -> NextStep {
 
 impl Gets {
     pub fn start(&mut self, ctx: &mut Context, objects: &mut Objects, spans: &[Span], retry: Option<Outage>) -> Step {
+        self.start_in_outage(ctx, objects, spans, retry.unwrap_or_default(), retry.is_some())
+    }
+
+    pub fn start_in_outage(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        spans: &[Span],
+        outage: Outage,
+        verify: bool,
+    ) -> Step {
         let step = match next_step(ctx, objects, spans) {
             NextStep::Answer(answer) => return Step::Done(answer),
             step => step,
         };
-        let (operation, verify, outage) = (ctx.open_operation(), retry.is_some(), retry.unwrap_or_default());
+        let operation = ctx.open_operation();
         let get = Get {
             spans: spans.to_vec(),
             verify,

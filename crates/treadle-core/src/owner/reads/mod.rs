@@ -11,6 +11,7 @@
 //! as ready goes in `wait`.
 
 mod get;
+mod input_batches;
 mod look_ahead;
 mod progress;
 mod streamed;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 
 use self::get::Gets;
 pub use self::get::RereadResult;
+use self::input_batches::InputBatches;
 pub use self::look_ahead::LONG_GET_FAILED;
 use self::look_ahead::LookAhead;
 use self::streamed::StreamedPieces;
@@ -30,8 +32,8 @@ use super::objects::Objects;
 use super::outage::Outage;
 use super::session::Context;
 use super::types::{Step, Waited};
-use crate::protocol::ids::{AttemptId, NodeId, OperationId, RecordId, Span};
-use crate::protocol::message::{Execution, ReadMiss, RequestId, StreamId};
+use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::message::{Execution, InputCursor, ReadMiss, RequestId, StreamId};
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blobs;
 
@@ -39,6 +41,7 @@ use crate::protocol::wire::Blobs;
 pub struct Reads {
     gets: Gets,
     waits: Waits,
+    input_batches: InputBatches,
     look_ahead: LookAhead,
     streamed: StreamedPieces,
 }
@@ -97,10 +100,25 @@ impl Reads {
         self.gets.reread_inputs(ctx, attempt_id)
     }
 
+    pub fn read_input_batch(
+        &mut self,
+        ctx: &mut Context,
+        attempt_id: AttemptId,
+        cursor: InputCursor,
+        is_ahead: bool,
+    ) -> OperationId {
+        self.input_batches.start(ctx, attempt_id, cursor, is_ahead)
+    }
+
+    pub fn get_after_miss(&mut self, ctx: &mut Context, objects: &mut Objects, spans: &[Span], outage: Outage) -> Step {
+        self.gets.start_in_outage(ctx, objects, spans, outage, false)
+    }
+
     /// Drops what this component keeps for an operation. Any other kind of operation is ignored.
     pub fn forget(&mut self, ctx: &mut Context, operation: OperationId) {
         self.gets.forget(operation);
         self.waits.forget(operation);
+        self.input_batches.forget(operation);
         self.look_ahead.forget(ctx, &mut self.gets, operation);
     }
 }
@@ -141,7 +159,15 @@ impl Reads {
             self.on_bytes_arriving(ctx);
         }
         let result = self.streamed.complete_read(id, result);
+        if self.input_batches.contains(id) {
+            self.input_batches.on_read_result(ctx, id, result);
+            return None;
+        }
         self.gets.on_read_result(ctx, objects, id, result)
+    }
+
+    pub fn on_input_batch_chosen(&mut self, ctx: &mut Context, id: RequestId, objects: Vec<ObjectId>) {
+        self.input_batches.on_chosen(ctx, id, objects);
     }
 
     pub fn on_read_checked(&mut self, ctx: &Context, id: RequestId, is_under_way: bool) {
@@ -156,7 +182,9 @@ impl Reads {
     pub fn on_streamed(&mut self, ctx: &Context, stream: StreamId, positions: Vec<u32>, pieces: Blobs) {
         self.on_bytes_arriving(ctx);
         match stream {
-            StreamId::Read(id) if !self.gets.is_read_wanted(ctx, id) => self.streamed.discard(stream),
+            StreamId::Read(id) if !self.gets.is_read_wanted(ctx, id) && !self.input_batches.contains(id) => {
+                self.streamed.discard(stream)
+            }
             _ => self.streamed.add(stream, positions, pieces),
         }
     }
@@ -223,6 +251,7 @@ impl Reads {
     pub fn check_invariants(&self, ctx: &Context) {
         self.gets.check_invariants(ctx);
         self.waits.check_invariants(ctx);
+        self.input_batches.check_invariants(ctx);
         self.look_ahead.check_invariants(ctx);
     }
 }

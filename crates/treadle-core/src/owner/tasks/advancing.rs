@@ -81,6 +81,10 @@ impl Tasks {
             Some(actor) => self.loss_of_actor(ctx, objects, actor, id),
             None => self.loss_of_source(id).or_else(|| self.loss_behind_silent_nodes(ctx, objects, id)),
         };
+        let loss = match self.loss_of_streamed_input(objects, &self.table[id]) {
+            Some(loss) if !loss.is_transient() => return self.fail(ctx, objects, placement, id, loss),
+            of_input => loss.or(of_input),
+        };
         if loss.is_some() && self.table[id].is_cancelled {
             return self.fail_as_cancelled(ctx, objects, placement, id);
         }
@@ -96,6 +100,18 @@ impl Tasks {
         for attempt in self.in_flight.of(id.serial).iter().filter(|_| cannot_get_inputs) {
             ctx.send_to_node(attempt.node, OwnerToNode::RecallAttempt(attempt.attempt_id(id)));
         }
+    }
+
+    /// A task needs its streamed inputs until it ends. It may not come to a lost one for hours, so its waiters are told from here.
+    fn loss_of_streamed_input(&self, objects: &Objects, task: &Task) -> Option<Arc<Failure>> {
+        let list = task.template.streams_inputs_from.and(task.input_list())?;
+        let of_record = match self.input_lists.state(list) {
+            InputState::Blocked(record, loss) | InputState::Failed(record, loss) => {
+                Some(self.failure_of_input(task, record, loss))
+            }
+            InputState::Ready | InputState::Pending => None,
+        };
+        of_record.into_iter().chain(self.lost_piece_among_inputs(objects, task)).min_by_key(|loss| loss.is_transient())
     }
 
     /// The transient loss of an input, if the task cannot be recalled. Its waiters must not wait for its node to be given up

@@ -26,7 +26,7 @@ pub use self::nodes::{
 pub use self::notices::{NodeToOwner, RetirePolicy, UnreadablePieces};
 pub use self::observability::{ExplainTarget, Explanation, HistoryPage, PastRun, PendingReason, PrintedLines};
 pub use self::owners::{ActorQuestion, EndingNews, IdleProcess, NamedActor, OwnerToOwner, RecordBlock};
-pub use self::pieces::{InputPieces, StreamId};
+pub use self::pieces::{InputCursor, InputPieces, StreamId};
 pub use self::requests::OwnerToNode;
 pub use self::runs::IdRuns;
 pub use self::sharing::{Demand, NodeSet};

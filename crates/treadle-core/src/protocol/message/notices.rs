@@ -100,8 +100,11 @@ pub enum NodeToOwner {
     InvitePut(AttemptId),
     /// Answers `WatchRecords`, with the outcomes of the records that have become ready.
     Outcomes(Sources),
-    /// Answers `Read` or `Reread`, with the pieces or with the first object that could not be read.
+    /// Answers `Read`, `Reread` or `ReadInputBatch`, with the pieces or with the first object that could not be read.
     ReadResult { id: RequestId, result: Result<Blobs, ReadMiss> },
+    /// Says which objects the `ReadResult` of a `ReadInputBatch` is for. There are none if the next is too large to be read
+    /// ahead, or if the attempt has ended.
+    InputBatchChosen { id: RequestId, objects: Vec<ObjectId> },
     /// Answers `CheckRead`, behind any pieces of that read which have been sent.
     ReadChecked { id: RequestId, is_under_way: bool },
     /// To a process that has a large read under way: sends some of the pieces ahead. The message that completes the

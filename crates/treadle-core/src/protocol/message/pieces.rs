@@ -19,6 +19,36 @@ pub enum StreamId {
     Read(RequestId),
 }
 
+/// The streamed inputs that a running task has yet to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputCursor {
+    pub next: u32,
+    pub end: u32,
+    /// How many pieces of unknown size the next batch may have. Those of a hot reducer are far above their records' means, so
+    /// this starts low, and follows what the batches turn out to weigh.
+    pub most_unmeasured: u32,
+}
+
+impl InputCursor {
+    /// Two batches fit in a link's shared arena, and neither is a bulk read.
+    pub const BATCH_BYTES: u64 = 8 << 20;
+    const GROWTH: u32 = 4;
+
+    pub fn over(positions: std::ops::Range<u32>) -> Self {
+        Self { next: positions.start, end: positions.end, most_unmeasured: 1 }
+    }
+
+    pub fn is_at_end(&self) -> bool {
+        self.next >= self.end
+    }
+
+    pub fn advance(&mut self, pieces: usize, bytes: usize) {
+        let fitting = pieces as u64 * Self::BATCH_BYTES / bytes.max(1) as u64;
+        self.next += pieces as u32;
+        self.most_unmeasured = fitting.clamp(1, self.most_unmeasured.saturating_mul(Self::GROWTH).into()) as u32;
+    }
+}
+
 /// The inputs of one task. They always arrive as `Listed`.
 #[derive(Clone, Debug)]
 pub enum InputPieces {

@@ -166,6 +166,9 @@ pub enum OwnerToNode {
     /// From a worker: says that an input of this attempt failed its checksum, and asks for the inputs again. Answered
     /// by `ReadResult`.
     Reread { id: RequestId, attempt_id: AttemptId },
+    /// From a worker: asks for the next batch of this attempt's streamed inputs. `is_ahead` means that the task is still
+    /// busy with the batch before. Answered by `InputBatchChosen`, and by `ReadResult`.
+    ReadInputBatch { id: RequestId, attempt_id: AttemptId, cursor: super::InputCursor, is_ahead: bool },
     /// From a worker: says that its actor asks to end for good, whether or not a call is running.
     ExitActor,
     /// From a worker: says that it has interrupted a task that no user had cancelled, and so will run no other.

@@ -13,6 +13,7 @@ use treadle_core::protocol::message::ErrorItem;
 use treadle_core::protocol::task::{Fate, Kind};
 use treadle_core::protocol::{failure, wire};
 
+use super::unread_inputs::UnreadInputs;
 use super::{Task, ancestry, finish, running};
 use crate::cancellation::interruption;
 use crate::clock;
@@ -27,7 +28,8 @@ use crate::values::piece_list::PieceList;
 use crate::worker::functions;
 
 impl Task {
-    fn decode<'py>(&self, py: Python<'py>) -> PyResult<Call<'py>> {
+    fn decode<'py>(&self, slf: &Bound<'py, Self>) -> PyResult<Call<'py>> {
+        let py = slf.py();
         let undecoded = lock(&self.undecoded).take();
         let (row, inputs) = undecoded.ok_or_else(|| PyRuntimeError::new_err("The arguments were already taken."))?;
         *lock(&self.started) = Some(clock::now());
@@ -42,7 +44,8 @@ impl Task {
             ancestry::inherit(self, encoded);
         }
         lock(&self.rerun_notes).received = arguments::rerun_note(&row);
-        arguments::decode(py, &self.session, &row, inputs)
+        let open_stream = |batch, rest| UnreadInputs::open_stream(slf, batch, rest);
+        arguments::decode(py, &self.session, &row, inputs, self.template.streams_inputs_from, open_stream)
     }
 
     /// Verifies the inputs' checksums, and reads the inputs again if one fails. Returns `None` if they keep failing.
@@ -62,9 +65,9 @@ impl Task {
 
     /// Decodes the arguments and calls `function`. Both are dropped before this returns, so the refs among
     /// them that the task did not keep are never registered with their owners.
-    fn call<'py>(&self, function: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    fn call<'py>(&self, slf: &Bound<'py, Self>, function: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
         let py = function.py();
-        let (args, kwargs) = self.decode(py)?;
+        let (args, kwargs) = self.decode(slf)?;
         let body = || {
             running::call_any_check(py)?;
             let value = function.call(args, kwargs.as_ref())?;
@@ -173,15 +176,15 @@ impl Task {
     }
 
     pub fn run(slf: &Bound<'_, Self>, function: Bound<'_, PyAny>) -> PyResult<()> {
-        running::with_current_task(slf, || match slf.get().call(function) {
+        running::with_current_task(slf, || match slf.get().call(slf, function) {
             Ok(value) => finish::with_value(slf, value),
             Err(error) => finish::with_error(slf, error),
         })
     }
 
-    fn arguments<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyTuple>, Bound<'py, PyDict>)> {
-        let (args, kwargs) = self.decode(py)?;
-        Ok((args, kwargs.unwrap_or_else(|| PyDict::new(py))))
+    fn arguments<'py>(slf: &Bound<'py, Self>) -> PyResult<(Bound<'py, PyTuple>, Bound<'py, PyDict>)> {
+        let (args, kwargs) = slf.get().decode(slf)?;
+        Ok((args, kwargs.unwrap_or_else(|| PyDict::new(slf.py()))))
     }
 
     fn reserve_item(

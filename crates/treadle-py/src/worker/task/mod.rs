@@ -8,6 +8,7 @@ pub mod ancestry;
 mod execute;
 pub mod finish;
 pub mod running;
+pub mod unread_inputs;
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};

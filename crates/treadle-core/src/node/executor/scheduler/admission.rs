@@ -90,7 +90,7 @@ impl Admission {
 /// Returns the bytes that a task's inputs add to those of the shared objects that are already `counted`. In a short list, an
 /// object in shared memory counts once however many tasks read it. A long list is counted whole.
 fn added_bytes(task: &Task, counted: &mut Set<ObjectId>) -> u64 {
-    let Some((list, input_indices)) = &task.input_list else { return 0 };
+    let Some((list, input_indices)) = &task.input_list else { return task.input_size.bytes };
     let is_counted = |&(position, &bytes): &(usize, &u64)| {
         bytes >= SHARE_FROM_BYTES as u64
             && !counted.insert(list.sources.0[position].0.object(input_indices.at(position)))

@@ -1,0 +1,33 @@
+//! Serves a running task the next batch of its streamed inputs.
+
+use super::{Executor, ExecutorEvent};
+use crate::node::context::Context;
+use crate::node::store::PartTable;
+use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::protocol::message::{InputCursor, InputIndices, NodeToOwner, RequestId, Sources};
+
+impl Executor {
+    pub fn read_input_batch(
+        &mut self,
+        ctx: &mut Context,
+        parts: &PartTable,
+        (worker, id): (OwnerId, RequestId),
+        attempt_id: AttemptId,
+        cursor: InputCursor,
+        is_ahead: bool,
+    ) {
+        let (sources, input_indices) = match self.tasks.get(attempt_id).and_then(|task| task.streamed_inputs.as_ref()) {
+            Some(inputs) => inputs.slice(inputs.next_batch(ctx.scale(), parts, cursor, is_ahead)),
+            None => (Sources::default(), InputIndices::Same(0)),
+        };
+        let objects = sources.0.iter().enumerate().map(|(at, (record, _))| record.object(input_indices.at(at)));
+        ctx.send_to_owner(worker, NodeToOwner::InputBatchChosen { id, objects: objects.collect() });
+        self.events.push_back(ExecutorEvent::ReadNeeded {
+            worker,
+            id,
+            sources: sources.into(),
+            input_indices,
+            verify: false,
+        });
+    }
+}
