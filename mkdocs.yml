@@ -7,6 +7,7 @@ nav:
   - Working on a cluster: working.md
   - Data frames: dataframes.md
   - Running a cluster: cluster.md
+  - Large shuffles: large-shuffles.md
   - Sharing a cluster: sharing.md
   - What Treadle promises: promises.md
   - Known issues: known-issues.md
