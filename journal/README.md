@@ -207,6 +207,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [jobs-and-endings](runs/jobs-and-endings.md) | A tester's attempts to break submitted jobs, relative paths and the endings of actors. |
 | [against-ray](runs/against-ray.md) | Unusual programs that gave different answers on Treadle and on Ray. |
 | [store-baselines](runs/store-baselines.md) | Out-of-core shuffles, the main job and everyday operations against 0.1.0, on a quiet machine. |
+| [quarter-night](runs/quarter-night.md) | The quarter night, the equal night and single jobs on 100 real machines, with profiles. |
 
 ## Words that the entries use
 

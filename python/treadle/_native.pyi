@@ -551,6 +551,12 @@ class Task:
         Raises `KeyboardInterrupt` if the task is cancelled.
         """
 
+    def keep_pace_with_node(self, block: bool) -> bool:
+        """Returns whether the node has stored enough of this stream's items for it to go on. With `block`, waits.
+
+        Raises `KeyboardInterrupt` if the task is cancelled.
+        """
+
     def yield_item(self, value: object) -> None:
         """Sends the next item of a streaming task. Raises if the value cannot be encoded."""
 

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from treadle._session import current
 from treadle._worker.actor_host import ActorHost, crash_worker
+from treadle._worker.generators import wait_for_room
 
 if TYPE_CHECKING:
     from treadle._native import Task
@@ -124,11 +125,11 @@ class AsyncHost(ActorHost):
                 # The generator may never await, so the loop is given a turn to run other calls and to deliver a
                 # cancellation.
                 await asyncio.sleep(0)
+                await wait_for_room(task.keep_pace_with_node)
         else:
             for item in result:  # Like any plain method, a plain generator runs with no other call in between.
                 task.yield_item(item)
-                if task.cancelled:
-                    raise asyncio.CancelledError
+                task.keep_pace_with_node(block=True)
         return None
 
 

@@ -37,21 +37,22 @@ def _paced(items: Iterable[Any], reserve_item: Callable[..., bool]) -> Iterator[
 
 
 async def _paced_async(items: AsyncIterable[Any], reserve_item: Callable[..., bool]) -> AsyncIterator[Any]:
+    await wait_for_room(reserve_item)
+    async for item in items:
+        yield item
+        await wait_for_room(reserve_item)
+
+
+async def wait_for_room(has_room: Callable[..., bool]) -> None:
+    """Waits on a thread of its own, because waiting generators could fill any pool that they shared."""
+    if has_room(block=False):
+        return
     import asyncio
     from concurrent.futures import ThreadPoolExecutor
 
-    # The generator waits on a thread of its own, because waiting generators could fill any pool that they shared.
     waiter = ThreadPoolExecutor(1, "treadle-backpressure")
-
-    async def wait_for_room() -> None:
-        if not reserve_item(block=False):
-            await asyncio.get_running_loop().run_in_executor(waiter, partial(reserve_item, block=True))
-
     try:
-        await wait_for_room()
-        async for item in items:
-            yield item
-            await wait_for_room()
+        await asyncio.get_running_loop().run_in_executor(waiter, partial(has_room, block=True))
     finally:
         waiter.shutdown(wait=False)
 

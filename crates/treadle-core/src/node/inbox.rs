@@ -205,6 +205,7 @@ impl Node {
             }
             OwnerToNode::WorkerBlocked(is_blocked) => executor.on_worker_blocked(ctx, owner, is_blocked),
             OwnerToNode::ReaderSilent(is_silent) => executor.on_reader_silent(ctx, owner, is_silent),
+            OwnerToNode::ConfirmItems(item) => executor.confirm_items(ctx, owner, item),
             OwnerToNode::PackagesInstalled(result) => executor.on_packages_installed(ctx, owner, result),
             OwnerToNode::Reread { id, attempt_id } => {
                 executor.reread_inputs(ctx, cluster.peers(), owner, id, attempt_id)

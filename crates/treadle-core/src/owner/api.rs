@@ -423,6 +423,11 @@ impl Owner {
         self.worker.reserve_item(&mut self.ctx, task, limits)
     }
 
+    /// Says whether a generator may go on after a yield, or must wait for its node to store its items.
+    pub fn check_item_window(&mut self, task: RecordId) -> Result<(), Backpressure> {
+        self.worker.check_item_window(&mut self.ctx, task)
+    }
+
     pub fn yield_item(&mut self, task: RecordId, output: Output) {
         self.worker.yield_item(&mut self.ctx, &mut self.objects, &mut self.inheritance, task, output);
         self.route_component_events();

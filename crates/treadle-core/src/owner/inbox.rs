@@ -228,6 +228,7 @@ impl Owner {
                 self.ctx.send_to_own_node(OwnerToNode::ChildrenCancelled);
             }
             LeaseUntil(until) => worker.on_lease(ctx, until),
+            ItemsConfirmed(task) => worker.on_items_confirmed(ctx, task),
             ResumeCalls(caller) => worker.resume_calls(caller),
             Retire(when) => {
                 worker.on_retire(ctx, when);

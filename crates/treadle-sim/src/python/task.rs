@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use treadle_core::owner::{Assignment, Ending, Output, Status, Target};
+use treadle_core::owner::{Assignment, Backpressure, Ending, Output, Status, Target};
 use treadle_core::protocol::failure::{Failure, Interruption};
 use treadle_core::protocol::ids::{AttemptId, ObjectId, RecordId};
 use treadle_core::protocol::message::InputCursor;
 use treadle_core::protocol::segment::Segment;
 use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::TICK;
 use treadle_core::protocol::{piece, wire};
 
 use super::Context;
@@ -162,6 +163,11 @@ impl Script {
 
     pub(super) fn yield_next_item(&mut self, ctx: &mut Context) -> bool {
         let Some(running) = self.running_mut().filter(|running| running.has_items_left()) else { return false };
+        if let Err(Backpressure(operation)) = ctx.owner.check_item_window(running.task) {
+            ctx.owner.forget(operation);
+            self.asleep_until = Some(ctx.now + TICK);
+            return true;
+        }
         running.yielded += 1;
         let (task, item) = (running.task, RecordId { item: running.yielded, ..running.id });
         self.asleep_until = Some(ctx.now + running.call.sleep / 4);

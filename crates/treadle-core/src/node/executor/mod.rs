@@ -278,6 +278,10 @@ impl Executor {
         }
     }
 
+    pub fn confirm_items(&mut self, ctx: &mut Context, worker: OwnerId, item: AttemptId) {
+        self.results.confirm_items(ctx, worker, item);
+    }
+
     pub fn on_commit_ended(
         &mut self,
         ctx: &mut Context,

@@ -34,6 +34,8 @@ pub(super) struct ResultReporter {
     replaced: Map<AttemptId, Option<AttemptResult>>,
     /// The replaced results whose first replicas have not been removed yet.
     discarded: VecDeque<AttemptId>,
+    /// For each task, the worker that waits to hear that a queued item has been reported, and that item.
+    to_confirm: Map<AttemptId, (OwnerId, AttemptId)>,
 }
 
 /// Says how a result is to be stored.
@@ -141,6 +143,16 @@ impl ResultReporter {
         Some(worker)
     }
 
+    /// Tells a worker, now or later, that neither this item nor an earlier one of its generator is queued here.
+    pub fn confirm_items(&mut self, ctx: &mut Context, worker: OwnerId, item: AttemptId) {
+        let first = self.queues.get(&item.task()).and_then(VecDeque::front);
+        if first.is_some_and(|first| (1..=item.record.item).contains(&first.attempt_id.record.item)) {
+            self.to_confirm.insert(item.task(), (worker, item));
+        } else {
+            ctx.send_to_owner(worker, NodeToOwner::ItemsConfirmed(item.task()));
+        }
+    }
+
     pub fn announce_stalls(&mut self, ctx: &mut Context) {
         let now = ctx.now();
         for (task, _) in self.moved_at.extract_if(|_, at| now - *at >= GIVE_UP_AFTER) {
@@ -213,6 +225,9 @@ impl ResultReporter {
         if !queue.is_empty() {
             self.queues.insert(task, queue);
         }
+        if let Some((worker, item)) = self.to_confirm.remove(&task) {
+            self.confirm_items(ctx, worker, item);
+        }
     }
 
     pub fn committing(&self) -> impl Iterator<Item = AttemptId> {
@@ -228,6 +243,9 @@ impl ResultReporter {
         for (task, queue) in &self.queues {
             let is_waiting = queue.front().is_some_and(|first| !self.is_ready(first.attempt_id));
             assert!(is_waiting, "a result that is ready would never be reported: {task:?}");
+        }
+        for task in self.to_confirm.keys() {
+            assert!(self.queues.contains_key(task), "a generator would wait for ever: {task:?}");
         }
         for (attempt_id, &worker) in &self.awaiting_records {
             assert!(workers.get(worker).is_some(), "a result waits for records from a dead worker: {attempt_id:?}");

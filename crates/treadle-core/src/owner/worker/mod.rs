@@ -9,8 +9,10 @@
 //! arguments and calls the function. The tasks that a running task submits belong to `tasks`, like any others.
 //!
 //! **Where a new rule goes.** A rule about which queued task starts next goes in `queue`. A rule about when a worker may
-//! exit goes in `retirement`, one about its actor's `__ray_shutdown__` in `last_calls`, and one about when a generator may go on in `unread_items`.
+//! exit goes in `retirement`, one about its actor's `__ray_shutdown__` in `last_calls`, and one about when a generator may go on in `unread_items`
+//! (for its reader) or `item_window` (for its node).
 
+mod item_window;
 mod last_calls;
 mod queue;
 mod retirement;
@@ -21,6 +23,7 @@ mod unread_items;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::item_window::ItemWindow;
 use self::last_calls::LastCalls;
 use self::queue::TaskQueue;
 use self::retirement::Retirement;
@@ -103,6 +106,7 @@ struct RunningTask {
     may_be_retried: bool,
     may_be_passed: bool,
     yielded_items: u32,
+    item_window: ItemWindow,
     error_item: Option<ErrorItem>,
     /// The largest value that the caller takes into its own memory.
     inline_bytes: u32,
@@ -359,6 +363,7 @@ impl Worker {
             position: self.tasks_started,
             waits: 0,
             has_silent_reader: false,
+            item_window: ItemWindow::default(),
         };
         self.running.insert(task, running);
         let (arguments, inputs) = (arguments.0, inputs.into_list());
@@ -436,6 +441,7 @@ impl Worker {
         }
         let running = self.running.get_mut(&task).expect("only a running task yields");
         running.yielded_items += 1;
+        running.item_window.count_item(output.segment.contents.bytes());
         let attempt_id =
             AttemptId { record: RecordId { item: running.yielded_items, ..task }, attempt: running.attempt };
         let result = succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes);
@@ -457,7 +463,8 @@ impl Worker {
         if self.retirement.has_program_stopped() {
             return;
         }
-        let running = self.running.remove(&task).expect("only a running task finishes");
+        let mut running = self.running.remove(&task).expect("only a running task finishes");
+        running.item_window.open(ctx);
         self.interrupted.remove(&task);
         self.tasks_of_kept_threads.clear();
         self.lends_slot_until = None;
@@ -607,8 +614,20 @@ impl Worker {
     }
 }
 
-/// These methods make a generator wait while too many of its items are unread.
+/// These methods make a generator wait while too many of its items are unread, or have yet to be stored.
 impl Worker {
+    pub fn check_item_window(&mut self, ctx: &mut Context, task: RecordId) -> Result<(), Backpressure> {
+        let Some(running) = self.running.get_mut(&task) else { return Ok(()) };
+        let latest = AttemptId { record: RecordId { item: running.yielded_items, ..task }, attempt: running.attempt };
+        running.item_window.check_room(ctx, latest)
+    }
+
+    pub fn on_items_confirmed(&mut self, ctx: &mut Context, task: AttemptId) {
+        if let Some(running) = self.running.get_mut(&task.record).filter(|running| running.attempt == task.attempt) {
+            running.item_window.open(ctx);
+        }
+    }
+
     /// A task that has ended needs no room. Its thread may still ask, if the task was cancelled while the thread waited.
     pub fn reserve_item(
         &mut self,

@@ -152,6 +152,8 @@ pub enum NodeToOwner {
     CancelChildren(AttemptId),
     /// To a worker: says that this result could not be stored, so the worker need not keep the refs inside it alive.
     ResultDiscarded(AttemptId),
+    /// To a worker: answers its `ConfirmItems` for this task.
+    ItemsConfirmed(AttemptId),
     /// To an actor's worker: says until when the actor may run, on the clock that the worker shares with its node.
     LeaseUntil(Time),
     /// To an actor's worker, in answer to a call's `InputMissing`: says that the node has taken back that caller's

@@ -156,6 +156,8 @@ pub enum OwnerToNode {
     /// From a worker: says that its function has begun (`true`) or ceased (`false`) to be a generator that waits for a
     /// reader who has been given up on. The node lends all the task's resources meanwhile.
     ReaderSilent(bool),
+    /// From a worker: asks to be told when this item of a generator, and all before it, have been reported to their owner.
+    ConfirmItems(AttemptId),
     /// From a worker: says that it has started a call that ends a window, and so has room for the inputs of more calls.
     /// It also says so of a call that it has started beside another, for the timeline.
     CallStarted(AttemptId),

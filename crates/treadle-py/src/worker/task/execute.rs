@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pyo3::exceptions::{PyRuntimeError, PyTypeError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
-use treadle_core::owner::{Answer, Backpressure, Ending, Target, UnreadLimits};
+use treadle_core::owner::{Answer, Backpressure, Ending, Owner, Target, UnreadLimits};
 use treadle_core::protocol::ids::AttemptId;
 use treadle_core::protocol::message::ErrorItem;
 use treadle_core::protocol::task::{Fate, Kind};
@@ -63,6 +63,27 @@ impl Task {
         Ok(checked)
     }
 
+    /// Returns whether a generator may go on. With `block`, waits until it may. Raises if the task is cancelled.
+    fn wait_for_room(
+        &self,
+        py: Python<'_>,
+        block: bool,
+        slot: SlotPolicy,
+        room: impl Fn(&mut Owner) -> Result<(), Backpressure>,
+    ) -> PyResult<bool> {
+        let deadline = if block { clock::NEVER } else { clock::now() };
+        let found = self.session.block_on(py, deadline, |state, guard| {
+            if self.cancellation.is_requested() {
+                return Poll::Ready(Err(self.cancellation.raise_now()));
+            }
+            match room(&mut state.owner) {
+                Ok(()) => Poll::Ready(Ok(())),
+                Err(Backpressure(operation)) => guard.wait_for(&mut state.owner, operation, slot),
+            }
+        })?;
+        Ok(found.transpose()?.is_some())
+    }
+
     /// Decodes the arguments and calls `function`. Both are dropped before this returns, so the refs among
     /// them that the task did not keep are never registered with their owners.
     fn call<'py>(&self, slf: &Bound<'py, Self>, function: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
@@ -76,9 +97,7 @@ impl Task {
             }
             for item in value.try_iter()? {
                 self.yield_item(&item?)?;
-                if self.cancellation.is_requested() {
-                    return Err(self.cancellation.raise_now());
-                }
+                self.keep_pace_with_node(py, true)?;
             }
             Ok(py.None().into_bound(py))
         };
@@ -195,17 +214,11 @@ impl Task {
         block: bool,
     ) -> PyResult<bool> {
         let limits = UnreadLimits { of_task: task_limit, of_actor: actor_limit };
-        let deadline = if block { clock::NEVER } else { clock::now() };
-        let reserved = self.session.block_on(py, deadline, |state, guard| {
-            if self.cancellation.is_requested() {
-                return Poll::Ready(Err(self.cancellation.raise_now()));
-            }
-            match state.owner.reserve_item(self.record, limits) {
-                Ok(()) => Poll::Ready(Ok(())),
-                Err(Backpressure(operation)) => guard.wait_for(&mut state.owner, operation, SlotPolicy::Release),
-            }
-        })?;
-        Ok(reserved.transpose()?.is_some())
+        self.wait_for_room(py, block, SlotPolicy::Release, |owner| owner.reserve_item(self.record, limits))
+    }
+
+    fn keep_pace_with_node(&self, py: Python<'_>, block: bool) -> PyResult<bool> {
+        self.wait_for_room(py, block, SlotPolicy::Keep, |owner| owner.check_item_window(self.record))
     }
 
     fn yield_item(&self, value: &Bound<'_, PyAny>) -> PyResult<()> {

@@ -1,0 +1,49 @@
+"""A generator waits for its node to store its items, so that neither has to hold them all."""
+
+import time
+
+import psutil
+import pytest
+
+import treadle
+from faultkit import Fleet
+from support import MIB, eventually
+from support.processes import paused
+
+pytestmark = pytest.mark.treadle_only("pauses one of Treadle's own nodes")
+
+ITEMS, WINDOW = 40, 8
+
+
+def items(folder):
+    (folder / "started").touch()
+    while not (folder / "go").exists():
+        time.sleep(0.01)
+    for number in range(ITEMS):
+        (folder / f"item-{number}").touch()
+        yield bytes([number]) * MIB
+
+
+class Source:
+    async def items(self, folder):
+        for item in items(folder):
+            yield item
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_a_generator_runs_only_a_window_ahead_of_its_node(tmp_path, is_async):
+    def made():
+        return len(list(tmp_path.glob("item-*")))
+
+    with Fleet() as fleet:
+        [node] = fleet.start(1)
+        with treadle.init(node.address):
+            generator = treadle.remote(Source).remote().items if is_async else treadle.remote(items)
+            stream = generator.remote(tmp_path)
+            eventually((tmp_path / "started").exists)
+            with paused(psutil.Process(node.pid)):
+                (tmp_path / "go").touch()
+                eventually(lambda: made() >= WINDOW)
+                time.sleep(0.5)
+                assert made() == WINDOW
+            assert [treadle.get(ref)[0] for ref in stream] == list(range(ITEMS))
