@@ -6,6 +6,7 @@ nav:
   - Quick start: index.md
   - Working on a cluster: working.md
   - Data frames: dataframes.md
+  - Shuffling tables: shuffles.md
   - Running a cluster: cluster.md
   - Large shuffles: large-shuffles.md
   - Sharing a cluster: sharing.md

@@ -86,7 +86,7 @@ def _rows(via: str | None, basic: bool) -> Sequence[Sequence[_Workload]]:
         rows += [[ownership.cut_lineage], [sizes.wide_task], [sizes.spilled_shuffle], [sizes.bulk_inputs]]
     # These workloads need large or many workers, so only the driver with no node of its own runs them.
     if not basic and recorder.host() not in hosts:
-        rows += [[results.table], [results.dask_files], [settings.children]]
+        rows += [[results.table, results.table_shuffle], [results.dask_files], [settings.children]]
         rows += [[ownership.long_calls], [ownership.large_reads]]
     return rows
 

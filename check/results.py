@@ -82,6 +82,40 @@ def table(name: str, _rng: Random) -> None:
     STOPPING.wait(0.7)
 
 
+@treadle.remote(scheduling_strategy="SPREAD")
+def _partition_table(seed: str, names: list[str]) -> Any:
+    recorder.note("started", names=names)
+    drawn = tables.draw_frame(seed)
+    cut = treadle.tables.by_row(drawn, Random(names[0]).choices(range(len(names)), k=len(drawn)), len(names))
+    recorder.note("made", digests=dict(zip(names, map(client.digest, cut), strict=True)))
+    return cut
+
+
+@treadle.remote(scheduling_strategy="SPREAD")
+def _read_partition(name: str, given: list[str], whole: Any, batches: Iterator[Any], *pieces: Any) -> Any:
+    recorder.note("started", names=[name], digests=dict(zip(given, map(client.digest, pieces), strict=True)))
+    # The partition is small enough to be one batch.
+    seen = [client.digest(each) for each in (whole, *batches)]
+    client.compare("a merged partition", name, [client.digest(tables.concat(pieces))] * 2, seen)
+    return client.make([name], SMALL, "")[0]
+
+
+def table_shuffle(name: str, rng: Random) -> None:
+    """Shuffles with `treadle.tables`. Each reducer is given its pieces merged, in batches and one by one."""
+    shuffle = treadle.tables.Shuffle[Any](_PARTITIONS)
+    maps = [[f"{name}/map{row}.{column}" for column in range(_PARTITIONS)] for row in range(2)]
+    for names in maps:
+        recorder.note("declare", names=names, pure=True)
+        shuffle.map(_partition_table, name, names)
+    for column, partition in enumerate(shuffle):
+        reducer, given = f"{name}/reduce{column}", [names[column] for names in maps]
+        recorder.note("declare", names=[reducer], pure=True, inputs=given)
+        forms = treadle.tables.merged(partition), treadle.tables.batches(partition)
+        client.get([Named(reducer, _read_partition.remote(reducer, given, *forms, *partition))])
+        client.get([rng.choice(list(map(Named, given, partition)))])
+    STOPPING.wait(0.7)
+
+
 def _path_of(name: str) -> Path:
     folder = Path(os.environ[recorder.FOLDER_VARIABLE], "files")
     folder.mkdir(exist_ok=True)

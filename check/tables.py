@@ -3,7 +3,8 @@
 The libraries are imported only where a table is made, so that the other workers stay small.
 """
 
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Sequence
 from random import Random
 from typing import Any
 
@@ -13,12 +14,27 @@ def draw(seed: str) -> Any:
     return rng.choice(_KINDS)(rng, rng.choice([6, 200, 5000]))
 
 
+def draw_frame(seed: str) -> Any:
+    drawn = draw(seed)
+    return drawn.to_frame() if _library_of(drawn) == "polars" else drawn
+
+
+def concat(tables: Sequence[Any]) -> Any:
+    library = _library_of(tables[0])
+    return getattr(sys.modules[library], "concat_tables" if library == "pyarrow" else "concat")(tables)
+
+
+def _library_of(table: Any) -> str:
+    return type(table).__module__.partition(".")[0]
+
+
 def describe(table: Any) -> str:
-    library = type(table).__module__.partition(".")[0]
+    library = _library_of(table)
     if library == "pyarrow":
         return f"{table.schema} {table.to_pydict()}"
     if library == "polars":
-        return f"{table.dtype} {table.to_list()}"
+        column = table.to_series() if len(table.shape) == 2 else table
+        return f"{table.shape} {column.dtype} {column.to_list()}"
     return f"{table.dtypes.to_dict()} {table.to_dict('split')}"
 
 

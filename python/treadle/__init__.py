@@ -12,6 +12,7 @@ tests/project/test_python_layers.py holds the package to that.
 | `_worker`, `_observability`, `_executor` | A worker process; `why`, `progress` and `timeline`; `Executor`. |
 | `_remote` | The `@remote` decorator. |
 | `actor`, `remote_function`, `runtime_context` | The public modules that Ray has under the same names. |
+| `tables` | Shuffles of the tables of pyarrow, Polars and pandas. |
 | `_submission` | Turns `.remote(...)` into a call of the extension. |
 | `_objects` | `get`, `put` and `wait`, and refs as futures, awaitables and generators. |
 | `_session` | `init` and `shutdown`, and facts about this process and its cluster. |
@@ -41,6 +42,7 @@ from treadle.runtime_context import get_gpu_ids, get_runtime_context
 if TYPE_CHECKING:
     from treadle import cloudpickle as cloudpickle
     from treadle import runtime_env as runtime_env
+    from treadle import tables as tables
     from treadle import types as types
     from treadle._executor import Executor
     from treadle._observability.progress import progress
@@ -56,7 +58,7 @@ else:
     }
 
     def __getattr__(name):
-        if name in ("cloudpickle", "runtime_env", "types"):
+        if name in ("cloudpickle", "runtime_env", "tables", "types"):
             return importlib.import_module(f"treadle.{name}")
         if name not in _MODULES_OF_LAZY_NAMES:
             raise AttributeError(f"module 'treadle' has no attribute {name!r}")

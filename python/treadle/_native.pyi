@@ -13,9 +13,9 @@ import concurrent.futures
 import pickle
 from collections.abc import AsyncIterator, Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from types import GenericAlias
-from typing import Any, Generic, Literal, Protocol, TypeAlias, TypeVar, final, overload, type_check_only
+from typing import Any, Generic, Literal, Protocol, Self, TypeAlias, TypeVar, final, overload, type_check_only
 
-from typing_extensions import Buffer
+from typing_extensions import Buffer, disjoint_base
 
 from treadle._native_types import ExplanationStep, Identity, MemberState, NodeReport
 
@@ -360,7 +360,10 @@ class Streamed:
     """An argument that the task receives as an `InputStream` of the refs' values, or as `reader(that_stream)`."""
 
     def __new__(
-        cls, refs: Iterable[ObjectRef[Any]], reader: Callable[[InputStream], Any] | None = None
+        cls,
+        refs: Iterable[ObjectRef[Any] | LazyRefs],
+        reader: Callable[[InputStream], Any] | None = None,
+        index: int = 0,
     ) -> Streamed: ...
 
 @final
@@ -459,6 +462,9 @@ class Template:
     def bind(self, actor: ObjectRef[Any], max_pending_calls: int | None = None) -> Template:
         """Returns a method's template for one actor, which it keeps alive. A method can be called only once bound."""
 
+    def call_lazily(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> LazyRefs:
+        """Submits a task that has a fixed number of returns, and makes none of their refs."""
+
     def create_actor(
         self,
         args: tuple[Any, ...],
@@ -484,6 +490,45 @@ def actor_names() -> list[str]:
 
 def mark_actor(actor: ObjectRef[Any]) -> None: ...
 def kill_actor(actor: ObjectRef[Any], restart: bool) -> None: ...
+
+# ---- Partitioned tables
+
+def hash_partitions(keys: object, count: int) -> bytearray | tuple[int, str]:
+    """Returns each row's partition as a `uint32`, or the position and the type of a column that cannot be hashed.
+
+    `keys` has an `__arrow_c_stream__` of the key columns.
+    """
+
+def sort_rows(partitions: Buffer, count: int) -> tuple[bytearray, list[int]]:
+    """Returns the rows in order of partition, and the bounds. Each partition is a `uint32` below `count`."""
+
+def take_rows(table: object, rows: Buffer) -> object:
+    """Takes rows, numbered by `uint32`. The table and the result each have an `__arrow_c_stream__`."""
+
+@disjoint_base
+class Partitioned:
+    """A task that returns this has a result for each pair of adjacent bounds, which holds those rows of the table."""
+
+    def __new__(cls, table: Any, bounds: Sequence[int]) -> Self: ...
+    def __len__(self) -> int: ...
+    @property
+    def table(self) -> Any: ...
+    @property
+    def bounds(self) -> list[int]: ...
+
+@final
+class Merged:
+    """A whole argument, which the task is given as one table. A `LazyRefs` stands for its ref at `index`."""
+
+    def __new__(cls, refs: tuple[ObjectRef[Any] | LazyRefs, ...], index: int) -> Self: ...
+
+@final
+class TableBatches:
+    """Merges the pieces of a stream, about 16 MiB at a time."""
+
+    def __new__(cls, stream: InputStream) -> Self: ...
+    def __iter__(self) -> Self: ...
+    def __next__(self) -> Any: ...
 
 # ---- Running tasks
 

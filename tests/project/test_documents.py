@@ -42,6 +42,7 @@ def test_a_pages_code_prints_what_it_says(page, tmp_path):
     [
         ("group_by.py", "5,000 customers, and one process agrees"),
         ("join_parquet.py", "and pandas agrees"),
+        ("skewed_join.py", "and one process agrees"),
         ("parameter_search.py", "rate 0.01 and decay 0.001"),
         ("killed_node.py", "The answer is right."),
     ],

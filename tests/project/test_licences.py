@@ -14,7 +14,17 @@ from support.tools import tool
 pytestmark = pytest.mark.treadle_only("Treadle's own dependencies")
 
 ROOT = Path(__file__).parents[2]
-PERMISSIVE = {"Apache-2.0", "BSD-3-Clause", "BSL-1.0", "ISC", "LLVM-exception", "MIT", "MIT-0", "Unlicense"}
+PERMISSIVE = {
+    "Apache-2.0",
+    "BSD-2-Clause",
+    "BSD-3-Clause",
+    "BSL-1.0",
+    "ISC",
+    "LLVM-exception",
+    "MIT",
+    "MIT-0",
+    "Unlicense",
+}
 # The MPL binds only the package's own files, and pip installs those beside ours, unchanged.
 BESIDE_US = PERMISSIVE | {"MPL-2.0"}
 CLASSIFIED_AS = {"License :: OSI Approved :: Mozilla Public License 2.0 (MPL 2.0)": "MPL-2.0"}

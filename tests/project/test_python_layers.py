@@ -25,7 +25,7 @@ LAYERS = [
     {"_job_runner", "_session", "cloudpickle", "util.check_serialize", "util.serialization"},
     {"_objects"},
     {"_submission", "util.helpers"},
-    {"actor", "remote_function", "runtime_context"},
+    {"actor", "remote_function", "runtime_context", "tables"},
     {"_remote", "util.actor_pool"},
     {"_executor", "_observability", "_worker"},
     {"_hooks", "util"},

@@ -11,7 +11,7 @@
 //! | Module | What it is for |
 //! |---|---|
 //! | `calls` | `get`, `put`, `wait`, submitting tasks, and the other calls that any process can make |
-//! | `worker` | A worker's main loop, running a task, and relaying what it prints |
+//! | `worker`, `partitions` | A worker's main loop, running a task, and relaying what it prints; sorting rows into partitions |
 //! | `values` | Encoding Python values as pieces, and decoding them |
 //! | `refs` | `ObjectRef` |
 //! | `session` | The owner and its link to the node, shared by all of the process's threads |
@@ -25,6 +25,7 @@ mod convert;
 mod halt;
 mod hooks;
 mod interpreter;
+mod partitions;
 mod refs;
 mod session;
 mod sync;
@@ -50,10 +51,15 @@ mod _native {
         observability::{explain, history},
         printed_lines::PrintedLinesReceiver,
         stream::Stream,
+        table_batches::TableBatches,
         template::{Function, Template},
         trust::{path_identity, this_user, weak_spot},
         wait::wait,
     };
+    #[pymodule_export]
+    use crate::partitions::{hash_partitions, sort_rows, take_rows};
+    #[pymodule_export]
+    use crate::refs::pieces::Merged;
     #[pymodule_export]
     use crate::refs::{
         ObjectRef, lazy::LazyRefs, name_of_ref, own_ref_if_alive, ref_named, restore_items, restore_ref,
@@ -66,6 +72,7 @@ mod _native {
     };
     #[pymodule_export]
     use crate::values::{
+        partitioned::Partitioned,
         table::{restore_table, table_buffers},
         view::writable_view,
     };

@@ -13,6 +13,7 @@ also lays out the buffers, writes the checksums and tracks the refs inside a val
 | `tables` | Pickles the tables of pyarrow, Polars and pandas, so that a slice stores only its own rows. |
 | `table_groups` | Joins a task's small tables, so that the extension exports them once. |
 | `pandas_frames` | Splits a pandas frame into arrays, and assembles it again without copying. |
+| `frames_as_tables` | Turns a partitioned pandas frame into an Arrow table of its raw arrays, and back. |
 | `code` | Pickles code with its file's name, and a remote function's code with its source. |
 | `classes` | Adds what cloudpickle leaves out of a class that travels by value. |
 | `class_history` | Keeps a worker's history out of the classes in a result. |

@@ -83,8 +83,10 @@ class Submitter(Generic[Target_co, Out_co]):
         """Submits a call, and returns at once. A ref given as a whole argument is replaced by its value."""
         # The first call stores the native template as an instance attribute that hides this method, so later calls run
         # no Python code here.
-        submit = vars(self).get("remote") or vars(self).setdefault("remote", self._prepared_remote())
-        return submit(*args, **kwargs)
+        return self._cached_remote()(*args, **kwargs)
+
+    def _cached_remote(self) -> Any:
+        return vars(self).get("remote") or vars(self).setdefault("remote", self._prepared_remote())
 
     def _prepared_remote(self) -> _PreparedRemote:
         remote = _PreparedRemote(self._prepare())

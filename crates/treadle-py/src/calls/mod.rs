@@ -13,6 +13,7 @@ pub mod objects;
 pub mod observability;
 pub mod printed_lines;
 pub mod stream;
+pub mod table_batches;
 pub mod template;
 pub mod trust;
 pub mod wait;

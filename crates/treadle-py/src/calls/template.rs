@@ -16,7 +16,7 @@ use pyo3::gc::{PyTraverseError, PyVisit};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyTuple};
 use treadle_core::owner::{LONG_ARGUMENT_BYTES, Status, Submission, Target};
-use treadle_core::protocol::ids::FunctionId;
+use treadle_core::protocol::ids::{FunctionId, RecordId};
 use treadle_core::protocol::labels::{LabelRequirement, LabelSelector};
 use treadle_core::protocol::piece;
 use treadle_core::protocol::resources::Resources;
@@ -275,12 +275,7 @@ impl Template {
     #[pyo3(signature = (*args, **kwargs))]
     fn __call__(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Py<PyAny>> {
         let py = args.py();
-        self.check(args, kwargs)?;
-        let session = self.session(py)?;
-        // `arguments` keeps the refs that the task needs alive until the task has been submitted.
-        let mut arguments = Arguments::encode(&session, args, kwargs)?;
-        let submission = self.submission(py, &session, &mut arguments, false)?;
-        let task = session.submit(py, submission, || self.check_pending_calls(&session))?;
+        let (session, task) = self.submit(args, kwargs)?;
         match self.prepared.template.returns {
             Returns::Fixed(1) if self.prepared.returns_nothing => {
                 session.drop_queue.release(task.span(0..1));
@@ -290,6 +285,13 @@ impl Template {
             Returns::Fixed(count) => Ok(lazy::of_returns(py, &session, task, count)?.unbind()),
             Returns::Stream => Stream::adopt(py, &session, task)?.into_py_any(py),
         }
+    }
+
+    fn call_lazily(&self, args: &Bound<'_, PyTuple>, kwargs: &Bound<'_, PyDict>) -> PyResult<lazy::LazyRefs> {
+        let Returns::Fixed(count) = self.prepared.template.returns else {
+            return Err(PyTypeError::new_err("This call needs a fixed number of returns."));
+        };
+        self.submit(args, Some(kwargs)).map(|(session, task)| lazy::LazyRefs::adopt(&session, task, count))
     }
 
     #[pyo3(signature = (args, kwargs, name = None, description = b"".as_slice(), get_if_exists = false))]
@@ -311,6 +313,22 @@ impl Template {
 }
 
 impl Template {
+    #[inline]
+    fn submit(
+        &self,
+        args: &Bound<'_, PyTuple>,
+        kwargs: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<(Arc<Session>, RecordId)> {
+        let py = args.py();
+        self.check(args, kwargs)?;
+        let session = self.session(py)?;
+        // `arguments` keeps the refs that the task needs alive until the task has been submitted.
+        let mut arguments = Arguments::encode(&session, args, kwargs)?;
+        let submission = self.submission(py, &session, &mut arguments, false)?;
+        let task = session.submit(py, submission, || self.check_pending_calls(&session))?;
+        Ok((session, task))
+    }
+
     fn session(&self, py: Python<'_>) -> PyResult<Arc<Session>> {
         match &self.actor {
             Some(actor) => Ok(actor.get().locate()?.1),

@@ -8,7 +8,7 @@ use pyo3::exceptions::PyIndexError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use pyo3::{PyTraverseError, PyVisit};
-use treadle_core::protocol::ids::RecordId;
+use treadle_core::protocol::ids::{ObjectId, RecordId};
 
 use super::{ObjectRef, Record};
 use crate::hooks;
@@ -23,9 +23,7 @@ pub fn of_returns<'py>(py: Python<'py>, session: &Session, task: RecordId, count
     if count <= MOST_LISTED_RETURNS {
         return Ok(ObjectRef::adopt_all(py, session, &[task.span(0..count)])?.into_any());
     }
-    let drop_queue = Some(Arc::clone(&session.drop_queue));
-    let record = Arc::new(Record { id: task, drop_queue, shared_counts: Some(GilCell::default()) });
-    hooks::call(py, "ref_list", (LazyRefs { record, count, list: OnceLock::new() },))
+    hooks::call(py, "ref_list", (LazyRefs::adopt(session, task, count),))
 }
 
 /// Copies a list, or anything that `isinstance` takes for one. The copy keeps its refs alive, whatever other threads do to
@@ -48,6 +46,20 @@ pub struct LazyRefs {
 }
 
 impl LazyRefs {
+    /// Takes over the reference counts that the owner has already added to a task's returns.
+    pub fn adopt(session: &Session, task: RecordId, count: u32) -> Self {
+        let drop_queue = Some(Arc::clone(&session.drop_queue));
+        let record = Arc::new(Record { id: task, drop_queue, shared_counts: Some(GilCell::default()) });
+        Self { record, count, list: OnceLock::new() }
+    }
+
+    /// Returns an object's id without making its ref, or raises as that ref would. The sequence must not have become a list.
+    #[inline]
+    pub(super) fn id(&self, py: Python<'_>, index: u32) -> PyResult<ObjectId> {
+        let is_current = self.record.drop_queue.as_ref().is_some_and(|drop_queue| drop_queue.is_open());
+        if is_current { Ok(self.record.id.object(index)) } else { self.make(py, index)?.get().id() }
+    }
+
     #[inline]
     fn make<'py>(&self, py: Python<'py>, index: u32) -> PyResult<Bound<'py, ObjectRef>> {
         let slot = self.record.shared_counts(py).add_ref(index);

@@ -8,6 +8,7 @@
 //! the job ends.
 
 pub mod lazy;
+pub mod pieces;
 mod shared_counts;
 pub mod streamed;
 

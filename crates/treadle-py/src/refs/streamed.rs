@@ -6,6 +6,7 @@ use pyo3::types::PyTuple;
 use pyo3::{PyTraverseError, PyVisit};
 
 use super::ObjectRef;
+use super::lazy::LazyRefs;
 
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]
@@ -13,13 +14,15 @@ pub struct Streamed {
     pub refs: Py<PyTuple>,
     /// The worker calls this with the stream, and passes the result to the task.
     pub reader: Option<Py<PyAny>>,
+    /// See [`super::pieces::append_ids`].
+    pub index: u32,
 }
 
 #[pymethods]
 impl Streamed {
     #[new]
-    #[pyo3(signature = (refs, reader = None))]
-    fn new(refs: &Bound<'_, PyAny>, reader: Option<Py<PyAny>>) -> PyResult<Self> {
+    #[pyo3(signature = (refs, reader = None, index = 0))]
+    fn new(refs: &Bound<'_, PyAny>, reader: Option<Py<PyAny>>, index: u32) -> PyResult<Self> {
         let not_refs = |found: &Bound<'_, PyAny>| {
             PyTypeError::new_err(format!("stream() takes a list of ObjectRefs, but found {}.", found.get_type()))
         };
@@ -27,10 +30,13 @@ impl Streamed {
             return Err(not_refs(refs));
         }
         let refs = refs.py().get_type::<PyTuple>().call1((refs,))?.cast_into::<PyTuple>()?;
-        if let Some(item) = refs.iter_borrowed().find(|item| !item.is_exact_instance_of::<ObjectRef>()) {
+        if let Some(item) = refs
+            .iter_borrowed()
+            .find(|item| !item.is_exact_instance_of::<ObjectRef>() && !item.is_exact_instance_of::<LazyRefs>())
+        {
             return Err(not_refs(&item));
         }
-        Ok(Self { refs: refs.unbind(), reader })
+        Ok(Self { refs: refs.unbind(), reader, index })
     }
 
     fn __reduce__(&self) -> PyResult<()> {

@@ -18,9 +18,10 @@ use treadle_core::protocol::piece::{self, Header};
 use super::decode::VerifiedPiece;
 use super::encode::Encoded;
 use super::format::{Part, Tag, malformed};
-use super::pack;
 use super::piece_list::PieceList;
+use super::{pack, partitioned};
 use crate::refs::ObjectRef;
+use crate::refs::pieces::{Merged, append_ids};
 use crate::refs::streamed::Streamed;
 use crate::session::Session;
 
@@ -73,6 +74,11 @@ impl Arguments {
         if let Ok(streamed) = value.cast_exact::<Streamed>() {
             return self.add_stream(value.py(), session, streamed.get());
         }
+        if let Ok(merged) = value.cast_exact::<Merged>() {
+            let refs = merged.get().refs.bind(value.py());
+            self.append(Encoded::simple(Tag::Merged, Part::Word((refs.len() as u64).to_le_bytes())));
+            return append_ids(refs, merged.get().index, &mut self.inputs);
+        }
         let mut encoded = Encoded::with_hints(value, session)?;
         let is_inline = match encoded.body_bytes() {
             ..=LONG_ARGUMENT_BYTES => true,
@@ -95,12 +101,14 @@ impl Arguments {
         Ok(())
     }
 
-    fn add_stream(&mut self, py: Python<'_>, session: &Session, Streamed { refs, reader }: &Streamed) -> PyResult<()> {
+    fn add_stream(
+        &mut self,
+        py: Python<'_>,
+        session: &Session,
+        Streamed { refs, reader, index }: &Streamed,
+    ) -> PyResult<()> {
         let refs = refs.bind(py);
-        self.streamed_inputs.reserve(refs.len());
-        for item in refs.iter_borrowed() {
-            self.streamed_inputs.push(item.cast_exact::<ObjectRef>()?.get().id()?);
-        }
+        append_ids(refs, *index, &mut self.streamed_inputs)?;
         self.append(Encoded::simple(Tag::Stream, Part::Word((refs.len() as u64).to_le_bytes())));
         self.add(session, &reader.as_ref().into_pyobject(py)?)
     }
@@ -185,9 +193,14 @@ pub fn decode<'py>(
             Tag::Keyword => names.push(PyString::from_bytes(py, &piece.body)?),
             Tag::Stream => streams.push((args.len(), u64::from_le_bytes(piece.word()?) as u32)),
             Tag::Inputs => {
-                for _ in 0..u64::from_le_bytes(piece.word()?) {
-                    args.push(inputs.decode_next(py, session).ok_or_else(|| malformed("an input is missing"))??);
+                for left in (1..=u64::from_le_bytes(piece.word()?) as usize).rev() {
+                    let input = inputs.decode_next_of(py, session, left);
+                    args.push(input.ok_or_else(|| malformed("an input is missing"))??);
                 }
+            }
+            Tag::Merged => {
+                let pieces = iter::from_fn(|| inputs.take(py)).take(u64::from_le_bytes(piece.word()?) as usize);
+                args.push(partitioned::merge(py, session, pieces)?);
             }
             _ => args.push(piece.decode(py, session)?),
         }

@@ -296,7 +296,7 @@ impl PlainSearch {
 }
 
 /// Whether the user has registered a serializer for the value's class. Only the pickler applies those.
-fn has_serializer(value: &Bound<'_, PyAny>) -> PyResult<bool> {
+pub(super) fn has_serializer(value: &Bound<'_, PyAny>) -> PyResult<bool> {
     static SERIALIZERS: Cached<Py<PyDict>> = Cached::new();
     let serializers = SERIALIZERS.import(value.py(), "treadle._serialization.pickling", "serializers")?;
     Ok(!serializers.is_empty() && serializers.contains(value.get_type())?)

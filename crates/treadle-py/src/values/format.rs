@@ -56,6 +56,8 @@ pub enum Tag {
     /// Used only among a call's arguments. The body says how many of the streamed inputs the next argument stands for, and the
     /// next piece is that stream's reader.
     Stream,
+    /// Used only among a call's arguments. The body says how many of the next inputs are merged into one table.
+    Merged,
 }
 
 /// What a reader needs to know before it unpickles a value. It is written after its own length, which takes eight

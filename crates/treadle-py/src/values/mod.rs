@@ -11,6 +11,7 @@ pub mod decode;
 pub mod encode;
 mod format;
 pub mod pack;
+pub mod partitioned;
 pub mod piece_list;
 pub mod table;
 pub mod view;

@@ -106,8 +106,18 @@ impl PieceList {
     }
 
     pub fn decode_next<'py>(&mut self, py: Python<'py>, session: &Session) -> Option<PyResult<Bound<'py, PyAny>>> {
+        self.decode_next_of(py, session, usize::MAX)
+    }
+
+    /// Decodes the next of `wanted` values, and leaves the pieces after those as they are.
+    pub fn decode_next_of<'py>(
+        &mut self,
+        py: Python<'py>,
+        session: &Session,
+        wanted: usize,
+    ) -> Option<PyResult<Bound<'py, PyAny>>> {
         if self.decoded.len() == 0 {
-            let run = match decode::leading_run(py, session, self.pieces.as_slice()) {
+            let run = match decode::leading_run(py, session, &self.pieces.as_slice()[..wanted.min(self.pieces.len())]) {
                 Ok(Some(run)) => run,
                 Ok(None) => return self.take(py).map(|piece| piece.decode(py, session)),
                 Err(error) => return self.take(py).map(|_| Err(error)),
@@ -118,7 +128,8 @@ impl PieceList {
         self.decoded.next().map(|value| Ok(value.into_bound(py)))
     }
 
-    fn take(&mut self, py: Python<'_>) -> Option<VerifiedPiece> {
+    /// Removes the next piece without decoding it. No value may be left from [`Self::decode_next`].
+    pub fn take(&mut self, py: Python<'_>) -> Option<VerifiedPiece> {
         let piece = self.pieces.next()?;
         if let Some(pages) = &mut self.pages {
             pages.before_copying(py, piece.body.len());

@@ -92,8 +92,13 @@ impl<'a> Run<'a> {
     }
 }
 
+/// About how much memory a piece's value takes.
+pub fn decoded_bytes(piece: &VerifiedPiece) -> usize {
+    let table = (piece.tag == Tag::PackedTable).then(|| packed::Table::parse(&piece.body)).flatten();
+    table.map_or(0, |table| table.batches.iter().map(|batch| batch.unpacked_bytes).sum()).max(piece.body.len())
+}
+
 /// Returns the rows of all the pieces, in few batches. Returns `None` unless they are tables of one class and schema.
-#[expect(dead_code)]
 pub fn merge(py: Python<'_>, pieces: &[VerifiedPiece]) -> PyResult<Option<Exported>> {
     let (mut merged, mut run) = (None::<Exported>, Run::default());
     for piece in pieces {
@@ -142,7 +147,7 @@ pub fn decode_leading<'a, 'py>(
     }
     let schema = Schema::parse(stored_schema.ok_or_else(cut_short)?)?;
     // The `values` of a sliced list are those of all the rows, so a program that reads them would see its neighbours'.
-    if run.batches.len() < LEAST_SLICES || schema.root.has_list() {
+    if run.batches.len() < LEAST_SLICES || schema.root.has_list() || schema.class == Class::PandasFrame {
         return bodies.take(run.batches.len().max(1)).map(|body| super::decode_packed(py, body)).collect();
     }
     let lengths = Vec::from_iter(run.batches.iter().map(|batch| batch.rows()));

@@ -34,13 +34,13 @@ use pyo3::types::PyTuple;
 use smallvec::SmallVec;
 
 use self::ffi::ArrowArray;
-#[expect(unused_imports)]
-pub use self::groups::{cut, merge};
+pub use self::groups::{cut, decoded_bytes, merge};
 pub(super) use self::groups::{decode_leading, encode_together};
 pub use self::schema::{Class, LastSchema, Schema};
 use super::encode::Encoded;
 use super::format::{Part, Tag, malformed};
 use super::view::View;
+use crate::interpreter;
 
 /// A table or a column as the arrays of Arrow's C data interface.
 #[derive(Debug)]
@@ -55,6 +55,15 @@ impl Exported {
         Self::with_last_schema(value, &mut LastSchema::default())
     }
 
+    /// Does what [`Self::of`] does, and takes a pandas frame too.
+    pub fn of_any_library(value: &Bound<'_, PyAny>) -> PyResult<Option<Self>> {
+        if value.get_type().module()? != "pandas" {
+            return Self::of(value);
+        }
+        let Some(Self { schema, batches }) = Self::of(&convert_pandas("table_of", value)?)? else { return Ok(None) };
+        Ok(Schema::describe(Class::PandasFrame, &schema.root.export()).map(|schema| Self { schema, batches }))
+    }
+
     fn with_last_schema(value: &Bound<'_, PyAny>, last: &mut LastSchema) -> PyResult<Option<Self>> {
         let Some(class) = Class::of(value) else { return Ok(None) };
         let Some(schema) = schema_of(value, class, last)? else { return Ok(None) };
@@ -64,13 +73,19 @@ impl Exported {
 
     pub fn into_value(self, py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
         let assemble = if self.schema.class.is_polars() { polars::assemble } else { pyarrow::assemble };
-        assemble(py, &self.schema, self.batches)
+        let value = assemble(py, &self.schema, self.batches)?;
+        if self.schema.class == Class::PandasFrame { convert_pandas("frame_of", &value) } else { Ok(value) }
     }
 
     fn write_all<T>(self, write: impl FnOnce(&Schema, &Arc<Vec<ArrowArray>>, &[Range<usize>]) -> T) -> T {
         let rows: SmallVec<[_; 1]> = self.batches.iter().map(|batch| 0..batch.length as usize).collect();
         write(&self.schema, &Arc::new(self.batches), &rows)
     }
+}
+
+fn convert_pandas<'py>(function: &str, value: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    let module = interpreter::import(value.py(), "treadle._serialization.frames_as_tables")?;
+    interpreter::call(&module.getattr(function)?, (value,), None)
 }
 
 fn schema_of(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema) -> PyResult<Option<Arc<Schema>>> {

@@ -39,7 +39,7 @@ fn functions(py: Python<'_>) -> PyResult<&Functions> {
 }
 
 fn has_columns(class: Class) -> bool {
-    matches!(class, Class::Table | Class::RecordBatch)
+    matches!(class, Class::Table | Class::RecordBatch | Class::PandasFrame)
 }
 
 pub fn schema_of(value: &Bound<'_, PyAny>, class: Class, last: &mut LastSchema) -> PyResult<Option<Arc<Schema>>> {
@@ -119,7 +119,7 @@ pub fn assemble<'py>(py: Python<'py>, schema: &Schema, batches: Vec<ArrowArray>)
     let mut batches =
         batches.into_iter().map(|mut batch| call(import.bind(py), (address(&mut batch), own_schema), None));
     let combine = match schema.class {
-        Class::Table => &functions.table_from_batches,
+        Class::Table | Class::PandasFrame => &functions.table_from_batches,
         Class::ChunkedArray => &functions.chunked_array,
         _ => return batches.next().ok_or_else(|| malformed("its array is missing"))?,
     };

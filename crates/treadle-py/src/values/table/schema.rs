@@ -31,6 +31,8 @@ pub enum Class {
     ChunkedArray,
     PolarsFrame,
     PolarsSeries,
+    /// A piece of a partitioned frame, which is stored as a pyarrow table of its raw arrays.
+    PandasFrame,
 }
 
 impl Class {

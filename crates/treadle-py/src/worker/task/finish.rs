@@ -20,6 +20,7 @@ use crate::refs::YieldedItems;
 use crate::session::WakeKey;
 use crate::sync::lock;
 use crate::values::encode::{Encoded, EncodingCache};
+use crate::values::partitioned::Partitioned;
 use crate::values::{arguments, pack};
 use crate::worker::output::drain_output;
 use crate::worker::priority;
@@ -140,6 +141,10 @@ fn encode_returns(task: &Task, record: RecordId, value: Bound<'_, PyAny>) -> PyR
             let next = task.session.with(|owner| owner.next_yield_id(task.record))?;
             let items = YieldedItems::new(&task.session, record, next.map_or(0, |next| next.item - 1));
             Ok(smallvec![Encoded::deterministic(Bound::new(py, items)?.as_any(), record)?])
+        }
+        (_, Returns::Fixed(count)) if let Ok(table) = value.cast::<Partitioned>() => {
+            let sliced = || split_returns(template, record, &py.get_type::<PyList>().call1((table,))?, count as usize);
+            table.get().cut(py, count as usize)?.map_or_else(sliced, |pieces| Ok(pieces.into()))
         }
         (_, Returns::Fixed(1)) if !is_generator(&value)? => Ok(smallvec![Encoded::deterministic(&value, record)?]),
         (Kind::Function, Returns::Fixed(count)) if is_lazy(&value) => {

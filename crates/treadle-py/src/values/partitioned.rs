@@ -1,0 +1,97 @@
+//! Cuts the table that a map of `treadle.tables` returns into pieces, and merges the pieces that a reducer is given.
+//!
+//! Where [`super::table`] can do that, no piece becomes a Python object. Otherwise the table's own library slices it, and
+//! concatenates the pieces. Both ways give the same values.
+
+use pyo3::prelude::*;
+
+use super::decode::VerifiedPiece;
+use super::encode::{Encoded, has_serializer};
+use super::table::{self, Exported};
+use crate::interpreter::{self, Cached};
+use crate::session::Session;
+
+/// Pieces are merged in groups, each of which ends with the piece that brings its table to this size. A group's pieces
+/// are freed before the next is merged. Groups depend only on the pieces, since a rerun must see the same chunks.
+const GROUP_BYTES: usize = 16 << 20;
+
+#[pyclass(frozen, subclass, module = "treadle._native")]
+#[derive(Debug)]
+pub struct Partitioned {
+    #[pyo3(get)]
+    table: Py<PyAny>,
+    #[pyo3(get)]
+    bounds: Vec<usize>,
+}
+
+#[pymethods]
+impl Partitioned {
+    #[new]
+    fn new(table: Py<PyAny>, bounds: Vec<usize>) -> Self {
+        Self { table, bounds }
+    }
+
+    fn __len__(&self) -> usize {
+        self.bounds.len().saturating_sub(1)
+    }
+}
+
+impl Partitioned {
+    /// Returns `None` if the library must slice the table, or if the pieces would not be `count`.
+    pub fn cut(&self, py: Python<'_>, count: usize) -> PyResult<Option<Vec<Encoded>>> {
+        let value = self.table.bind(py);
+        if self.__len__() != count || has_serializer(value)? {
+            return Ok(None);
+        }
+        let Some(Exported { schema, batches }) = Exported::of_any_library(value)? else { return Ok(None) };
+        let Ok([batch]) = <[_; 1]>::try_from(batches) else { return Ok(None) };
+        Ok(table::cut(&schema, batch, &self.bounds))
+    }
+}
+
+/// Returns what the library's concatenation of the pieces' values gives.
+pub fn merge<'py>(
+    py: Python<'py>,
+    session: &Session,
+    pieces: impl Iterator<Item = VerifiedPiece>,
+) -> PyResult<Bound<'py, PyAny>> {
+    static CONCAT: Cached<Py<PyAny>> = Cached::new();
+    let (mut pieces, mut tables, mut open) = (pieces.peekable(), Vec::new(), None::<Exported>);
+    while pieces.peek().is_some() {
+        let mut group = Group::default();
+        group.fill(&mut pieces);
+        match (table::merge(py, &group.pieces)?, &mut open) {
+            (Some(more), Some(open)) if more.schema.stored == open.schema.stored => open.batches.extend(more.batches),
+            (more, open) => {
+                tables.extend(std::mem::replace(open, more).map(|ended| ended.into_value(py)).transpose()?);
+                for piece in group.pieces.into_iter().filter(|_| open.is_none()) {
+                    tables.push(piece.decode(py, session)?);
+                }
+            }
+        }
+    }
+    match open.map(|last| last.into_value(py)).transpose()? {
+        Some(whole) if tables.is_empty() => return Ok(whole),
+        last => tables.extend(last),
+    }
+    interpreter::call(CONCAT.import(py, "treadle.tables._libraries", "concat")?, (tables,), None)
+}
+
+/// Consecutive pieces that are merged together.
+#[derive(Debug, Default)]
+pub struct Group {
+    pub pieces: Vec<VerifiedPiece>,
+    bytes: usize,
+}
+
+impl Group {
+    /// Takes pieces until the group is full, and returns whether it is.
+    pub fn fill(&mut self, pieces: &mut impl Iterator<Item = VerifiedPiece>) -> bool {
+        while self.bytes < GROUP_BYTES {
+            let Some(piece) = pieces.next() else { return false };
+            self.bytes += table::decoded_bytes(&piece);
+            self.pieces.push(piece);
+        }
+        true
+    }
+}

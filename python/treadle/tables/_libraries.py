@@ -1,0 +1,203 @@
+"""What a shuffle needs from each library. A library is imported only when one of its tables is met."""
+
+from __future__ import annotations
+
+import datetime
+import decimal
+import sys
+from abc import ABC, abstractmethod
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from treadle import _native
+from treadle._serialization.tables import polars_survives_arrow
+from treadle.exceptions import UnsupportedError
+
+
+class Library(ABC):
+    def rows(self, table: Any) -> int:
+        return len(table)
+
+    def slice(self, table: Any, start: int, end: int) -> Any:
+        return table.slice(start, end - start)
+
+    @abstractmethod
+    def keys(self, table: Any, names: list[Any]) -> Any:
+        """Returns these columns as a table that offers an Arrow stream."""
+
+    @abstractmethod
+    def take(self, table: Any, rows: NDArray[np.uint32]) -> Any:
+        """Returns the table with its rows in this order."""
+
+    @abstractmethod
+    def whole(self, table: Any) -> Any:
+        """Returns the table as `take` would leave it, but with its rows in place. No later change reaches it."""
+
+    @abstractmethod
+    def concat(self, tables: list[Any]) -> Any: ...
+
+
+class _PyArrow(Library):
+    def keys(self, table: Any, names: list[Any]) -> Any:
+        import pyarrow as pa
+
+        keys = table.select(names)
+        for field in keys.schema:
+            # arrow-rs would take the values of such a dictionary for their storage.
+            if pa.types.is_dictionary(field.type) and isinstance(field.type.value_type, pa.BaseExtensionType):
+                raise unsupported_key(field.name, field.type)
+        return _bare_table(keys.columns)
+
+    def take(self, table: Any, rows: NDArray[np.uint32]) -> Any:
+        import pyarrow as pa
+
+        if not len(rows) or not table.num_columns:
+            return table
+        flat = [at for at, kind in enumerate(table.schema.types) if _is_flat(kind)]
+        taken = pa.table(_native.take_rows(_bare_table(table.select(flat).columns), rows.data)).columns if flat else []
+        ready = dict(zip(flat, taken, strict=True))
+        columns = [ready[at] if at in ready else _take(table.column(at), rows) for at in range(table.num_columns)]
+        return pa.Table.from_arrays(columns, schema=table.schema)
+
+    def whole(self, table: Any) -> Any:
+        # Joining the chunks of other columns could unify their dictionaries.
+        return table.combine_chunks() if all(map(_is_flat, table.schema.types)) else table
+
+    def concat(self, tables: list[Any]) -> Any:
+        return sys.modules["pyarrow"].concat_tables(tables)
+
+
+def _take(column: Any, rows: NDArray[np.uint32]) -> Any:
+    import pyarrow as pa
+
+    try:
+        return column.take(rows)
+    except pa.ArrowNotImplementedError:  # It has no kernel for string views inside another type, for example.
+        whole = column.combine_chunks()
+        return pa.concat_arrays([whole.slice(row, 1) for row in rows.tolist()])
+
+
+def _bare_table(columns: list[Any]) -> Any:
+    """Leaves out names and metadata, which arrow-rs accepts only as text."""
+    import pyarrow as pa
+
+    return pa.table(columns, [""] * len(columns))
+
+
+def _is_flat(kind: Any) -> bool:
+    import pyarrow as pa
+
+    return not kind.num_fields and not isinstance(
+        kind, pa.StructType | pa.UnionType | pa.DictionaryType | pa.BaseExtensionType
+    )
+
+
+class _Polars(Library):
+    def keys(self, table: Any, names: list[Any]) -> Any:
+        import polars as pl
+
+        def plain(column: pl.Series) -> pl.Series:
+            if isinstance(column.dtype, pl.Categorical | pl.Enum | pl.Null):
+                column = column.cast(pl.String)
+            if column.dtype.is_nested() or not polars_survives_arrow(["key"], [column.dtype]):
+                raise unsupported_key(column.name, f"{column.dtype} of Polars {pl.__version__}")
+            return column
+
+        return pl.DataFrame({str(at): plain(table.get_column(name)) for at, name in enumerate(names)})
+
+    def take(self, table: Any, rows: NDArray[np.uint32]) -> Any:
+        return table[rows] if len(rows) else table.clone()
+
+    def whole(self, table: Any) -> Any:
+        return table.rechunk()
+
+    def concat(self, tables: list[Any]) -> Any:
+        return sys.modules["polars"].concat(tables)
+
+
+class _Pandas(Library):
+    def slice(self, table: Any, start: int, end: int) -> Any:
+        return table.iloc[start:end]
+
+    def keys(self, table: Any, names: list[Any]) -> Any:
+        def column(name: Any) -> Any:
+            is_level = name not in table.columns and name in table.index.names
+            values = table.index.get_level_values(name) if is_level else table[name]
+            if values.ndim != 1:
+                raise ValueError(f"The key {name!r} names {values.shape[1]} columns. Give each a name of its own.")
+            return _pandas_key(name, values)
+
+        return _bare_table(list(map(column, names)))
+
+    def take(self, table: Any, rows: NDArray[np.uint32]) -> Any:
+        return self.whole(table).take(rows.astype(np.intp))
+
+    def whole(self, table: Any) -> Any:
+        import pandas as pd
+
+        # Otherwise a piece's class of index would depend on whether its rows happen to be evenly spaced.
+        index = table.index
+        return table.set_axis(
+            pd.Index(index.to_numpy(), name=index.name) if isinstance(index, pd.RangeIndex) else index
+        )
+
+    def concat(self, tables: list[Any]) -> Any:
+        return sys.modules["pandas"].concat(tables)
+
+
+def _pandas_key(name: Any, values: Any) -> Any:
+    """Turns a series or an index into an Arrow column of the same values."""
+    import pandas as pd
+    import pyarrow as pa
+
+    if isinstance(values.dtype, pd.CategoricalDtype):
+        codes, categories = values.array.codes, _pandas_key(name, values.dtype.categories)
+        if isinstance(categories.type, pa.BaseExtensionType):
+            raise unsupported_key(name, values.dtype.categories.dtype)
+        return pa.DictionaryArray.from_arrays(codes, pa.chunked_array(categories).combine_chunks(), mask=codes < 0)
+    try:
+        if values.dtype != object:
+            return pa.array(values)
+        # pyarrow would convert a mixture of classes to the first one, which may change a value.
+        objects, is_null = values.to_numpy(), np.asarray(values.isna())
+        classes = set(map(type, objects[~is_null]))
+        if all(map(_is_number, classes)):
+            return pa.array(np.where(is_null, np.nan, objects).astype(np.float64))
+        if classes <= {str, bytes} or classes == {datetime.date}:
+            return pa.array(objects, pa.date32() if datetime.date in classes else pa.large_binary(), mask=is_null)
+    except (pa.ArrowException, TypeError, OverflowError, UnicodeError) as error:
+        raise unsupported_key(name, values.dtype) from error
+    raise unsupported_key(name, f"object ({', '.join(sorted(each.__name__ for each in classes))})")
+
+
+def _is_number(kind: type) -> bool:
+    return kind in (bool, int, float, decimal.Decimal) or (
+        issubclass(kind, np.generic) and np.dtype(kind).kind in "biuf"
+    )
+
+
+_LIBRARIES = (("pyarrow", "Table", _PyArrow()), ("polars", "DataFrame", _Polars()), ("pandas", "DataFrame", _Pandas()))
+
+
+def library_of(table: object) -> Library:
+    for module, name, library in _LIBRARIES:
+        if isinstance(table, getattr(sys.modules.get(module), name, ())):
+            return library
+    raise TypeError(f"Expected a pyarrow Table, or a DataFrame of Polars or pandas, but found {type(table)}.")
+
+
+def concat(tables: list[Any]) -> Any:
+    """Merges pieces that the extension has declined to merge."""
+    library, *others = set(map(library_of, tables))
+    if others:
+        raise TypeError("These pieces are tables of different libraries. Have every map return the same kind.")
+    return library.concat(tables)
+
+
+def unsupported_key(name: object, kind: object) -> UnsupportedError:
+    return UnsupportedError(
+        f"The key {name!r} has the type {kind}, which cannot be hashed. Cast it to numbers, strings, dates or times, "
+        "or give each row's partition to by_row()."
+    )
