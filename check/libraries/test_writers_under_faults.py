@@ -1,11 +1,15 @@
 """What Modin and Daft have written is right, and stays right, although a node is paused or killed as they write."""
 
+import json
 import os
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+
+from support.mock_s3 import ENVIRONMENT, mock_s3
 
 CASES = [
     "modin csv pause",
@@ -22,6 +26,30 @@ def test_each_row_is_written_once(case: str, tmp_path: Path) -> None:
     script = Path(__file__).with_name("write_under_faults.py")
     environment = os.environ | {"DO_NOT_TRACK": "1"}
     subprocess.run([sys.executable, script, *case.split(), tmp_path], check=True, env=environment)
+
+
+@pytest.fixture(params=["file", "s3"])
+def endpoint(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[list[str]]:
+    """The last arguments of a script: none for a file system, or the address of a mock of S3."""
+    if request.param == "file":
+        yield []
+    else:
+        with mock_s3(tmp_path / "s3.log") as options:
+            yield [options["endpoint_url"]]
+
+
+def output_of(script: str, *arguments: str | Path) -> bytes:
+    command = [sys.executable, str(Path(__file__).with_name(script)), *map(str, arguments)]
+    return subprocess.check_output(command, env=os.environ | ENVIRONMENT | {"DO_NOT_TRACK": "1"})
+
+
+def test_daft_gives_the_files_that_it_gives_on_ray(endpoint: list[str], tmp_path: Path) -> None:
+    printed = output_of("daft_writes.py", "treadle", "s3://lake" if endpoint else tmp_path, *endpoint)
+    assert json.loads(printed) == json.loads(Path(__file__).with_name("daft_writes.json").read_text())
+
+
+def test_a_late_attempt_of_daft_leaves_nothing(endpoint: list[str], tmp_path: Path) -> None:
+    output_of("late_attempt.py", tmp_path, *endpoint)
 
 
 SORTED_WRITE = """
@@ -53,6 +81,16 @@ frame.v.modin.to_pickle_glob(f"{folder}/series")
 assert len(pandas.read_pickle(f"{folder}/series")) == 300
 frame[[]].modin.to_pickle_glob(f"{folder}/index*")
 assert len(pandas.read_pickle(f"{folder}/index0")) > 0
+wide = pandas.DataFrame({f"c{n}": range(300) for n in range(100)}).assign(day=[0, 1, 2] * 100)
+frame = modin.pandas.DataFrame(wide).abs().rename(columns={"c0": "first"})
+wide = wide.rename(columns={"c0": "first"})
+for mode in ("w", "a", "ab"):
+    frame.to_csv(f"{folder}/all.csv", mode=mode)
+assert open(f"{folder}/all.csv").read() == 3 * wide.to_csv()
+frame.to_parquet(f"{folder}/days", partition_cols=["day"])
+assert sorted(pandas.read_parquet(f"{folder}/days")["first"]) == list(range(300))
+frame.modin.to_pickle_glob(f"{folder}/packed*.gz")
+assert pandas.concat(pandas.read_pickle(f"{folder}/packed{n}.gz") for n in range(3)).equals(wide)
 """
 
 

@@ -24,4 +24,4 @@ None.
 ## The test
 
 `test_modin_writes_empty_partitions_and_series` in `check/libraries/test_writers_under_faults.py`, and
-`test_modins_writers_write_in_the_calling_process` in `tests/libraries/test_as_ray.py`.
+`test_modins_partitions_are_written_by_tasks_and_its_single_file_by_the_caller` in `tests/libraries/test_as_ray.py`.

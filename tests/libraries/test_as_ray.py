@@ -86,18 +86,26 @@ def test_it_is_refused_when_it_is_too_late_and_other_jobs_keep_the_real_ray(run)
     assert "already been imported" in printed[2]
 
 
-def test_modins_writers_write_in_the_calling_process(run, tmp_path):
+def test_modins_partitions_are_written_by_tasks_and_its_single_file_by_the_caller(run, tmp_path):
     module = tmp_path / "modin/core/execution/ray/implementations/pandas_on_ray/io/io.py"
     module.parent.mkdir(parents=True)
     stand_in = """
         import os, pandas, ray
 
+        class Where:
+            __str__ = lambda self: "task" if ray.get_runtime_context().get_task_id() else "caller"
+
+        class Partition:
+            def __init__(self, *index):
+                self.index = list(index)
+            def drain_call_queue(self):
+                self.list_of_blocks = [ray.put(pandas.DataFrame({"where": Where()}, index=self.index))]
+            list_of_blocks = [None]
+
         class Frame:
-            _partitions = [[["first"]], [["second"]], [[]]]
+            _partitions = [[Partition("first")], [Partition("second")], [Partition()]]
             _partition_mgr_cls = property(lambda self: self)
             _propagate_index_objs = lambda self, axis: setattr(self, "_partitions", self._partitions[:2])
-            to_pandas = lambda self, partitions: pandas.DataFrame(index=partitions[0][0])
-            get_objects_from_partitions = lambda self, row: [self.to_pandas([row])]
 
             def map_axis_partitions(self, map_func, **options):
                 return [ray.remote(map_func).remote(row[0], number) for number, row in enumerate(self._partitions)]
@@ -106,10 +114,7 @@ def test_modins_writers_write_in_the_calling_process(run, tmp_path):
             def __init__(self, frame):
                 self._modin_frame = frame
 
-        def write(qc, to):
-            def func(rows, partition_idx):
-                to.append((partition_idx, *rows.index))
-
+        def write(qc, func):
             ray.get(qc._modin_frame._partition_mgr_cls.map_axis_partitions(map_func=func, enumerate_partitions=True))
 
         class PandasOnRayIO:
@@ -121,13 +126,25 @@ def test_modins_writers_write_in_the_calling_process(run, tmp_path):
         treadle.init(ADDRESS)
         from modin.core.execution.ray.implementations.pandas_on_ray.io import io
 
-        io.PandasOnRayIO.to_csv(io.Compiler(io.Frame()), to=(written := []))
-        print(written)
+        from io import StringIO
+        from pathlib import Path
+
+        frame, text, folder = io.Compiler(io.Frame()), StringIO(), Path(__file__).with_name("output")
+        io.PandasOnRayIO.to_csv(frame, func=lambda rows, partition_idx: rows.to_csv(path_or_buf=text))
+        io.PandasOnRayIO.to_json_glob(
+            frame, func=lambda rows, partition_idx: rows.to_json(f"{folder}/{partition_idx}", default_handler=str)
+        )
+        print(text.getvalue(), end="")
     """)
-    assert printed == ["[(0, 'first'), (1, 'second'), (2,)]"]  # An empty partition replaces its old file too.
+    assert printed == [",where", "first,task", "second,task"]
+    assert [file.read_text() for file in sorted((tmp_path / "output").iterdir())] == [
+        '{"where":{"first":"task"}}',
+        '{"where":{"second":"task"}}',
+        '{"where":{}}',  # An empty partition replaces its old file too.
+    ]
 
 
-def test_dafts_writers_write_in_the_calling_process_although_daft_was_imported_first(run, tmp_path):
+def test_dafts_sinks_write_in_the_calling_process_although_daft_was_imported_first(run, tmp_path):
     stand_ins = {
         "logical/builder": """
             class LogicalPlanBuilder:
@@ -150,6 +167,8 @@ def test_dafts_writers_write_in_the_calling_process_although_daft_was_imported_f
                     return self, None
         """,
         "runners/ray_runner": """
+            generate_query_name = None
+
             class RayRunner:
                 run = lambda self, builder: "run on the cluster"
                 run_iter = lambda self, builder: [self, self]
@@ -165,7 +184,7 @@ def test_dafts_writers_write_in_the_calling_process_although_daft_was_imported_f
         from daft.logical.builder import LogicalPlanBuilder
         treadle.install_as_ray()
         query = LogicalPlanBuilder(None)
-        write = query.write_tabular(written := [])
+        write = query.write_datasink(written := [])
         from daft.runners.ray_runner import RayRunner
 
         print(RayRunner().run(query), RayRunner().run(write), written, sep="\\n")
@@ -192,6 +211,9 @@ def test_daft_replaces_a_silent_worker_and_its_limits_refuse_that_worker_first(r
         """,
         "runners/flotilla": """
             import ray
+
+            class FlotillaRunner:
+                stream_plan = None
 
             def silence():
                 error = ray.exceptions.ActorUnreachableError("silent")

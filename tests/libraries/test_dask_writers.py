@@ -25,7 +25,8 @@ import treadle
 from support import eventually
 from support.fleets import connected_fleet
 from support.needs import cannot_run
-from treadle._dask.staging import StagingFileSystem, StagingFolder, collecting
+from treadle._output.attempt import Attempt
+from treadle._output.folder import StagingFolder
 from treadle.exceptions import UnsupportedError
 from treadle.util.dask import enable_dask_on_treadle, get
 
@@ -70,6 +71,7 @@ WRITERS = {
         lambda folder: db.read_text(f"{folder}/*").map(int),
     ),
     "npy": (lambda make, folder: da.to_npy_stack(folder, array_of(make)), da.from_npy_stack),
+    "zarr": (lambda make, folder: array_of(make).to_zarr(folder), da.from_zarr),
 }
 
 
@@ -290,9 +292,9 @@ def test_a_commit_in_an_object_store_takes_names_literally(tmp_path):
     fs, target = MemoryFileSystem(), f"{tmp_path}/sales[1]/part"
     folder = StagingFolder(fs, f"{os.path.dirname(target)}/.hidden")
     folder.create()
-    with collecting() as files, StagingFileSystem(folder).open(target, "wb") as file:
+    with Attempt() as attempt, attempt.open(folder, target) as file:
         file.write(b"rows")
-    files[0].commit()
+    attempt.staged[0].commit_once()
     folder.remove()
     assert fs.find(str(tmp_path)) == [target] and fs.cat_file(target) == b"rows"
 

@@ -30,12 +30,14 @@ LAYERS = [
     {"_executor", "_observability", "_worker"},
     {"_hooks", "util"},
     {"treadle"},
+    {"_output"},
     {"_dask", "cluster_utils"},
     {"util.dask", "util.joblib", "util.metrics", "util.multiprocessing", "util.queue"},
 ]
 LEVELS = {part: level for level, layer in enumerate(LAYERS) for part in layer}
-# The `ray` module is an alias of the whole public API, so the module that builds it has to import that API.
-ALLOWED = {("_session.ray_alias", "treadle")}
+# The `ray` module is an alias of the whole public API, so the module that builds it has to import that API, and the
+# adapters of libraries that are built on it.
+ALLOWED = {("_session.ray_alias", "treadle"), ("_session.ray_alias", "_output")}
 
 
 def part_of(module):

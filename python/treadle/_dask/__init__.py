@@ -9,7 +9,8 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 | `hashing` | Makes equal frozen sets go to the same partition of a shuffle. |
 | `pieces` | Cuts a partition into the pieces of a shuffle, and concatenates them again. |
 | `writers` | Finds the nodes that write files or arrays, and makes them safe to run on a cluster. |
-| `staging` | Keeps the files of a task's attempts apart, and moves those of the accepted one into place. |
+| `diversion` | Has the files that a writer opens staged by `treadle._output`. |
+| `zarr_chunks` | Does the same for the chunks of a Zarr array. |
 | `annotations` | Finds each node's retries, and refuses the options that would not be obeyed. |
 | `settings` | Carries the driver's settings, such as pandas' options, to the tasks. |
 | `backlog` | Holds back the tasks that make chunks while earlier chunks are unread. |

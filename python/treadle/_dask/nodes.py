@@ -68,7 +68,7 @@ class Gather(_Unfused):
 
 
 class Write(_Unfused):
-    """A task that stages files. Nothing that reads it may start until the driver has committed them."""
+    """A task that stages files. Nothing that reads it may start until they have been committed."""
 
     __slots__ = ()
 

@@ -23,10 +23,11 @@ import treadle
 from treadle import _native
 from treadle._dask import settings
 from treadle._dask.backlog import Backlog
+from treadle._dask.diversion import attempting
 from treadle._dask.nodes import InDriver, Key, Persisted, Write
 from treadle._dask.plan import Stage, Transposition
-from treadle._dask.staging import Staging, collecting
 from treadle._native import ObjectRef
+from treadle._output.staging import Staging
 from treadle._serialization.imports import import_module
 from treadle.exceptions import RayTaskError
 
@@ -155,9 +156,15 @@ class _Submitter:
 
     def _commit(self, key: Key, written: ObjectRef[Any]) -> None:
         value, files = treadle.get(written)
-        self._staging.commit(files)
-        # The value is stored anew, so that losing it can never make the writer run again.
-        self._finish(key, treadle.put(value))
+        self._backlog.finish(key)
+        rest = self._staging.start_commit(files)
+
+        def finish() -> None:
+            self._staging.finish_commit(treadle.get(rest))
+            # The value is stored anew, so that losing it can never make the writer run again.
+            self._hold(key, treadle.put(value))
+
+        self._tasks.add(rest, finish, None)
 
     def _run_here(self, stage: Stage, inputs: list[ObjectRef[Any]]) -> None:
         for retries_left in range(stage.retries, -1, -1):
@@ -211,14 +218,14 @@ def _execute(stage: Stage, column_lengths: list[int], *arguments: Any) -> Any:
         values.setdefault(exchange, {})[index] = list(itertools.islice(remaining, length))
     values.update(zip(stage.inputs, remaining, strict=True))
     last_reader = {key: node for node in stage.nodes for key in node.dependencies}
-    with collecting() as files:
+    with attempting() as attempt:
         for node in stage.nodes:
             values[node.key] = node({key: values[key] for key in node.dependencies})
             for key in node.dependencies:
                 if last_reader[key] is node:
                     del values[key]
     if isinstance(stage.nodes[-1], Write):
-        return values[stage.key], files
+        return values[stage.key], attempt.staged
     result = values[stage.key][0] if stage.pieces == 1 else values[stage.key]
     # A generator cannot be stored, and a task that returns one has its items taken for the task's results.
     return iter(list(result)) if isinstance(result, GeneratorType) else result

@@ -1,8 +1,8 @@
 """Finds Dask's own writers in a graph, and makes each of them safe on a cluster, where a task may run twice.
 
-A writer of whole files becomes a `Write`, whose files are staged. A writer that changes an array, a table or a file in
-place becomes an `InDriver`. The driver is the only process that runs a step exactly once, that can keep two steps from
-overlapping whatever fails, and that has the user's own target and not a copy of it.
+A writer of whole files, such as Zarr's chunks, becomes a `Write`, whose files are staged. A writer that changes an
+array, a table or a file in place becomes an `InDriver`. The driver is the only process that runs a step exactly once,
+that can keep two steps from overlapping whatever fails, and that has the user's own target and not a copy of it.
 """
 
 from __future__ import annotations
@@ -16,14 +16,17 @@ import uuid
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
-from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef
+from dask._task_spec import Alias, DataNode, GraphNode, NestedContainer, Task, TaskRef
 from dask.utils import key_split
 from fsspec import AbstractFileSystem, filesystem
 from fsspec.core import OpenFile
 
+from treadle._dask.diversion import StagingFileSystem
 from treadle._dask.nodes import InDriver, Key, Write
-from treadle._dask.staging import StagingFileSystem, StagingFolder
+from treadle._dask.zarr_chunks import Block, StagedStore, block_of
 from treadle._native import ObjectRef
+from treadle._output.folder import StagingFolder
+from treadle._output.staging import Staging
 from treadle.exceptions import UnsupportedError
 
 # The writers are known by name, because their modules need packages that may not be installed.
@@ -53,19 +56,22 @@ _WRITERS = _OF_FILES | _IN_PLACE
 _CALLERS = {"dask.utils.apply", "dask.dataframe.io.sql._extra_deps"}
 
 
-def make_safe(graph: Mapping[Key, Any]) -> tuple[dict[Key, Any], list[StagingFolder]]:
-    """Returns the graph with its writers replaced, and the folders in which they will stage their files."""
-    rewriter = _Rewriter(graph)
+def make_safe(graph: Mapping[Key, Any], staging: Staging) -> dict[Key, Any]:
+    """Returns the graph with its writers replaced, and makes the folders in which they will stage their files."""
+    rewriter = _Rewriter(graph, staging)
     for key, node in graph.items():
         rewriter.add(key, node)
+    rewriter.stage_zarr_blocks()
     rewriter.add_finished_targets()
-    return rewriter.nodes, list(rewriter.folders.values())
+    return rewriter.nodes
 
 
 class _Rewriter:
-    def __init__(self, graph: Mapping[Key, Any]) -> None:
+    def __init__(self, graph: Mapping[Key, Any], staging: Staging) -> None:
         self.nodes = dict(graph)
-        self.folders: dict[tuple[Any, str], StagingFolder] = {}
+        self._staging = staging
+        self._zarr_blocks: list[tuple[Key, Any, Block]] = []
+        self._as_fused: dict[Key, Any] = {}
         # Each target that `store` is to return, by its id, with the keys that give it.
         self._returned_targets: dict[int, tuple[Any, list[Key]]] = {}
 
@@ -74,6 +80,8 @@ class _Rewriter:
         if not writers:
             return
         if node.has_subgraph() and (writers & _IN_PLACE or _has_work_after_a_writer(node, self._callee_of)):
+            if not _has_work_after_a_writer(node, self._callee_of):
+                self._as_fused.setdefault(key, node)
             parts = _unfused(key, node)
             self.nodes.update(parts)
             for part in parts.items():
@@ -82,14 +90,30 @@ class _Rewriter:
         # The graph's own values are put into the node, so that a writer is given the user's target and not a copy.
         data = {source: self._data(source) for source in node.dependencies}
         node = node.substitute({source: value for source, value in data.items() if value is not None})
+        if _name_of(node.func) == _STORE:
+            block = block_of(*map(_constant, (*node.args[1:3], node.kwargs.get("region"))))
+            self._zarr_blocks += [(key, node, block)] if block else []
         if _returns_its_target(node):
             target = _literal(node.args[1])
             self._returned_targets.setdefault(id(target), (target, []))[1].append(key)
-            self.nodes[key] = Task(key, node.func, *node.args, **node.kwargs | {"return_stored": False})
+            store = Task(key, node.func, *node.args, **node.kwargs | {"return_stored": False})
+            self.nodes[key] = InDriver(key, _identity, store)
         elif writers & _IN_PLACE:
             self.nodes[key] = InDriver(key, _identity, _with_checked_target(node))
         elif (staged := self._staged(node)) is not node:
             self.nodes[key] = Write(key, _identity, staged)
+
+    def stage_zarr_blocks(self) -> None:
+        """Takes each store from the driver that shares no file with a store which changes only a part of one."""
+        in_parts = (block for _, _, block in self._zarr_blocks if not block.covers_whole_files())
+        shared = {(block.path, name) for block in in_parts for name in block.files()}
+        for key, node, block in self._zarr_blocks:
+            if not block.covers_whole_files() or (shared and any((block.path, it) in shared for it in block.files())):
+                continue
+            if folder := self._staging.shared_folder(block.fs, block.path):
+                loads = all(_literal(node.kwargs.get(option)) for option in ("return_stored", "load_stored"))
+                store = _storing_with(StagedStore(block, folder, loads), self._as_fused.get(key, node))
+                self.nodes[key] = Write(key, _identity, store)
 
     def add_finished_targets(self) -> None:
         """Other tasks can only be given a copy of a target, so that copy is made when every chunk has been stored."""
@@ -97,7 +121,7 @@ class _Rewriter:
             whole = f"store-{uuid.uuid4().hex}"
             stores = [(f"{whole}-chunk", position) for position in range(len(keys))]
             for key, store in zip(keys, stores, strict=True):
-                self.nodes[store] = InDriver(store, _identity, self.nodes[key])
+                self.nodes[store] = self.nodes[key]
                 self.nodes[key] = Alias(key, whole)
             self.nodes[whole] = InDriver(whole, _first, DataNode(None, target), *map(TaskRef, stores))
 
@@ -149,7 +173,7 @@ class _Rewriter:
             fs, output = filesystem("file"), os.path.dirname(os.path.abspath(literals[0]))
         else:
             return None  # This call of `numpy.save` is the user's own, and not one of `to_npy_stack`.
-        return self.folders.setdefault((fs, output), StagingFolder.inside(fs, output))
+        return self._staging.folder(fs, output)
 
 
 class _Diverted:
@@ -176,10 +200,18 @@ class _Diverted:
             writer = copy.copy(writer)
             writer.fs = fs
         elif _name_of(writer) == _OF_ARRAYS:
-            target = posixpath.join(posixpath.dirname(self._folder.path), os.path.basename(arguments[0]))
+            target = posixpath.join(self._folder.output, os.path.basename(arguments[0]))
             with fs.open(target, "wb") as file:
                 return writer(file, *arguments[1:], **keywords)
         return writer(*map(diverted, arguments), **keywords)
+
+
+def _storing_with(store: StagedStore, node: Any) -> Any:
+    """Replaces the store in which a node ends, and keeps the work that Dask has fused with it."""
+    if not node.has_subgraph():
+        return Task(node.key, store, node.args[0])
+    inner, last, *rest = node.args
+    return Task(node.key, node.func, inner | {last: _storing_with(store, inner[last])}, last, *rest)
 
 
 def _returns_its_target(node: Any) -> bool:
@@ -222,6 +254,11 @@ def _name_of(function: Any) -> str:
 
 def _literal(argument: Any) -> Any:
     return argument.value if isinstance(argument, DataNode) else argument
+
+
+def _constant(argument: Any) -> Any:
+    """Returns the argument's value if it is a literal, or a container of literals."""
+    return argument() if isinstance(argument, NestedContainer) and not argument.dependencies else _literal(argument)
 
 
 def _tasks_in(node: Any) -> Iterator[Any]:

@@ -12,5 +12,4 @@ A process has at most one session at a time. The extension holds the connection 
 | `ray_alias` | Makes `import ray` give Treadle. |
 | `daft_retries` | Keeps Daft's answers right when one of its workers is silent. |
 | `modin_addresses` | Lets Modin's tasks give the same bytes on any machine. |
-| `daft_writers`, `modin_writers` | Keep those libraries' output right when a task runs twice. |
 """

@@ -11,7 +11,7 @@ import contextlib
 import importlib
 import importlib.util
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from importlib.abc import Loader
 from importlib.machinery import ModuleSpec, PathFinder
@@ -20,14 +20,12 @@ from typing import Any, NoReturn
 
 import treadle
 from treadle import _native
-from treadle._session import daft_retries, daft_writers, modin_addresses, modin_writers
+from treadle._session import daft_retries, modin_addresses
 from treadle.exceptions import UnsupportedError
 
 # Libraries refuse an old Ray, or call it in older ways, so this names a release whose Core API Treadle follows.
 _RAY_VERSION = "2.61.0"
 _DRIVER_MODE, _WORKER_MODE = 0, 1
-# Each function is called with the module of that name, once it has been imported.
-_ADAPTERS = daft_retries.ADAPTERS | daft_writers.ADAPTERS | modin_addresses.ADAPTERS | modin_writers.ADAPTERS
 
 
 def install() -> None:
@@ -37,8 +35,20 @@ def install() -> None:
     if "ray" in sys.modules:
         raise RuntimeError("Ray has already been imported. Call install_as_ray() before anything imports it.")
     sys.meta_path.insert(0, _Importer())
-    for name in _ADAPTERS.keys() & sys.modules.keys():
-        _ADAPTERS[name](sys.modules[name])
+    for name, module in list(sys.modules.items()):
+        for adapt in _adapters_of(name):
+            adapt(module)
+
+
+def _adapters_of(name: str) -> list[Callable[[Any], None]]:
+    """Returns the functions that are called with the module of this name, once it has been imported."""
+    if not name.startswith(("daft.", "modin.")):
+        return []
+    # These need fsspec, which both libraries bring.
+    from treadle._output import daft_workers, daft_writers, modin_writers
+
+    parts = (daft_retries, daft_workers, daft_writers, modin_addresses, modin_writers)
+    return [part.ADAPTERS[name] for part in parts if name in part.ADAPTERS]
 
 
 def _init(*args: Any, _redis_password: object = None, **keywords: Any) -> treadle.Context:
@@ -102,7 +112,7 @@ class _Importer(Loader):
     def find_spec(self, name: str, path: Sequence[str] | None, _target: ModuleType | None = None) -> ModuleSpec | None:
         if name in self._stub_modules:
             return ModuleSpec(name, self, is_package=True)
-        if name in _ADAPTERS and (spec := PathFinder.find_spec(name, path)) is not None:
+        if _adapters_of(name) and (spec := PathFinder.find_spec(name, path)) is not None:
             spec.loader = _AdaptingLoader(spec.loader)
             return spec
         if not name.startswith("ray."):
@@ -131,7 +141,8 @@ class _AdaptingLoader(Loader):
     def exec_module(self, module: Any) -> None:
         module.__loader__ = module.__spec__.loader = self._loader
         self._loader.exec_module(module)
-        _ADAPTERS[module.__name__](module)
+        for adapt in _adapters_of(module.__name__):
+            adapt(module)
 
 
 def _own_name(ray_name: str) -> str:

@@ -19,9 +19,9 @@ from treadle._dask.keys import with_checks
 from treadle._dask.nodes import Key, Persisted
 from treadle._dask.plan import plan
 from treadle._dask.run import run
-from treadle._dask.staging import Staging
 from treadle._dask.writers import make_safe
 from treadle._native import ObjectRef
+from treadle._output.staging import Staging
 from treadle.exceptions import UnsupportedError
 
 __all__ = [
@@ -82,9 +82,9 @@ def _compute(graph: Any, keys: Any, options: dict[str, object]) -> dict[Key, Obj
         nodes = convert_legacy_graph(dict(graph.__dask_graph__() if hasattr(graph, "__dask_graph__") else graph))
     _refuse_shuffles_on_disk(nodes)
     outputs = dict.fromkeys(flatten([keys]))
-    nodes, folders = make_safe(with_checks(nodes))
-    steps = plan(nodes, outputs, retries_of(nodes, graph, options))
-    with Staging(folders) as staging:
+    with Staging() as staging:
+        nodes = make_safe(with_checks(nodes), staging)
+        steps = plan(nodes, outputs, retries_of(nodes, graph, options))
         return run(steps, outputs, staging)
 
 

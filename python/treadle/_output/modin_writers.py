@@ -1,0 +1,163 @@
+"""Makes Modin's writers write each row once.
+
+Modin appends to a file or a table from ordinary tasks, and rewrites whole files under their real names, so a task that
+ran twice would double rows and damage files. So Modin's code for each partition runs in the calling process, on a
+stand-in that leaves the work to a task. A file for each partition is staged. The text of a single CSV file is made by
+tasks, and appended here. Only a database, or a folder that the nodes do not see, needs the rows to come here.
+"""
+
+from __future__ import annotations
+
+import collections
+import itertools
+import os
+import posixpath
+import tempfile
+from collections.abc import Callable
+from functools import partial
+from types import SimpleNamespace
+from typing import Any
+
+from fsspec.core import url_to_fs
+
+import treadle
+from treadle._native import ObjectRef
+from treadle._output.attempt import Attempt, Staged
+from treadle._output.folder import StagingFolder
+from treadle._output.staging import Staging
+
+_WRITERS = ("to_csv", "to_parquet", "to_sql", "to_json_glob", "to_parquet_glob", "to_pickle_glob", "to_xml_glob")
+_TEXTS_FOR_EACH_CPU = 2
+
+
+def _adapt_io(module: Any) -> None:
+    module.SignalActor = _NoSignals()
+    for name in _WRITERS:
+        write = partial(_write, getattr(module.PandasOnRayIO, name), name.removesuffix("_glob"))
+        setattr(module.PandasOnRayIO, name, staticmethod(write))
+
+
+def _write(modins_writer: Callable[..., Any], method: str, /, qc: Any, **options: Any) -> Any:
+    if not hasattr(qc, "_modin_frame"):  # Modin passes a series as it is, and then writes it here by itself.
+        return modins_writer(qc, **options)
+    return modins_writer(type(qc)(_LocalFrame(qc._modin_frame, method)), **options)
+
+
+class _LocalFrame:
+    """Stands for one of Modin's frames. Each of its two ways to apply a function to whole rows applies it here."""
+
+    def __init__(self, frame: Any, method: str) -> None:
+        self._frame, self._method = frame, method
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._frame, name)
+
+    @property
+    def _partition_mgr_cls(self) -> _LocalFrame:
+        return self
+
+    def map_axis_partitions(self, *, map_func: Callable[..., Any], enumerate_partitions: bool, **_: Any) -> list[Any]:
+        """Returns the partitions that the writer must wait for, of which there are none."""
+        rows = [[_ref_of(partition) for partition in row] for row in self._frame._partitions]
+        with Staging() as staging:
+            files, texts = _Files(self._method, staging), _Texts(rows)
+            for number, row in enumerate(rows):
+                write = texts.write_next if self._method == "to_csv" else partial(files.write, row)
+                frame = _joined(*treadle.get(row)) if self._method == "to_sql" else _having(self._method, write)
+                map_func(frame, **{"partition_idx": number} if enumerate_partitions else {})
+            staging.commit(files.staged)
+        return []
+
+    def apply_full_axis(self, _axis: int, func: Any, enumerate_partitions: bool = False, **_: Any) -> Any:
+        # This is done only when Modin would do it, because it can drop empty partitions, whose old files would stay.
+        if self._frame._deferred_index or self._frame._deferred_column:
+            self._frame._propagate_index_objs(axis=None)
+        return SimpleNamespace(
+            _partitions=self.map_axis_partitions(map_func=func, enumerate_partitions=enumerate_partitions)
+        )
+
+
+class _Files:
+    """Stands for the method of pandas that writes each partition's own file."""
+
+    def __init__(self, method: str, staging: Staging) -> None:
+        self._method, self._staging = method, staging
+        self.staged: list[ObjectRef[list[Staged]]] = []
+
+    def write(self, row: list[ObjectRef[Any]], /, path: str, **options: Any) -> None:
+        if options.get("filesystem") is None and "::" not in path:
+            fs, target = url_to_fs(path, **options.get("storage_options") or {})
+            if folder := self._staging.shared_folder(fs, posixpath.dirname(target)):
+                options = options | {"storage_options": None}
+                self.staged.append(_STAGE.remote(folder, posixpath.basename(target), self._method, options, *row))
+                return
+        getattr(_joined(*treadle.get(row)), self._method)(path, **options)
+
+
+class _Texts:
+    """Stands for `to_csv` of each partition in turn. Tasks work ahead on the next few."""
+
+    def __init__(self, rows: list[list[ObjectRef[Any]]]) -> None:
+        self._rows = enumerate(rows)
+        self._ahead: collections.deque[ObjectRef[Any]] = collections.deque()
+
+    def write_next(self, path_or_buf: Any, **options: Any) -> None:
+        count = 1 if self._ahead else _TEXTS_FOR_EACH_CPU * max(1, int(treadle.cluster_resources().get("CPU", 0)))
+        for number, row in itertools.islice(self._rows, count):
+            own_options = options | {"header": False} if number else options
+            self._ahead.append(_FORMAT.remote(type(path_or_buf), own_options, *row))
+        path_or_buf.write(treadle.get(self._ahead.popleft()))
+
+
+def _having(method: str, function: Callable[..., None]) -> Any:
+    return SimpleNamespace(**{method: function})
+
+
+def _ref_of(partition: Any) -> ObjectRef[Any]:
+    """A partition may be made of several blocks, and may have operations that are yet to be applied."""
+    if len(partition.list_of_blocks) > 1:
+        partition = partition.force_materialization()
+    partition.drain_call_queue()
+    ref: ObjectRef[Any] = partition.list_of_blocks[0]
+    return ref
+
+
+def _joined(*row: Any) -> Any:
+    import pandas
+
+    return pandas.concat(row, axis=1)
+
+
+def _stage(folder: StagingFolder, name: str, method: str, options: dict[str, Any], *row: Any) -> list[Staged]:
+    """pandas is given a path with the file's own name, since it may infer a compression or make a folder of it."""
+    folder.require()
+    with tempfile.TemporaryDirectory() as scratch, Attempt() as attempt:
+        if folder.is_local:
+            # A late attempt cannot create the hidden folder again through a link.
+            os.mkdir(hidden := folder.new_path())
+            os.symlink(hidden, scratch := os.path.join(scratch, "link"))
+        getattr(_joined(*row), method)(os.path.join(scratch, name), **options)
+        for path in [os.path.join(parent, file) for parent, _, files in os.walk(scratch) for file in files]:
+            attempt.take(folder, posixpath.join(folder.output, os.path.relpath(path, scratch)), path)
+    return attempt.staged
+
+
+def _format(buffer_type: type, options: dict[str, Any], *row: Any) -> Any:
+    _joined(*row).to_csv(buffer := buffer_type(), **options)
+    return buffer.getvalue()
+
+
+class _NoSignals:
+    """Stands for the actor by which the partitions of `to_csv` would take turns."""
+
+    def _itself(self, *_arguments: object, **_options: object) -> _NoSignals:
+        return self
+
+    options = remote = _itself
+    send = wait = property(_itself)
+
+
+_STAGE: Any = treadle.remote(name="write-partition")(_stage)
+_FORMAT: Any = treadle.remote(name="format-partition")(_format)
+
+ADAPTERS = {"modin.core.execution.ray.implementations.pandas_on_ray.io.io": _adapt_io}

@@ -1,0 +1,154 @@
+"""Staged files are committed once, on a file system and on S3, and Zarr's chunks are staged like any other file."""
+
+import os
+import uuid
+
+import dask
+import dask.array as da
+import dask.dataframe as dd
+import fsspec
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+
+import treadle
+from support.mock_s3 import ENVIRONMENT, mock_s3
+from treadle._output.attempt import Attempt
+from treadle._output.staging import Staging
+from treadle.exceptions import UnsupportedError
+from treadle.util.dask import enable_dask_on_treadle
+
+pytestmark = pytest.mark.treadle_only("tests Treadle's own staging of output")
+
+
+@pytest.fixture(scope="module")
+def s3(tmp_path_factory):
+    with pytest.MonkeyPatch.context() as patch, mock_s3(tmp_path_factory.mktemp("s3") / "log") as options:
+        for name, value in ENVIRONMENT.items():
+            patch.setenv(name, value)
+        fs = fsspec.filesystem("s3", **options)
+        fs.mkdir("lake")
+        yield fs
+
+
+@pytest.fixture(autouse=True)
+def enabled(s3):
+    with treadle.init(num_cpus=2), enable_dask_on_treadle():
+        yield
+
+
+@pytest.fixture(params=["file", "s3"])
+def output(request, s3, tmp_path):
+    return (s3, f"lake/{uuid.uuid4()}[1]") if request.param == "s3" else (fsspec.filesystem("file"), str(tmp_path))
+
+
+@pytest.fixture
+def stored_by_driver(monkeypatch):
+    indexes, store = [], zarr.Array.__setitem__
+    monkeypatch.setattr(zarr.Array, "__setitem__", lambda *call: indexes.append(call[1]) or store(*call))
+    return indexes
+
+
+def staged(folder, name, content):
+    with Attempt() as attempt, attempt.open(folder, f"{folder.output}/{name}") as file:
+        file.write(content)
+    return attempt.staged
+
+
+def test_only_the_winner_is_committed_and_a_repeated_commit_changes_nothing(output):
+    fs, path = output
+    contents = {"empty": b"", "day=1/large": os.urandom(17 << 20)}
+    with Staging() as staging:
+        folder = staging.folder(fs, path)
+        winners = [staged(folder, *file) for file in contents.items()]
+        [loser] = staged(folder, "empty", b"lost")
+        assert not fs.exists(f"{path}/empty")
+        staging.commit(winners)
+        staging.commit(winners)
+    assert {name.removeprefix(f"{path}/"): fs.cat_file(name) for name in fs.find(path)} == contents
+
+    fs.pipe_file(f"{path}/empty", b"newer")
+    for late in (winners[0][0], loser):
+        with pytest.raises(OSError):
+            late.commit()
+    with pytest.raises(UnsupportedError):
+        staged(folder, "late", b"lost")
+    fs.invalidate_cache()
+    assert len(fs.find(path)) == 2 and fs.cat_file(f"{path}/empty") == b"newer"
+
+
+def test_the_uploads_of_losers_are_aborted_and_those_of_another_write_are_not(s3):
+    with Staging() as other:
+        [kept] = staged(other.folder(s3, "lake/both"), "part", b"rows")
+        with Staging() as staging:
+            staged(folder := staging.folder(s3, "lake/both"), "part", b"lost")
+        with pytest.raises(UnsupportedError):
+            staged(folder, "part", b"late")
+        assert [upload["UploadId"] for upload in s3.list_multipart_uploads("lake")] == [kept.id]
+    assert not s3.list_multipart_uploads("lake") and not s3.find("lake/both")
+
+
+def test_dask_commits_on_s3_by_completing_uploads(s3):
+    rows, options = pd.DataFrame({"v": range(90), "day": [0, 1, 2] * 30}), {"storage_options": s3.storage_options}
+    dd.from_pandas(rows, 3).to_parquet("s3://lake/sales", partition_on="day", write_metadata_file=True, **options)
+    files = s3.find("lake/sales", detail=True)
+    assert len(files) == 11 and all(file["ETag"].endswith('-1"') for file in files.values())
+    assert sorted(dd.read_parquet("s3://lake/sales", **options).v.compute()) == list(range(90))
+    dd.from_pandas(rows, 3).to_csv("s3://lake/text/all.gz", single_file=True, compression="gzip", **options)
+    assert pd.read_csv("s3://lake/text/all.gz", index_col=0, **options).equals(rows)
+    assert s3.find("lake/text") == ["lake/text/all.gz"] and not s3.list_multipart_uploads("lake")
+
+
+def test_workers_write_zarr(output, stored_by_driver):
+    fs, path = output
+    place = {"store": fs.unstrip_protocol(path), "storage_options": fs.storage_options or {"auto_mkdir": True}}
+    values = np.arange(70.0).reshape(10, 7)
+    for name, layout in {"old": {"zarr_format": 2, "order": "F"}, "sharded": {"shards": (4, 4)}}.items():
+        array = zarr.create_array(**place, name=name, shape=(10, 7), dtype=float, chunks=(2, 4), **layout)
+        da.store(da.from_array(values, chunks=(8, 4)), array)
+        assert np.array_equal(array[:], values)
+        # These chunks have only the fill value, so their old files must go.
+        region = (slice(4, 8), slice(None))
+        loaded = da.store(da.zeros((4, 7), chunks=4), array, regions=region, compute=False, return_stored=True)
+        assert np.array_equal(loaded.compute(), np.zeros((4, 7)))
+        assert np.array_equal(array[:], values * (np.arange(10) // 4 != 1)[:, None])
+    assert not stored_by_driver and not [name for name in fs.find(path) if ".treadle" in name]
+
+
+def test_the_work_before_a_zarr_write_stays_in_its_task(tmp_path):
+    zeros = da.zeros(8, chunks=1, dtype=int)
+    task_id = treadle.get_runtime_context().get_task_id
+    left, right = (
+        zeros.map_blocks(lambda x, _: x + int(task_id(), 16) % (2**61 - 1), side, meta=zeros) for side in "lr"
+    )
+    (left - right + 1).to_zarr(tmp_path)
+    assert (zarr.open_array(tmp_path)[:] == 1).all()
+
+
+def test_only_blocks_that_share_a_zarr_chunk_are_stored_by_the_driver(tmp_path, stored_by_driver):
+    array = zarr.create_array(tmp_path, shape=40, dtype=int, chunks=(10,))
+    da.store(da.arange(1, 41, chunks=((10, 3, 7, 20),)), array)
+    assert array[:].tolist() == list(range(1, 41))
+    assert sorted(index.start for (index,) in stored_by_driver) == [10, 13]
+
+
+def test_a_zarr_array_that_the_nodes_do_not_see_is_filled_by_the_driver(tmp_path):
+    descriptor = os.dup2(opened := os.open(tmp_path, os.O_RDONLY), 999, inheritable=False)
+    try:
+        for store in ({}, f"/proc/self/fd/{descriptor}"):
+            array = zarr.create_array(store, shape=4, dtype=int, chunks=(2,))
+            da.store(da.ones(4, chunks=2), array)
+            assert array[:].all()
+    finally:
+        os.close(opened)
+        os.close(descriptor)
+
+
+@pytest.mark.parametrize("compute", [True, False])
+def test_xarray_writes_and_appends_to_zarr(compute, tmp_path, stored_by_driver):
+    dataset = xr.Dataset({"t": ("x", np.arange(10.0)), "total": ((), da.ones(3).sum())}).chunk(x=4)
+    dask.compute(dataset.isel(x=slice(8)).to_zarr(tmp_path, consolidated=False, compute=compute))
+    dask.compute(dataset.isel(x=slice(8, None)).to_zarr(tmp_path, consolidated=False, compute=compute, append_dim="x"))
+    assert xr.open_zarr(tmp_path, consolidated=False).equals(dataset) and not stored_by_driver
