@@ -173,3 +173,18 @@ threading.Thread(target=later).start()
 def test_futures_and_pools_work_in_a_thread_that_outlives_the_main_one():
     done = subprocess.run([sys.executable, "-c", LATE_THREAD], capture_output=True, text=True, timeout=120)
     assert done.stdout == "1 1\n[1] [2]\n", done.stderr
+
+
+@pytest.mark.treadle_only("it counts the objects in Treadle's futures")
+def test_a_pending_future_gives_the_collector_few_objects_to_visit(gate):
+    """Every thread of a process stands still during a collection, whatever it is waiting for."""
+    ref = after.remote(gate, 1)
+    ref.future()
+    gc.collect()
+    before = len(gc.get_objects())
+    futures = [ref.future() for _ in range(2000)]
+    assert len(gc.get_objects()) - before < 9 * len(futures)
+    with pytest.raises(TimeoutError):
+        futures[0].result(0.01)
+    gate.open()
+    assert [future.result(30) for future in futures] == [1] * len(futures)

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from treadle._native import ObjectRef
 from treadle._objects.callbacks import Stop, when_ready
-from treadle._objects.futures import resolve
+from treadle._objects.futures import resolve, settle_when_ready
 from treadle.exceptions import RaySystemError, RayTaskError
 
 T = TypeVar("T")
@@ -48,7 +48,8 @@ _inboxes: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _LoopInbox] = wea
 
 def value(ref: ObjectRef[T]) -> asyncio.Future[T]:
     future, inbox = _new_future()
-    _stop_when_done(future, resolve(ref, now=partial(_settle, future), later=partial(inbox.post, future)))
+    later = partial(settle_when_ready, ref, partial(inbox.post, future))
+    _stop_when_done(future, resolve(ref, now=partial(_settle, future), later=later))
     return future
 
 

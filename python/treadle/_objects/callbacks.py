@@ -17,7 +17,6 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from functools import partial
 from typing import Any, TypeVar
 
 from treadle import _native
@@ -45,15 +44,16 @@ _THREAD_NAME = "treadle-futures"
 class _ElasticThreadPool:
     """A pool of threads that grows only while its queue makes no progress, and shrinks when it is idle."""
 
-    def __init__(self) -> None:
-        self._queue: queue.SimpleQueue[Callable[[], object]] = queue.SimpleQueue()
+    def __init__(self, handle: Callable[[int], object]) -> None:
+        self._handle = handle
+        self._queue: queue.SimpleQueue[int] = queue.SimpleQueue()
         self._threads: set[threading.Thread] = set()
         self._last_progress = 0.0
 
-    def add(self, work: Callable[[], object]) -> None:
+    def add(self, token: int) -> None:
         if self._queue.empty():
             self._last_progress = time.monotonic()
-        self._queue.put(work)
+        self._queue.put(token)
 
     def grow_if_stuck(self) -> bool:
         """Starts more threads if the queue is stuck. If this returns true, call it again within `_STUCK_SECONDS`."""
@@ -73,14 +73,25 @@ class _ElasticThreadPool:
     def _run(self) -> None:
         try:
             while True:
-                work = self._queue.get(timeout=_IDLE_SECONDS)
+                token = self._queue.get(timeout=_IDLE_SECONDS)
                 self._last_progress = time.monotonic()
-                work()
-                del work  # An idle thread must not keep the callback's ref and value alive.
+                self._handle(token)
         except queue.Empty:
             pass
         finally:
             self._threads.remove(threading.current_thread())
+
+
+class _Watch:
+    """Withdraws a callback when it is called. There may be millions, and a `partial` would be four objects."""
+
+    __slots__ = ("_dispatcher", "_token")
+
+    def __init__(self, dispatcher: _Dispatcher, token: int) -> None:
+        self._dispatcher, self._token = dispatcher, token
+
+    def __call__(self) -> None:
+        self._dispatcher.stop(self._token)
 
 
 class _Dispatcher:
@@ -91,7 +102,8 @@ class _Dispatcher:
         self._tokens = itertools.count()
         self._waiting: dict[int, tuple[ObjectRef[Any], Callback]] = {}
         self._ready: deque[int] = deque()
-        self._pool = _ElasticThreadPool()
+        self._pool = _ElasticThreadPool(self._call)
+        self._ended: RaySystemError | None = None
         self._unstarted = [self._dispatch] * 2
 
     def watch(self, ref: ObjectRef[Any], callback: Callback) -> Stop:
@@ -103,9 +115,9 @@ class _Dispatcher:
         except Exception:
             self._waiting.pop(token, None)
             raise
-        return partial(self._stop, token)
+        return _Watch(self, token)
 
-    def _stop(self, token: int) -> None:
+    def stop(self, token: int) -> None:
         if waiting := self._waiting.pop(token, None):
             self._completions.unwatch(waiting[0], token)
 
@@ -122,8 +134,9 @@ class _Dispatcher:
             while True:
                 self._dispatch_batch()
         except RaySystemError as session_ended:
+            self._ended = session_ended
             for token in list(self._waiting):
-                self._pool.add(partial(self._call, token, session_ended))
+                self._pool.add(token)
         while self._pool.grow_if_stuck():
             time.sleep(_STUCK_SECONDS)
 
@@ -132,13 +145,13 @@ class _Dispatcher:
             timeout = _STUCK_SECONDS if self._pool.grow_if_stuck() else _TAKE_OVER_SECONDS
             self._ready.extend(self._completions.take(_BATCH, timeout))
             for token in _drain(self._ready.popleft):
-                self._pool.add(partial(self._call, token, None))
+                self._pool.add(token)
         except MemoryError:
             time.sleep(_STUCK_SECONDS)
 
-    def _call(self, token: int, error: Exception | None) -> None:
+    def _call(self, token: int) -> None:
         if waiting := self._waiting.pop(token, None):
-            waiting[1](error)
+            waiting[1](self._ended)
 
     def _end_session(self) -> None:
         _by_process.pop(os.getpid(), None)

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from treadle import _native
 from treadle._native import ObjectRef
 from treadle._objects import callbacks
+from treadle._objects.latch import Latch
 from treadle.exceptions import GetTimeoutError
 
 T = TypeVar("T")
@@ -26,16 +27,21 @@ class Future(concurrent.futures.Future[T]):
 
     def __init__(self) -> None:
         super().__init__()
-        self._is_cancel_announced = threading.Lock()
+        self._condition = Latch()  # type: ignore[assignment]
+        self._is_cancel_announced = False
         self._ref: ObjectRef[Any] | None = None
         self._stop_watching: callbacks.Stop = _do_nothing
 
     def follow(self, ref: ObjectRef[Any]) -> None:
         """Has the future settled with the ref's value."""
         self._ref = ref
-        self._stop_watching = resolve(ref, now=self.settle, later=self.settle)
+        self._stop_watching = resolve(ref, now=self.settle, later=self._on_ready)
         if self.done():
             self._let_go()
+
+    def _on_ready(self, ended: Exception | None) -> None:
+        if (ref := self._ref) is not None:
+            settle_when_ready(ref, self.settle, ended)
 
     def add_done_callback(self, fn: Callable[[concurrent.futures.Future[T]], object]) -> None:
         """What the callback submits is a child of the task that has added it, whichever task started its thread."""
@@ -50,7 +56,9 @@ class Future(concurrent.futures.Future[T]):
     def cancel(self) -> bool:
         if not super().cancel():
             return False
-        if self._is_cancel_announced.acquire(blocking=False):
+        with self._condition:
+            was_announced, self._is_cancel_announced = self._is_cancel_announced, True
+        if not was_announced:
             self.set_running_or_notify_cancel()  # `cancel` alone would not wake `concurrent.futures.wait`.
         self._let_go()
         return True
@@ -99,11 +107,16 @@ def future(ref: ObjectRef[T]) -> concurrent.futures.Future[T]:
     return result
 
 
-def resolve(ref: ObjectRef[Any], now: Settle, later: Settle) -> callbacks.Stop:
+def resolve(ref: ObjectRef[Any], now: Settle, later: callbacks.Callback) -> callbacks.Stop:
     """Calls `now` before returning if the value is available at once. Otherwise calls `later`, on another thread."""
     if _native.is_ready(ref) and _settle_if_read(ref, 0, now):
         return _do_nothing
-    return callbacks.when_ready(ref, lambda ended: later(None, ended) if ended else later(*_read(ref, timeout=None)))
+    return callbacks.when_ready(ref, later)
+
+
+def settle_when_ready(ref: ObjectRef[Any], settle: Settle, ended: Exception | None) -> None:
+    """The callback for `callbacks.when_ready`, once it has its first two arguments."""
+    settle(*((None, ended) if ended else _read(ref, timeout=None)))
 
 
 def _do_nothing() -> None:
