@@ -174,7 +174,8 @@ def init(
                     is_submitted="TREADLE_SUBMISSION" in os.environ, submitted_folder=submitted_folder
                 )
                 key_path = None if key_file is None else os.fspath(key_file)
-                _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup, priority)
+                weight = None if priority is None else str(priority)
+                _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup, weight)
                 _begin_job(setup, packed)
             elif not ignore_reinit_error:
                 raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
@@ -258,7 +259,7 @@ def _connect(
         _start_embedded_node(size, setup, priority)
 
 
-def _join_local_cluster(key_file: str | None, setup: bytes, priority: float | None) -> bool:
+def _join_local_cluster(key_file: str | None, setup: bytes, priority: str | None) -> bool:
     try:
         _native.connect_driver("auto", key_file, setup, priority)
     except ClusterUnreachableError:
@@ -268,7 +269,7 @@ def _join_local_cluster(key_file: str | None, setup: bytes, priority: float | No
     return True
 
 
-def _start_embedded_node(size: dict[str, Any], setup: JobSetup, priority: float | None) -> None:
+def _start_embedded_node(size: dict[str, Any], setup: JobSetup, priority: str | None) -> None:
     """Starts a node and connects to it. The node and its files go away at `shutdown`, or when this process ends."""
     from treadle import _daemon
 

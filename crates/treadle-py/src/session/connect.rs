@@ -75,7 +75,7 @@ pub fn connect_driver(
     address: &str,
     key_file: Option<PathBuf>,
     setup: Vec<u8>,
-    priority: Option<f64>,
+    priority: Option<String>,
 ) -> PyResult<()> {
     let origin = job_origin::of_this_process(py, priority)?;
     let dial =

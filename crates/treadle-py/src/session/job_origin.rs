@@ -10,7 +10,7 @@ use treadle_core::protocol::job::JobOrigin;
 use treadle_core::protocol::share::Priority;
 use treadle_net::{host_name, unix_seconds};
 
-pub fn of_this_process(py: Python<'_>, priority: Option<f64>) -> PyResult<JobOrigin> {
+pub fn of_this_process(py: Python<'_>, priority: Option<String>) -> PyResult<JobOrigin> {
     let name = variable("TREADLE_JOB_NAME").or_else(|| script(py));
     let login = || py.import("getpass").and_then(|getpass| getpass.call_method0("getuser")?.extract()).ok();
     let user = variable("TREADLE_USER").or_else(login);
@@ -27,9 +27,9 @@ pub fn of_this_process(py: Python<'_>, priority: Option<f64>) -> PyResult<JobOri
     })
 }
 
-fn checked_priority(given: Option<f64>) -> PyResult<Priority> {
+fn checked_priority(given: Option<String>) -> PyResult<Priority> {
     let (source, text) = match (given, variable("TREADLE_PRIORITY")) {
-        (Some(number), _) => ("init()", number.to_string()),
+        (Some(text), _) => ("init()", text),
         (None, Some(text)) => ("TREADLE_PRIORITY", text),
         (None, None) => return Ok(Priority::default()),
     };

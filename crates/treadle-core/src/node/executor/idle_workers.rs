@@ -1,16 +1,14 @@
 //! The workers that could take a task now, by job, and the rule for how many of them the node keeps.
 //!
-//! The node has room for one idle worker for each of the jobs that ran most recently, so that each of those jobs' next
-//! task starts at once. It has room for one more idle worker for each CPU, which all the jobs share.
+//! The node has room for one idle worker for each job, so that the job's next task starts at once, and for one more for each
+//! CPU, which all the jobs share. Only memory limits the number of jobs. Jobs take turns, so any other limit would retire
+//! the very worker that is needed next.
 
 use std::cmp::Reverse;
 
 use crate::Map;
 use crate::protocol::ids::{JobId, OwnerId};
 use crate::protocol::time::Time;
-
-/// This many jobs may each keep an idle worker, or one job for each CPU if that is more.
-const JOBS_WITH_IDLE_WORKER: usize = 64;
 
 /// For each job that has not ended, its idle workers and since when each has been idle. The most recently used is last.
 #[derive(Debug, Default)]
@@ -48,16 +46,10 @@ impl IdleWorkers {
 
     /// Returns the idle workers for which a node with this many CPUs has no room.
     pub fn surplus(&self, cpus: usize) -> Vec<(OwnerId, Time)> {
-        let (mut latest, mut spare) = (Vec::new(), Vec::new());
-        for (last, others) in self.0.values().filter_map(|workers| workers.split_last()) {
-            latest.push(*last);
-            spare.extend(others);
-        }
-        let beyond = |mut workers: Vec<(OwnerId, Time)>, room: usize| {
-            workers.sort_by_key(|&(_, idle_since)| Reverse(idle_since));
-            workers.split_off(room.min(workers.len()))
-        };
-        [beyond(latest, JOBS_WITH_IDLE_WORKER.max(cpus)), beyond(spare, cpus)].concat()
+        let spares = self.0.values().filter_map(|workers| workers.split_last()).flat_map(|(_, others)| others);
+        let mut spares: Vec<_> = spares.copied().collect();
+        spares.sort_by_key(|&(_, idle_since)| Reverse(idle_since));
+        spares.split_off(cpus.min(spares.len()))
     }
 }
 
@@ -76,5 +68,16 @@ mod tests {
         }
         assert_eq!(idle.surplus(2), [(worker(1), Time(1)), (worker(0), Time(0))]);
         assert_eq!(idle.surplus(4), []);
+    }
+
+    #[test]
+    fn any_number_of_jobs_keep_a_worker() {
+        let mut idle = IdleWorkers::default();
+        for nth in 0..200 {
+            let job = JobId { driver: OwnerId::driver(node(0), nth) };
+            idle.add_job(job);
+            idle.push(Time(nth.into()), job, OwnerId::worker(node(0), nth));
+        }
+        assert_eq!(idle.surplus(2), []);
     }
 }

@@ -65,11 +65,14 @@ pub(super) struct Task {
     /// or cleared.
     pub must_run_alone: bool,
     /// Orders the tasks that have been sent to one worker.
-    sent_order: u64,
+    pub sent_order: u64,
     /// When the task was last sent to a worker, by the clock that includes pauses.
     pub sent_at: Time,
     /// When that worker said that it had started the task, by the same clock. It says so only of some calls.
     pub started_at: Option<Time>,
+    /// How long the task has waited in `get` or `wait`, not counting a wait that began at `blocked_at` and has not ended.
+    pub blocked_for: Duration,
+    blocked_at: Option<Time>,
     /// How much of the prefetch budget the task holds until it ends.
     prefetch_bytes: u64,
 }
@@ -140,6 +143,8 @@ impl Task {
             sent_order: 0,
             sent_at: Time::default(),
             started_at: None,
+            blocked_for: Duration::ZERO,
+            blocked_at: None,
             prefetch_bytes: 0,
         }
     }
@@ -263,6 +268,13 @@ impl TaskTable {
         let (sources, input_indices, prefetch_bytes) =
             (list.sources.clone(), input_indices.clone(), task.prefetch_bytes);
         InputRequest { attempt_id, input_list: list.id, sources, input_indices, recipient, prefetch_bytes }
+    }
+
+    pub fn set_blocked(&mut self, now: Time, attempt_id: AttemptId, is_blocked: bool) {
+        let task = self.known(attempt_id);
+        if let Some(since) = mem::replace(&mut task.blocked_at, is_blocked.then_some(now)) {
+            task.blocked_for += now - since;
+        }
     }
 
     pub fn note_streamed(&mut self, attempt_id: AttemptId, worker: OwnerId) {

@@ -226,6 +226,9 @@ impl Executor {
             ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::TaskBlocked(attempt_id));
             self.scheduler.on_task_blocked(ctx, attempt_id, &self.tasks[attempt_id]);
         }
+        if let Some(&running) = worker.sent.iter().min_by_key(|&&it| self.tasks[it].sent_order) {
+            self.tasks.set_blocked(ctx.now(), running, is_blocked);
+        }
         self.scheduler.set_cpus_lent(id, !worker.is_active());
     }
 

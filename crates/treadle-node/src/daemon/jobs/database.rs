@@ -272,6 +272,13 @@ mod tests {
         record.into()
     }
 
+    #[test]
+    fn a_record_that_was_saved_without_a_priority_is_read_whole() {
+        let mut saved = serde_json::to_value(&*record(1, 10)).unwrap();
+        assert!(saved["origin"].as_object_mut().unwrap().remove("priority").is_some());
+        assert_eq!(serde_json::from_value::<JobRecord>(saved).unwrap(), *record(1, 10));
+    }
+
     fn open(folder: &Path) -> (Database, Vec<Arc<JobRecord>>) {
         match step(folder, None, &[record(0, 0)]).unwrap() {
             Step::Opened(database, found) => (database, found),

@@ -86,12 +86,14 @@ impl ExtraSlots {
         // While regular slots change hands more often than the task would take to run, the task waits for its turn at a
         // regular slot.
         let after_last_grant = |estimate| after_delay.max(self.regular_slot_granted_at + estimate);
-        (self.is_fair(request) && self.has_room_for(request, overcommitted_cpus)).then(|| match request.length {
-            // The task would be over before the delay is, so nothing is gained by making it wait.
-            ExpectedRunTime::VeryShort if request.has_idle_worker => request.arrived_at,
-            ExpectedRunTime::Estimated(estimate) if request.length.may_be_long() => after_last_grant(estimate),
-            ExpectedRunTime::Estimated(estimate) => after_last_grant(estimate).min(request.arrived_at + LONG_TASK),
-            ExpectedRunTime::VeryShort | ExpectedRunTime::Unknown | ExpectedRunTime::Unlimited => after_delay,
+        (self.is_fair(request) && self.has_room_for(request.template, request.length, overcommitted_cpus)).then(|| {
+            match request.length {
+                // The task would be over before the delay is, so nothing is gained by making it wait.
+                ExpectedRunTime::VeryShort if request.has_idle_worker => request.arrived_at,
+                ExpectedRunTime::Estimated(estimate) if request.length.may_be_long() => after_last_grant(estimate),
+                ExpectedRunTime::Estimated(estimate) => after_last_grant(estimate).min(request.arrived_at + LONG_TASK),
+                ExpectedRunTime::VeryShort | ExpectedRunTime::Unknown | ExpectedRunTime::Unlimited => after_delay,
+            }
         })
     }
 
@@ -102,15 +104,13 @@ impl ExtraSlots {
         }
     }
 
-    fn has_room_for(&self, request: &ExtraSlotRequest, overcommitted_cpus: usize) -> bool {
+    pub fn has_room_for(&self, template: &Template, length: ExpectedRunTime, overcommitted_cpus: usize) -> bool {
         let count =
             |is_counted: fn(ExpectedRunTime) -> bool| self.occupants.iter().filter(|it| is_counted(it.length)).count();
-        match (self.limit - self.occupants.len(), request.length) {
+        match (self.limit - self.occupants.len(), length) {
             (0, _) => false,
             // Jobs that run the same script give the same function different ids, so names are compared.
-            (1, ExpectedRunTime::VeryShort) => {
-                self.occupants.iter().all(|it| it.template.name != request.template.name)
-            }
+            (1, ExpectedRunTime::VeryShort) => self.occupants.iter().all(|it| it.template.name != template.name),
             (1, _) => false,
             // An actor's slot never comes free, so actors leave room for tasks.
             (_, ExpectedRunTime::Unlimited)

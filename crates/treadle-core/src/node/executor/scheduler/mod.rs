@@ -55,6 +55,9 @@ const UNCOMMITTED_BYTES_PER_CPU: u64 = 64 << 20;
 /// Brief tasks are sent to a worker in batches of about this much work, and of at most this many tasks.
 const DISPATCH_BATCH_TIME: Duration = Duration::from_millis(1);
 const DISPATCH_BATCH_TASKS: usize = 128;
+/// While jobs take turns no task is sent ahead, so a worker waits for the node after each batch. Longer batches keep that
+/// from costing a job of short tasks much of its share.
+const DISPATCH_BATCH_TIME_IN_TURNS: Duration = Duration::from_millis(4);
 
 #[derive(Debug)]
 pub(super) struct Scheduler {
@@ -206,12 +209,7 @@ impl Scheduler {
     }
 
     pub fn note_run_time(&mut self, task: &Task, took: Duration) {
-        if task.batch.estimate.is_none() {
-            self.jobs
-                .get_mut(&task.job)
-                .into_iter()
-                .for_each(|job| job.note_first_run(task.batch.template.function, took));
-        }
+        self.jobs.get_mut(&task.job).into_iter().for_each(|job| job.note_run_time(task, took));
     }
 
     pub fn count_uncommitted(&mut self, job: JobId, change: i64) {
@@ -328,7 +326,17 @@ impl Scheduler {
             return Some(Obstacle::Commits);
         }
         // The job's extra slots count too, so a free regular slot does not show that the job is within the node's CPUs.
-        if task.resources().cpu > 0 && job.cpu_used() + task.resources().cpu > ctx.member().resources.cpu {
+        let is_full = task.resources().cpu > 0 && job.cpu_used() + task.resources().cpu > ctx.member().resources.cpu;
+        let fits = self.slots.fits(task.resources());
+        let may_have_extra_slot = || {
+            self.extra_slots.has_room_for(
+                &task.batch.template,
+                job.expected_run_time(&task.batch),
+                self.slots.overcommitted_cpus(),
+            )
+        };
+        // On a crowded node this is the answer for nearly every job in every round, so it comes before the dearer checks.
+        if is_full || !(fits || may_have_extra_slot()) {
             return Some(Obstacle::Slot(None));
         }
         if self.solo_retries.holds_back(tasks, workers, attempt_id, task.job)
@@ -343,7 +351,7 @@ impl Scheduler {
                 return Some(Obstacle::Worker(due));
             }
         }
-        if self.slots.fits(task.resources()) {
+        if fits {
             let is_reserved = reservations.resources.as_ref().is_some_and(|it| it.holds_back(turn, task));
             return is_reserved.then_some(Obstacle::Slot(None));
         }
@@ -447,10 +455,11 @@ impl Scheduler {
         let task = &tasks[first];
         let job = self.jobs.get_mut(&task.job).expect("a job with a queued task has not ended");
         let mut batch = vec![first];
-        if task.batch.is_brief() && task.may_share_a_worker() {
+        let takes_turns = self.shares.in_turn().any(|(other, _)| other != task.job);
+        if (takes_turns || task.batch.is_brief()) && task.may_share_a_worker() {
+            let time = if takes_turns { DISPATCH_BATCH_TIME_IN_TURNS } else { DISPATCH_BATCH_TIME };
             let queue = job.queue(task.resources()).expect("the task is queued");
-            let by_time =
-                DISPATCH_BATCH_TIME.div_duration_f32(task.batch.estimate.unwrap_or(DISPATCH_BATCH_TIME)) as usize;
+            let by_time = time.div_duration_f32(task.batch.estimate.unwrap_or(time)) as usize;
             // The batch leaves some of the queue for the other slots that are free.
             let fair_share = queue.len().div_ceil(self.slots.cpu_room(task.resources()).clamp(1, 4) as usize);
             let more = by_time.min(fair_share).min(DISPATCH_BATCH_TASKS).saturating_sub(1);
@@ -480,7 +489,7 @@ impl Scheduler {
         self.shares.note_grant(task.job, !is_extra && task.resources().cpu > 0);
         if is_extra {
             let length = job.expected_run_time(&task.batch);
-            let estimate = job.estimate(&task.batch).unwrap_or_default();
+            let estimate = job.estimate(&task.batch).unwrap_or_default().saturating_mul(batch.len() as u32);
             self.shares.note_extra_slot(task.job, length, estimate);
             self.extra_slots.take(now, worker, task.job, task.batch.template.clone(), length);
         } else if task.resources().cpu > 0 {

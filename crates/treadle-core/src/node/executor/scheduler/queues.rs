@@ -15,7 +15,7 @@ use crate::protocol::resources::Resources;
 use crate::protocol::task::{Constraint, Kind};
 
 /// The run times of at most this many functions are remembered for one job.
-const MOST_FIRST_RUNS: usize = 256;
+const MOST_RUN_TIMES: usize = 256;
 /// One decision looks at no more than twice this many of a job's queues, however many kinds of task the job has.
 const HEADS_AT_ONCE: usize = 64;
 
@@ -35,9 +35,9 @@ pub(super) struct JobQueues {
     /// The size of the job's results that are being committed.
     uncommitted_bytes: u64,
     is_driver_silent: bool,
-    /// How long the functions took here for which their owners had no estimate. Tasks that were sent before the first
-    /// of those results reached the owner carry no estimate either.
-    first_runs: Map<FunctionId, Duration>,
+    /// How long each function last used its CPUs here, if its owner's estimate does not tell. Tasks that were sent before the
+    /// first result reached the owner carry no estimate, and an estimate includes the time that a task spent blocked.
+    run_times: Map<FunctionId, Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -73,15 +73,21 @@ impl JobQueues {
         mem::replace(&mut self.is_driver_silent, is_silent) != is_silent
     }
 
-    pub fn note_first_run(&mut self, function: FunctionId, took: Duration) {
-        if self.first_runs.len() >= MOST_FIRST_RUNS {
-            self.first_runs.clear();
+    pub fn note_run_time(&mut self, task: &Task, took: Duration) {
+        let function = task.batch.template.function;
+        if task.batch.estimate.is_some() && task.blocked_for.is_zero() {
+            self.run_times.remove(&function);
+            return;
         }
-        self.first_runs.insert(function, took);
+        if self.run_times.len() >= MOST_RUN_TIMES {
+            self.run_times.clear();
+        }
+        self.run_times.insert(function, took.saturating_sub(task.blocked_for));
     }
 
+    /// How long such a task is expected to use its CPUs.
     pub fn estimate(&self, batch: &Batch) -> Option<Duration> {
-        batch.estimate.or_else(|| self.first_runs.get(&batch.template.function).copied())
+        self.run_times.get(&batch.template.function).copied().or(batch.estimate)
     }
 
     pub fn expected_run_time(&self, batch: &Batch) -> ExpectedRunTime {

@@ -125,3 +125,23 @@ fn a_task_that_needs_the_whole_node_is_not_starved_by_other_users() {
     let share = machine.run(20_000);
     assert!(share > 0.1, "{share}");
 }
+
+#[test]
+fn a_function_that_mostly_waits_for_its_children_counts_as_short() {
+    let (mut fixture, second) = (Fixture::new(), Duration::from_secs(1));
+    fixture.submit(needing_cpus(1), 0..1);
+    fixture.poll();
+    let worker = fixture.worker_of(0);
+    fixture.executor.on_worker_blocked(&mut fixture.ctx, worker, true);
+    wait(&mut fixture.ctx, second);
+    fixture.executor.on_worker_blocked(&mut fixture.ctx, worker, false);
+    let report = AttemptReport { took: Some(second + STEP), ..AttemptReport::new(attempt(0), succeeded(1)) };
+    fixture.executor.on_worker_report(&mut fixture.ctx, fixture.cluster.peers(), worker, report);
+
+    fixture.define_job(driver_of(0));
+    fixture.submit_as(driver_of(0), needing_cpus(1), 10..12, 0);
+    assert_eq!(fixture.poll(), [10, 11]);
+    fixture.submit(Batch { estimate: Some(second + STEP), ..needing_cpus(1) }, 1..2);
+    wait(&mut fixture.ctx, 10 * STEP);
+    assert_eq!(fixture.poll(), [1]);
+}
