@@ -103,7 +103,7 @@ def main() -> None:
     parser.add_argument("--shuffle-task-ms", type=float, default=200)
     parser.add_argument("--task-ms", type=float, default=10, help="of the graph's tasks")
     parser.add_argument("--kib", type=int, default=256, help="of each result in the graph")
-    parser.add_argument("--pause", type=float, default=1, help="the mean seconds between an analyst's graphs")
+    parser.add_argument("--pause", type=float, default=2, help="the mean seconds between an analyst's graphs")
     parser.add_argument("--forms", nargs="+", choices=FORMS, default=FORMS)
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--one-user", action="store_true")
