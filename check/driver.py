@@ -41,7 +41,8 @@ def drive(
     is_idempotent = zlib.crc32(name.encode()) % 2 == 1
     os.environ["TREADLE_IDEMPOTENT"] = str(int(is_idempotent))
     os.environ["TREADLE_JOB_NAME"] = name
-    treadle.init(address=address)
+    os.environ["TREADLE_USER"] = f"user-{zlib.crc32(name.encode()) // 2 % 2}"
+    treadle.init(address=address, priority=[0.5, 1, 2][zlib.crc32(name.encode()) % 3])
     recorder.note("hello", job=name, idempotent=is_idempotent, floods=floods, cpus=client.cpus_by_host(), via=via)
     rows = [[flood]] if floods else [[_targeted_workload(target_host)]] if target_host else _rows(via, basic)
     threads = [

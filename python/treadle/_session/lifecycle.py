@@ -247,7 +247,7 @@ def _checked_size(
 
 
 def _connect(
-    address: str | None, key_file: str | None, size: dict[str, Any], setup: JobSetup, priority: float | None
+    address: str | None, key_file: str | None, size: dict[str, Any], setup: JobSetup, priority: str | None
 ) -> None:
     if address == "local" or (address is None and size):
         _start_embedded_node(size, setup, priority)
