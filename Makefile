@@ -41,8 +41,9 @@ ALONE := flock --close --exclusive .venv
 .PHONY: build test test-quick lint test-rust test-python test-newest-python test-known-issues check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs format clean
 
 build: $(BIN)/treadle
-	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py
+	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py --package treadle-alloc
 	install -CD $(BUILT)/treadle python/treadle/bin/treadle
+	install -C $(BUILT)/libtreadle_alloc.so python/treadle/bin/
 	install -C $(BUILT)/lib_native.so python/treadle/_native.abi3.so
 
 $(BIN)/treadle: pyproject.toml packaging/develop.py

@@ -19,7 +19,7 @@ from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
 ROOT = Path(__file__).parent.parent
 # The files that Cargo makes, and where each goes inside the package.
-DESTINATIONS = {"treadle": "bin/treadle", "lib_native.so": "_native.abi3.so"}
+DESTINATIONS = {"treadle": "bin/treadle", "lib_native.so": "_native.abi3.so", "libtreadle_alloc.so": "bin/libtreadle_alloc.so"}
 
 
 class CargoBuildHook(BuildHookInterface):  # type: ignore[misc]
@@ -45,7 +45,7 @@ def _compile() -> dict[str, Path]:
     """Builds the daemon and the extension, and returns their paths by their destinations."""
     if shutil.which("cargo") is None:
         raise SystemExit("Building Treadle needs Rust, and `cargo` is not on PATH. Install Rust, then try again.")
-    command = ["cargo", "build", "--package=treadle-node", "--package=treadle-py"]
+    command = ["cargo", "build", "--package=treadle-node", "--package=treadle-py", "--package=treadle-alloc"]
     command += [f"--profile={os.environ.get('TREADLE_PROFILE', 'release')}", "--message-format=json-render-diagnostics"]
     reports = subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout.splitlines()
     made = {Path(file).name: Path(file) for report in reports for file in json.loads(report).get("filenames", ())}

@@ -11,7 +11,7 @@ NOTICE_FILES = ("LICENSE", "LICENCE", "COPYING", "COPYRIGHT", "NOTICE")
 
 def shipped_crates() -> list[dict[str, Any]]:
     """Returns the third-party crates that are linked in, as `cargo metadata` describes them."""
-    packages = "--package=treadle-node", "--package=treadle-py"
+    packages = "--package=treadle-node", "--package=treadle-py", "--package=treadle-alloc"
     tree = _cargo("tree", "--edges=normal,no-proc-macro", "--prefix=none", *packages)
     linked = {tuple(line.split()[:2]) for line in tree.splitlines()}
     host = _cargo("--version", "--verbose").partition("host: ")[2].split()[0]

@@ -168,3 +168,23 @@ def test_a_zygote_that_is_still_importing_delays_no_other_worker(shared_cluster,
         assert in_new_worker(lambda: os.getppid()) != importer
         gate.open()
         assert treadle.get(waiting) == 2
+
+
+@pytest.mark.usefixtures("job")
+def test_small_objects_of_cpp_come_from_an_allocator_that_no_subprocess_inherits():
+    def task():
+        import ctypes
+        import subprocess
+
+        process = ctypes.CDLL(None)
+        process._Znwm.restype = process.realloc.restype = ctypes.c_void_p
+        block = ctypes.c_void_p(process._Znwm(8))
+        size = process.malloc_usable_size(block)  # No block of glibc's is this small.
+        ctypes.memmove(block, b"weft", 4)
+        block = ctypes.c_void_p(process.realloc(block, 1 << 20))
+        kept = ctypes.string_at(block, 4)
+        process.free(block)
+        child = subprocess.check_output("env; cat /proc/self/maps", shell=True, text=True)
+        return len(pa.array([1])), size, kept, "libtreadle_alloc" in child
+
+    assert in_new_worker(task) == (1, 8, b"weft", False)

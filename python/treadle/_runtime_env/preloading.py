@@ -27,6 +27,7 @@ from treadle._runtime_env.job_setup import JobSetup, split_at_standard_library
 # The node passes a request to its zygote in this environment variable, which the kernel limits to 128 KiB.
 _VARIABLE = "TREADLE_PRELOAD"
 _LONGEST_REQUEST = 32 << 10
+_ALLOCATOR = "/libtreadle_alloc.so"
 _LIBRARIES = ("pyarrow", "pandas")
 # Either library brings in all of these: pyarrow imports pandas as soon as it is asked to make an array.
 _MODULES = ("numpy", "numpy.random", "pyarrow", "pyarrow.compute", "pandas")
@@ -127,6 +128,8 @@ def preload() -> Preloaded | None:
     encoded = os.environ.pop(_VARIABLE, "")
     if not encoded:
         return None
+    if os.environ.get("LD_PRELOAD", "").endswith(_ALLOCATOR):
+        del os.environ["LD_PRELOAD"]  # It is for this process and its forks, and not for the programs that tasks run.
     variables, module_path, earlier_modules = dict(os.environ), list(sys.path), set(sys.modules)
     setup, began_ns = JobSetup.decode(encoded.encode()), time.time_ns()
     site_folders = package_versions.site_folders([*setup.module_path, *module_path])

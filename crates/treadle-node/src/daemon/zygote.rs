@@ -167,6 +167,9 @@ impl Supervisor {
         command.args(["-P", "-m", "treadle._worker.zygote"]).args([&self.config.socket, &self.config.key_file]);
         command.arg(self.node.to_string()).envs(self.config.environment.clone()).stdin(Stdio::piped());
         command.env(PRELOAD_VARIABLE, OsStr::from_bytes(&self.preload));
+        if !self.preload.is_empty() && command.as_std().get_envs().all(|(name, _)| name != "LD_PRELOAD") {
+            command.envs(allocator().map(|library| ("LD_PRELOAD", library)));
+        }
         command.env(HASH_SEED_VARIABLE, hash_seed().to_string());
         let hand_over = move || {
             mark.apply();
@@ -239,6 +242,14 @@ pub fn says_killed(reason: &str) -> bool {
         .strip_prefix("process ")
         .and_then(|rest| rest.split_once(' '))
         .is_some_and(|(_, how)| how.starts_with("was ended by signal 9 "))
+}
+
+/// The library of `treadle-alloc`, for a zygote that imports pyarrow. An operator's own `LD_PRELOAD`, even an empty one, takes
+/// its place. The loader would split a path at a space or a colon, and substitute for a dollar.
+fn allocator() -> Option<std::path::PathBuf> {
+    let library = std::env::current_exe().ok()?.with_file_name("libtreadle_alloc.so");
+    let is_one_word = !library.as_os_str().as_bytes().iter().any(|byte| b" :$".contains(byte));
+    (std::env::var_os("LD_PRELOAD").is_none() && is_one_word && library.is_file()).then_some(library)
 }
 
 /// Asks Python for its version with `-V`, which does not start the interpreter. If Python cannot answer, the error is

@@ -33,7 +33,19 @@ pub(super) fn is_pandas(value: &Bound<'_, PyAny>) -> bool {
 pub(super) fn split<'py>(frames: &[Bound<'py, PyAny>]) -> PyResult<Vec<Option<Bound<'py, PyTuple>>>> {
     static SPLIT: Cached<Py<PyAny>> = Cached::new();
     let split = SPLIT.import(frames[0].py(), "treadle._serialization.pandas_frames", "split_all")?;
-    interpreter::call(split, (frames,), None)?.extract()
+    without_collection(split.py(), || interpreter::call(split, (frames,), None))?.extract()
+}
+
+/// Pauses Python's collector. A frame is dozens of containers, and each few hundred new ones would start a collection.
+fn without_collection<T>(_attached: Python<'_>, work: impl FnOnce() -> T) -> T {
+    // SAFETY: this thread is attached to the interpreter.
+    let was_enabled = unsafe { pyo3::ffi::PyGC_Disable() } != 0;
+    let result = work();
+    if was_enabled {
+        // SAFETY: it still is.
+        unsafe { pyo3::ffi::PyGC_Enable() };
+    }
+    result
 }
 
 /// Builds a frame's body from its encoded items.
@@ -96,7 +108,7 @@ pub(super) fn decode_leading<'a, 'py>(
     }
     let items = by_position.iter().map(|alike| decode_items(py, session, alike)).collect::<PyResult<Vec<_>>>()?;
     let assemble = ASSEMBLE.import(py, "treadle._serialization.pandas_frames", "assemble_all")?;
-    interpreter::call(assemble, (schema, items), None)?.extract()
+    without_collection(py, || interpreter::call(assemble, (schema, items), None))?.extract()
 }
 
 fn decode_items<'py>(py: Python<'py>, session: &Session, items: &[(Tag, Bytes)]) -> PyResult<Vec<Bound<'py, PyAny>>> {
