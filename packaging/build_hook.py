@@ -19,7 +19,11 @@ from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
 ROOT = Path(__file__).parent.parent
 # The files that Cargo makes, and where each goes inside the package.
-DESTINATIONS = {"treadle": "bin/treadle", "lib_native.so": "_native.abi3.so", "libtreadle_alloc.so": "bin/libtreadle_alloc.so"}
+DESTINATIONS = {
+    "treadle": "bin/treadle",
+    "lib_native.so": "_native.abi3.so",
+    "libtreadle_alloc.so": "bin/libtreadle_alloc.so",
+}
 
 
 class CargoBuildHook(BuildHookInterface):  # type: ignore[misc]

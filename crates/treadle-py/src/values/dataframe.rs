@@ -12,12 +12,8 @@ use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 use treadle_core::protocol::piece::ALIGNMENT;
 
-use super::decode::VerifiedPiece;
 use super::format::{GROUP_VALUES, Part, Parts, Tag, malformed};
-use super::view::View;
-use super::{array, table};
 use crate::interpreter::{self, Cached};
-use crate::session::Session;
 
 /// No frame joins a run that is this large, since the run's pieces are held until all of its frames have been made.
 const RUN_BYTES: usize = 1 << 20;
@@ -90,38 +86,24 @@ fn items_in(body: &[u8]) -> Option<Vec<(Tag, Range<usize>)>> {
 /// Assembles the first of these frames, and some of the next if they have its schema.
 pub(super) fn decode_leading<'a, 'py>(
     py: Python<'py>,
-    session: &Session,
-    pieces: impl Iterator<Item = &'a VerifiedPiece>,
+    bodies: impl Iterator<Item = &'a [u8]>,
+    private_body: impl Fn(usize) -> PyResult<Bytes>,
+    decode_items: impl Fn(&[(Tag, Bytes)]) -> PyResult<Vec<Bound<'py, PyAny>>>,
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     static ASSEMBLE: Cached<Py<PyAny>> = Cached::new();
     let (mut schema, mut by_position, mut bytes) = (None, Vec::<Vec<_>>::new(), 0);
-    for piece in pieces.take(GROUP_VALUES) {
-        let mut items = items_in(&piece.body).ok_or_else(|| malformed("its frame is cut short"))?;
-        let own_schema = &piece.body[items.remove(0).1];
+    for (position, body) in bodies.take(GROUP_VALUES).enumerate() {
+        let mut items = items_in(body).ok_or_else(|| malformed("its frame is cut short"))?;
+        let own_schema = &body[items.remove(0).1];
         if bytes >= RUN_BYTES || *schema.get_or_insert(own_schema) != own_schema {
             break;
         }
-        let body = piece.private_body(py, 0)?;
+        let body = private_body(position)?;
         bytes += body.len();
         by_position.resize_with(items.len(), Vec::new);
         by_position.iter_mut().zip(items).for_each(|(alike, (tag, span))| alike.push((tag, body.slice(span))));
     }
-    let items = by_position.iter().map(|alike| decode_items(py, session, alike)).collect::<PyResult<Vec<_>>>()?;
+    let items = by_position.iter().map(|alike| decode_items(alike)).collect::<PyResult<Vec<_>>>()?;
     let assemble = ASSEMBLE.import(py, "treadle._serialization.pandas_frames", "assemble_all")?;
     without_collection(py, || interpreter::call(assemble, (schema, items), None))?.extract()
-}
-
-fn decode_items<'py>(py: Python<'py>, session: &Session, items: &[(Tag, Bytes)]) -> PyResult<Vec<Bound<'py, PyAny>>> {
-    let mut values = Vec::with_capacity(items.len());
-    while let rest @ [(tag, body), ..] = &items[values.len()..] {
-        match tag {
-            Tag::Array => values.push(array::decode(py, body, View::writable)?),
-            Tag::PackedTable => {
-                let bodies = rest.iter().take_while(|(each, _)| each == tag).map(|(_, body)| &body[..]);
-                values.extend(table::decode_leading(py, bodies)?);
-            }
-            _ => values.push(VerifiedPiece::inside_another(py, *tag, body.clone()).decode(py, session)?),
-        }
-    }
-    Ok(values)
 }

@@ -95,7 +95,7 @@ impl VerifiedPiece {
             Tag::Array => array::decode(py, &self.private_body(py, 0)?, View::private)?,
             Tag::Table => table::decode(py, self.private_body(py, 0)?)?,
             Tag::PackedTable => table::decode_packed(py, &self.body)?,
-            Tag::Frame => dataframe::decode_leading(py, session, std::iter::once(self))?.remove(0),
+            Tag::Frame => leading_frames(py, session, std::slice::from_ref(self))?.remove(0),
             Tag::Refs => {
                 let (Envelope { refs, hints, .. }, _) = self.envelope()?;
                 session.acquire(&refs, hints)?;
@@ -165,12 +165,42 @@ pub fn leading_run<'py>(
     session: &Session,
     pieces: &[VerifiedPiece],
 ) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
-    let with_tag = |tag| pieces.iter().take_while(move |piece| piece.tag == tag);
     match pieces.first().map(|first| first.tag) {
-        Some(tag @ Tag::PackedTable) => table::decode_leading(py, with_tag(tag).map(|it| &it.body[..])).map(Some),
-        Some(tag @ Tag::Frame) => dataframe::decode_leading(py, session, with_tag(tag)).map(Some),
+        Some(tag @ Tag::PackedTable) => table::decode_leading(py, leading_bodies(pieces, tag)).map(Some),
+        Some(Tag::Frame) => leading_frames(py, session, pieces).map(Some),
         _ => Ok(None),
     }
+}
+
+fn leading_bodies(pieces: &[VerifiedPiece], tag: Tag) -> impl Iterator<Item = &[u8]> + Clone {
+    pieces.iter().take_while(move |piece| piece.tag == tag).map(|piece| &piece.body[..])
+}
+
+fn leading_frames<'py>(
+    py: Python<'py>,
+    session: &Session,
+    pieces: &[VerifiedPiece],
+) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let private_body = |position: usize| pieces[position].private_body(py, 0);
+    dataframe::decode_leading(py, leading_bodies(pieces, Tag::Frame), private_body, |items| {
+        decode_items(py, session, items)
+    })
+}
+
+/// Decodes the same item of each of several frames.
+fn decode_items<'py>(py: Python<'py>, session: &Session, items: &[(Tag, Bytes)]) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let mut values = Vec::with_capacity(items.len());
+    while let rest @ [(tag, body), ..] = &items[values.len()..] {
+        match tag {
+            Tag::Array => values.push(array::decode(py, body, View::writable)?),
+            Tag::PackedTable => {
+                let bodies = rest.iter().take_while(|(each, _)| each == tag).map(|(_, body)| &body[..]);
+                values.extend(table::decode_leading(py, bodies)?);
+            }
+            _ => values.push(VerifiedPiece::inside_another(py, *tag, body.clone()).decode(py, session)?),
+        }
+    }
+    Ok(values)
 }
 
 /// Computes [`Header::of`], on several threads if the body is long.

@@ -11,7 +11,7 @@ use treadle_core::protocol::ids::{RecordId, Span};
 use treadle_core::protocol::piece::ALIGNMENT;
 use treadle_core::protocol::wire;
 
-use super::format::{Envelope, GROUP_VALUES, Part, Parts, Tag};
+use super::format::{Envelope, GROUP_VALUES, Part, Parts, Tag, Tagged};
 use super::table::{self, LastSchema};
 use super::{array, dataframe};
 use crate::hooks;
@@ -121,7 +121,10 @@ impl Encoded {
             return split.map(|(frame, items)| Self::of_frame(frame, items, None, cache)).collect();
         }
         let mut encoded = table::encode_together(group, &mut cache.last_schema)?.unwrap_or_default().into_iter();
-        group.iter().map(|value| encoded.next().flatten().map_or_else(|| Self::new(value, None, cache), Ok)).collect()
+        group
+            .iter()
+            .map(|value| encoded.next().flatten().map(Self::tagged).map_or_else(|| Self::new(value, None, cache), Ok))
+            .collect()
     }
 
     /// Encodes a function or a class. Any arrays that it has captured are copied into the pickle, so that each worker
@@ -155,9 +158,9 @@ impl Encoded {
             return Self::general(value, hints_from, cache);
         }
         if let Some(parts) = array::encode(value) {
-            Ok(Self::of_parts(Tag::Array, parts.into_iter().collect()))
+            Ok(Self::tagged((Tag::Array, parts.into_iter().collect())))
         } else if let Some(table) = table::encode(value, &mut cache.last_schema)? {
-            Ok(table)
+            Ok(Self::tagged(table))
         } else if dataframe::is_pandas(value) {
             Self::of_frame(value, dataframe::split(std::slice::from_ref(value))?.remove(0), hints_from, cache)
         } else {
@@ -182,7 +185,7 @@ impl Encoded {
             }
             body.push(encoded.tag, encoded.body_bytes(), encoded.parts);
         }
-        Ok(Self::of_parts(Tag::Frame, body.finish()))
+        Ok(Self::tagged((Tag::Frame, body.finish())))
     }
 
     /// Encodes the value with cloudpickle, which can take any value.
@@ -199,10 +202,10 @@ impl Encoded {
     }
 
     pub(super) fn simple(tag: Tag, body: Part) -> Self {
-        Self::of_parts(tag, smallvec![body])
+        Self::tagged((tag, smallvec![body]))
     }
 
-    pub(super) fn of_parts(tag: Tag, parts: Parts) -> Self {
+    pub(super) fn tagged((tag, parts): Tagged) -> Self {
         Self { tag, parts, nested: Nested::default() }
     }
 

@@ -83,6 +83,8 @@ pub enum Part {
 }
 
 pub type Parts = SmallVec<[Part; 1]>;
+/// A body that has no refs inside.
+pub type Tagged = (Tag, Parts);
 
 impl Part {
     pub fn as_slice(&self) -> &[u8] {

@@ -45,7 +45,7 @@ impl Partitioned {
         }
         let Some(Exported { schema, batches }) = Exported::of_any_library(value)? else { return Ok(None) };
         let Ok([batch]) = <[_; 1]>::try_from(batches) else { return Ok(None) };
-        Ok(table::cut(&schema, batch, &self.bounds))
+        Ok(table::cut(&schema, batch, &self.bounds).map(|pieces| pieces.into_iter().map(Encoded::tagged).collect()))
     }
 }
 
@@ -60,7 +60,7 @@ pub fn merge<'py>(
     while pieces.peek().is_some() {
         let mut group = Group::default();
         group.fill(&mut pieces);
-        match (table::merge(py, &group.pieces)?, &mut open) {
+        match (table::merge(py, group.pieces.iter().map(|piece| (piece.tag, &piece.body[..])))?, &mut open) {
             (Some(more), Some(open)) if more.schema.stored == open.schema.stored => open.batches.extend(more.batches),
             (more, open) => {
                 tables.extend(std::mem::replace(open, more).map(|ended| ended.into_value(py)).transpose()?);
@@ -89,7 +89,7 @@ impl Group {
     pub fn fill(&mut self, pieces: &mut impl Iterator<Item = VerifiedPiece>) -> bool {
         while self.bytes < GROUP_BYTES {
             let Some(piece) = pieces.next() else { return false };
-            self.bytes += table::decoded_bytes(&piece);
+            self.bytes += table::decoded_bytes(piece.tag, &piece.body);
             self.pieces.push(piece);
         }
         true

@@ -9,16 +9,15 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
+use super::exported::{Exported, schema_of, store};
 use super::ffi::ArrowArray;
 use super::packed::read::{self as packed, Batch};
+use super::read::{self, cut_short};
 use super::schema::{Class, LastSchema, Schema};
-use super::{Exported, cut_short, read, schema_of, store};
 use crate::hooks;
 use crate::interpreter::call;
-use crate::values::decode::VerifiedPiece;
-use crate::values::encode::Encoded;
-use crate::values::format::Tag;
-use crate::values::view::View;
+use crate::values::format::{Tag, Tagged};
+use crate::values::view::{View, make_private};
 
 /// Tables that are read together share at most this much memory, besides their dictionaries. So a program that keeps
 /// one of them keeps no more than this.
@@ -29,7 +28,7 @@ const LEAST_SLICES: usize = 8;
 const MERGED_BYTES: usize = 128 << 20;
 
 /// Encodes the rows between each two bounds as a table of its own. Returns `None` if the batch lacks those rows.
-pub fn cut(schema: &Schema, batch: ArrowArray, bounds: &[usize]) -> Option<Vec<Encoded>> {
+pub fn cut(schema: &Schema, batch: ArrowArray, bounds: &[usize]) -> Option<Vec<Tagged>> {
     if !bounds.is_sorted() || *bounds.last()? > batch.length as usize {
         return None;
     }
@@ -38,7 +37,7 @@ pub fn cut(schema: &Schema, batch: ArrowArray, bounds: &[usize]) -> Option<Vec<E
 }
 
 /// Has the library join values of one class, and cuts the result. Gives `None` for each that must be encoded alone.
-pub fn encode_together(values: &[Bound<'_, PyAny>], last: &mut LastSchema) -> PyResult<Option<Vec<Option<Encoded>>>> {
+pub fn encode_together(values: &[Bound<'_, PyAny>], last: &mut LastSchema) -> PyResult<Option<Vec<Option<Tagged>>>> {
     let (py, first) = (values[0].py(), &values[0]);
     // The other classes are no cheaper to join than to export. Joining would unify dictionaries.
     let Some(class @ (Class::Table | Class::PolarsFrame)) = Class::of(first) else { return Ok(None) };
@@ -93,22 +92,22 @@ impl<'a> Run<'a> {
 }
 
 /// About how much memory a piece's value takes.
-pub fn decoded_bytes(piece: &VerifiedPiece) -> usize {
-    let table = (piece.tag == Tag::PackedTable).then(|| packed::Table::parse(&piece.body)).flatten();
-    table.map_or(0, |table| table.batches.iter().map(|batch| batch.unpacked_bytes).sum()).max(piece.body.len())
+pub fn decoded_bytes(tag: Tag, body: &[u8]) -> usize {
+    let table = (tag == Tag::PackedTable).then(|| packed::Table::parse(body)).flatten();
+    table.map_or(0, |table| table.batches.iter().map(|batch| batch.unpacked_bytes).sum()).max(body.len())
 }
 
 /// Returns the rows of all the pieces, in few batches. Returns `None` unless they are tables of one class and schema.
-pub fn merge(py: Python<'_>, pieces: &[VerifiedPiece]) -> PyResult<Option<Exported>> {
+pub fn merge<'a>(py: Python<'_>, pieces: impl Iterator<Item = (Tag, &'a [u8])>) -> PyResult<Option<Exported>> {
     let (mut merged, mut run) = (None::<Exported>, Run::default());
-    for piece in pieces {
-        let (schema, in_place, packed) = match piece.tag {
+    for (tag, body) in pieces {
+        let (schema, in_place, packed) = match tag {
             Tag::Table => {
-                let parts: Arc<[_]> = Arc::new([View::aligned(piece.private_body(py, 0)?)]);
-                read::table(&parts).map(|table| (table.schema, table.batches, Default::default()))?
+                let parts: Arc<[_]> = Arc::new([View::aligned(make_private(py, body)?)]);
+                read::table(&parts).map(|(schema, batches)| (schema, batches, Default::default()))?
             }
             Tag::PackedTable => {
-                let table = packed::Table::parse(&piece.body).ok_or_else(cut_short)?;
+                let table = packed::Table::parse(body).ok_or_else(cut_short)?;
                 let known = merged.as_ref().map(|it| &it.schema).filter(|known| *known.stored == *table.schema);
                 (known.cloned().map_or_else(|| Schema::parse(table.schema), Ok)?, Vec::new(), table.batches)
             }
@@ -132,6 +131,13 @@ pub fn merge(py: Python<'_>, pieces: &[VerifiedPiece]) -> PyResult<Option<Export
     merged.map(|mut merged| run.flush(&mut merged).map(|()| merged)).transpose()
 }
 
+pub fn decode_packed<'py>(py: Python<'py>, body: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+    let table = packed::Table::parse(body).ok_or_else(cut_short)?;
+    let schema = Schema::parse(table.schema)?;
+    let batches = table.batches.iter().map(|&batch| packed::concatenate(&schema.root, &[batch]));
+    Exported { batches: batches.collect::<Option<_>>().ok_or_else(cut_short)?, schema }.into_value(py)
+}
+
 /// Decodes the first of these packed tables, and as many of the next as can be slices of the same import.
 pub fn decode_leading<'a, 'py>(
     py: Python<'py>,
@@ -148,7 +154,7 @@ pub fn decode_leading<'a, 'py>(
     let schema = Schema::parse(stored_schema.ok_or_else(cut_short)?)?;
     // The `values` of a sliced list are those of all the rows, so a program that reads them would see its neighbours'.
     if run.batches.len() < LEAST_SLICES || schema.root.has_list() || schema.class == Class::PandasFrame {
-        return bodies.take(run.batches.len().max(1)).map(|body| super::decode_packed(py, body)).collect();
+        return bodies.take(run.batches.len().max(1)).map(|body| decode_packed(py, body)).collect();
     }
     let lengths = Vec::from_iter(run.batches.iter().map(|batch| batch.rows()));
     let mut whole = Exported { schema, batches: Vec::new() };

@@ -11,19 +11,23 @@ use treadle_core::protocol::piece::ALIGNMENT;
 use super::buffers::number;
 use super::ffi::{ArrowArray, Buffers};
 use super::schema::{Field, Layout, Schema};
-use super::{Exported, cut_short};
+use crate::values::format::malformed;
 
 /// Every buffer of an array without rows points here. Read as offsets, this is the single zero that Arrow requires.
 static ZEROS: u128 = 0;
 
 /// Reads a table's schema and batches. `parts` is either the whole body, or the parts in which the body was written.
 /// Each part must be aligned to [`ALIGNMENT`].
-pub fn table(parts: &Arc<[Bytes]>) -> PyResult<Exported> {
+pub fn table(parts: &Arc<[Bytes]>) -> PyResult<(Arc<Schema>, Vec<ArrowArray>)> {
     let mut reader = Reader { rest: &[], later_parts: parts, source: parts };
     let (schema_bytes, batches) = reader.pair().ok_or_else(cut_short)?;
     let schema = Schema::parse(reader.take(schema_bytes).ok_or_else(cut_short)?)?;
     let batches = (0..batches).map(|_| reader.array(&schema.root)).collect::<Option<_>>().ok_or_else(cut_short)?;
-    Ok(Exported { schema, batches })
+    Ok((schema, batches))
+}
+
+pub fn cut_short() -> PyErr {
+    malformed("its table is cut short")
 }
 
 struct Reader<'a> {
