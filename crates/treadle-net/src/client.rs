@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use serde::Serialize;
@@ -18,10 +19,10 @@ use treadle_core::protocol::link_quality::DriverLinkSample;
 
 use crate::discovery::{AUTO, DiscoveryError, Home, Target};
 use crate::error::{Error, Result};
-use crate::framing::{FrameReader, FrameWriter, Received, WithoutDescriptors};
+use crate::framing::{DepositId, FrameReader, FrameWriter, LOOK_FOR_ROOM_EVERY, Received, WithoutDescriptors};
 use crate::handshake::{Hello, Welcome};
 use crate::key::ClusterKey;
-use crate::memory::SharedArena;
+use crate::memory::{Buffer, SharedArena};
 use crate::{blocking, bridge, socket};
 
 /// For the address "auto", each node gets this long at first, and this many others are tried.
@@ -111,9 +112,9 @@ impl Connection {
     fn new(stream: UnixStream, welcome: Welcome, writer: FrameWriter) -> Result<Self> {
         stream.set_nonblocking(true)?;
         let socket = Arc::new(stream);
+        let reader = FrameReader::default().beside(&writer);
         let sender = Sender { socket: socket.clone(), writer, samples: None };
-        let receiver =
-            Receiver { socket, reader: FrameReader::default(), without_descriptors: WithoutDescriptors::MapAside };
+        let receiver = Receiver { socket, reader, without_descriptors: WithoutDescriptors::MapAside };
         Ok(Self { welcome, sender, receiver, is_remote: false })
     }
 
@@ -129,6 +130,7 @@ impl Connection {
             if let Some(answer) = answers.pop() {
                 return Ok(answer);
             }
+            self.sender.flush()?;
         }
     }
 }
@@ -165,10 +167,25 @@ impl Sender {
         self.writer.arena().cloned()
     }
 
-    /// Writes as much as the socket will take, and returns whether everything was written. If not, the caller should
-    /// wait until the socket is writable.
+    /// Opens a deposit on a link that has an arena, and returns the bytes that stand for it in a frame, as one whole `Blob`.
+    /// The caller must first send all its steps.
+    pub fn open_deposit(&mut self, len: usize) -> io::Result<(DepositId, Bytes)> {
+        self.writer.open_deposit(len)
+    }
+
+    /// Returns a step to fill. If there is no room, flush and try again after [`Receiver::take_receipt`].
+    pub fn begin_step(&mut self, len: usize) -> Option<Buffer> {
+        self.writer.begin_step(len)
+    }
+
+    pub fn send_step(&mut self, id: DepositId, step: Buffer) {
+        self.writer.send_step(id, step);
+    }
+
+    /// Writes as much as it can. If this returns false, the caller should wait until the socket is writable. Call it after each
+    /// read too, since the other end may have asked for a receipt, or sent one.
     pub fn flush(&mut self) -> Result<bool> {
-        while !self.writer.is_empty() {
+        while self.writer.prepare_write() {
             match self.writer.send_on(self.socket.as_fd()) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
                 result => result?,
@@ -179,10 +196,17 @@ impl Sender {
 
     /// Blocks until everything is written.
     pub fn flush_by(&mut self, deadline: Instant) -> Result<()> {
-        while !self.flush()? {
-            wait(self.as_fd(), PollFlags::OUT, deadline)?;
+        loop {
+            if !self.flush()? {
+                wait(self.as_fd(), PollFlags::OUT, deadline)?;
+            } else if self.writer.is_empty() {
+                return Ok(());
+            } else if Instant::now() >= deadline {
+                return Err(Error::TimedOut);
+            } else {
+                std::thread::sleep(LOOK_FOR_ROOM_EVERY);
+            }
         }
-        Ok(())
     }
 
     /// Ends the link in both directions, for every process that shares it, and wakes any thread that waits on it.
@@ -209,6 +233,11 @@ impl Receiver {
     /// emptied. The end of the link is reported as [`Error::Closed`].
     pub fn receive<T: DeserializeOwned>(&mut self, frames: &mut Vec<T>) -> Result<Received> {
         self.reader.receive_on(self.socket.as_fd(), frames, self.without_descriptors)
+    }
+
+    /// Returns whether the other end has said, since the last call, that it has copied the steps before some flush.
+    pub fn take_receipt(&mut self) -> bool {
+        self.reader.take_receipt()
     }
 
     pub fn is_mid_frame(&self) -> bool {

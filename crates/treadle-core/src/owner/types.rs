@@ -185,6 +185,8 @@ pub struct Assignment {
 /// The values that a task returned or yielded.
 #[derive(Debug)]
 pub struct Output {
+    /// The segment's [`Segment::digest`]. The owner does not read the data, which may be with the node already.
+    pub digest: u64,
     pub segment: Segment,
     /// The refs inside each piece that has any. The caller keeps these refs until it has passed on this `Output`.
     pub nested: Vec<(u32, Vec<Span>)>,

@@ -123,9 +123,12 @@ pub fn block_sum(block: &[u8]) -> u64 {
     XxHash3_64::oneshot(block)
 }
 
+pub(crate) fn fold(folded: u64, sum: u64) -> u64 {
+    block_sum(&(u128::from(folded) << 64 | u128::from(sum)).to_le_bytes())
+}
+
 /// Combines a sequence of checksums into one, which depends on their order.
 pub(crate) fn fold_sums(seed: u64, sums: impl IntoIterator<Item = u64>) -> u64 {
-    let fold = |folded: u64, sum: u64| block_sum(&(u128::from(folded) << 64 | u128::from(sum)).to_le_bytes());
     sums.into_iter().fold(fold(seed, 0), fold)
 }
 

@@ -212,12 +212,25 @@ impl Segment {
             .all(|(index, place)| piece::open(&slice(&self.data, place), record.object(index)).is_some())
     }
 
-    /// Returns a hash of the pieces' checksums. Two attempts have the same digest only if they made the same bytes.
     pub fn digest(&self) -> u64 {
-        let checksum = |(_, place): (u32, Range<u64>)| {
-            Header::split(&self.data[place.start as usize..]).map_or(0, |(header, _)| header.checksum)
-        };
-        piece::fold_sums(self.contents.count() as u64, self.contents.iter().map(checksum))
+        let mut digest = Digest::of_pieces(self.contents.count());
+        self.contents.iter().for_each(|(_, place)| digest.add(&self.data[place.start as usize..]));
+        digest.0
+    }
+}
+
+/// A hash of the checksums of a result's pieces. Two attempts have the same digest only if they made the same bytes.
+#[derive(Debug)]
+pub struct Digest(pub u64);
+
+impl Digest {
+    pub fn of_pieces(count: usize) -> Self {
+        Self(piece::fold_sums(count as u64, []))
+    }
+
+    /// Adds the piece with which `bytes` begin.
+    pub fn add(&mut self, bytes: &[u8]) {
+        self.0 = piece::fold(self.0, Header::split(bytes).map_or(0, |(header, _)| header.checksum));
     }
 }
 

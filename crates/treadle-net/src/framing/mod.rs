@@ -4,19 +4,24 @@
 //! frame       head's length: u32, attachments: u32, head, attachment...
 //! attachment  kind: u8, length: u56, offset: u64, and then its bytes, unless they are in shared memory or cached
 //! fragment    marker: 5 bytes, lane: u8, length: u16, and then the next bytes of that lane's own stream of frames
+//! notice      marker: 8 bytes, kind: u32, deposit: u32, length: u64, offset: u64
 //! ```
 //!
-//! Fragments lie between frames. They let one connection carry long frames without making short ones wait.
+//! Fragments and notices lie between frames. Fragments let one connection carry long frames without making short ones wait.
+//! Notices are about deposits, which carry long attachments over a Unix socket.
 //!
 //! On a Unix socket the stream may begin with a marker, which carries the descriptor of the sender's arena.
 
 mod dedup_cache;
+mod deposit;
 mod reader;
 mod unix;
 mod writer;
 
 use std::cell::RefCell;
+use std::time::Duration;
 
+pub use deposit::DepositId;
 pub use reader::FrameReader;
 pub use writer::FrameWriter;
 
@@ -24,6 +29,7 @@ use crate::error::{Error, Result};
 
 const PREFIX_BYTES: usize = 8;
 const ARENA_MARKER: [u8; PREFIX_BYTES] = *b"\0\0\0\0htch";
+const NOTICE_MARKER: [u8; PREFIX_BYTES] = *b"\0\0\0\0note";
 const FRAGMENT_MARKER: [u8; 5] = *b"\0\0\0\0f";
 /// On a link of 1 Mbit/s, a fragment takes a quarter of a second.
 pub(crate) const FRAGMENT_BYTES: usize = 32 << 10;
@@ -36,6 +42,8 @@ const MOST_ATTACHMENTS: usize = 1 << 24;
 const LONGEST_ATTACHMENT: u64 = 1 << 38;
 /// The writer never sends more descriptors than this ahead of their attachment headers.
 const MOST_DESCRIPTORS: usize = 64;
+/// A sender that is not reading gets no receipts, so a writer that has no room for a step also looks again this often.
+pub(crate) const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(20);
 const SCRATCH_BYTES: usize = 256 << 10;
 
 /// How much of the bytes that were waiting in a socket one read took.
@@ -84,6 +92,8 @@ enum Kind {
     Block { offset: u64 },
     /// The bytes were sent earlier, and have this index in the link's [`dedup_cache`].
     Repeat { index: usize },
+    /// The bytes were deposited ahead of the frame.
+    Deposit(DepositId),
 }
 
 impl AttachmentHeader {
@@ -94,6 +104,7 @@ impl AttachmentHeader {
             Kind::Descriptor { offset } => (2, offset),
             Kind::Block { offset } => (3, offset),
             Kind::Repeat { index } => (4, index as u64),
+            Kind::Deposit(DepositId(id)) => (5, id.into()),
         };
         let kind = if self.is_cached { kind | CACHE_FLAG } else { kind };
         (u128::from(offset) << 64 | (self.len as u128) << 8 | u128::from(kind)).to_le_bytes()
@@ -107,6 +118,7 @@ impl AttachmentHeader {
             2 => Kind::Descriptor { offset: (bits >> 64) as u64 },
             3 => Kind::Block { offset: (bits >> 64) as u64 },
             4 => Kind::Repeat { index: (bits >> 64) as usize },
+            5 => Kind::Deposit(DepositId((bits >> 64) as u32)),
             _ => return Err(Error::BadFrame("an attachment is of no known kind")),
         };
         match bits as u64 >> 8 {

@@ -1,32 +1,38 @@
 //! Decodes frames from a stream whose bytes arrive in portions of any size. Between frames a reader holds no memory
-//! other than its cache of deduplicated attachments.
+//! other than its cache of deduplicated attachments, and its deposits.
 
 use std::collections::VecDeque;
 use std::mem;
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use treadle_core::protocol::wire;
 
 use super::dedup_cache::DedupCache;
+use super::deposit::{Deposits, NOTICE_BYTES, Notice};
 use super::{
-    ARENA_MARKER, AttachmentHeader, FRAGMENT_MARKER, HEADER_BYTES, Kind, LANES, LONGEST_HEAD, MOST_ATTACHMENTS,
-    MOST_DESCRIPTORS, PREFIX_BYTES,
+    ARENA_MARKER, AttachmentHeader, FRAGMENT_MARKER, FrameWriter, HEADER_BYTES, Kind, LANES, LONGEST_HEAD,
+    MOST_ATTACHMENTS, MOST_DESCRIPTORS, NOTICE_MARKER, PREFIX_BYTES,
 };
 use crate::error::{Error, Result};
 use crate::memory::{self, Buffer, PeerArena};
 
 /// An attachment's pages are requested from the kernel in steps of this size, as its bytes arrive.
 const PREPARE_BYTES: usize = 1 << 20;
-/// Copying this much into fresh pages can take several milliseconds, which is far longer than waking another thread.
-const DEFER_COPY_FROM_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub struct FrameReader {
     stores: bool,
-    /// The reader pauses at a large block, and its caller copies the block (see [`Self::take_block_to_copy`]).
-    defers_copies: bool,
+    /// After a step, the reader leaves the bytes that follow in `unread`, so that other links get their turns.
+    takes_turns: bool,
+    is_turn_over: bool,
+    pub(super) unread: Vec<u8>,
+    deposits: Deposits,
+    owes_receipt: Arc<AtomicBool>,
+    has_receipt: bool,
     arena: Option<PeerArena>,
     expecting: Expecting,
     /// The first bytes of a prefix, head or attachment header whose remaining bytes have not arrived.
@@ -82,11 +88,7 @@ enum Expecting {
         filled: usize,
         prepared: usize,
     },
-    /// The caller's copy of a block. The block is here until the caller takes it. `unread` came after the block's header.
-    Copy {
-        block: Option<Bytes>,
-        unread: Vec<u8>,
-    },
+    Notice,
 }
 
 impl FrameReader {
@@ -100,25 +102,22 @@ impl FrameReader {
         self.arena.as_ref().map(PeerArena::last_word)
     }
 
-    pub(crate) fn with_deferred_copies(self, defers_copies: bool) -> Self {
-        Self { defers_copies, ..self }
+    /// Makes this the reader of the link that `writer` writes to.
+    pub(crate) fn beside(self, writer: &FrameWriter) -> Self {
+        Self { owes_receipt: writer.owes_receipt.clone(), ..self }
     }
 
-    /// The block at which the reader has paused. No frame is completed until its copy is given to [`Self::resume`].
-    pub(crate) fn take_block_to_copy(&mut self) -> Option<Bytes> {
-        if let Expecting::Copy { block, .. } = &mut self.expecting { block.take() } else { None }
+    pub(crate) fn taking_turns(self) -> Self {
+        Self { takes_turns: true, ..self }
     }
 
-    pub(crate) fn resume<T: DeserializeOwned>(&mut self, copy: Bytes, frames: &mut Vec<T>) -> Result<()> {
-        let Expecting::Copy { unread, .. } = mem::take(&mut self.expecting) else {
-            panic!("the reader has not paused")
-        };
-        self.attached(copy, frames)?;
-        self.feed(&unread, frames)
+    pub(crate) fn take_receipt(&mut self) -> bool {
+        mem::take(&mut self.has_receipt)
     }
 
     pub fn is_mid_frame(&self) -> bool {
         !self.partial.is_empty()
+            || self.deposits.is_any_filling()
             || !matches!(self.expecting, Expecting::Prefix)
             || self.lanes.iter().any(Self::is_mid_frame)
     }
@@ -149,10 +148,16 @@ impl FrameReader {
 
     /// Takes the next bytes of the stream, and appends the frames that they complete. An error ends the stream.
     pub fn feed<T: DeserializeOwned>(&mut self, mut bytes: &[u8], frames: &mut Vec<T>) -> Result<()> {
+        self.is_turn_over = false;
         while !bytes.is_empty() {
+            if self.is_turn_over {
+                self.unread = bytes.to_vec();
+                break;
+            }
             let wanted = match self.expecting {
                 Expecting::Prefix => PREFIX_BYTES,
                 Expecting::Head(len) => len,
+                Expecting::Notice => NOTICE_BYTES,
                 Expecting::AttachmentHeader => HEADER_BYTES,
                 Expecting::Body { .. } => {
                     let count = std::io::Read::read(&mut bytes, self.destination())?;
@@ -165,10 +170,6 @@ impl FrameReader {
                     let left = left - portion.len();
                     self.expecting = if left == 0 { Expecting::Prefix } else { Expecting::Fragment { lane, left } };
                     continue;
-                }
-                Expecting::Copy { ref mut unread, .. } => {
-                    unread.extend_from_slice(bytes);
-                    break;
                 }
             };
             let portion;
@@ -202,16 +203,37 @@ impl FrameReader {
             Expecting::Prefix if bytes == ARENA_MARKER => {
                 self.arena = Some(PeerArena::open(&self.next_file()?.into_descriptor()?)?)
             }
+            Expecting::Prefix if bytes == NOTICE_MARKER && !self.is_lane => self.expecting = Expecting::Notice,
+            Expecting::Notice => return self.on_notice(Notice::parse(bytes)?),
             Expecting::Prefix if bytes.starts_with(&FRAGMENT_MARKER) => return self.begin_fragment(bytes),
             Expecting::Prefix => return self.begin_frame(bytes),
             Expecting::Head(_) if self.attachments_due == 0 => frames.push(wire::decode(bytes, Vec::new())?),
             Expecting::Head(_) => (self.head, self.expecting) = (bytes.to_vec(), Expecting::AttachmentHeader),
             Expecting::AttachmentHeader => return self.begin_attachment(AttachmentHeader::parse(bytes)?, frames),
-            Expecting::Body { .. } | Expecting::Copy { .. } | Expecting::Fragment { .. } => {
+            Expecting::Body { .. } | Expecting::Fragment { .. } => {
                 unreachable!("bodies go straight to their destination")
             }
         }
         Ok(())
+    }
+
+    fn on_notice(&mut self, notice: Notice) -> Result<()> {
+        match notice {
+            Notice::Open { id, len } => self.deposits.open(id, len)?,
+            Notice::Step { id, len, offset } => {
+                self.deposits.append(id, &self.block(offset, len)?)?;
+                self.is_turn_over = self.takes_turns;
+            }
+            Notice::Forget(id) => self.deposits.forget(id),
+            Notice::AskForReceipt => self.owes_receipt.store(true, Ordering::Relaxed),
+            Notice::Receipt => self.has_receipt = true,
+        }
+        Ok(())
+    }
+
+    fn block(&self, offset: usize, len: usize) -> Result<Bytes> {
+        let block = self.arena.as_ref().and_then(|arena| arena.receive(offset, len));
+        block.ok_or(Error::BadFrame("a block is in no arena"))
     }
 
     fn begin_fragment(&mut self, prefix: &[u8]) -> Result<()> {
@@ -246,13 +268,12 @@ impl FrameReader {
                 return self.attached(view, frames);
             }
             Kind::Block { offset } => {
-                let block = self.arena.as_ref().and_then(|arena| arena.receive(offset as usize, header.len));
-                let block = block.ok_or(Error::BadFrame("a block is in no arena"))?;
-                if self.defers_copies && block.len() >= DEFER_COPY_FROM_BYTES {
-                    self.expecting = Expecting::Copy { block: Some(block), unread: Vec::new() };
-                    return Ok(());
-                }
+                let block = self.block(offset as usize, header.len)?;
                 return self.attached(if self.stores { Buffer::copy_of(&block)? } else { block }, frames);
+            }
+            Kind::Deposit(id) => {
+                let whole = self.deposits.whole(id).filter(|whole| whole.len() == header.len);
+                return self.attached(whole.ok_or(Error::BadFrame("a deposit has not been made"))?, frames);
             }
             Kind::Repeat { index } => {
                 let cached = self.dedup_cache.at(index).filter(|cached| cached.len() == header.len);
@@ -323,21 +344,61 @@ mod tests {
         assert!(FrameReader::default().feed(&[header(8), header(1)].concat(), &mut Vec::<Blob>::new()).is_err());
     }
 
-    #[test]
-    fn the_frames_behind_a_deferred_copy_wait_for_it_and_keep_their_order() {
-        let sent = [1, DEFER_COPY_FROM_BYTES, DEFER_COPY_FROM_BYTES + 1, 100_000].map(|len| Blob::from(vec![7; len]));
-        let (near, far) = UnixStream::pair().unwrap();
-        let mut writer = FrameWriter::open_on(near.as_fd());
-        sent.iter().for_each(|blob| writer.queue(blob));
-        writer.send_on(near.as_fd()).unwrap();
+    /// One end of a Unix link.
+    struct End(UnixStream, FrameWriter, FrameReader, Vec<Blob>);
 
-        let (mut reader, mut frames) = (FrameReader::for_a_store().with_deferred_copies(true), Vec::<Blob>::new());
-        while reader.receive_on(far.as_fd(), &mut frames, WithoutDescriptors::Fail).unwrap() != Received::Nothing {}
-        for completed in [1, 2] {
-            assert_eq!(frames, sent[..completed]);
-            let block = reader.take_block_to_copy().unwrap();
-            reader.resume(Buffer::copy_of(&block).unwrap(), &mut frames).unwrap();
+    impl End {
+        fn pair() -> [Self; 2] {
+            <[_; 2]>::from(UnixStream::pair().unwrap()).map(|socket| {
+                let writer = FrameWriter::open_on(socket.as_fd());
+                let reader = FrameReader::for_a_store().beside(&writer).taking_turns();
+                Self(socket, writer, reader, Vec::new())
+            })
         }
-        assert_eq!(frames, sent);
+
+        /// Reads and writes all that it can, and returns how many bytes it wrote to the socket.
+        fn turn(&mut self) -> usize {
+            let Self(socket, writer, reader, frames) = self;
+            while reader.receive_on(socket.as_fd(), frames, WithoutDescriptors::Fail).unwrap() == Received::Part {}
+            std::iter::from_fn(|| writer.prepare_write().then(|| writer.send_on(socket.as_fd()).unwrap())).sum()
+        }
+    }
+
+    #[test]
+    fn payloads_larger_than_the_arena_cross_both_ways_at_once_in_order_and_not_through_the_socket() {
+        let blob = |len: usize| Blob::from(Vec::from_iter((0..len).map(|nth| (nth % 251) as u8)));
+        let (sent, mut ends) = ([1, 30 << 20, 5, (25 << 20) + 1, 100_000].map(blob), End::pair());
+        ends.iter_mut().for_each(|end| sent.iter().for_each(|blob| end.1.queue(blob)));
+        let rounds = std::iter::repeat_with(|| ends.iter_mut().map(End::turn).sum::<usize>());
+        assert!(rounds.take_while(|&written| written > 0).sum::<usize>() < 20_000);
+        assert!(
+            ends.iter()
+                .all(|End(_, writer, reader, frames)| writer.is_empty() && !reader.is_mid_frame() && *frames == sent)
+        );
+    }
+
+    #[test]
+    fn a_stand_in_can_be_sent_again_and_its_deposit_ends_with_it() {
+        const STEPS: u8 = 20;
+        let [mut near, mut far] = End::pair();
+        let (id, stand_in) = near.1.open_deposit(usize::from(STEPS) * memory::STEP_BYTES).unwrap();
+        // The steps must overtake this frame, which competes with them for room.
+        near.1.queue(&Blob::from(vec![9; 30 << 20]));
+        for nth in 0..STEPS {
+            let mut step = loop {
+                if let Some(step) = near.1.begin_step(memory::STEP_BYTES) {
+                    break step;
+                }
+                assert!(near.turn() > 0 && far.turn() > 0);
+                near.turn();
+                assert!(near.2.take_receipt());
+            };
+            step.fill(nth);
+            near.1.send_step(id, step);
+        }
+        [stand_in.clone(), stand_in].into_iter().for_each(|bytes| near.1.queue(&Blob(bytes)));
+        while near.turn() + far.turn() > 0 {}
+        let whole = Blob::from(Vec::from_iter((0..STEPS).flat_map(|nth| vec![nth; memory::STEP_BYTES])));
+        assert!(far.3[1..] == [whole.clone(), whole] && far.2.deposits.whole(id).is_none());
     }
 }

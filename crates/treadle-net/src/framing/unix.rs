@@ -138,6 +138,10 @@ impl FrameReader {
         frames: &mut Vec<T>,
         without_descriptors: WithoutDescriptors,
     ) -> Result<Received> {
+        if !self.unread.is_empty() {
+            let unread = std::mem::take(&mut self.unread);
+            return self.feed(&unread, frames).map(|()| Received::Part);
+        }
         with_scratch(|scratch| {
             let destination = self.destination();
             let direct = destination.len();
@@ -165,7 +169,7 @@ impl FrameReader {
             files.into_iter().try_for_each(|file| self.add_file(file))?;
             self.filled(count.min(direct), frames)?;
             self.feed(&scratch[..count.saturating_sub(direct)], frames)?;
-            Ok(if drained { Received::Everything } else { Received::Part })
+            Ok(if drained && self.unread.is_empty() { Received::Everything } else { Received::Part })
         })
     }
 }

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, Bytes};
 use serde::Serialize;
@@ -10,8 +12,9 @@ use treadle_core::protocol::frame::Lane;
 use treadle_core::protocol::wire::{self, Attachment, SHARE_FROM_BYTES};
 
 use super::dedup_cache::DedupCache;
+use super::deposit::{DepositId, Notice, StandIns};
 use super::{AttachmentHeader, FRAGMENT_BYTES, FRAGMENT_MARKER, HEADER_BYTES, Kind, LANES, MOST_DESCRIPTORS};
-use crate::memory::{self, FileLocation, SharedArena};
+use crate::memory::{self, Buffer, FileLocation, SMALLEST_BLOCK, SharedArena};
 
 /// The kernel's limit on the number of slices in one write.
 const MOST_SLICES: usize = 1024;
@@ -32,6 +35,12 @@ pub struct FrameWriter {
     dedup_cache: DedupCache,
     /// For each lane, the frames that are sent in fragments. This is empty unless the writer interleaves lanes.
     lanes: Vec<FrameWriter>,
+    last_deposit: DepositId,
+    stand_ins: StandIns,
+    /// The deposit at the front of the queue found no room at the last try, and a receipt has been asked for.
+    awaits_room: bool,
+    /// The link's reader sets this.
+    pub(super) owes_receipt: Arc<AtomicBool>,
 }
 
 #[derive(Debug)]
@@ -43,6 +52,20 @@ enum Chunk {
         header: Bytes,
         unsent: Option<(FileLocation, Bytes)>,
     },
+    /// The `len` bytes of a deposit that are in no step yet. Nothing behind them is written until they all are.
+    Deposit {
+        id: DepositId,
+        slices: VecDeque<Bytes>,
+        len: usize,
+    },
+}
+
+/// How an attachment crosses the link.
+enum Carriage {
+    Inline(AttachmentHeader, Attachment),
+    File(AttachmentHeader, FileLocation, Bytes),
+    /// The header says where the receiver finds the bytes.
+    Named(AttachmentHeader),
 }
 
 impl FrameWriter {
@@ -100,50 +123,73 @@ impl FrameWriter {
 
     pub fn queue<T: Serialize>(&mut self, value: &T) {
         let wire::Encoded { head, attachments, deduplicated, is_kept_for_long } = wire::encode(value);
-        let length = |length: usize| u32::try_from(length).unwrap_or(u32::MAX).to_le_bytes();
-        self.copy([length(head.len()), length(attachments.len())].as_flattened());
-        self.append(head.into());
+        let (mut deposits, mut carriages) = (Vec::new(), Vec::with_capacity(attachments.len()));
         for (nth, attachment) in attachments.into_iter().enumerate() {
-            match &attachment[..] {
-                [only] if deduplicated.binary_search(&nth).is_ok() => self.attach_deduplicated(only),
-                _ => self.attach(attachment, false, !is_kept_for_long),
+            let is_cached = attachment.len() == 1 && deduplicated.binary_search(&nth).is_ok();
+            carriages.push(self.carry(attachment, is_cached, is_kept_for_long && !is_cached, &mut deposits));
+        }
+        let length = |length: usize| u32::try_from(length).unwrap_or(u32::MAX).to_le_bytes();
+        self.copy([length(head.len()), length(carriages.len())].as_flattened());
+        self.append(head.into());
+        for carriage in carriages {
+            match carriage {
+                Carriage::Inline(header, attachment) => {
+                    self.copy(&header.to_bytes());
+                    attachment.into_iter().for_each(|bytes| self.append(bytes));
+                }
+                Carriage::File(header, location, bytes) => {
+                    let header = header.to_bytes().to_vec().into();
+                    self.push(Chunk::Descriptor { header, unsent: Some((location, bytes)) }, HEADER_BYTES);
+                }
+                Carriage::Named(header) => self.copy(&header.to_bytes()),
             }
         }
+        deposits.into_iter().for_each(|id| self.copy(&Notice::Forget(id).to_bytes()));
     }
 
-    fn attach_deduplicated(&mut self, bytes: &Bytes) {
-        if let Some(index) = self.dedup_cache.index_of(bytes) {
-            return self.copy(
-                &AttachmentHeader { kind: Kind::Repeat { index }, len: bytes.len(), is_cached: false }.to_bytes(),
-            );
-        }
-        self.dedup_cache.add(bytes);
-        self.attach([bytes.clone()].into(), true, true);
-    }
-
-    fn attach(&mut self, mut attachment: Attachment, is_cached: bool, may_use_arena: bool) {
+    /// Chooses an attachment's carriage. If that is a new deposit, it is queued and added to `deposits`.
+    fn carry(
+        &mut self,
+        mut attachment: Attachment,
+        is_cached: bool,
+        is_kept_for_long: bool,
+        deposits: &mut Vec<DepositId>,
+    ) -> Carriage {
         let len = attachment.iter().map(Bytes::len).sum();
-        let header = |kind| AttachmentHeader { kind, len, is_cached }.to_bytes();
-        let location = match &attachment[..] {
-            [only] if len >= SHARE_FROM_BYTES => memory::locate(only),
-            _ => None,
-        };
-        match location {
-            Some(location) if self.passes_descriptors => {
-                let location = memory::for_new_reader(&attachment[0], location);
-                let header = header(Kind::Descriptor { offset: location.offset }).to_vec().into();
-                self.push(Chunk::Descriptor { header, unsent: Some((location, attachment.remove(0))) }, HEADER_BYTES);
+        let header = |kind| AttachmentHeader { kind, len, is_cached };
+        if is_cached {
+            if let Some(index) = self.dedup_cache.index_of(&attachment[0]) {
+                return Carriage::Named(AttachmentHeader { kind: Kind::Repeat { index }, len, is_cached: false });
             }
-            None if may_use_arena
-                && let Some(offset) = self.arena.as_ref().and_then(|arena| arena.pass(&attachment, len)) =>
-            {
-                self.copy(&header(Kind::Block { offset: offset as u64 }));
+            self.dedup_cache.add(&attachment[0]);
+        }
+        if let [only] = &attachment[..] {
+            if let Some(id) = self.stand_ins.deposit_of(only) {
+                return Carriage::Named(header(Kind::Deposit(id)));
             }
-            _ => {
-                self.copy(&header(location.map_or(Kind::Private, |_| Kind::Shareable)));
-                attachment.into_iter().for_each(|bytes| self.append(bytes));
+            if let Some(location) = (len >= SHARE_FROM_BYTES).then(|| memory::locate(only)).flatten() {
+                if !self.passes_descriptors {
+                    return Carriage::Inline(header(Kind::Shareable), attachment);
+                }
+                let location = memory::for_new_reader(only, location);
+                return Carriage::File(
+                    header(Kind::Descriptor { offset: location.offset }),
+                    location,
+                    attachment.remove(0),
+                );
             }
         }
+        let Some(arena) = self.arena.as_ref().filter(|_| len >= SMALLEST_BLOCK) else {
+            return Carriage::Inline(header(Kind::Private), attachment);
+        };
+        if !is_kept_for_long && let Some(offset) = arena.pass(&attachment, len) {
+            return Carriage::Named(header(Kind::Block { offset: offset as u64 }));
+        }
+        let id = self.next_deposit_id();
+        deposits.push(id);
+        self.copy(&Notice::Open { id, len }.to_bytes());
+        self.push(Chunk::Deposit { id, slices: attachment.into_vec().into(), len }, len);
+        Carriage::Named(header(Kind::Deposit(id)))
     }
 
     fn append(&mut self, bytes: Bytes) {
@@ -188,7 +234,7 @@ impl FrameWriter {
             if bytes >= MOST_BYTES_A_WRITE || headers == MOST_DESCRIPTORS {
                 break;
             }
-            let (Chunk::Plain(slice) | Chunk::Descriptor { header: slice, .. }) = chunk;
+            let (Chunk::Plain(slice) | Chunk::Descriptor { header: slice, .. }) = chunk else { break };
             if let Chunk::Descriptor { unsent, .. } = chunk {
                 headers += 1;
                 files.extend(unsent.as_ref().map(|(location, _)| location.file.as_fd()));
@@ -240,5 +286,86 @@ impl FrameWriter {
             self.queued_bytes += bytes.len();
             self.chunks.extend([Chunk::Plain(header), Chunk::Plain(bytes)]);
         }
+    }
+}
+
+/// These methods send deposits. Only a writer that has an arena has any.
+impl FrameWriter {
+    /// Opens a deposit that the caller fills with [`Self::send_step`]. Once it is full, the returned bytes stand for it in any
+    /// frame of this writer, as one whole `Blob`. They are only zeros, and dropping them ends the deposit.
+    pub(crate) fn open_deposit(&mut self, len: usize) -> io::Result<(DepositId, Bytes)> {
+        let id = self.next_deposit_id();
+        let stand_in = self.stand_ins.add(id, len)?;
+        self.notify(Notice::Open { id, len });
+        Ok((id, stand_in))
+    }
+
+    /// Returns a step to fill. If there is no room, a receipt will come when there may be.
+    pub(crate) fn begin_step(&mut self, len: usize) -> Option<Buffer> {
+        let step = self.arena.as_ref()?.step(len);
+        if step.is_none() {
+            self.notify(Notice::AskForReceipt);
+        }
+        step
+    }
+
+    pub(crate) fn send_step(&mut self, id: DepositId, step: Buffer) {
+        // The receipt that a queued deposit has asked for does not cover this step, which may be what is in its way.
+        self.awaits_room = false;
+        self.notify(self.pass_step(id, step));
+    }
+
+    /// Queues the notices that are due, and the next step if its turn has come. Returns whether anything can be written now.
+    pub(crate) fn prepare_write(&mut self) -> bool {
+        if self.owes_receipt.swap(false, Ordering::Relaxed) {
+            self.notify(Notice::Receipt);
+        }
+        while let Some(id) = self.stand_ins.take_dropped() {
+            // This must not overtake a queued frame that names the deposit.
+            self.copy(&Notice::Forget(id).to_bytes());
+        }
+        let Some(Chunk::Deposit { id, slices, len }) = self.chunks.front_mut() else { return !self.is_empty() };
+        if let Some(step) = self.arena.as_ref().and_then(|arena| arena.step_from(slices, *len)) {
+            let id = *id;
+            *len -= step.len();
+            if *len == 0 {
+                self.chunks.pop_front();
+            }
+            (self.queued_bytes, self.awaits_room) = (self.queued_bytes - step.len(), false);
+            self.insert(0, self.pass_step(id, step));
+        } else if std::mem::replace(&mut self.awaits_room, true) {
+            return false;
+        } else {
+            self.notify(Notice::AskForReceipt);
+        }
+        true
+    }
+
+    pub(crate) fn owes_receipt(&self) -> bool {
+        self.owes_receipt.load(Ordering::Relaxed)
+    }
+
+    fn pass_step(&self, id: DepositId, step: Buffer) -> Notice {
+        let offset = self.arena.as_ref().and_then(|arena| arena.add_reference(&step)).expect("a step is a block");
+        Notice::Step { id, len: step.freeze().len(), offset }
+    }
+
+    fn next_deposit_id(&mut self) -> DepositId {
+        self.last_deposit.0 = self.last_deposit.0.wrapping_add(1);
+        self.last_deposit
+    }
+
+    /// Queues a notice ahead of everything that may have to wait for room.
+    fn notify(&mut self, notice: Notice) {
+        match self.chunks.iter().position(|chunk| matches!(chunk, Chunk::Deposit { .. })) {
+            Some(position) => self.insert(position, notice),
+            None => self.copy(&notice.to_bytes()),
+        }
+    }
+
+    fn insert(&mut self, position: usize, notice: Notice) {
+        let bytes = notice.to_bytes();
+        self.queued_bytes += bytes.len();
+        self.chunks.insert(position, Chunk::Plain(Bytes::copy_from_slice(&bytes)));
     }
 }

@@ -10,13 +10,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::Interest;
 use tokio::net::UnixStream;
-use tokio::runtime::{Handle, RuntimeFlavor};
-use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Sleep, sleep};
 use treadle_core::protocol::frame::Lane;
 
@@ -27,8 +24,7 @@ pub use progress::ProgressMeter;
 
 use self::encrypted::Encrypted;
 use crate::error::{Error, Result};
-use crate::framing::{FRAGMENT_BYTES, FrameReader, FrameWriter, Received, WithoutDescriptors};
-use crate::memory::Buffer;
+use crate::framing::{FRAGMENT_BYTES, FrameReader, FrameWriter, LOOK_FOR_ROOM_EVERY, Received, WithoutDescriptors};
 use crate::socket;
 
 const PAUSE_WITHOUT_DESCRIPTORS: Duration = Duration::from_millis(100);
@@ -38,8 +34,8 @@ pub struct Link {
     socket_kind: LinkSocket,
     reader: FrameReader,
     writer: FrameWriter,
-    /// The copy that the reader waits for, which another thread is making. The socket is not read meanwhile.
-    copying: Option<JoinHandle<io::Result<Bytes>>>,
+    /// When a writer that has no room for a step looks again.
+    next_look: Option<Pin<Box<Sleep>>>,
     /// While this process can take no more descriptors, the socket is not read until this pause has ended.
     pause: Option<Pin<Box<Sleep>>>,
 }
@@ -56,10 +52,8 @@ impl Link {
             LinkSocket::Unix(socket) => FrameWriter::open_on(socket.as_fd()),
             LinkSocket::Tls(_) => FrameWriter::default(),
         };
-        // A runtime with one thread would keep every other link's small messages waiting while it copied a large result.
-        let has_one_thread = Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread;
-        let reader = FrameReader::for_a_store().with_deferred_copies(has_one_thread);
-        Self { socket_kind, reader, writer, copying: None, pause: None }
+        let reader = FrameReader::for_a_store().beside(&writer).taking_turns();
+        Self { socket_kind, reader, writer, next_look: None, pause: None }
     }
 
     /// Moves the link's socket from the tokio runtime that made the link to the runtime that calls this function.
@@ -103,11 +97,17 @@ impl Link {
 
     /// Whether every queued byte has been handed to the kernel.
     pub fn is_flushed(&self) -> bool {
-        self.writer.is_empty() && !matches!(&self.socket_kind, LinkSocket::Tls(tls) if tls.has_unsent())
+        self.writer.is_empty()
+            && !self.writer.owes_receipt()
+            && !matches!(&self.socket_kind, LinkSocket::Tls(tls) if tls.has_unsent())
     }
 
     /// Writes once. Call it again until [`Self::is_flushed`] is true.
     pub fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<Result<()>> {
+        if matches!(self.socket_kind, LinkSocket::Unix(_)) && !self.writer.prepare_write() {
+            return self.next_look.insert(Box::pin(sleep(LOOK_FOR_ROOM_EVERY))).as_mut().poll(cx).map(Ok);
+        }
+        self.next_look = None;
         loop {
             let sent = match &mut self.socket_kind {
                 LinkSocket::Unix(socket) => {
@@ -128,14 +128,6 @@ impl Link {
     /// Reads once, which may complete any number of frames. Frames that were appended are valid even if an error is
     /// returned.
     pub fn poll_receive<T: DeserializeOwned>(&mut self, cx: &mut Context<'_>, frames: &mut Vec<T>) -> Poll<Result<()>> {
-        if let Some(block) = self.reader.take_block_to_copy() {
-            self.copying = Some(spawn_blocking(move || Buffer::copy_of(&block)));
-        }
-        if let Some(copying) = &mut self.copying {
-            let copy = ready!(Pin::new(copying).poll(cx));
-            self.copying = None;
-            return Poll::Ready(self.reader.resume(copy.map_err(io::Error::from)??, frames));
-        }
         loop {
             if let Some(pause) = &mut self.pause {
                 ready!(pause.as_mut().poll(cx));

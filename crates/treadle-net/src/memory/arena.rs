@@ -3,18 +3,19 @@
 //! it allocates anew each time.
 //!
 //! Each block begins with a reference count that both processes update, and the sender reuses a block only when its
-//! count is zero. A payload for which the arena has no room goes through the socket, so neither side ever waits for the
-//! arena.
+//! count is zero. The receiver may keep a block for any time, so nobody waits for one. A payload that gets no block is
+//! deposited instead, in steps. Those are blocks in a zone of their own, which the receiver copies as soon as it reads of them.
 //!
 //! The file ends with one more word, the *last word*, which the receiver can read even after the sender has crashed.
 
+use std::collections::VecDeque;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 use std::{io, ops::Range, process, slice};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use rustix::fs::{self, MemfdFlags, SealFlags};
 use rustix::mm::Advice;
 use rustix::param::page_size;
@@ -22,11 +23,19 @@ use rustix::param::page_size;
 use super::mapping::{Mapping, advise, pointer};
 use super::{Backing, Buffer, sweeper};
 
-/// The size of an arena. It also bounds how long either end can be kept busy copying.
-const CAPACITY: usize = 24 << 20;
+/// The zone for whole payloads. Its size also bounds how long the sender can be kept busy copying.
+const PAYLOADS: Range<usize> = 0..24 << 20;
+/// The longest step. It is still in the CPU's cache when it is copied out, and copying it delays nothing for long.
+pub const STEP_BYTES: usize = (1 << 20) - COUNT_BYTES;
+/// The zone for steps. A task can leave a result of this size behind, and need not wait for its node.
+const STEPS: Range<usize> = PAYLOADS.end..PAYLOADS.end + (8 << 20);
+/// No thread waits for a payload that is in memory anyway, and a node may be sending those on many links.
+const COPIED_STEPS: Range<usize> = STEPS.start..STEPS.start + (2 << 20);
+const COPIED_STEP_BYTES: usize = (512 << 10) - COUNT_BYTES;
+const CAPACITY: usize = STEPS.end;
 const FILE_BYTES: usize = CAPACITY + size_of::<u64>();
 /// A payload smaller than this crosses a socket in one of the kernel's buffers, and gains nothing from the arena.
-const SMALLEST_BLOCK: usize = 64 << 10;
+pub(crate) const SMALLEST_BLOCK: usize = 64 << 10;
 /// A block's reference count has a cache line to itself.
 const COUNT_BYTES: usize = 64;
 const KEEP_WARM: Duration = Duration::from_secs(1);
@@ -107,8 +116,8 @@ struct Allocator {
 struct Allocations {
     /// The blocks that may still be referenced, in the order of their offsets.
     blocks: Vec<Range<usize>>,
-    /// The kernel has supplied the pages before this offset.
-    warm_until: usize,
+    /// For each zone, the kernel has supplied the pages before this offset.
+    warm_until: [usize; 2],
     used_at: Instant,
     sweeping: bool,
 }
@@ -119,7 +128,8 @@ impl SharedArena {
         let file = fs::memfd_create("treadle-arena", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         fs::ftruncate(&file, FILE_BYTES as u64)?;
         fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW)?;
-        let allocations = Allocations { blocks: Vec::new(), warm_until: 0, used_at: Instant::now(), sweeping: false };
+        let allocations =
+            Allocations { blocks: Vec::new(), warm_until: [0; 2], used_at: Instant::now(), sweeping: false };
         Ok((
             Self(Arc::new(Allocator { memory: ArenaMapping::open(&file)?, allocations: Mutex::new(allocations) })),
             file,
@@ -129,18 +139,44 @@ impl SharedArena {
     /// Returns a buffer that crosses this arena's link without a copy, if there is room. The buffer should not be kept
     /// for long.
     pub fn buffer(&self, len: usize) -> Option<Buffer> {
+        if len < SMALLEST_BLOCK { None } else { self.block_in(PAYLOADS, len) }
+    }
+
+    pub(crate) fn step(&self, len: usize) -> Option<Buffer> {
+        assert!(len <= STEP_BYTES, "there would never be room for such a step");
+        self.block_in(STEPS, len)
+    }
+
+    /// Moves the first of the `len` bytes in `slices` to a step, if there is room.
+    pub(crate) fn step_from(&self, slices: &mut VecDeque<Bytes>, len: usize) -> Option<Buffer> {
+        let mut step = self.block_in(COPIED_STEPS, len.min(COPIED_STEP_BYTES))?;
+        step.prepare(0..step.len);
+        let mut rest = &mut step[..];
+        while let Some(slice) = slices.front_mut().filter(|_| !rest.is_empty()) {
+            slice.copy_to_slice(rest.split_off_mut(..slice.len().min(rest.len())).expect("that much is left"));
+            if slice.is_empty() {
+                slices.pop_front();
+            }
+        }
+        Some(step)
+    }
+
+    fn block_in(&self, zone: Range<usize>, len: usize) -> Option<Buffer> {
         let memory = &self.0.memory;
-        if len < SMALLEST_BLOCK || !memory.is_ours() {
+        if !memory.is_ours() {
             return None;
         }
         let (mut allocations, size) = (self.0.allocations(), (COUNT_BYTES + len).next_multiple_of(page_size()));
         // First fit keeps reusing the same few pages, which stay in the CPU's cache.
-        let (position, gap) = allocations.gaps().enumerate().find(|(_, gap)| gap.len() >= size)?;
+        let within = |gap: Range<usize>| gap.start.max(zone.start)..gap.end.min(zone.end);
+        let (position, gap) = allocations.gaps().map(within).enumerate().find(|(_, gap)| gap.len() >= size)?;
         let (offset, end) = (gap.start, gap.start + size);
         memory.ref_count(offset).store(1, Ordering::Relaxed);
         allocations.blocks.insert(position, offset..end);
-        let is_cold = end > allocations.warm_until;
-        (allocations.warm_until, allocations.used_at) = (allocations.warm_until.max(end), Instant::now());
+        let warm_until = &mut allocations.warm_until[usize::from(zone != PAYLOADS)];
+        let is_cold = end > *warm_until;
+        *warm_until = end.max(*warm_until);
+        allocations.used_at = Instant::now();
         if !allocations.sweeping {
             let allocator = Arc::downgrade(&self.0);
             allocations.sweeping =
@@ -156,14 +192,8 @@ impl SharedArena {
     /// Gives the receiver a reference to a block with these bytes, and returns the block's offset. The bytes are copied
     /// into a new block unless they already are one.
     pub(crate) fn pass(&self, slices: &[Bytes], len: usize) -> Option<usize> {
-        let add_reference = |bytes: &[u8]| {
-            let offset = bytes.as_ptr().addr().checked_sub(self.0.memory.mapping.addresses.start + COUNT_BYTES)?;
-            self.0.allocations().blocks.iter().find(|block| block.start == offset)?;
-            self.0.memory.ref_count(offset).fetch_add(1, Ordering::Relaxed);
-            Some(offset)
-        };
         if let [only] = slices
-            && let Some(offset) = add_reference(only)
+            && let Some(offset) = self.add_reference(only)
         {
             return Some(offset);
         }
@@ -173,7 +203,15 @@ impl SharedArena {
         for slice in slices {
             rest.split_off_mut(..slice.len()).expect("`len` is their sum").copy_from_slice(slice);
         }
-        add_reference(&block)
+        self.add_reference(&block)
+    }
+
+    /// Gives the receiver a reference to the block that these bytes are, if they are one, and returns its offset.
+    pub(crate) fn add_reference(&self, bytes: &[u8]) -> Option<usize> {
+        let offset = bytes.as_ptr().addr().checked_sub(self.0.memory.mapping.addresses.start + COUNT_BYTES)?;
+        self.0.allocations().blocks.iter().find(|block| block.start == offset)?;
+        self.0.memory.ref_count(offset).fetch_add(1, Ordering::Relaxed);
+        Some(offset)
     }
 }
 
@@ -197,7 +235,7 @@ impl Allocator {
                 .gaps()
                 .for_each(|gap| unsafe { advise(&(start + gap.start..start + gap.end), Advice::LinuxRemove) });
             (allocations.warm_until, allocations.used_at, allocations.sweeping) =
-                (0, Instant::now(), !allocations.blocks.is_empty());
+                ([0; 2], Instant::now(), !allocations.blocks.is_empty());
         }
         allocations.sweeping
     }

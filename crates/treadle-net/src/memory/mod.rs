@@ -22,14 +22,14 @@ use rustix::mm::Advice;
 use rustix::param::page_size;
 use treadle_core::protocol::wire::{self, SHARE_FROM_BYTES};
 
-pub(crate) use arena::PeerArena;
-pub use arena::SharedArena;
+pub(crate) use arena::{PeerArena, SMALLEST_BLOCK};
+pub use arena::{STEP_BYTES, SharedArena};
 pub use blocks::{fill_blocks, read_blocks};
 pub use forks::expect_forks;
 pub use pool::{freed_bytes, keep_freed_pages_for, keep_pages, lacks_pages, obtain_pages, release_freed_pages_beyond};
 pub(crate) use readers::for_new_reader;
 pub use readers::{has_readers, track_readers};
-pub(crate) use shared::{FileLocation, locate, map, map_whole};
+pub(crate) use shared::{FileLocation, blank, locate, map, map_whole};
 pub use shared::{private_view, raise_descriptor_limit};
 
 /// Below this size, rounding up to whole pages would waste too much memory.
@@ -129,13 +129,18 @@ impl Buffer {
         }
     }
 
+    /// Fills the part of the buffer that begins at `offset`.
+    pub fn write_at(&mut self, offset: usize, bytes: &[u8]) {
+        for (start, step) in (offset..).step_by(COPY_STEP_BYTES).zip(bytes.chunks(COPY_STEP_BYTES)) {
+            self.prepare(start..start + step.len());
+            self[start..start + step.len()].copy_from_slice(step);
+        }
+    }
+
     /// Returns a copy of `bytes` in private memory.
     pub(crate) fn copy_of(bytes: &[u8]) -> io::Result<Bytes> {
         let mut copy = Self::private(bytes.len())?;
-        for (start, step) in (0..).step_by(COPY_STEP_BYTES).zip(bytes.chunks(COPY_STEP_BYTES)) {
-            copy.prepare(start..start + step.len());
-            copy[start..start + step.len()].copy_from_slice(step);
-        }
+        copy.write_at(0, bytes);
         Ok(copy.freeze())
     }
 

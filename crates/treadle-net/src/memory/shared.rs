@@ -95,6 +95,11 @@ pub(crate) fn map_whole(file: &OwnedFd) -> io::Result<Bytes> {
     Ok(View::publish(Arc::new(mapping), None))
 }
 
+/// Returns zeros that have an address of their own, and take no memory.
+pub(crate) fn blank(len: usize) -> io::Result<Bytes> {
+    Ok(Bytes::from_owner(memmap2::MmapOptions::new().len(len).no_reserve_swap().map_anon()?))
+}
+
 /// Returns the same bytes in memory that is writable and that nothing else reads. Use this for any bytes that the
 /// user's code can keep, since that code may ignore that they are read-only, or fork.
 ///

@@ -84,13 +84,17 @@ fn memory_file(rng: &mut Rng) -> OwnedFd {
     file
 }
 
-/// Returns the arena's marker and one frame, whose attachments claim to be at any place in the arena or in a file.
+/// Returns the arena's marker, perhaps a deposit, and one frame, whose attachments claim to be at any place in the arena or in a file.
 fn frame_with_shared_attachments(rng: &mut Rng) -> Vec<u8> {
     let count = rng.u8(1..3);
-    let mut stream =
-        [&b"\0\0\0\0htch"[..], &[count + 1, 0, 0, 0, count, 0, 0, 0, count], &vec![1; count.into()]].concat();
+    let mut stream = b"\0\0\0\0htch".to_vec();
+    for kind in 0..rng.u64(..8).saturating_sub(4) {
+        let [len, offset] = [(); 2].map(|()| if rng.bool() { rng.u64(..3) << 12 } else { boundary_number(rng) });
+        stream.extend([u64::from_le_bytes(*b"\0\0\0\0note"), kind, len, offset].map(u64::to_le_bytes).as_flattened());
+    }
+    stream.extend([&[count + 1, 0, 0, 0, count, 0, 0, 0, count][..], &vec![1; count.into()]].concat());
     for _ in 0..count {
-        let kind = [2, 3, 3 | 0x80, 4][rng.usize(..4)];
+        let kind = [2, 3, 3 | 0x80, 4, 5][rng.usize(..5)];
         let [len, offset] = [(); 2].map(|()| if rng.bool() { rng.u64(..3) << 12 } else { boundary_number(rng) });
         stream.extend([len << 8 | kind, offset].map(u64::to_le_bytes).as_flattened());
     }

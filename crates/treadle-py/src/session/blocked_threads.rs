@@ -17,6 +17,8 @@ pub enum WakeKey {
     Operation(OperationId),
     /// A worker's main loop has something to do: start a task, pass on a cancellation, or exit.
     WorkerLoop,
+    /// The node has copied the steps of a deposit, so there may be room for more.
+    Receipt,
 }
 
 #[derive(Debug)]

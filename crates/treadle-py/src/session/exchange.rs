@@ -13,7 +13,7 @@ use treadle_core::protocol::timing::FORGET_AFTER;
 use treadle_net::Hello;
 use treadle_net::framing::Received;
 
-use super::Session;
+use super::{Session, WakeKey};
 use crate::{clock, halt, interpreter};
 
 /// A call that comes within this time of the last packet or the last call is part of a burst, and shares a packet.
@@ -158,6 +158,9 @@ impl Session {
             if inbound.is_mid_frame() {
                 state.owner.mid_frame(now);
             }
+        }
+        if inbound.take_receipt() {
+            self.wake(WakeKey::Receipt);
         }
         if let Err(error) = received {
             self.lose_link(&error);

@@ -66,6 +66,11 @@ impl Outbound {
         self.sender.take_sample()
     }
 
+    /// Returns the sender, unless the link is broken.
+    pub fn sender(&mut self) -> Option<&mut Sender> {
+        (!self.failed).then_some(&mut self.sender)
+    }
+
     /// Queues a frame to be written. Returns false if the link is broken, in which case the frame is dropped.
     pub fn queue(&mut self, frame: &Frame) -> bool {
         if !self.failed {
@@ -103,7 +108,7 @@ impl Link {
 
     /// Writes what the socket will take now, and has the background thread write the rest.
     pub fn write(&self, outbound: &mut Outbound) {
-        if outbound.failed || outbound.sender.queued_bytes() == 0 {
+        if outbound.failed {
             return;
         }
         let written = outbound.sender.flush();

@@ -12,6 +12,7 @@ mod background;
 mod blocked_threads;
 mod concurrency;
 pub mod connect;
+mod depositing;
 pub mod drop_queue;
 mod exchange;
 mod failover;

@@ -275,7 +275,7 @@ impl Session {
     }
 
     /// Flushes, and then sleeps as the link's leader or else parked. This returns early if a signal arrives.
-    fn sleep_without_gil(&self, blocked: &BlockedThread, until: Time) {
+    pub(super) fn sleep_without_gil(&self, blocked: &BlockedThread, until: Time) {
         // The thread becomes the leader before it flushes, so that even the quickest reply does not wake the background
         // thread.
         let leader = self.link.try_become_leader();

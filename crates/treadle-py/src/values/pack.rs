@@ -1,20 +1,19 @@
-//! Writes encoded values as pieces with checksums, straight into the one buffer that will carry them.
+//! Writes encoded values as pieces with checksums, straight into the memory that will carry them.
 
 use std::{io, mem, slice};
 
 use bytes::{Bytes, BytesMut};
 use pyo3::prelude::*;
-use smallvec::SmallVec;
 use treadle_core::owner::Owner;
 use treadle_core::protocol::ids::ObjectId;
 use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::piece::{self, BLOCK_BYTES, HEADER_BYTES, Header, IdHash};
-use treadle_core::protocol::segment::Segment;
+use treadle_core::protocol::segment::{Digest, Segment};
 use treadle_core::protocol::wire::SHARE_FROM_BYTES;
-use treadle_net::memory::{self, Buffer, SharedArena};
+use treadle_net::memory::{self, Buffer, STEP_BYTES, SharedArena};
 
 use super::encode::Encoded;
-use super::format::RELEASE_GIL_FROM_BYTES;
+use super::format::{RELEASE_GIL_FROM_BYTES, Tag};
 use crate::refs::ObjectRef;
 use crate::session::Session;
 
@@ -25,6 +24,9 @@ const PLAIN_UNDER_BYTES: usize = 512;
 /// A `put` of at most this size is written while the owner is locked, into memory that the owner provides. Writing it
 /// takes only microseconds.
 const WRITE_UNDER_LOCK_BYTES: usize = 16 << 10;
+
+/// A value of this size gets a memory file even if its readers will copy it, so that none of them needs two copies.
+const ALWAYS_SHARE_FROM_BYTES: usize = 16 << 20;
 
 /// Pieces that have been written, and can still be bound to their objects' ids.
 #[derive(Debug)]
@@ -72,17 +74,77 @@ pub fn pieces(py: Python<'_>, values: &[Encoded]) -> PyResult<Bytes> {
     Ok(WrittenPieces::write(py, values, None)?.freeze())
 }
 
-/// Writes a task's return values as the objects of `record`. Only the worker's node keeps them, so they are written in
-/// memory that the node can read.
-pub fn segment(py: Python<'_>, record: RecordId, values: &[Encoded], arena: Option<&SharedArena>) -> PyResult<Segment> {
-    let (mut pieces, first) = (WrittenPieces::write(py, values, arena)?, IdHash::of(record.object(0)));
-    let (mut ends, mut start) = (SmallVec::<[u64; 1]>::with_capacity(values.len()), 0);
-    for (index, value) in (0..).zip(values) {
-        piece::bind(&mut pieces.bytes()[start..], first.later(index));
-        start += piece_bytes(value);
-        ends.push(start as u64);
+/// Writes a task's return values as the objects of `record`, and returns them with their digest. Only the worker's node keeps
+/// them, so they are written straight to it. The segment's data is good for nothing but being sent there.
+pub fn segment(py: Python<'_>, session: &Session, record: RecordId, values: &[Encoded]) -> PyResult<(Segment, u64)> {
+    let total = values.iter().map(piece_bytes).sum();
+    let mut binder = Binder { next: IdHash::of(record.object(0)), digest: Digest::of_pieces(values.len()) };
+    let data = if total > STEP_BYTES && session.arena.is_some() && !needs_file(values) {
+        py.detach(|| deposit(session, values, total, &mut binder))?
+    } else {
+        let mut pieces = WrittenPieces::write(py, values, session.arena.as_ref())?;
+        binder.bind(values, pieces.bytes());
+        pieces.freeze()
+    };
+    let ends = values.iter().scan(0, |end, value| {
+        *end += piece_bytes(value) as u64;
+        Some(*end)
+    });
+    Ok((Segment::new(ends, data), binder.digest.0))
+}
+
+/// Binds consecutive pieces to their objects' ids.
+struct Binder {
+    next: IdHash,
+    digest: Digest,
+}
+
+impl Binder {
+    fn bind(&mut self, values: &[Encoded], mut pieces: &mut [u8]) {
+        for value in values {
+            let piece = pieces.split_off_mut(..piece_bytes(value)).expect("each value has been written");
+            piece::bind(piece, self.next);
+            self.next = self.next.later(1);
+            self.digest.add(piece);
+        }
     }
-    Ok(Segment::new(ends, pieces.freeze()))
+}
+
+/// Whether readers gain from mapping any of the values. A file's pages are always fresh, on every node that holds a part of it,
+/// which costs more than copying does.
+fn needs_file(values: &[Encoded]) -> bool {
+    let is_always_copied =
+        |value: &Encoded| values.len() > 1 && matches!(value.tag, Tag::Bytes | Tag::Str | Tag::Pickle);
+    values
+        .iter()
+        .any(|it| piece_bytes(it) >= if is_always_copied(it) { ALWAYS_SHARE_FROM_BYTES } else { SHARE_FROM_BYTES })
+}
+
+/// Sends the node as many whole pieces at a time as fit in a step, and returns what stands for them all.
+fn deposit(session: &Session, mut values: &[Encoded], total: usize, binder: &mut Binder) -> io::Result<Bytes> {
+    let (id, stand_in) = session.open_deposit(total)?;
+    while let Some(first) = values.first() {
+        let (mut count, mut len) = (1, piece_bytes(first));
+        while let Some(more) = values.get(count).map(piece_bytes).filter(|more| len + more <= STEP_BYTES) {
+            (count, len) = (count + 1, len + more);
+        }
+        let group = values.split_off(..count).expect("they were counted");
+        let mut fill = |pieces: &mut [u8]| {
+            write_each(group, pieces);
+            binder.bind(group, pieces);
+        };
+        if len <= STEP_BYTES {
+            session.deposit_step(id, len, fill)?;
+        } else {
+            // A piece begins with its checksum, so none of it can leave until all of it has been written.
+            let mut piece = Buffer::private(len)?;
+            fill(&mut piece);
+            piece
+                .chunks(STEP_BYTES)
+                .try_for_each(|it| session.deposit_step(id, it.len(), |step| step.copy_from_slice(it)))?;
+        }
+    }
+    Ok(stand_in)
 }
 
 /// Stores the value as a new object. This does not wait until a large value is saved.

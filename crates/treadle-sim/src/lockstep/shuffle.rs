@@ -55,7 +55,8 @@ pub fn perform(task: &Assignment) -> Ending {
         data.len() as u64
     };
     let ends: Vec<u64> = (0..).zip(numbers).map(write).collect();
-    Ending::Returned(Output { segment: Segment::new(ends, data.into()), nested: Vec::new(), rerun_note: None })
+    let segment = Segment::new(ends, data.into());
+    Ending::Returned(Output { digest: segment.digest(), segment, nested: Vec::new(), rerun_note: None })
 }
 
 pub fn number_in(piece: &Bytes) -> u64 {

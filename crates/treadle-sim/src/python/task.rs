@@ -267,7 +267,8 @@ impl Script {
             data.extend_from_slice(&value.to_piece(padding, |_| record.object(index)));
             ends.push(data.len() as u64);
         }
-        Output { segment: Segment::new(ends, data.into()), nested, rerun_note: None }
+        let segment = Segment::new(ends, data.into());
+        Output { digest: segment.digest(), segment, nested, rerun_note: None }
     }
 }
 

@@ -567,7 +567,8 @@ pub fn output(record: RecordId, pieces: u32, bytes: usize, refs: &[ObjectId]) ->
     let data: Vec<u8> = (0..pieces).flat_map(|index| value(record.object(index), bytes)).collect();
     let ends = (1..=u64::from(pieces)).map(|count| count * piece::padded_len(bytes) as u64);
     let nested = (!refs.is_empty()).then(|| (0, refs.iter().map(|object| object.span()).collect()));
-    Output { segment: Segment::new(ends, data.into()), nested: nested.into_iter().collect(), rerun_note: None }
+    let segment = Segment::new(ends, data.into());
+    Output { digest: segment.digest(), segment, nested: nested.into_iter().collect(), rerun_note: None }
 }
 
 fn value(object: ObjectId, bytes: usize) -> Vec<u8> {

@@ -828,7 +828,7 @@ fn succeeded(
     objects: &mut Objects,
     inheritance: &mut InheritanceProtocol,
     attempt_id: AttemptId,
-    Output { segment, nested, rerun_note }: Output,
+    Output { segment, digest, nested, rerun_note }: Output,
     inline_bytes: u32,
 ) -> AttemptResult {
     let nested = (!nested.is_empty()).then(|| {
@@ -838,10 +838,5 @@ fn succeeded(
         let records = inheritance.records_for_result(ctx, objects, attempt_id, returned, inline_bytes);
         Box::new(NestedRefs { worker: ctx.id(), by_piece: nested, records })
     });
-    AttemptResult::Succeeded(TaskOutput {
-        digest: segment.digest(),
-        body: OutputBody::Inline(segment),
-        nested,
-        rerun_note,
-    })
+    AttemptResult::Succeeded(TaskOutput { digest, body: OutputBody::Inline(segment), nested, rerun_note })
 }

@@ -199,14 +199,14 @@ fn split_returns(template: &Template, record: RecordId, value: &Bound<'_, PyAny>
 }
 
 fn output(py: Python<'_>, task: &Task, record: RecordId, values: &mut [Encoded]) -> PyResult<Output> {
-    let segment = pack::segment(py, record, values, task.session.arena.as_ref())?;
+    let (segment, digest) = pack::segment(py, &task.session, record, values)?;
     // An actor's other calls may be urgent, and they would run on the same thread.
     if task.template.kind == Kind::Function {
         priority::lower_if_result_is_large(segment.data.len());
     }
     let nested = (0..).zip(values).map(|(index, value)| (index, mem::take(&mut value.nested.spans)));
     let nested = nested.filter(|(_, spans)| !spans.is_empty()).collect();
-    Ok(Output { segment, nested, rerun_note: rerun_note(py, task, record)? })
+    Ok(Output { segment, digest, nested, rerun_note: rerun_note(py, task, record)? })
 }
 
 fn rerun_note(py: Python<'_>, task: &Task, record: RecordId) -> PyResult<Option<Box<Blob>>> {
