@@ -1,6 +1,7 @@
 """A node's store is a cache in its machine's memory, and gives way to workers and drivers before anything is killed."""
 
 import contextlib
+import mmap
 import subprocess
 import sys
 import time
@@ -12,6 +13,7 @@ import treadle
 from faultkit import Fleet
 from support import KIB, MIB, eventually
 from support.control_groups import MemoryGroups
+from support.processes import page_faults
 
 pytestmark = [pytest.mark.treadle_only("starts Treadle's own nodes"), pytest.mark.disruptive]
 
@@ -76,11 +78,11 @@ def test_warm_memory_is_obtained_in_advance_serves_the_first_job_and_gives_way_t
         daemon = psutil.Process(node.pid)
         eventually(lambda: daemon.memory_info().rss > 400 * MIB, within_s=120)
         with treadle.init(address=node.address):
-            before = daemon.memory_info().rss
+            before = page_faults(node.pid)
             rows = [make.remote(n) for n in range(100)]
             treadle.wait([row[0] for row in rows], num_returns=len(rows), fetch_local=False)
             assert node.metrics()["store_memory_bytes"] > 170 * MIB
-            assert daemon.memory_info().rss < before + 64 * MIB
+            assert page_faults(node.pid) - before < 64 * MIB // mmap.PAGESIZE
             assert treadle.get(grow.remote(), timeout=60) == 480
             assert node.metrics()["workers_killed_for_memory_total"] == 0
         assert groups.kills_by_kernel() == 0

@@ -75,3 +75,8 @@ def has_few_spare_stacks(process: psutil.Process) -> bool:
     """
     stacks = sum(each.perms == "---p" and each.size <= 64 << 10 for each in process.memory_maps(grouped=False))
     return stacks <= 2 * process.num_threads() + 6
+
+
+def page_faults(pid: int) -> int:
+    with open(f"/proc/{pid}/stat") as stat:
+        return int(stat.read().rpartition(")")[2].split()[7])

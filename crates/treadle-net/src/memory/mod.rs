@@ -26,7 +26,10 @@ pub(crate) use arena::{PeerArena, SMALLEST_BLOCK};
 pub use arena::{STEP_BYTES, SharedArena};
 pub use blocks::{fill_blocks, read_blocks};
 pub use forks::expect_forks;
-pub use pool::{freed_bytes, keep_freed_pages_for, keep_pages, lacks_pages, obtain_pages, release_freed_pages_beyond};
+pub use pool::{
+    freed_bytes, keep_freed_pages_for, keep_pages, lacks_pages, leave_pool_out_of_forks, obtain_pages,
+    release_freed_pages_beyond,
+};
 pub(crate) use readers::for_new_reader;
 pub use readers::{has_readers, track_readers};
 pub(crate) use shared::{FileLocation, blank, locate, map, map_whole};

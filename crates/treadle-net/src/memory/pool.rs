@@ -68,6 +68,7 @@ pub(super) struct Pool {
     kept_bytes: usize,
     keep_warm: Duration,
     sweeping: bool,
+    is_left_out_of_forks: bool,
 }
 
 pub(super) fn pool() -> MutexGuard<'static, Pool> {
@@ -79,6 +80,7 @@ pub(super) fn pool() -> MutexGuard<'static, Pool> {
         kept_bytes: 0,
         keep_warm: PROCESS_KEEPS_FREED_PAGES_FOR,
         sweeping: false,
+        is_left_out_of_forks: false,
     });
     POOL.lock().expect("nothing panics with the pool locked")
 }
@@ -111,6 +113,10 @@ impl Pool {
         //
         // SAFETY: the slab was just mapped, and this advice changes no contents.
         unsafe { advise(&slab.addresses, Advice::LinuxNoHugepage) };
+        if self.is_left_out_of_forks {
+            // SAFETY: as above.
+            unsafe { advise(&slab.addresses, Advice::LinuxDontFork) };
+        }
         let (start, end) = (slab.addresses.start, slab.addresses.end - page_size());
         self.slabs.insert((start, end), slab);
         self.cold.add(start..end);
@@ -129,6 +135,16 @@ impl Pool {
 /// Sets how long freed pages are kept for reuse. The setting also applies to pages that were freed earlier.
 pub fn keep_freed_pages_for(duration: Duration) {
     pool().keep_warm = duration;
+}
+
+/// Keeps the pool's later slabs out of forked children. A fork would copy their page tables, and every page would then fault again
+/// at its next write.
+///
+/// # Safety
+///
+/// No forked child of this process may use a buffer.
+pub unsafe fn leave_pool_out_of_forks() {
+    pool().is_left_out_of_forks = true;
 }
 
 /// Makes the pool keep pages for this many bytes, used or not, unless [`release_freed_pages_beyond`] takes them.

@@ -14,6 +14,8 @@ pub struct PageWarmer(Option<JoinHandle<()>>);
 
 impl PageWarmer {
     pub fn new(warm_bytes: u64) -> Self {
+        // SAFETY: the daemon forks only to start another program.
+        unsafe { memory::leave_pool_out_of_forks() };
         memory::keep_pages(warm_bytes as usize);
         Self(None)
     }
