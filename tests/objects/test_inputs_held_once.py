@@ -1,19 +1,23 @@
 """A worker holds a long list of inputs once, and a node admits tasks by the real size of their inputs."""
 
+import mmap
+import os
 import random
 import time
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 import treadle
-from support import KIB, MIB, ON_RAY
+from support import KIB, MIB, ON_RAY, eventually
 
 if ON_RAY:
     pytest.skip("treadle_only: measures Treadle's own workers", allow_module_level=True)
 
 from support.fleets import connected_fleet
+from support.processes import page_faults
 
 MAPS, PIECES, PIECE_BYTES = 20, 100, 100 * KIB
 KINDS = {
@@ -24,8 +28,8 @@ KINDS = {
 }
 
 
-def memory(field):
-    return int(Path("/proc/self/status").read_text().partition(field + ":")[2].split()[0]) * KIB
+def memory(field, pid="self"):
+    return int(Path(f"/proc/{pid}/status").read_text().partition(field + ":")[2].split()[0]) * KIB
 
 
 @treadle.remote(num_returns=PIECES)
@@ -57,6 +61,34 @@ def test_a_reducer_needs_little_more_memory_than_its_inputs(store):
             for ends, peak in treadle.get(reducer.take.remote(*refs)), treadle.get(reducer.fetch.remote(refs)):
                 assert ends == numbers
                 assert peak <= 1.1 * len(refs) * PIECE_BYTES + 64 * MIB, kind
+
+
+def test_a_long_output_is_never_held_twice_even_with_a_large_piece_in_it():
+    @treadle.remote(num_returns=1001)
+    def produce():
+        return [os.getpid(), memory("VmRSS"), b"!" * 3 * MIB, *(KINDS["bytes"](n % 256) for n in range(998))]
+
+    with connected_fleet(1, cpus=1):
+        pid, size_at_start, *pieces = treadle.get(produce.remote())
+        assert pieces == [b"!" * 3 * MIB, *(KINDS["bytes"](n % 256) for n in range(998))]
+        assert memory("VmHWM", pid) - size_at_start < sum(map(len, pieces)) + 32 * MIB
+
+
+def test_reducers_reuse_each_others_pages_and_an_idle_worker_gives_them_back():
+    @treadle.remote
+    def reduce(*pieces):
+        return os.getpid(), sum(piece[-1] for piece in pieces)
+
+    with connected_fleet(1, cpus=1):
+        refs = [ref for _ in range(5) for ref in make.remote("bytes")]
+        pid, total = treadle.get(reduce.remote(*refs))
+        faults = []
+        for _ in range(5):
+            before = page_faults(pid)
+            assert treadle.get(reduce.remote(*refs)) == (pid, total) and total == 5 * sum(range(PIECES))
+            faults.append(page_faults(pid) - before)
+        assert min(faults) * mmap.PAGESIZE < 4 * MIB
+        eventually(lambda: psutil.Process(pid).memory_info().rss < memory("VmHWM", pid) - 40 * MIB)
 
 
 @pytest.mark.parametrize("maps", [10, 100])

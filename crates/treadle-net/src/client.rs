@@ -3,6 +3,7 @@
 
 use std::io;
 use std::net::Shutdown;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -233,6 +234,11 @@ impl Receiver {
     /// emptied. The end of the link is reported as [`Error::Closed`].
     pub fn receive<T: DeserializeOwned>(&mut self, frames: &mut Vec<T>) -> Result<Received> {
         self.reader.receive_on(self.socket.as_fd(), frames, self.without_descriptors)
+    }
+
+    /// Returns where the payloads lie that the other end has only lent. It reuses their pages once they are dropped.
+    pub fn arena_addresses(&self) -> Range<usize> {
+        self.reader.arena_addresses()
     }
 
     /// Returns whether the other end has said, since the last call, that it has copied the steps before some flush.

@@ -93,10 +93,10 @@ mod _native {
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
 
-    /// Removes the `__all__` that PyO3 makes. Nothing imports `*` from this module, and the stub would have to repeat
-    /// it.
     #[pymodule_init]
-    fn drop_export_list(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    fn set_up(module: &Bound<'_, PyModule>) -> PyResult<()> {
+        crate::values::arrivals::HANDLER.install();
+        // PyO3 makes this. Nothing imports `*` from this module, and the stub would have to repeat it.
         module.delattr("__all__")
     }
 }

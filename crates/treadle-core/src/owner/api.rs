@@ -386,6 +386,20 @@ impl Owner {
         self.worker.next_task(&mut self.ctx, now, has_room)
     }
 
+    pub fn has_arrivals(&self) -> bool {
+        self.reads.has_arrivals()
+    }
+
+    /// Returns the pieces that have been sent ahead, for tasks and for gets, since the last call.
+    pub fn take_arrivals(&mut self) -> Vec<super::Arrival> {
+        self.reads.take_arrivals()
+    }
+
+    /// The task or the get will be given these in place of the pieces that arrived, unless it has got those already.
+    pub fn replace_arrival(&mut self, arrival: &super::Arrival, replacements: Vec<Bytes>) {
+        self.reads.replace_arrival(arrival, replacements);
+    }
+
     /// A thread other than the running task's own has created a record. An earlier task may have left that thread behind,
     /// so the node is told now, and lets this worker hand over before it kills it to stop the running task.
     pub fn announce_records(&mut self) {

@@ -53,6 +53,7 @@ use self::objects::Objects;
 use self::observability::{ClusterQueries, Printing, ProgressReporter};
 pub use self::outage::Outage;
 use self::placement::Placement;
+pub use self::reads::Arrival;
 pub use self::reads::LONG_GET_FAILED;
 use self::reads::Reads;
 use self::recovery::Recovery;

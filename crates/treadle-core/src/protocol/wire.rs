@@ -44,8 +44,6 @@ pub struct Encoded {
     pub attachments: Vec<Attachment>,
     /// The positions of the attachments that are [`DeduplicatedBlob`]s.
     pub deduplicated: Vec<usize>,
-    /// Whether the receiver will keep the attachments for long (see [`kept_for_long`]).
-    pub is_kept_for_long: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -158,13 +156,6 @@ impl Serialize for DeduplicatedBlob {
         }
         self.0.serialize(serializer)
     }
-}
-
-/// Use this with `serialize_with`, on payloads that their receiver keeps for long. A link must not pass those through
-/// its shared arena, because they would fill the arena, and its memory counts against the sender.
-pub fn kept_for_long<S: Serializer>(blobs: &Blobs, serializer: S) -> Result<S::Ok, S::Error> {
-    OUTGOING.with_borrow_mut(|outgoing| outgoing.as_mut().map(|it| it.is_kept_for_long = true));
-    blobs.serialize(serializer)
 }
 
 /// A list of payloads. Consecutive small payloads are gathered into attachments, and arrive as slices of a few buffers.

@@ -21,6 +21,8 @@ use crate::protocol::wire::ON_THE_HEAP;
 
 /// The flow-control window. No new packet is sent while this many bytes are unacknowledged.
 const WINDOW_BYTES: usize = 16 << 20;
+/// The window from a node to its own worker. Their round trip is short, and fewer pages then carry all that is sent.
+const WORKER_WINDOW_BYTES: usize = 4 << 20;
 /// A packet takes no more messages once it has this many bytes, which also bounds the time that it takes to handle one.
 const PACKET_BYTES: usize = 256 << 10;
 /// Once this many bytes have arrived, they are acknowledged at once. Fewer are acknowledged with other traffic, or at
@@ -30,6 +32,7 @@ const ACKNOWLEDGE_BYTES: usize = 2 << 20;
 #[derive(Debug, Default)]
 pub(crate) struct Channel {
     scale: Scale,
+    is_to_own_worker: bool,
     /// The messages that have not been put in a packet yet, each with its weight. A withdrawn one leaves its weight.
     waiting: VecDeque<(Option<Message>, usize)>,
     waiting_bytes: usize,
@@ -83,8 +86,13 @@ struct InFlight {
 }
 
 impl Channel {
-    pub fn new(scale: Scale) -> Self {
-        Self { scale, ..Self::default() }
+    pub fn new(scale: Scale, from: Endpoint, to: Endpoint) -> Self {
+        let is_to_own_worker = matches!(to, Endpoint::Owner(it) if !it.is_driver() && from == it.home.into());
+        Self { scale, is_to_own_worker, ..Self::default() }
+    }
+
+    fn window(&self) -> usize {
+        self.scale.of(if self.is_to_own_worker { WORKER_WINDOW_BYTES } else { WINDOW_BYTES })
     }
 
     pub fn send(&mut self, message: Message, weight: usize) {
@@ -131,7 +139,7 @@ impl Channel {
     }
 
     pub fn has_credit(&self) -> bool {
-        self.waiting_bytes + self.in_flight_bytes < self.scale.of(WINDOW_BYTES)
+        self.waiting_bytes + self.in_flight_bytes < self.window()
     }
 
     /// Asks the peer to acknowledge promptly, and returns a mark for `has_delivered` that covers every message queued
@@ -171,7 +179,7 @@ impl Channel {
             || self.acknowledge_due
             || (self.wants_acknowledgement && self.waiting.is_empty())
             || self.flags != PacketFlags::default()
-            || (!self.waiting.is_empty() && self.in_flight_bytes < self.scale.of(WINDOW_BYTES))
+            || (!self.waiting.is_empty() && self.in_flight_bytes < self.window())
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -238,7 +246,7 @@ impl Channel {
             return;
         }
         let first_new = self.in_flight.len();
-        while !self.waiting.is_empty() && self.in_flight_bytes < self.scale.of(WINDOW_BYTES) {
+        while !self.waiting.is_empty() && self.in_flight_bytes < self.window() {
             self.pack(now);
         }
         let first = if mem::take(&mut self.resend_due) { 0 } else { first_new };
@@ -269,7 +277,7 @@ impl Channel {
         assert!((self.waiting_bytes + self.in_flight_bytes) as u64 <= self.sent_bytes);
         assert!(self.in_flight.iter().all(|packet| packet.weight > 0));
         let last_packet = self.in_flight.back().map_or(0, |packet| packet.weight);
-        assert!(self.in_flight_bytes - last_packet < self.scale.of(WINDOW_BYTES), "a packet was sent without credit");
+        assert!(self.in_flight_bytes - last_packet < self.window(), "a packet was sent without credit");
         assert!(self.gap_reported.is_none_or(|gap| gap <= self.received));
         assert!(self.probe_backoff <= LONGEST_PROBE_BACKOFF);
     }

@@ -60,7 +60,7 @@ impl Transport {
         if self.dirty.last() != Some(&(peer, lane)) {
             self.dirty.push((peer, lane));
         }
-        Some(self.channels.entry((peer, lane)).or_insert_with(|| Channel::new(self.scale)))
+        Some(self.channels.entry((peer, lane)).or_insert_with(|| Channel::new(self.scale, self.me, peer)))
     }
 
     /// Queues a message, which leaves with the next `flush` for which the channel has credit.

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -100,6 +101,10 @@ impl FrameReader {
 
     pub(crate) fn last_word(&self) -> Option<u64> {
         self.arena.as_ref().map(PeerArena::last_word)
+    }
+
+    pub(crate) fn arena_addresses(&self) -> Range<usize> {
+        self.arena.as_ref().map_or(0..0, PeerArena::addresses)
     }
 
     /// Makes this the reader of the link that `writer` writes to.

@@ -122,11 +122,11 @@ impl FrameWriter {
     }
 
     pub fn queue<T: Serialize>(&mut self, value: &T) {
-        let wire::Encoded { head, attachments, deduplicated, is_kept_for_long } = wire::encode(value);
+        let wire::Encoded { head, attachments, deduplicated } = wire::encode(value);
         let (mut deposits, mut carriages) = (Vec::new(), Vec::with_capacity(attachments.len()));
         for (nth, attachment) in attachments.into_iter().enumerate() {
             let is_cached = attachment.len() == 1 && deduplicated.binary_search(&nth).is_ok();
-            carriages.push(self.carry(attachment, is_cached, is_kept_for_long && !is_cached, &mut deposits));
+            carriages.push(self.carry(attachment, is_cached, &mut deposits));
         }
         let length = |length: usize| u32::try_from(length).unwrap_or(u32::MAX).to_le_bytes();
         self.copy([length(head.len()), length(carriages.len())].as_flattened());
@@ -148,13 +148,7 @@ impl FrameWriter {
     }
 
     /// Chooses an attachment's carriage. If that is a new deposit, it is queued and added to `deposits`.
-    fn carry(
-        &mut self,
-        mut attachment: Attachment,
-        is_cached: bool,
-        is_kept_for_long: bool,
-        deposits: &mut Vec<DepositId>,
-    ) -> Carriage {
+    fn carry(&mut self, mut attachment: Attachment, is_cached: bool, deposits: &mut Vec<DepositId>) -> Carriage {
         let len = attachment.iter().map(Bytes::len).sum();
         let header = |kind| AttachmentHeader { kind, len, is_cached };
         if is_cached {
@@ -182,7 +176,7 @@ impl FrameWriter {
         let Some(arena) = self.arena.as_ref().filter(|_| len >= SMALLEST_BLOCK) else {
             return Carriage::Inline(header(Kind::Private), attachment);
         };
-        if !is_kept_for_long && let Some(offset) = arena.pass(&attachment, len) {
+        if let Some(offset) = arena.pass(&attachment, len) {
             return Carriage::Named(header(Kind::Block { offset: offset as u64 }));
         }
         let id = self.next_deposit_id();

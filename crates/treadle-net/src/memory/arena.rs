@@ -259,6 +259,10 @@ impl PeerArena {
         ArenaMapping::open(file).map(Self)
     }
 
+    pub fn addresses(&self) -> Range<usize> {
+        self.0.mapping.addresses.clone()
+    }
+
     pub fn last_word(&self) -> u64 {
         self.0.last_word().load(Ordering::Acquire)
     }

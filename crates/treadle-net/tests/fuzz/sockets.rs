@@ -79,7 +79,7 @@ fn handshakes() {
 
 fn memory_file(rng: &mut Rng) -> OwnedFd {
     let file = fs::memfd_create("fuzz", MemfdFlags::ALLOW_SEALING).unwrap();
-    fs::ftruncate(&file, [0, 5000, 24 << 20, 25 << 20, 25 << 20][rng.usize(..5)]).unwrap();
+    fs::ftruncate(&file, [0, 5000, 32 << 20, 33 << 20, 33 << 20][rng.usize(..5)]).unwrap();
     fs::fcntl_add_seals(&file, if rng.u8(..8) == 0 { SealFlags::empty() } else { SealFlags::SHRINK }).unwrap();
     file
 }

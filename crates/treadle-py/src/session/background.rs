@@ -33,7 +33,7 @@ fn serve(session: &Arc<Session>) {
         start_failover_if_requested(session);
         let readable = session.link.wait_in_background(&mut events);
         session.drop_queue.alarm.silence();
-        if readable && session.is_connected() {
+        if readable && !session.copiers.stand_back() && session.is_connected() {
             session.receive();
         }
     }

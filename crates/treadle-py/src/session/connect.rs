@@ -148,6 +148,7 @@ fn start(
         submit_queue: SubmitQueue::new(owner.id()),
         state: FairMutex::new(State::new(owner)),
         printed: Condvar::new(),
+        copiers: Default::default(),
         warnings: Arc::default(),
         last_active: AtomicU64::new(0),
         stopped: AtomicBool::new(false),

@@ -23,8 +23,8 @@ impl Session {
             // The thread is entered before it asks for a receipt, so that it cannot miss that.
             let blocked = self.state.lock().blocked_threads.add_this_thread(WakeKey::Receipt);
             let step = self.with_sender(|sender| sender.begin_step(len));
-            if matches!(step, Ok(None)) {
-                self.sleep_without_gil(&blocked, clock::now() + TICK);
+            if matches!(step, Ok(None)) && self.sleep_without_gil(&blocked, clock::now() + TICK).is_some() {
+                self.flush(); // The pieces that have arrived are left to a thread that can take the GIL.
             }
             self.state.lock().blocked_threads.remove(WakeKey::Receipt, &blocked);
             if let Some(step) = step? {

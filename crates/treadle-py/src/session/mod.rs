@@ -8,6 +8,7 @@
 //!
 //! Locks are taken in this order: the link's outbound half, its inbound half, the state, and then any other.
 
+mod arrivals;
 mod background;
 mod blocked_threads;
 mod concurrency;
@@ -35,6 +36,7 @@ use treadle_core::protocol::ids::Span;
 use treadle_core::protocol::message::PrintedLines;
 use treadle_net::memory::SharedArena;
 
+pub use self::arrivals::{ArrivalHandler, note_abandoned_copies};
 pub use self::blocked_threads::WakeKey;
 use self::drop_queue::DropQueue;
 use self::failover::Failover;
@@ -66,6 +68,7 @@ pub struct Session {
     /// waits for the whole session, and so must never become the link's leader.
     printed: Condvar,
     link: Link,
+    copiers: arrivals::Copiers,
     warnings: Arc<Warnings>,
     /// The time at which something was last sent, or was left to be sent soon.
     last_active: AtomicU64,

@@ -16,6 +16,7 @@ use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::TICK;
 
 use super::Session;
+use super::arrivals::Copier;
 use super::blocked_threads::{BlockedThread, WakeKey};
 use super::function_thread;
 use super::state::State;
@@ -260,12 +261,20 @@ impl Session {
         let checks_signals = key != WakeKey::WorkerLoop && threads::on_main_thread();
         loop {
             let until = if checks_signals { deadline.min(clock::now() + CHECK_SIGNALS_EVERY) } else { deadline };
-            py.detach(|| {
-                self.sleep_without_gil(blocked, until);
+            let copier = py.detach(|| {
+                let copier = self.sleep_without_gil(blocked, until);
                 if samples_function {
                     function_thread::sample_if_due();
                 }
+                copier
             });
+            if let Some(copier) = copier {
+                copier.copy(py);
+                // Otherwise the next sleep flushes, once it leads again, so that the node's next pieces wake no other thread.
+                if blocked.is_woken() || clock::now() >= deadline {
+                    self.flush();
+                }
+            }
             py.check_signals()?;
             self.check_open()?;
             if blocked.is_woken() || clock::now() >= deadline {
@@ -274,8 +283,8 @@ impl Session {
         }
     }
 
-    /// Flushes, and then sleeps as the link's leader or else parked. This returns early if a signal arrives.
-    pub(super) fn sleep_without_gil(&self, blocked: &BlockedThread, until: Time) {
+    /// Flushes, and then sleeps as the link's leader or else parked. This returns early if a signal arrives, or pieces do.
+    pub(super) fn sleep_without_gil(&self, blocked: &BlockedThread, until: Time) -> Option<Copier<'_>> {
         // The thread becomes the leader before it flushes, so that even the quickest reply does not wake the background
         // thread.
         let leader = self.link.try_become_leader();
@@ -294,11 +303,14 @@ impl Session {
                 thread::park_timeout(until - clock::now());
                 continue;
             };
-            let Some(readable) = leader.wait(until - clock::now()) else { return };
-            if readable {
+            if leader.wait(until - clock::now())? {
                 self.receive();
+                if let Some(copier) = self.copier_if_needed() {
+                    return Some(copier);
+                }
                 self.flush();
             }
         }
+        None
     }
 }

@@ -6,6 +6,7 @@
 
 pub mod arguments;
 mod array;
+pub mod arrivals;
 mod dataframe;
 pub mod decode;
 pub mod encode;

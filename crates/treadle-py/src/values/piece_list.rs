@@ -11,11 +11,12 @@ use pyo3::prelude::*;
 use treadle_core::protocol::piece::IdHash;
 use treadle_net::memory;
 
+use super::arrivals;
 use super::decode::{self, VerifiedPiece};
 use crate::session::Session;
 
 /// A process may hold this much twice, because reusing pages is several times cheaper than getting fresh ones.
-const SPARE_BYTES: usize = 32 << 20;
+pub const SPARE_BYTES: usize = 32 << 20;
 /// Pages are given back whenever this much more has been copied.
 const STEP_BYTES: usize = 4 << 20;
 
@@ -50,21 +51,12 @@ pub fn is_long(pieces: &[Bytes]) -> bool {
     pieces.len() > 1 && pieces.iter().map(Bytes::len).sum::<usize>() > SPARE_BYTES
 }
 
-/// Gives back the pages that the values of a long list have left in the C heap. The next list arrives in other pages.
-pub fn release_pages_of_dropped_values() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: this only releases free memory, under the allocator's own lock.
-    unsafe {
-        libc::malloc_trim(SPARE_BYTES)
-    };
-}
-
 impl PieceList {
     /// Returns `None` if a checksum fails. `ids` is the hash of the ids that the pieces must have, in order.
     pub fn verify(py: Python<'_>, pieces: Vec<Bytes>, ids: IdHash) -> PyResult<Option<Self>> {
-        let received_bytes = pieces.iter().map(Bytes::len).sum();
+        let received_bytes = pieces.iter().map(arrivals::piece_bytes).sum();
         if !is_long(&pieces) {
-            let identified = pieces.into_iter().map(|piece| VerifiedPiece::identify(py, piece));
+            let identified = pieces.into_iter().map(|piece| arrivals::identify(py, piece));
             return Ok(check_ids(identified, ids).map(|pieces| Self::new(pieces, None, received_bytes)));
         }
         let mut by_buffer = Vec::from_iter(pieces.into_iter().enumerate());
@@ -73,7 +65,7 @@ impl PieceList {
         let mut identified = Vec::from_iter(by_buffer.iter().map(|_| None));
         for (position, piece) in by_buffer {
             pages.before_copying(py, piece.len());
-            identified[position] = VerifiedPiece::identify(py, piece);
+            identified[position] = arrivals::identify(py, piece);
             order.push(position);
         }
         let Some(mut pieces) = check_ids(identified.into_iter(), ids) else { return Ok(None) };

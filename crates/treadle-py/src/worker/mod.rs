@@ -4,6 +4,7 @@
 //! Each task is ended exactly once, and a cancellation interrupts only the call that it was meant for. Python decides
 //! what to call for a task and on which thread, in `treadle._worker`.
 
+mod heap;
 pub mod output;
 pub mod serve;
 pub mod task;

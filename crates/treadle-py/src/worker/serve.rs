@@ -18,6 +18,7 @@ use treadle_core::protocol::timing::TICK;
 use treadle_core::protocol::wire::Blob;
 
 use super::functions;
+use super::heap::Heap;
 use super::task::{Task, ancestry, finish, running};
 use super::title::ProcessTitle;
 use crate::cancellation::Cancellation;
@@ -107,12 +108,13 @@ pub fn serve<'py>(
     let py = dispatch.py();
     let session = session::connect::current(py)?;
     running::listen_for_interrupts(py)?;
-    disable_malloc_fastbins();
+    let mut heap = Heap::set_up();
     let mut dispatch_cache = DispatchCache::default();
     // SAFETY: a process runs its main loop only once.
     let mut title = unsafe { ProcessTitle::take_over() };
     loop {
-        let step = session.block_on(py, functions::time_to_park(), |state, _| {
+        let (park_at, trim_at) = (functions::time_to_park(), heap.time_to_trim());
+        let step = session.block_on(py, park_at.min(trim_at), |state, _| {
             let step = next(state);
             if matches!(step, Poll::Pending(_)) {
                 title.show_idle();
@@ -152,6 +154,7 @@ pub fn serve<'py>(
                 session.with(Owner::hook_returned)?;
                 session.flush();
             }
+            None if trim_at < park_at => heap.trim(),
             None => dispatch_cache.park_refs(py),
             Some(Next::WindDown) => {
                 functions::unpark_all(&session)?;
@@ -239,15 +242,4 @@ impl<'py> DispatchCache<'py> {
         }
         Ok(Some(function))
     }
-}
-
-/// Turns off glibc's fastbins. A task with thousands of Arrow tables frees tens of thousands of small C++ objects at
-/// once. glibc would put them in its fastbins and visit them all again at the next large allocation, which took a sixth
-/// of such a task's time. Each thread's own cache of free chunks is not affected.
-fn disable_malloc_fastbins() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: this only changes a setting of the allocator, under the allocator's own lock.
-    unsafe {
-        libc::mallopt(libc::M_MXFAST, 0)
-    };
 }

@@ -108,6 +108,9 @@ impl Interpreter {
     }
 
     fn take_tasks(&mut self, ctx: &mut Context) {
+        for arrival in ctx.owner.take_arrivals() {
+            ctx.owner.replace_arrival(&arrival, arrival.pieces.iter().map(|piece| piece.to_vec().into()).collect());
+        }
         while self.wants_task() {
             match ctx.owner.next_task(ctx.local) {
                 Some(assignment) => {

@@ -9,7 +9,7 @@ use super::tasks::Task;
 use super::{Executor, ExecutorEvent};
 use crate::BUDGET;
 use crate::node::context::Context;
-use crate::node::reader::send_ahead;
+use crate::node::reader::send_ahead_if_bulk;
 use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Execution, InputPieces, NodeToOwner, RetirePolicy, StreamId,
@@ -17,10 +17,7 @@ use crate::protocol::message::{
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{EXTRA_SLOT_DELAY, TICK};
-use crate::protocol::wire::{Blobs, SHARE_FROM_BYTES};
-
-/// This is about what a link's shared arena takes, which streamed pieces do not use.
-const MOST_BYTES_WITH_A_TASK: u64 = 24 << 20;
+use crate::protocol::wire::Blobs;
 
 impl Executor {
     pub fn grants_due_at(&self, now: Time) -> Option<Time> {
@@ -194,7 +191,7 @@ impl Executor {
             let is_bulk = self.tasks[attempt_id].has_bulk_inputs();
             let (batch, mut execution) = self.tasks.send(ctx, attempt_id, worker, gpus);
             if is_bulk {
-                stream_surplus(ctx, worker, &mut execution);
+                stream_inputs(ctx, worker, &mut execution);
             }
             match messages.last_mut() {
                 Some(NodeToOwner::Execute { batch: same, executions }) if same == batch => executions.push(execution),
@@ -235,16 +232,8 @@ impl Executor {
     }
 }
 
-/// Sends ahead the small inputs that would make one `Execute` bulk. Otherwise the node would hold all of them, spilled or
-/// not, until the worker had all of them too. Large pieces are shared, and not copied.
-fn stream_surplus(ctx: &mut Context, worker: OwnerId, execution: &mut Execution) {
-    let (mut pieces, mut bytes) = (mem::take(&mut execution.inputs).into_list(), 0);
-    let small = (0..).zip(&pieces).filter(|(_, piece)| (1..SHARE_FROM_BYTES).contains(&piece.len()));
-    let surplus = small.skip_while(|(_, piece)| {
-        bytes += piece.len() as u64;
-        bytes <= ctx.scale().of(MOST_BYTES_WITH_A_TASK)
-    });
-    let surplus = Vec::from_iter(surplus.map(|(position, _)| position));
-    send_ahead(ctx, worker, StreamId::Task(execution.attempt_id), &mut pieces, &surplus);
+fn stream_inputs(ctx: &mut Context, worker: OwnerId, execution: &mut Execution) {
+    let mut pieces = mem::take(&mut execution.inputs).into_list();
+    send_ahead_if_bulk(ctx, worker, StreamId::Task(execution.attempt_id), &mut pieces);
     execution.inputs = InputPieces::Listed(Blobs(pieces));
 }

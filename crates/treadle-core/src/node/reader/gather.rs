@@ -132,16 +132,27 @@ impl Gather {
     }
 }
 
+/// Streams the pieces of a complete list, if they would make one message bulk. Otherwise the node would hold all of them, spilled
+/// or not, until the process had all of them too. A piece that is bulk by itself is shared, and not copied.
+pub(crate) fn send_ahead_if_bulk(ctx: &mut Context, process: OwnerId, stream: StreamId, list: &mut [Bytes]) {
+    let bulk_bytes = ctx.scale().of(BULK_FROM_BYTES) as usize;
+    let small = || (0..).zip(&*list).filter(|(_, piece)| (1..bulk_bytes).contains(&piece.len()));
+    if small().map(|(_, piece)| piece.len()).sum::<usize>() > bulk_bytes {
+        let positions = Vec::from_iter(small().map(|(position, _)| position));
+        send_ahead(ctx, process, stream, list, &positions);
+    }
+}
+
 /// Takes the pieces at these positions out of a list, and streams them to a process. A message keeps its pieces in memory
 /// until all of it has arrived, so they go in several.
-pub(crate) fn send_ahead(ctx: &mut Context, process: OwnerId, stream: StreamId, list: &mut [Bytes], unsent: &[u32]) {
+fn send_ahead(ctx: &mut Context, process: OwnerId, stream: StreamId, list: &mut [Bytes], unsent: &[u32]) {
     let (mut positions, mut pieces, mut bytes) = (Vec::new(), Vec::new(), 0);
     for (nth, &position) in unsent.iter().enumerate() {
         let piece = mem::take(&mut list[position as usize]);
         bytes += piece.len() as u64;
         positions.push(position);
         pieces.push(piece);
-        if bytes >= ctx.scale().of(BULK_FROM_BYTES) || nth + 1 == unsent.len() {
+        if bytes >= ctx.scale().of(STREAM_FROM_BYTES) || nth + 1 == unsent.len() {
             let (positions, pieces) = (mem::take(&mut positions), Blobs(mem::take(&mut pieces)));
             ctx.send_to_owner(process, NodeToOwner::Streamed { stream, positions, pieces });
             bytes = 0;
@@ -285,12 +296,15 @@ impl Gathers {
     }
 
     pub fn deliver(&mut self, ctx: &mut Context, purpose: Purpose, result: Result<Vec<Bytes>, ReadMiss>) {
-        let result = result.map(Blobs);
+        let mut result = result.map(Blobs);
         match purpose {
             Purpose::Task(attempt_id) => {
                 self.events.push_back(ReaderEvent::InputsGathered(attempt_id, result.map(InputPieces::Listed)));
             }
-            Purpose::Get(process, id) => ctx.send_to_owner(process, NodeToOwner::ReadResult { id, result }),
+            Purpose::Get(process, id) => {
+                result.iter_mut().for_each(|list| send_ahead_if_bulk(ctx, process, StreamId::Read(id), &mut list.0));
+                ctx.send_to_owner(process, NodeToOwner::ReadResult { id, result });
+            }
             Purpose::Serve(node, id) => {
                 let pieces = result.unwrap_or_default();
                 ctx.send_to_node(node, NodeToNode::Fetched { id, pieces, status: FetchStatus::Whole });

@@ -36,7 +36,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub(super) use self::gather::{BULK_FROM_BYTES, ReaderEvent, describe_miss, send_ahead};
+pub(super) use self::gather::{BULK_FROM_BYTES, ReaderEvent, describe_miss, send_ahead_if_bulk};
 use self::gather::{Gathers, PullError, Purpose, Read};
 use self::local_loads::{LocalLoad, LocalLoads, Wanted};
 use self::puller::{Pulled, Puller, disk_last_good};

@@ -26,6 +26,7 @@ pub use self::get::RereadResult;
 use self::input_batches::InputBatches;
 pub use self::look_ahead::LONG_GET_FAILED;
 use self::look_ahead::LookAhead;
+pub use self::streamed::Arrival;
 use self::streamed::StreamedPieces;
 use self::wait::Waits;
 use super::objects::Objects;
@@ -192,6 +193,18 @@ impl Reads {
     /// Puts the inputs that were streamed ahead into the tasks that have now arrived.
     pub fn complete_inputs(&mut self, executions: &mut [Execution]) {
         self.streamed.complete_inputs(executions);
+    }
+
+    pub fn has_arrivals(&self) -> bool {
+        self.streamed.has_arrivals()
+    }
+
+    pub fn take_arrivals(&mut self) -> Vec<Arrival> {
+        self.streamed.take_arrivals()
+    }
+
+    pub fn replace_arrival(&mut self, arrival: &Arrival, replacements: Vec<bytes::Bytes>) {
+        self.streamed.replace(arrival, replacements);
     }
 
     pub fn drop_inputs(&mut self, attempt_id: AttemptId) {

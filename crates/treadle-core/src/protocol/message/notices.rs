@@ -109,12 +109,7 @@ pub enum NodeToOwner {
     ReadChecked { id: RequestId, is_under_way: bool },
     /// To a process that has a large read under way: sends some of the pieces ahead. The message that completes the
     /// read leaves these positions empty.
-    Streamed {
-        stream: StreamId,
-        positions: Vec<u32>,
-        #[serde(serialize_with = "crate::protocol::wire::kept_for_long")]
-        pieces: Blobs,
-    },
+    Streamed { stream: StreamId, positions: Vec<u32>, pieces: Blobs },
     /// To a worker: says that this attempt will not be sent to it after all, so it should drop the inputs that were
     /// streamed for the attempt.
     DropInputs(AttemptId),

@@ -23,7 +23,8 @@ use treadle_core::protocol::time::Time;
 
 use crate::cancellation::Cancellation;
 use crate::session::Session;
-use crate::values::piece_list;
+use crate::values::{arrivals, piece_list};
+use crate::worker::heap;
 
 #[pyclass(frozen, weakref, module = "treadle._native")]
 #[derive(Debug)]
@@ -41,6 +42,7 @@ pub struct Task {
     /// The row of arguments and the pieces of the inputs, until they are decoded.
     undecoded: Mutex<Option<(Bytes, Vec<Bytes>)>>,
     input_ids: IdHash,
+    /// The pages that the inputs will leave in the heap are too many to keep, or of no use to the next such inputs.
     has_long_inputs: bool,
     /// When the task's own work began. Loading its function does not count, since later tasks will not pay for that.
     started: Mutex<Option<Time>>,
@@ -72,7 +74,8 @@ impl Task {
             gpus,
             restarted,
             cancellation,
-            has_long_inputs: piece_list::is_long(&inputs),
+            has_long_inputs: piece_list::is_long(&inputs)
+                || inputs.iter().map(arrivals::piece_bytes).sum::<usize>() > heap::MOST_KEPT_BYTES,
             undecoded: Mutex::new(Some((arguments, inputs))),
             input_ids,
             started: Mutex::new(None),
@@ -91,7 +94,7 @@ impl Task {
 impl Drop for Task {
     fn drop(&mut self) {
         if self.has_long_inputs {
-            piece_list::release_pages_of_dropped_values();
+            heap::release_free_pages_beyond(piece_list::SPARE_BYTES);
         }
     }
 }
