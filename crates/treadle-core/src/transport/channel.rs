@@ -22,7 +22,7 @@ use crate::protocol::wire::ON_THE_HEAP;
 /// The flow-control window. No new packet is sent while this many bytes are unacknowledged.
 const WINDOW_BYTES: usize = 16 << 20;
 /// The window from a node to its own worker. Their round trip is short, and fewer pages then carry all that is sent.
-const WORKER_WINDOW_BYTES: usize = 4 << 20;
+const WORKER_WINDOW_BYTES: usize = ACKNOWLEDGE_BYTES;
 /// A packet takes no more messages once it has this many bytes, which also bounds the time that it takes to handle one.
 const PACKET_BYTES: usize = 256 << 10;
 /// Once this many bytes have arrived, they are acknowledged at once. Fewer are acknowledged with other traffic, or at
@@ -263,6 +263,10 @@ impl Channel {
         );
         if let Some(last) = out.last_mut().filter(|_| self.waiting.is_empty()) {
             last.flags.probe |= mem::take(&mut self.wants_acknowledgement);
+        }
+        // A task's inputs are weighed by their expected size, so the worker may not see that they have filled the window.
+        if let Some(last) = out.last_mut().filter(|last| self.is_to_own_worker && last.messages.is_some()) {
+            last.flags.probe |= self.in_flight_bytes >= self.window();
         }
         if let Some(last) = out.last_mut().filter(|last| last.only_acknowledges_bulk_data()) {
             last.sequence = 0;

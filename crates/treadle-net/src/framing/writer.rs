@@ -22,6 +22,8 @@ const MOST_SLICES: usize = 1024;
 const MOST_BYTES_A_WRITE: usize = 4 << 20;
 /// Below this size, copying a slice costs less than giving it an entry of its own in a vectored write.
 const COPY_BELOW_BYTES: usize = 1024;
+/// Gathering slices costs a copy in any case, so it is worth a block sooner.
+const SMALLEST_GATHERED_BLOCK: usize = 16 << 10;
 const IDLE_CAPACITY_BYTES: usize = 2048;
 
 #[derive(Debug, Default)]
@@ -173,7 +175,8 @@ impl FrameWriter {
                 );
             }
         }
-        let Some(arena) = self.arena.as_ref().filter(|_| len >= SMALLEST_BLOCK) else {
+        let smallest = if attachment.len() > 1 { SMALLEST_GATHERED_BLOCK } else { SMALLEST_BLOCK };
+        let Some(arena) = self.arena.as_ref().filter(|_| len >= smallest) else {
             return Carriage::Inline(header(Kind::Private), attachment);
         };
         if let Some(offset) = arena.pass(&attachment, len) {

@@ -197,7 +197,7 @@ impl SharedArena {
         {
             return Some(offset);
         }
-        let mut block = self.buffer(len)?;
+        let mut block = self.block_in(PAYLOADS, len)?;
         block.prepare(0..len);
         let mut rest = &mut block[..];
         for slice in slices {
