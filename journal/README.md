@@ -146,6 +146,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [classes-in-results](classes-in-results.md) | A rerun is told its classes' ids, and a result has its function's copy of each class. | Results with a subtask's class, or with several of a script's, are recomputed. |
 | [actor-call-order](actor-call-order.md) | Only a call that waits for an input may be overtaken. | An async actor deadlocked. |
 | [pickling](pickling.md) | Picklers are reused, and a script's class is pickled once. | A dataclass takes 14 to 15 µs to return, against 119 to 169 µs. |
+| [partitioned-tables](partitioned-tables.md) | `treadle.tables` hashes keys by value, and cuts and merges tables with no Python object for each piece. | A shuffle of TPC-H rows costs 1.0 to 1.2 times its floor on four cores. |
 | [tables](tables.md) | Tables are stored in a canonical columnar form. | The job with pandas takes 27.4 s, against 97 s. |
 | [pool-snapshot](pool-snapshot.md) | A pool takes a snapshot of its script, and the driver judges what has changed since. | A `map` that uses a global of 200 MB takes 0.1 to 0.2 s, against 2 s. |
 | [queue-ledgers](queue-ledgers.md) | A queue stages its puts, and all attempts at a task read one log. | No put is compared with another, and no attempt is claimed or refused. |

@@ -499,11 +499,17 @@ def hash_partitions(keys: object, count: int) -> bytearray | tuple[int, str]:
     `keys` has an `__arrow_c_stream__` of the key columns.
     """
 
-def sort_rows(partitions: Buffer, count: int) -> tuple[bytearray, list[int]]:
-    """Returns the rows in order of partition, and the bounds. Each partition is a `uint32` below `count`."""
+@final
+class RowOrder:
+    """A stable order of rows by their partitions, each of which is a `uint32` below `count`."""
 
-def take_rows(table: object, rows: Buffer) -> object:
-    """Takes rows, numbered by `uint32`. The table and the result each have an `__arrow_c_stream__`."""
+    def __new__(cls, partitions: Buffer, count: int) -> Self: ...
+    def bounds(self) -> list[int]: ...
+    def rows(self) -> bytearray:
+        """Returns the numbers of the rows in that order, each as a `uint32`."""
+
+    def apply(self, table: object) -> object:
+        """Sorts a table that has rows. The table and the result each have an `__arrow_c_stream__`."""
 
 @disjoint_base
 class Partitioned:

@@ -98,6 +98,19 @@ def test_each_row_reaches_the_partition_of_its_key_in_order(make, rows, count):
         assert_same(found, whole.take(np.flatnonzero(wanted)) if make is pd.DataFrame else whole.filter(wanted))
 
 
+@pytest.mark.parametrize("kind", ["string", "large_binary"])
+@pytest.mark.parametrize("share_of_nulls", [0, 0.2])
+@pytest.mark.parametrize("mean_length", [4, 30])
+def test_strings_of_every_length_keep_to_their_own_rows(kind, share_of_nulls, mean_length):
+    random = np.random.default_rng(0)
+    words = [random.bytes(length).hex()[: length - 1] for length in random.geometric(1 / mean_length, 5000)]
+    table = pa.table({"word": pa.array(words, kind, mask=random.random(len(words)) < share_of_nulls)})[7:]
+    for count in (1, 30, 3000):
+        partitions = random.integers(count, size=len(table))
+        found = pa.concat_tables(tables.by_row(table, partitions, count))
+        assert_same(found, table.take(np.argsort(partitions, kind="stable")))
+
+
 @LIBRARIES
 def test_a_plain_task_may_return_bounds_and_any_refs_may_be_merged(make):
     table, bounds = sales(make), [0, 0, 10, 10, 1000]

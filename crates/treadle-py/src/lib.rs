@@ -57,7 +57,7 @@ mod _native {
         wait::wait,
     };
     #[pymodule_export]
-    use crate::partitions::{hash_partitions, sort_rows, take_rows};
+    use crate::partitions::{RowOrder, hash_partitions};
     #[pymodule_export]
     use crate::refs::pieces::Merged;
     #[pymodule_export]

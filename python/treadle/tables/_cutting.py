@@ -95,5 +95,5 @@ def _integers(values: ArrayLike, name: str) -> NDArray[np.integer[Any]]:
 
 
 def _sorted(table: T, partitions: NDArray[np.uint32], count: int) -> Partitioned[T]:
-    rows, bounds = _native.sort_rows(partitions.data, count)
-    return Partitioned(library_of(table).take(table, np.frombuffer(rows, np.uint32)), bounds)
+    library, order = library_of(table), _native.RowOrder(partitions.data, count)
+    return Partitioned(library.sort(table, order) if len(partitions) else library.whole(table), order.bounds())

@@ -28,15 +28,19 @@ class Library(ABC):
         """Returns these columns as a table that offers an Arrow stream."""
 
     @abstractmethod
-    def take(self, table: Any, rows: NDArray[np.uint32]) -> Any:
+    def sort(self, table: Any, order: _native.RowOrder) -> Any:
         """Returns the table with its rows in this order."""
 
     @abstractmethod
     def whole(self, table: Any) -> Any:
-        """Returns the table as `take` would leave it, but with its rows in place. No later change reaches it."""
+        """Returns the table as `sort` would leave it, but with its rows in place. No later change reaches it."""
 
     @abstractmethod
     def concat(self, tables: list[Any]) -> Any: ...
+
+
+def _rows(order: _native.RowOrder) -> NDArray[np.uint32]:
+    return np.frombuffer(order.rows(), np.uint32)
 
 
 class _PyArrow(Library):
@@ -50,15 +54,18 @@ class _PyArrow(Library):
                 raise unsupported_key(field.name, field.type)
         return _bare_table(keys.columns)
 
-    def take(self, table: Any, rows: NDArray[np.uint32]) -> Any:
+    def sort(self, table: Any, order: _native.RowOrder) -> Any:
         import pyarrow as pa
 
-        if not len(rows) or not table.num_columns:
+        if not table.num_columns:
             return table
         flat = [at for at, kind in enumerate(table.schema.types) if _is_flat(kind)]
-        taken = pa.table(_native.take_rows(_bare_table(table.select(flat).columns), rows.data)).columns if flat else []
-        ready = dict(zip(flat, taken, strict=True))
-        columns = [ready[at] if at in ready else _take(table.column(at), rows) for at in range(table.num_columns)]
+        ready: dict[int, Any] = {}
+        if flat:
+            # `pa.table` would import pandas into every worker.
+            stream = pa.RecordBatchReader.from_stream(order.apply(_bare_table(table.select(flat).columns)))
+            ready = dict(zip(flat, stream.read_next_batch().columns, strict=True))
+        columns = [ready[at] if at in ready else _take(column, _rows(order)) for at, column in enumerate(table.columns)]
         return pa.Table.from_arrays(columns, schema=table.schema)
 
     def whole(self, table: Any) -> Any:
@@ -83,7 +90,7 @@ def _bare_table(columns: list[Any]) -> Any:
     """Leaves out names and metadata, which arrow-rs accepts only as text."""
     import pyarrow as pa
 
-    return pa.table(columns, [""] * len(columns))
+    return pa.Table.from_arrays(columns, [""] * len(columns))
 
 
 def _is_flat(kind: Any) -> bool:
@@ -107,8 +114,8 @@ class _Polars(Library):
 
         return pl.DataFrame({str(at): plain(table.get_column(name)) for at, name in enumerate(names)})
 
-    def take(self, table: Any, rows: NDArray[np.uint32]) -> Any:
-        return table[rows] if len(rows) else table.clone()
+    def sort(self, table: Any, order: _native.RowOrder) -> Any:
+        return table[_rows(order)]
 
     def whole(self, table: Any) -> Any:
         return table.rechunk()
@@ -131,8 +138,11 @@ class _Pandas(Library):
 
         return _bare_table(list(map(column, names)))
 
-    def take(self, table: Any, rows: NDArray[np.uint32]) -> Any:
-        return self.whole(table).take(rows.astype(np.intp))
+    def sort(self, table: Any, order: _native.RowOrder) -> Any:
+        from treadle._serialization.frames_as_tables import frame_of, table_of
+
+        raw = table_of(frame := self.whole(table))
+        return frame.take(_rows(order).astype(np.intp)) if raw is None else frame_of(_PyArrow().sort(raw, order))
 
     def whole(self, table: Any) -> Any:
         import pandas as pd

@@ -3,11 +3,12 @@
 //! It knows nothing of objects. [`crate::values::partitioned`] cuts the sorted table into pieces.
 
 mod hash;
+mod order;
 
 use arrow_array::ffi_stream::{FFI_ArrowArrayStream, RecordBatchStreamReader};
-use arrow_array::{Array, ArrayRef, RecordBatch, RecordBatchIterator, RecordBatchReader, UInt32Array};
+use arrow_array::{Array, RecordBatch, RecordBatchIterator, RecordBatchReader};
 use arrow_schema::{ArrowError, SchemaRef};
-use arrow_select::{concat::concat, take::take};
+use arrow_select::concat::concat;
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -43,46 +44,46 @@ pub fn hash_partitions<'py>(keys: &Bound<'py, PyAny>, count: u32) -> PyResult<Ha
     to_python(keys.py(), &partitions).map(Hashed::Partitions)
 }
 
-/// A stable counting sort. Returns the rows in order of partition, and the bounds of the partitions among them.
-#[pyfunction]
-pub fn sort_rows(
-    py: Python<'_>,
-    partitions: PyBuffer<u32>,
-    count: u32,
-) -> PyResult<(Bound<'_, PyByteArray>, Vec<u32>)> {
-    let partitions = partitions.to_vec(py)?;
-    let too_long = |_| PyValueError::new_err("A table of 2**32 rows or more cannot be partitioned. Use more maps.");
-    let rows = u32::try_from(partitions.len()).map_err(too_long)?;
-    let mut bounds = vec![0; count as usize + 1];
-    partitions.iter().for_each(|&partition| bounds[partition as usize + 1] += 1);
-    (0..count as usize).for_each(|partition| bounds[partition + 1] += bounds[partition]);
-    let (mut next, mut order) = (bounds.clone(), vec![0; partitions.len()]);
-    for (row, partition) in (0..rows).zip(partitions) {
-        order[next[partition as usize] as usize] = row;
-        next[partition as usize] += 1;
-    }
-    Ok((to_python(py, &order)?, bounds))
-}
+#[pyclass(frozen, module = "treadle._native")]
+#[derive(Debug)]
+pub struct RowOrder(order::Order);
 
-/// Returns these rows of a table that has at least one batch.
-#[pyfunction]
-pub fn take_rows(table: &Bound<'_, PyAny>, rows: PyBuffer<u32>) -> PyResult<TakenRows> {
-    let ((schema, batches), rows) = (import(table)?, UInt32Array::from(rows.to_vec(table.py())?));
-    // A column is joined just before its rows are taken, so that it is still in the CPU's cache.
-    let take_column = |column: usize| -> Result<ArrayRef, ArrowError> {
-        let chunks: Vec<&dyn Array> = batches.iter().map(|batch| batch.column(column).as_ref()).collect();
-        take(&concat(&chunks)?, &rows, None)
-    };
-    let columns = table.py().detach(|| (0..schema.fields().len()).map(take_column).collect::<Result<_, _>>());
-    columns.and_then(|columns| RecordBatch::try_new(schema, columns)).map(TakenRows).map_err(invalid)
+#[pymethods]
+impl RowOrder {
+    #[new]
+    fn new(py: Python<'_>, partitions: PyBuffer<u32>, count: usize) -> PyResult<Self> {
+        if u32::try_from(partitions.item_count()).is_err() {
+            return Err(PyValueError::new_err("A table of 2**32 rows or more cannot be partitioned. Use more maps."));
+        }
+        Ok(Self(order::Order::new(partitions.to_vec(py)?, count)))
+    }
+
+    fn bounds(&self) -> &[u32] {
+        &self.0.bounds
+    }
+
+    fn rows<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyByteArray>> {
+        to_python(py, self.0.rows.values())
+    }
+
+    fn apply(&self, table: &Bound<'_, PyAny>) -> PyResult<SortedRows> {
+        let (schema, batches) = import(table)?;
+        // A column is joined just before it is sorted, so that it is still in the CPU's cache.
+        let sort_column = |column: usize| {
+            let chunks: Vec<&dyn Array> = batches.iter().map(|batch| batch.column(column).as_ref()).collect();
+            self.0.apply(&concat(&chunks)?)
+        };
+        let columns = table.py().detach(|| (0..schema.fields().len()).map(sort_column).collect::<Result<_, _>>());
+        columns.and_then(|columns| RecordBatch::try_new(schema, columns)).map(SortedRows).map_err(invalid)
+    }
 }
 
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]
-pub struct TakenRows(RecordBatch);
+pub struct SortedRows(RecordBatch);
 
 #[pymethods]
-impl TakenRows {
+impl SortedRows {
     #[pyo3(signature = (requested_schema = None))]
     fn __arrow_c_stream__<'py>(
         &self,
@@ -112,5 +113,11 @@ fn to_python<'py>(py: Python<'py>, numbers: &[u32]) -> PyResult<Bound<'py, PyByt
 }
 
 fn invalid(error: ArrowError) -> PyErr {
-    PyValueError::new_err(format!("This table cannot be partitioned: {error}."))
+    PyValueError::new_err(match error {
+        ArrowError::OffsetOverflowError(_) => {
+            "A column has 2 GiB of strings or more. Cast it to large_string or large_binary, or use more maps."
+                .to_owned()
+        }
+        _ => format!("This table cannot be partitioned: {error}."),
+    })
 }
