@@ -30,7 +30,7 @@ passes over 10 to 16 MB, or 10 to 12 ms. So a shuffle can come near that floor o
 | pandas, with pandas' own `take` | 7.8; 3.8 | 23.4; 5.0 |
 | pandas, sorted as raw arrays (a faster minute) | 5.7; 2.4 | 13.3; 2.8 |
 
-"By hand" already has [groups](tables-in-groups.md) and [packing](packed-tables.md), so these are the interface's own gains.
+"By hand" already encodes its pieces in groups, and packs them, so these are the interface's own gains.
 
 ## Which keys meet
 
@@ -75,5 +75,5 @@ return one whenever the rows happen to be evenly spaced, and nothing else about 
 ## Other costs that the profile showed
 
 - `pyarrow.table(...)` imports pandas, in every worker. `Table.from_arrays` does not.
-- A third of the job was page faults, since glibc gave each sorted table's pages back. With a heap that is [kept](deposits.md), 100 files fell from 7.5 to 4.7 CPU seconds.
+- A third of the job was page faults, since glibc gave each sorted table's pages back. With a heap that is kept between tasks, 100 files fell from 7.5 to 4.7 CPU seconds.
 - The `quick` profile does not inline the codec's copies, and made the job cost 11.7 where the release cost 7.5.
