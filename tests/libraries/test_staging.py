@@ -12,8 +12,11 @@ import pandas as pd
 import pytest
 import xarray as xr
 import zarr
+from fsspec.implementations.local import LocalFileSystem
 
 import treadle
+from support import eventually
+from support.fleets import connected_fleet
 from support.mock_s3 import ENVIRONMENT, mock_s3
 from treadle._output.attempt import Attempt
 from treadle._output.staging import Staging
@@ -79,11 +82,32 @@ def test_only_the_winner_is_committed_and_a_repeated_commit_changes_nothing(outp
     assert len(fs.find(path)) == 2 and fs.cat_file(f"{path}/empty") == b"newer"
 
 
-def test_the_uploads_of_losers_are_aborted_and_those_of_another_write_are_not(s3):
+class Unmounted(LocalFileSystem):
+    """A file system that one node may not use."""
+
+    def exists(self, path):
+        if treadle.get_runtime_context().get_node_id() == self.storage_options["on"]:
+            raise RuntimeError("no credentials")
+        return super().exists(path)
+
+
+def test_a_folder_is_shared_only_if_every_machine_sees_it(tmp_path, monkeypatch):
+    treadle.shutdown()
+    with connected_fleet(3, cpus=1), Staging() as staging:
+        eventually(lambda: treadle.cluster_resources()["CPU"] == 3)
+        nodes = [node | {"NodeManagerHostname": node["NodeID"]} for node in treadle.nodes()]
+        monkeypatch.setattr(treadle, "nodes", lambda: nodes)
+        assert not any(staging.shared_folder(Unmounted(on=node["NodeID"]), str(tmp_path)) for node in nodes)
+        assert not os.listdir(tmp_path)
+        assert staging.shared_folder(Unmounted(on=None), str(tmp_path))
+
+
+def test_the_uploads_of_losers_are_aborted_and_those_of_other_files_are_not(s3):
     with Staging() as other:
-        [kept] = staged(other.folder(s3, "lake/both"), "part", b"rows")
+        [kept] = staged(other.folder(s3, "lake/both"), "other", b"rows")
         with Staging() as staging:
             staged(folder := staging.folder(s3, "lake/both"), "part", b"lost")
+            s3.call_s3("create_multipart_upload", Bucket="lake", Key="both/part")  # Its attempt died before the reply.
         with pytest.raises(UnsupportedError):
             staged(folder, "part", b"late")
         assert [upload["UploadId"] for upload in s3.list_multipart_uploads("lake")] == [kept.id]

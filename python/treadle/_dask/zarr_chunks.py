@@ -30,25 +30,23 @@ class Block(NamedTuple):
     fs: Any
     path: str
     """The array's folder."""
+    file_shape: tuple[int, ...]
     cells: tuple[range, ...] | None
     """The indexes along each axis, if the part is given by slices."""
 
     def covers_whole_files(self) -> bool:
         return self.cells is not None and all(
             cells.step == 1 and cells.start % side == 0 and (cells.stop % side == 0 or cells.stop == length)
-            for cells, side, length in zip(self.cells, self._file_shape(), self.array.shape, strict=True)
+            for cells, side, length in zip(self.cells, self.file_shape, self.array.shape, strict=True)
         )
 
     def files(self) -> Iterator[str]:
         """Yields the name, within the array's folder, of each file that the task may change."""
         spans = [
             range(min(cells[0], cells[-1]) // side, max(cells[0], cells[-1]) // side + 1) if cells else ()
-            for cells, side in zip(self.cells or map(range, self.array.shape), self._file_shape(), strict=True)
+            for cells, side in zip(self.cells or map(range, self.array.shape), self.file_shape, strict=True)
         ]
         return map(self.array.metadata.encode_chunk_key, itertools.product(*spans))
-
-    def _file_shape(self) -> Any:
-        return self.array.shards or self.array.chunks
 
 
 def block_of(target: Any, index: Any, region: Any) -> Block | None:
@@ -56,7 +54,10 @@ def block_of(target: Any, index: Any, region: Any) -> Block | None:
     zarr = sys.modules.get("zarr")
     if zarr is None or type(target) is not zarr.Array or not hasattr(target, "store_path") or target.read_only:
         return None
-    store = target.store
+    try:
+        store, file_shape = target.store, target.shards or target.chunks
+    except NotImplementedError:  # The chunks have several sizes.
+        return None
     if type(store) is zarr.storage.LocalStore:
         fs, root = filesystem("file"), os.path.abspath(store.root)
     elif type(store) is not zarr.storage.FsspecStore:
@@ -68,7 +69,8 @@ def block_of(target: Any, index: Any, region: Any) -> Block | None:
         root = fs._strip_protocol(store.path)
     else:
         return None
-    return Block(target, fs, posixpath.join(root, target.path).rstrip("/"), _cells_of(target.shape, index, region))
+    path = posixpath.join(root, target.path).rstrip("/")
+    return Block(target, fs, path, file_shape, _cells_of(target.shape, index, region))
 
 
 def _cells_of(shape: tuple[int, ...], index: Any, region: Any) -> tuple[range, ...] | None:

@@ -128,7 +128,7 @@ def _write_on_workers(
             treadle.get(on_each_machine(_REMOVE_SPOOL, spool))
     table = listed.value._get_merged_micropartition(plan_write().schema())
     files = list(map(spool.described, table.get_column_by_name("path").to_pylist()))
-    staging.commit(files[start : start + _FILES_IN_A_COMMIT] for start in range(0, len(files), _FILES_IN_A_COMMIT))
+    staging.commit([files[start : start + _FILES_IN_A_COMMIT] for start in range(0, len(files), _FILES_IN_A_COMMIT)])
     targets = [file.target for file in files]
     if options["write_mode"] == WriteMode.Overwrite:
         _remove_old_files(folder, {folder.output}, set(targets), options["io_config"])

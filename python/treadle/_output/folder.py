@@ -134,6 +134,7 @@ class StagedFile(NamedTuple):
     def _rename(self) -> bool:
         """Moves the file, unless that would replace a device, a pipe, a link, or a protected or another user's file."""
         fs = self.folder.fs
+        fs.invalidate_cache(self.folder.path)
         fs.info(self.path)  # A late commit ends here, before it has made any folder.
         fs.makedirs(posixpath.dirname(self.target), exist_ok=True)
         if not self.folder.is_local:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from fsspec.implementations.memory import MemoryFileSystem
@@ -26,6 +26,7 @@ class Staging:
     """
 
     def __init__(self) -> None:
+        self._made: dict[tuple[Any, str], StagingFolder | None] = {}
         self._shared: dict[tuple[Any, str], StagingFolder | None] = {}
         self._left_to_nodes: dict[tuple[Any, str], StagingFolder] = {}
         self._removals = contextlib.ExitStack()
@@ -39,14 +40,10 @@ class Staging:
     def shared_folder(self, fs: Any, output: str) -> StagingFolder | None:
         """Returns the output's hidden folder, unless this process and the nodes do not see the same output."""
         if (fs, output) not in self._shared:
-            folder = StagingFolder.inside(fs, output)
-            self._removals.callback(self._remove, folder)
-            with contextlib.suppress(OSError):
-                folder.create()
-            answers = on_each_machine(_IS_OWN, folder) if folder.is_local else [_IS_OWN.remote(folder)]
-            self._shared[fs, output] = folder if all(treadle.get(answers)) else None
-            if self._shared[fs, output] is None:
+            folder = self._shared[fs, output] = self._made_here(fs, output)
+            if folder and not _is_own_on_nodes(folder):
                 self._remove(folder)
+                self._shared[fs, output] = self._made[fs, output] = None
         return self._shared[fs, output]
 
     def folder(self, fs: Any, output: str) -> StagingFolder:
@@ -56,7 +53,9 @@ class Staging:
                 "Each process has a memory:// file system of its own, so the output would be lost. Write to a file "
                 "system that all the nodes share, or to an object store."
             )
-        folder = self.shared_folder(fs, output) or self._left_to_nodes.get((fs, output))
+        # A bucket is the same for all who reach it, so the writers need not wait for a node to say so.
+        folder = self._made_here(fs, output) if uploads.has_uploads(fs) else self.shared_folder(fs, output)
+        folder = folder or self._left_to_nodes.get((fs, output))
         if folder is None:
             folder = self._left_to_nodes[fs, output] = StagingFolder.inside(fs, output)
             self._removals.callback(self._remove, folder)
@@ -71,10 +70,27 @@ class Staging:
         for file in rest:
             self._once(file.folder, _commit_once, file)
 
-    def commit(self, groups: Iterable[list[Staged] | ObjectRef[list[Staged]]]) -> None:
+    def commit(self, groups: Sequence[list[Staged] | ObjectRef[list[Staged]]]) -> None:
         """Commits each group of files as soon as it is staged, and waits for all of them."""
-        for rest in treadle.get(list(map(self.start_commit, groups))):
-            self.finish_commit(rest)
+        commits = list(map(self.start_commit, groups))
+        try:
+            for rest in treadle.get(commits):
+                self.finish_commit(rest)
+        except BaseException:
+            for task in (*commits, *groups):
+                if isinstance(task, ObjectRef):
+                    treadle.cancel(task)
+            raise
+
+    def _made_here(self, fs: Any, output: str) -> StagingFolder | None:
+        if (fs, output) not in self._made:
+            folder = self._made[fs, output] = StagingFolder.inside(fs, output)
+            self._removals.callback(self._remove, folder)
+            try:
+                folder.create()
+            except OSError:
+                self._made[fs, output] = None
+        return self._made[fs, output]
 
     def _remove(self, folder: StagingFolder) -> None:
         with contextlib.suppress(OSError, treadle.exceptions.RayError):
@@ -98,8 +114,15 @@ def on_each_machine(function: Any, argument: object) -> list[ObjectRef[Any]]:
     return [function.options(scheduling_strategy=strategy).remote(argument) for strategy in strategies]
 
 
+def _is_own_on_nodes(folder: StagingFolder) -> bool:
+    return all(treadle.get(on_each_machine(_IS_OWN, folder) if folder.is_local else [_IS_OWN.remote(folder)]))
+
+
 def _is_own(folder: StagingFolder) -> bool:
-    return folder.is_own()
+    try:
+        return folder.is_own()
+    except Exception:  # An object store's client has errors of its own for a node that lacks the credentials.
+        return False
 
 
 def _commit(files: list[Staged]) -> list[Staged]:

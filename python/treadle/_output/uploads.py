@@ -1,12 +1,13 @@
 """Stages a file on S3 as a multipart upload under its real name, which no reader sees until it is completed.
 
-S3 has no rename, and an upload can be completed only once. Before an attempt sends any bytes, it lists its uploads in
-the hidden folder, so that those of a loser can be aborted without touching another program's.
+S3 has no rename, and an upload can be completed only once. Before an attempt begins any, it lists their names in the
+hidden folder. So a loser's can be aborted wherever it was stopped, and the uploads of other files are left alone.
 """
 
 from __future__ import annotations
 
 import contextlib
+import json
 import os
 import threading
 import uuid
@@ -76,9 +77,9 @@ def stage(folder: StagingFolder, files: Sequence[tuple[str, Content]]) -> list[S
         return {"PartNumber": part.number} | {name: reply[name] for name in ("ETag", checksum) if name in reply}
 
     try:
-        uploads = concurrently(begin, [target for target, _ in files])
-        fs.pipe_file(listing, "\n".join(upload.id for upload in uploads).encode())
-        folder.require()  # If the folder is still open now, whoever closes it will find the list.
+        fs.pipe_file(listing, json.dumps(targets := [target for target, _ in files]).encode())
+        uploads = concurrently(begin, targets)
+        folder.require()  # If the folder is still open now, whoever closes it will find these uploads.
         parts = [part for upload, file in zip(uploads, files, strict=True) for part in _parts_of(upload, file[1])]
         for part, receipt in zip(parts, concurrently(send, parts), strict=True):
             part.upload.parts.append(receipt)
@@ -93,10 +94,16 @@ def stage(folder: StagingFolder, files: Sequence[tuple[str, Content]]) -> list[S
 def abort_the_rest(folder: StagingFolder) -> None:
     """Aborts the uploads that were staged for a closed folder, and have not been committed."""
     fs = folder.fs
-    if unfinished := dict(_unfinished_under(fs, folder.output)):
-        lists = concurrently(fs.cat_file, [path for path in fs.find(folder.path) if path.endswith(_LIST_SUFFIX)])
-        ours = unfinished.keys() & b"\n".join(lists).decode().split()
-        concurrently(lambda upload_id: _abort(fs, unfinished[upload_id], upload_id), list(ours))
+
+    def read(path: str) -> Any:
+        with contextlib.suppress(FileNotFoundError):  # An attempt that fails takes its list away.
+            return json.loads(fs.cat_file(path))
+        return []
+
+    if unfinished := list(_unfinished_under(fs, folder.output)):
+        lists = concurrently(read, [path for path in fs.find(folder.path) if path.endswith(_LIST_SUFFIX)])
+        ours = {fs._strip_protocol(target) for targets in lists for target in targets}
+        concurrently(lambda upload: _abort(fs, *upload), [upload for upload in unfinished if upload[0] in ours])
 
 
 class _Part(NamedTuple):
@@ -119,12 +126,12 @@ def _parts_of(upload: StagedUpload, content: Content) -> list[_Part]:
 
 
 def _unfinished_under(fs: Any, output: str) -> Iterator[tuple[str, str]]:
-    """Yields the id and the target of each upload, whoever began it."""
+    """Yields the target and the id of each upload, whoever began it."""
     bucket, prefix, _ = fs.split_path(output)
     after: dict[str, str] = {}
     while True:
         page = fs.call_s3("list_multipart_uploads", Bucket=bucket, Prefix=prefix and f"{prefix}/", **after)
-        yield from ((upload["UploadId"], f"{bucket}/{upload['Key']}") for upload in page.get("Uploads", ()))
+        yield from ((f"{bucket}/{upload['Key']}", upload["UploadId"]) for upload in page.get("Uploads", ()))
         if not page.get("IsTruncated"):
             return
         after = {"KeyMarker": page["NextKeyMarker"], "UploadIdMarker": page["NextUploadIdMarker"]}
