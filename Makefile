@@ -100,7 +100,7 @@ check-attacks: build
 check-libraries: build
 	test -x .venv-libraries/bin/pip || $(PYTHON) -m venv .venv-libraries
 	.venv-libraries/bin/python packaging/develop.py daft modin
-	.venv-libraries/bin/pip install --quiet psutil pytest pytest-timeout sqlalchemy
+	.venv-libraries/bin/pip install --quiet flask-cors 'moto[s3]' psutil pytest pytest-timeout sqlalchemy
 	PYTHONPATH=tests .venv-libraries/bin/pytest check/libraries
 
 check-wheel: build

@@ -151,6 +151,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [pool-snapshot](pool-snapshot.md) | A pool takes a snapshot of its script, and the driver judges what has changed since. | A `map` that uses a global of 200 MB takes 0.1 to 0.2 s, against 2 s. |
 | [queue-ledgers](queue-ledgers.md) | A queue stages its puts, and all attempts at a task read one log. | No put is compared with another, and no attempt is claimed or refused. |
 | [pool-on-actors](pool-on-actors.md) | `multiprocessing.Pool` runs on actors that share one queue. | Tasks cost an eighth as much for each chunk, but cannot keep a pool's promises about its processes. |
+| [writers](writers.md) | Workers stage the libraries' output, and tasks commit it in a way that is safe to repeat. | Daft's write went from 15 s to 3.6, about Ray's time. |
 | [dask](dask.md) | A Dask shuffle uses tasks with many returns. | TPC-H runs 3.5 times as fast as on `dask.distributed`. |
 
 ## Testing

@@ -22,6 +22,8 @@ wakes, and nothing tells whether a target survives pickling.
 All the chunks of such a write pass through the driver, one at a time. That includes `to_zarr`, which used to write from
 every node, so a large one is now limited by the driver's link.
 
+Most of the driver's work has since gone back to the workers: see [writers](../writers.md).
+
 ## The test
 
 `tests/libraries/test_dask_writers.py`: `test_stores_do_not_overlap` and

@@ -25,6 +25,8 @@ One more small task for each output folder, and a rename for each file. The byte
 by the driver. Nodes that do not share the output's folder now raise `UnsupportedError`, where they used to scatter the
 files over their own disks. If only the nodes see the folder, a node that dies during a commit fails the call.
 
+Most of the driver's work has since gone back to the workers: see [writers](../writers.md).
+
 ## The test
 
 `tests/libraries/test_dask_writers.py`: `test_an_attempt_that_wakes_after_the_job_has_ended_changes_nothing` and

@@ -27,6 +27,8 @@ Daft's `**` patterns read hidden folders. They would not help a database either.
 All the output passes through one process, which must be able to reach the target. Modin writes one partition at a time.
 Daft saves the whole result in the store before it writes any, and makes fewer files.
 
+Most of the driver's work has since gone back to the workers: see [writers](../writers.md).
+
 ## The test
 
 `check/libraries/test_writers_under_faults.py` uses the published libraries.

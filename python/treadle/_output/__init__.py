@@ -2,7 +2,7 @@
 
 An attempt *stages* its files where no reader looks, and returns a description of them. Only the attempt that counts has
 its result saved, so only its files are *committed*, which gives them their real names. A commit uses up what was
-staged, so it may be repeated, however late, and changes nothing.
+staged, so it may be repeated, however late, and changes nothing. See journal/writers.md.
 
 | Module | What it is for |
 |---|---|
