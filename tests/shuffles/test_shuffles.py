@@ -234,6 +234,8 @@ def test_bad_input_is_refused_with_advice():
     for error, words, call in [
         (TypeError, "Expected a pyarrow Table", lambda: tables.by_key([1], "key", 2)),
         (KeyError, "absent", lambda: tables.by_key(table, "absent", 2)),
+        (TypeError, "a list of names", lambda: tables.by_key(table, {"key", "name"}, 2)),
+        (TypeError, "Pass its partitions", lambda: echo.remote(tables.Shuffle(2))),
         (ValueError, "at least one key", lambda: tables.by_key(table, [], 2)),
         (ValueError, "from 1 to", lambda: tables.by_key(table, "key", 0)),
         (ValueError, "from 1 to", lambda: tables.Shuffle(2**40)),

@@ -8,7 +8,7 @@ from concurrent.futures import Future
 from typing import assert_type
 
 import treadle
-from treadle import ObjectRef, ObjectRefGenerator
+from treadle import ObjectRef, ObjectRefGenerator, tables
 
 
 @treadle.remote
@@ -62,3 +62,20 @@ def mistakes_are_caught(text: ObjectRef[str], number: ObjectRef[int]) -> None:
     repeat.options(num_cpu=1)  # type: ignore[call-overload]
     mean.remote(1.0, 2.0, 3.0, text)  # type: ignore[arg-type]
     treadle.get(repeat.remote("a")) + 1  # type: ignore[operator]
+
+
+class Frame:
+    """Stands for a table of any library."""
+
+
+@treadle.remote
+def split(frame: Frame) -> tables.Partitioned[Frame]:
+    return tables.by_key(frame, "key", 8)
+
+
+def a_shuffle_keeps_its_tables_type(shuffle: tables.Shuffle[Frame]) -> None:
+    shuffle.map(split, Frame())
+    shuffle.map(repeat, "a")  # type: ignore[arg-type]
+    assert_type(shuffle[0][0], ObjectRef[Frame])
+    assert_type(tables.merged(shuffle[0][::2]), Frame)
+    assert_type(tables.batches(shuffle[0]), Iterator[Frame])

@@ -71,6 +71,9 @@ def partition_of(table: object, keys: str | Sequence[Hashable], count: int) -> N
     any other type raises `UnsupportedError`. A key of a pandas frame may name a level of its index, and needs pyarrow.
     """
     library, count = library_of(table), checked_count(count)
+    # The order of a set may differ between maps, and equal keys would then not meet.
+    if not isinstance(keys, Sequence):
+        raise TypeError(f"The keys must be a column's name or a list of names, not {type(keys)}.")
     names: list[Any] = [keys] if isinstance(keys, str) else list(keys)
     if not names:
         raise ValueError("Name at least one key column.")

@@ -45,14 +45,7 @@ def _rows(order: _native.RowOrder) -> NDArray[np.uint32]:
 
 class _PyArrow(Library):
     def keys(self, table: Any, names: list[Any]) -> Any:
-        import pyarrow as pa
-
-        keys = table.select(names)
-        for field in keys.schema:
-            # arrow-rs would take the values of such a dictionary for their storage.
-            if pa.types.is_dictionary(field.type) and isinstance(field.type.value_type, pa.BaseExtensionType):
-                raise unsupported_key(field.name, field.type)
-        return _bare_table(keys.columns)
+        return _key_table(names, table.select(names).columns)
 
     def sort(self, table: Any, order: _native.RowOrder) -> Any:
         import pyarrow as pa
@@ -84,6 +77,16 @@ def _take(column: Any, rows: NDArray[np.uint32]) -> Any:
     except pa.ArrowNotImplementedError:  # It has no kernel for string views inside another type, for example.
         whole = column.combine_chunks()
         return pa.concat_arrays([whole.slice(row, 1) for row in rows.tolist()])
+
+
+def _key_table(names: list[Any], columns: list[Any]) -> Any:
+    import pyarrow as pa
+
+    for name, column in zip(names, columns, strict=True):
+        # arrow-rs would take the values of such a dictionary for their storage.
+        if pa.types.is_dictionary(column.type) and isinstance(column.type.value_type, pa.BaseExtensionType):
+            raise unsupported_key(name, column.type)
+    return _bare_table(columns)
 
 
 def _bare_table(columns: list[Any]) -> Any:
@@ -136,7 +139,7 @@ class _Pandas(Library):
                 raise ValueError(f"The key {name!r} names {values.shape[1]} columns. Give each a name of its own.")
             return _pandas_key(name, values)
 
-        return _bare_table(list(map(column, names)))
+        return _key_table(names, list(map(column, names)))
 
     def sort(self, table: Any, order: _native.RowOrder) -> Any:
         from treadle._serialization.frames_as_tables import frame_of, table_of
@@ -164,8 +167,6 @@ def _pandas_key(name: Any, values: Any) -> Any:
 
     if isinstance(values.dtype, pd.CategoricalDtype):
         codes, categories = values.array.codes, _pandas_key(name, values.dtype.categories)
-        if isinstance(categories.type, pa.BaseExtensionType):
-            raise unsupported_key(name, values.dtype.categories.dtype)
         return pa.DictionaryArray.from_arrays(codes, pa.chunked_array(categories).combine_chunks(), mask=codes < 0)
     try:
         if values.dtype != object:

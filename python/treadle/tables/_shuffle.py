@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, Generic, TypeVar, cast, overload
+from typing import Any, Generic, NoReturn, TypeVar, cast, overload
 
 from treadle import _native
 from treadle._native import LazyRefs, ObjectRef
@@ -71,6 +71,9 @@ class Shuffle(Generic[T]):
 
     def __iter__(self) -> Iterator[Partition[T]]:
         return (self[index] for index in range(self._count))
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("A Shuffle stays in the process that made it. Pass its partitions instead")
 
 
 def merged(pieces: Iterable[ObjectRef[T]]) -> T:
