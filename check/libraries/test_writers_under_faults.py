@@ -96,3 +96,22 @@ assert pandas.concat(pandas.read_pickle(f"{folder}/packed{n}.gz") for n in range
 
 def test_modin_writes_empty_partitions_and_series(tmp_path: Path) -> None:
     subprocess.run([sys.executable, "-c", MODIN_WRITES, tmp_path], check=True)
+
+
+MODIN_TO_S3 = """
+import sys, pandas, s3fs, treadle
+treadle.install_as_ray()
+treadle.init(address="local", num_cpus=2)
+import modin.pandas
+fs = s3fs.S3FileSystem(**(options := {"client_kwargs": {"endpoint_url": sys.argv[1]}}))
+fs.mkdir("lake")
+modin.pandas.DataFrame({"v": range(300)}).to_parquet("s3://lake/rows", storage_options=options)
+assert [file["ETag"][-3:] for file in fs.find("lake", detail=True).values()] == ['-1"'] * 2
+assert pandas.read_parquet("s3://lake/rows", storage_options=options).v.tolist() == list(range(300))
+"""
+
+
+def test_modin_commits_on_s3_by_completing_uploads(tmp_path: Path) -> None:
+    with mock_s3(tmp_path / "s3.log") as options:
+        command = [sys.executable, "-c", MODIN_TO_S3, options["endpoint_url"]]
+        subprocess.run(command, check=True, env=os.environ | ENVIRONMENT)
