@@ -24,4 +24,5 @@ read for each piece costs a cloud volume as much as that does.
 
 ## The test
 
-`parts_are_compacted_file_by_file_whatever_the_order_of_the_requests`, in the store's `tests.rs`.
+`spilled_parts_lose_their_freed_pieces_file_by_file_and_nothing_is_read_or_written`, in the store's `tests.rs`. Runs have since come
+to be trimmed in place, which reads nothing.

@@ -69,7 +69,8 @@ class Node:
     def __init__(
         self, launcher: Literal["cluster", "driver"], variables: Mapping[str, str] = {}, /, **options: object
     ) -> None:
-        flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None]
+        values = {name.replace("_", "-"): it if isinstance(it, list) else [it] for name, it in options.items()}
+        flags = [f"--{name}={value}" for name in values for value in values[name] if value is not None]
         self._creator = os.getpid()
         self._launcher_socket, far_end = socket.socketpair()
         with far_end:

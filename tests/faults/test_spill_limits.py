@@ -1,12 +1,16 @@
-"""Spilling leaves room on its disk for other files, and stays within the limit that the node was given."""
+"""Spilling leaves room on its disk for other files, and for other jobs, stays within its limit, and gives room back."""
 
+import contextlib
 import os
 import shutil
+import subprocess
+import sys
+import time
 
 import pytest
 
 import treadle
-from support import MIB, ON_RAY, eventually
+from support import KIB, MIB, ON_RAY, eventually
 from support.needs import need
 from treadle.exceptions import OutOfDiskError
 
@@ -69,3 +73,93 @@ def test_spilling_stays_within_its_limit_and_goes_on_once_objects_are_freed():
             assert treadle.get(kept) == [bytes([number]) * (2 * MIB) for number in range(count)]
             kept.clear()
             eventually(lambda: has_room_for(count))
+
+
+@treadle.remote
+class Mapper:
+    @treadle.method(num_returns=50)
+    def row(self, number):
+        return [bytes([number % 256]) * (2 * KIB)] * 50
+
+
+def add_rows_until_refused(mapper):
+    rows = []
+    with pytest.raises(OutOfDiskError):
+        for number in range(1000):
+            row = mapper.row.remote(number)
+            treadle.get(row[0], timeout=60)
+            rows.append(row)
+    return rows
+
+
+def disk_bytes(folder):
+    with contextlib.suppress(FileNotFoundError):
+        return sum(file.stat().st_blocks * 512 for file in (folder / "spill").iterdir())
+    return disk_bytes(folder)
+
+
+def test_a_full_disk_does_not_keep_results_that_share_their_blocks_with_others():
+    with Fleet(object_store_memory="8MiB") as fleet:
+        [node] = fleet.start(spill_limit="24MiB")
+        with treadle.init(node.address):
+            mapper = Mapper.remote()
+            kept = {number: row for number, row in enumerate(add_rows_until_refused(mapper)) if number % 3}
+            freed = len(kept) // 2
+            assert len(add_rows_until_refused(mapper)) > freed * 3 / 4
+            assert treadle.get([row[-1] for row in kept.values()]) == [bytes([it % 256]) * (2 * KIB) for it in kept]
+
+
+def test_the_pieces_that_have_been_read_leave_the_disks_while_their_stage_still_runs(tmp_path):
+    size, gate = 32, tmp_path / "gate"
+
+    @treadle.remote(num_returns=size)
+    def split(row):
+        return [bytes([row, column]) * (16 * KIB) for column in range(size)]
+
+    @treadle.remote
+    def merge(column, *pieces):
+        while column == size - 1 and not gate.exists():
+            time.sleep(0.05)
+        return b"".join(piece[: 4 * KIB] for piece in pieces)
+
+    with Fleet(object_store_memory="16MiB", cpus=2) as fleet:
+        nodes = fleet.start(2)
+        with treadle.init(nodes[0].address):
+            rows = [split.remote(row) for row in range(size)]
+            kept = [row[3] for row in rows]
+            treadle.wait(kept, num_returns=size, fetch_local=False)
+            assert sum(disk_bytes(node.folder) for node in nodes) >= 32 * MIB
+            merged = [merge.remote(column, *pieces) for column, pieces in enumerate(zip(*rows, strict=True))]
+            del rows
+            eventually(lambda: sum(disk_bytes(node.folder) for node in nodes) < 16 * MIB)
+            gate.touch()
+            for column, ref in enumerate(merged):
+                assert treadle.get(ref) == b"".join(bytes([row, column]) * (2 * KIB) for row in range(size))
+            assert treadle.get(kept) == [bytes([row, 3]) * (16 * KIB) for row in range(size)]
+
+
+def test_a_job_that_fills_a_node_is_refused_while_another_still_finds_room():
+    other_job = """
+import sys, treadle
+treadle.init(sys.argv[1])
+make = treadle.remote(lambda number: bytes([number]) * 2**21)
+assert [it[0] for it in treadle.get([make.remote(number) for number in range(3)])] == [0, 1, 2]
+"""
+    with Fleet(object_store_memory="8MiB") as fleet:
+        [node] = fleet.start(spill_limit="150MiB")
+        with treadle.init(node.address):
+            kept = put_until_refused()
+            assert len(kept) >= 70
+            subprocess.run([sys.executable, "-c", other_job, node.address], check=True)
+
+
+def test_a_node_spills_to_each_of_its_folders_and_leaves_the_users_files_there(tmp_path_factory):
+    folders = [tmp_path_factory.mktemp("disk") for _ in range(3)]
+    (folders[1] / "node.log").touch()
+    with Fleet(object_store_memory="8MiB") as fleet:
+        [node] = fleet.start(dir=folders)
+        with treadle.init(node.address):
+            refs = [treadle.put(bytes([number]) * (2 * MIB)) for number in range(12)]
+            assert treadle.get(refs) == [bytes([number]) * (2 * MIB) for number in range(12)]
+            eventually(lambda: all(map(disk_bytes, folders)))
+    assert [[file.name for file in folder.iterdir()] for folder in folders[1:]] == [["node.log"], []]

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::{iter, mem};
 
 use smallvec::SmallVec;
@@ -25,9 +26,8 @@ enum Runs {
     None,
     One(Run),
     /// The runs, keyed by their ends. They need a tree, because refs that are dropped in random order leave a run for
-    /// every few refs.
-    #[expect(clippy::box_collection, reason = "every record has counts, and few have a tree")]
-    Many(Box<BTreeMap<u32, Run>>),
+    /// every few refs. The records of one stage have the same counts, and may share the tree.
+    Many(Arc<BTreeMap<u32, Run>>),
 }
 
 impl RefCounts {
@@ -136,20 +136,21 @@ impl RefCounts {
     }
 
     fn replace(&mut self, old: &[Run], new: &[Run]) {
-        let mut runs = match (mem::take(&mut self.0), old, new) {
+        let mut shared = match (mem::take(&mut self.0), old, new) {
             (Runs::None, _, []) | (Runs::One(_), [_], []) => return,
             (Runs::None, _, &[run]) | (Runs::One(_), [_], &[run]) | (Runs::One(run), [], []) => {
                 return self.0 = Runs::One(run);
             }
-            (Runs::None, ..) => Box::default(),
-            (Runs::One(run), ..) => Box::new(BTreeMap::from([(run.end, run)])),
+            (Runs::None, ..) => Arc::default(),
+            (Runs::One(run), ..) => Arc::new(BTreeMap::from([(run.end, run)])),
             (Runs::Many(runs), ..) => runs,
         };
+        let runs = Arc::make_mut(&mut shared);
         old.iter().for_each(|run| _ = runs.remove(&run.end));
         runs.extend(new.iter().map(|run| (run.end, *run)));
         self.0 = match runs.len() {
-            0 | 1 => runs.into_values().next().map_or(Runs::None, Runs::One),
-            _ => Runs::Many(runs),
+            0 | 1 => runs.values().next().copied().map_or(Runs::None, Runs::One),
+            _ => Runs::Many(shared),
         };
     }
 }

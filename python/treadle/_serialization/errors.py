@@ -281,8 +281,8 @@ def failure_error(failure: Failure) -> RayError:
         case "no_room":
             return exceptions.OutOfDiskError(
                 f"Node {failure.node_id} found no room for the copies of object {failure.object_id}: too many stores "
-                "and disks are full. Drop refs that are no longer needed, give the nodes more space or a higher "
-                "--spill-limit, or replace a disk that has failed."
+                "and disks are full, or this job has used up its share of them. Drop refs that are no longer needed, "
+                "give the nodes more space or a higher --spill-limit, or replace a disk that has failed."
             )
         case "stream_diverged":
             return exceptions.GeneratorDivergedError(

@@ -84,8 +84,8 @@ impl Node {
             StoreEvent::Loaded(LoadFor::Read(load), results) => {
                 reader.on_loaded(ctx, cluster.peers(), store, load, results);
             }
-            StoreEvent::Loaded(LoadFor::Repair(stripe), results) => {
-                replicator.on_loaded(ctx, cluster.peers_mut(), store, stripe, results);
+            StoreEvent::Loaded(LoadFor::Repair(stripes), results) => {
+                replicator.on_loaded(ctx, cluster.peers_mut(), store, stripes, results);
             }
             StoreEvent::Loaded(LoadFor::Scrub, results) => replicator.on_scrubbed(ctx, store, results),
             StoreEvent::FoundCorrupt { attempt_id, indices } => {

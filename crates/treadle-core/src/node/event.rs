@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::Map;
-use crate::node::run_layout::RunRow;
+use crate::node::run_layout::{KeptRow, RunRow};
 use crate::protocol::frame::{Frame, Lane};
 use crate::protocol::ids::RecordId;
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
@@ -67,6 +67,8 @@ pub enum Event {
     IoProgress(IoJobId),
     /// An I/O job has ended. Each kind of [`IoJob`] says what results it gives.
     IoDone { id: IoJobId, results: Vec<IoResult> },
+    /// The spill files together may take this many bytes. The shell says so after writes, and now and then after reads.
+    DiskMeasured(u64),
     /// The machine is short of memory, so the node should retire idle workers and shrink its cache.
     MemoryPressure,
     /// The shell has measured the workers' memory. It does so for as long as [`Node::is_busy`](super::Node::is_busy).
@@ -242,15 +244,38 @@ pub enum IoJob {
     /// Works like `Spill`, but writes a run: see [`RunLayout`](super::RunLayout). Each row comes with its data. Unless
     /// the run `is_cached`, it is written and read past the kernel's page cache, which affects only speed.
     SpillRun { file: FileId, rows: Vec<RunRow>, data: Vec<Bytes>, is_cached: bool },
+    /// Makes a file that holds only these rows of another, without moving a byte: the two share their blocks, and those
+    /// that `to` does not need are freed when `from` is deleted. It gives one result: see [`IoJob::trimmed_to`].
+    Trim { from: FileId, to: FileId, rows: Vec<KeptRow> },
     /// Gives one result for each extent.
-    Load(Vec<Extent>),
+    Load(Vec<Extent>, Access),
     /// Gives one result: a new buffer that holds the extents back to back.
     Pack(Vec<Extent>),
     /// Gives one result for each replica, which is what [`StoredPieces::verify`] returns.
     Verify(Vec<StoredPieces>),
 }
 
+/// Says what loaded bytes are for. It affects only speed and memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Pieces that are passed on to a reader, whose neighbours the next reader will want. A result may keep several times
+    /// its size in memory.
+    Passing,
+    /// Such pieces, which may also be kept in a cache.
+    Keeping,
+    /// Whole parts or stripes, for which nothing is read ahead.
+    Parts,
+}
+
 impl IoJob {
+    /// A `Verify` has no more than this in memory.
+    pub const VERIFY_AT_ONCE_BYTES: u64 = 16 << 20;
+
+    /// Returns the result of a `Trim` after which the file will take this much of the disk.
+    pub fn trimmed_to(size: u64) -> IoResult {
+        Ok(Bytes::copy_from_slice(&size.to_be_bytes()))
+    }
+
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Spill { .. } | Self::SpillRun { .. })
     }

@@ -53,6 +53,7 @@ impl Node {
                 executor.retire_idle_workers(ctx);
                 reader.shrink_cache(ctx.now(), TICK);
             }
+            Event::DiskMeasured(bytes) => store.on_disk_measured(ctx, bytes),
             Event::MemorySampled(sample) => self.on_memory_sampled(&sample),
             Event::KilledForMemory(worker) => executor.on_killed_by_kernel(worker),
             Event::LastStarted(worker, fingerprint) => executor.on_last_started(worker, fingerprint),
@@ -234,8 +235,8 @@ impl Node {
             }
 
             OwnerToNode::DeleteReplicas(attempt_id) => store.remove(attempt_id),
-            OwnerToNode::CompactReplicas { attempt_id, live, must_delete } => {
-                store.compact(attempt_id, LivePieces { indices: live, must_delete });
+            OwnerToNode::CompactReplicas { attempt_ids, live, must_delete } => {
+                store.compact(&attempt_ids, LivePieces { indices: live, must_delete });
             }
             OwnerToNode::DeleteOrphans { reported_up_to, attempt_ids } => {
                 store.remove_orphans(PartId(reported_up_to), &attempt_ids)

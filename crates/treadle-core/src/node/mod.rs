@@ -48,7 +48,8 @@ use self::cluster::Cluster;
 use self::context::Context;
 use self::drain::Drain;
 pub use self::event::{
-    Effect, Event, Extent, FileId, IoError, IoJob, IoJobId, IoResult, JobEvent, JobRecordCopies, MemorySample,
+    Access, Effect, Event, Extent, FileId, IoError, IoJob, IoJobId, IoResult, JobEvent, JobRecordCopies, MemorySample,
+    StoredPieces,
 };
 use self::executor::Executor;
 pub use self::incident::Incident;
@@ -56,7 +57,7 @@ use self::invitations::Invitations;
 use self::reader::Reader;
 use self::replicator::Replicator;
 use self::router::Router;
-pub use self::run_layout::{RunLayout, RunRow};
+pub use self::run_layout::{KeptRow, Placed, RunLayout, RunRow};
 use self::schedule::Ticker;
 use self::sharing::Sharing;
 use self::store::Store;

@@ -194,7 +194,10 @@ impl Owner {
             ReplicaLost { attempt_id, indices } => recovery.on_replica_lost(ctx, objects, node, attempt_id, indices),
             DamagedPieces { attempt_id, pieces } => recovery.on_damaged_pieces(objects, node, attempt_id, pieces),
             Unreadable(reports) => recovery.on_unreadable(ctx, objects, node, reports),
-            CollectGarbage => objects.request_cycle_collection_of_borrowers_too(ctx),
+            CollectGarbage => {
+                tasks.on_store_full(ctx);
+                objects.request_cycle_collection_of_borrowers_too(ctx);
+            }
             SparesMade(id) => tasks.on_spares_made(ctx, objects, id),
             DiskFull { is_urgent } => tasks.make_room_on_disk(ctx, objects, node, is_urgent),
             AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),

@@ -372,7 +372,10 @@ impl Owner {
                 tasks.start_reviewing_delays_if_due(ctx, objects);
             }
             Periodic::ParkedTasks => tasks.start_checking_parked_tasks(),
-            Periodic::Trimming => objects.trim_records(ctx),
+            Periodic::Trimming => {
+                tasks.release_read_inputs(ctx, objects);
+                objects.trim_records(ctx);
+            }
             Periodic::ReplicaDeletions => objects.make_deletions_due(),
             Periodic::SchedulingClasses => placement.tick_classes(ctx),
             Periodic::Demand => placement.tick_demand(ctx, objects, tasks.unfinished_count()),

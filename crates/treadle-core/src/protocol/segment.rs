@@ -17,8 +17,15 @@ use crate::protocol::wire::Blob;
 enum Indices {
     /// The indices are consecutive, and start at this one.
     From(u32),
-    /// The indices have gaps, which compaction leaves, and are listed in ascending order.
-    Listed(Box<[u32]>),
+    /// The indices have gaps, which compaction leaves. These are the consecutive stretches, in ascending order.
+    Gapped(Box<[Stretch]>),
+}
+
+/// The index and the rank of the first of some pieces whose indices are consecutive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Stretch {
+    index: u32,
+    rank: u32,
 }
 
 /// The offset at which each piece ends, in ascending order. Most segments have one piece, and those that have thousands
@@ -59,19 +66,19 @@ pub struct Contents {
 impl Contents {
     /// Returns the layout of pieces that have these indices and lengths, and lie back to back.
     pub fn packed(pieces: impl IntoIterator<Item = (u32, u64)>) -> Self {
-        let mut end = 0;
-        let add = |(index, length)| {
-            end += length;
-            (index, end)
-        };
-        let (indices, ends): (Vec<u32>, Vec<u64>) = pieces.into_iter().map(add).unzip();
-        let ends = ends[..].into();
-        match indices[..] {
-            [first, .., last] if (last - first) as usize >= indices.len() => {
-                Self { indices: Indices::Listed(indices.into()), ends }
+        let (mut stretches, mut ends, mut next_index) = (Vec::new(), Vec::new(), None);
+        for (index, length) in pieces {
+            if next_index.replace(index + 1) != Some(index) {
+                stretches.push(Stretch { index, rank: ends.len() as u32 });
             }
-            _ => Self { indices: Indices::From(indices.first().copied().unwrap_or(0)), ends },
+            ends.push(ends.last().unwrap_or(&0) + length);
         }
+        let indices = match stretches[..] {
+            [] => Indices::From(0),
+            [only] => Indices::From(only.index),
+            _ => Indices::Gapped(stretches.into()),
+        };
+        Self { indices, ends: ends[..].into() }
     }
 
     pub fn count(&self) -> usize {
@@ -81,7 +88,7 @@ impl Contents {
     /// Returns the memory that the lists of offsets and indices take.
     pub fn heap_bytes(&self) -> u64 {
         let ends = if let Ends::Several(ends) = &self.ends { 2 * size_of::<usize>() + size_of_val(&**ends) } else { 0 };
-        let indices = if let Indices::Listed(indices) = &self.indices { size_of_val(&**indices) } else { 0 };
+        let indices = if let Indices::Gapped(all) = &self.indices { size_of_val(&**all) } else { 0 };
         (ends + indices) as u64
     }
 
@@ -104,7 +111,11 @@ impl Contents {
     pub(crate) fn rank(&self, index: u32) -> usize {
         match &self.indices {
             Indices::From(first) => (index.saturating_sub(*first) as usize).min(self.count()),
-            Indices::Listed(indices) => indices.partition_point(|&listed| listed < index),
+            Indices::Gapped(all) => {
+                let (before, after) = all.split_at(all.partition_point(|it| it.index <= index));
+                let end = after.first().map_or(self.count(), |next| next.rank as usize);
+                before.last().map_or(0, |it| end.min(it.rank as usize + (index - it.index) as usize))
+            }
         }
     }
 
@@ -117,7 +128,10 @@ impl Contents {
     pub(crate) fn entry(&self, rank: usize) -> (u32, Range<u64>) {
         let index = match &self.indices {
             Indices::From(first) => first + rank as u32,
-            Indices::Listed(indices) => indices[rank],
+            Indices::Gapped(all) => {
+                let stretch = all[all.partition_point(|it| it.rank as usize <= rank) - 1];
+                stretch.index + (rank as u32 - stretch.rank)
+            }
         };
         (index, rank.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[rank])
     }
@@ -147,8 +161,11 @@ impl Contents {
     fn is_valid(&self) -> bool {
         let indices_are_valid = match &self.indices {
             Indices::From(first) => u64::from(*first) + self.count() as u64 <= u64::from(u32::MAX),
-            Indices::Listed(indices) => {
-                indices.len() == self.count() && indices.is_sorted_by(|a, b| a < b) && indices.last() != Some(&u32::MAX)
+            Indices::Gapped(all) => {
+                let last = (u64::from(u32::MAX), self.count() as u64);
+                let starts = all.iter().map(|it| (u64::from(it.index), u64::from(it.rank))).chain([last]);
+                all.first().is_some_and(|first| first.rank == 0)
+                    && starts.is_sorted_by(|one, next| one.1 < next.1 && one.0 + (next.1 - one.1) <= next.0)
             }
         };
         indices_are_valid && self.ends.is_sorted()

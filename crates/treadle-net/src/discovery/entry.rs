@@ -27,6 +27,9 @@ pub struct Entry {
     pub address: String,
     pub listen: IpAddr,
     pub folder: PathBuf,
+    /// The further folders in which the node has spill files.
+    #[serde(default)]
+    pub spill_folders: Vec<PathBuf>,
     pub socket: PathBuf,
     pub key_file: PathBuf,
     /// Whether the node belongs to the one driver that started it. The address "auto" never picks such a node.

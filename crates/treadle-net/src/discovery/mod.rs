@@ -169,6 +169,7 @@ mod tests {
             address: format!("{host}:{nth}"),
             listen: listen.parse().unwrap(),
             folder: "folder".into(),
+            spill_folders: Vec::new(),
             socket: "socket".into(),
             key_file: "key".into(),
             embedded: false,

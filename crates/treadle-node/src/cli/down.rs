@@ -92,6 +92,8 @@ pub fn sweep(home: &Home, chosen: impl Fn(&Entry) -> bool, mut folders: Vec<Path
     folders.sort();
     folders.dedup();
     clear(home, folders)?;
+    // Dropping a claimed folder removes the node's files.
+    stale.iter().flat_map(|entry| &entry.spill_folders).for_each(|path| drop(Folder::claim_spills(home, path)));
     Ok(stale.iter().try_for_each(|entry| home.forget(entry))?)
 }
 

@@ -39,6 +39,8 @@ pub struct Folder {
     keeps_logs: bool,
     /// Only a node with a launcher writes [`Log::Output`]. In any other's folder, a file of that name is the user's.
     has_output_log: bool,
+    /// The folder is on one of the node's further disks, and all but [`SPILL`] in it is the user's.
+    has_only_spills: bool,
     _lock: File,
 }
 
@@ -57,6 +59,18 @@ impl Folder {
         Ok(folder)
     }
 
+    /// Locks a folder that is to have nothing but spill files, and creates it if necessary.
+    pub fn for_spills(home: &Home, chosen: &Path) -> Result<Self, Error> {
+        let path = private_folder(chosen)?;
+        Self::claim_spills(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))
+    }
+
+    pub fn claim_spills(home: &Home, path: &Path) -> io::Result<Option<Self>> {
+        let mut folder = Self::claim(home, path)?;
+        folder.iter_mut().for_each(|folder| folder.has_only_spills = true);
+        Ok(folder)
+    }
+
     /// Locks an existing folder, or returns `None` if another process has the lock.
     pub fn claim(home: &Home, path: &Path) -> io::Result<Option<Self>> {
         let lock = File::open(path)?;
@@ -66,6 +80,7 @@ impl Folder {
                 made_by_us: is_made_by_us(home, path),
                 keeps_logs: false,
                 has_output_log: false,
+                has_only_spills: false,
                 _lock: lock,
             })),
             Err(TryLockError::WouldBlock) => Ok(None),
@@ -103,9 +118,12 @@ impl Folder {
 impl Drop for Folder {
     fn drop(&mut self) {
         let logs = self.logs().filter(|_| !self.keeps_logs);
-        let files: Vec<_> = logs.chain([self.path.join(SOCKET)]).map(fs::remove_file).collect();
+        let files = logs.chain([self.path.join(SOCKET)]).filter(|_| !self.has_only_spills);
+        let files: Vec<_> = files.map(fs::remove_file).collect();
         let rest = if self.made_by_us {
             vec![self.path.clone()]
+        } else if self.has_only_spills {
+            vec![self.path.join(SPILL)]
         } else {
             [SPILL, CODE, SUBMITTED].map(|name| self.path.join(name)).into()
         };

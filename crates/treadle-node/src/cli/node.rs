@@ -24,9 +24,9 @@ pub struct Node {
     #[command(flatten)]
     options: NodeOptions,
     /// The folder for its socket, logs, job history and spilled objects. It is closed to other users, and `spill` inside it is
-    /// emptied [default: a new one in TREADLE_HOME]
+    /// emptied. Repeat it to spill to further disks too [default: a new one in TREADLE_HOME]
     #[arg(long, value_name = "FOLDER")]
-    dir: Option<PathBuf>,
+    dir: Vec<PathBuf>,
     /// The kind of process that holds the other end of the launcher socket on standard input.
     #[arg(long, hide = true)]
     launcher: Option<Launcher>,
@@ -50,6 +50,7 @@ struct Files {
     _registration: Registration,
     _logging: Logging,
     _folder: Folder,
+    _further_folders: Vec<Folder>,
     _key_folder: Option<Folder>,
 }
 
@@ -79,12 +80,15 @@ impl Node {
         let home = Home::open()?;
         // `treadle up` checks the folder once for all of its nodes.
         if self.options.history_dir.is_some() && self.launcher != Some(Launcher::Up)
-            || self.launcher.is_none() && self.dir.is_none()
+            || self.launcher.is_none() && self.dir.is_empty()
         {
             history_folder::check(&self.options)?;
         }
-        let mut folder = Folder::create(&home, self.dir.as_deref())?;
-        if self.dir.is_some() {
+        let mut folder = Folder::create(&home, self.dir.first().map(PathBuf::as_path))?;
+        let further = self.dir.iter().skip(1).map(|path| Folder::for_spills(&home, path));
+        let further: Vec<Folder> = further.collect::<Result<_, _>>()?;
+        let spill_folders = Vec::from_iter(further.iter().map(|it| it.path().to_owned()));
+        if !self.dir.is_empty() {
             forget_predecessors(&home, folder.path())?;
         }
         let logging = logging::start(folder.path(), self.launcher.is_none()).map_err(Error::file(folder.path()))?;
@@ -97,9 +101,10 @@ impl Node {
         }
         // Every command, driver and worker reads the key as it starts. The key is therefore kept in the state folder,
         // which they read anyway, so that a stalled disk under `--dir` does not block them.
-        let key_folder = self.dir.as_ref().map(|_| Folder::create(&home, None)).transpose()?;
+        let key_folder = self.dir.first().map(|_| Folder::create(&home, None)).transpose()?;
         let key_file = key_folder.as_ref().unwrap_or(&folder).path().join(folder::KEY);
-        let config = self.config(&home, folder.path(), key_file)?;
+        let mut config = self.config(&home, folder.path(), key_file)?;
+        config.spill.extend(spill_folders.iter().map(|it| it.join(folder::SPILL)));
         let daemon = Daemon::start(config.clone())?;
         folder.note_node_started();
         let entry = Entry {
@@ -111,6 +116,7 @@ impl Node {
             address: daemon.member().address(),
             listen: config.listen.ip(),
             folder: folder.path().to_owned(),
+            spill_folders,
             socket: config.socket,
             key_file: config.key_file,
             embedded: self.launcher == Some(Launcher::Driver),
@@ -120,6 +126,7 @@ impl Node {
             _registration: home.register(&entry)?,
             _logging: logging,
             _folder: folder,
+            _further_folders: further,
             _key_folder: key_folder,
         };
         Ok(Started { daemon, entry, files })
@@ -158,7 +165,7 @@ impl Node {
             warm_bytes: options.warm_bytes(),
             worker_memory_bytes: options.memory,
             socket,
-            spill: folder.join(folder::SPILL),
+            spill: vec![folder.join(folder::SPILL)],
             spill_limit_bytes: options.spill_limit,
             logs: folder.to_owned(),
             history: self.history_dir(folder),
@@ -173,7 +180,7 @@ impl Node {
         let chosen = match self.launcher {
             // A node that a driver has started for itself ends with that driver, so nobody could read its history.
             Some(Launcher::Driver) => return None,
-            None if self.dir.is_none() => self.options.lasting_history_dir(),
+            None if self.dir.is_empty() => self.options.lasting_history_dir(),
             _ => self.options.history_dir.clone(),
         };
         Some(chosen.unwrap_or_else(|| folder.join(folder::HISTORY)))

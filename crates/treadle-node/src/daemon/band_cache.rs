@@ -23,16 +23,11 @@ const WIDEST_BYTES: u64 = 512 << 10;
 /// The width is judged each time that this many bands of that width have been dropped.
 const JUDGE_AFTER_BANDS: u64 = 32;
 
-/// Says how wide a band a reader should load.
+/// The two sections of a run are read by different readers, so each has its own width.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Width {
-    /// For the readers of indices, whose use of the bands decides their width.
-    Adaptive,
-    /// For reading whole parts, as a repair does. Their small pieces are spread over all of a run, and a read for each
-    /// would use up a disk's operations. The neighbouring parts are usually wanted next, and then cost no read.
-    Widest,
-    /// For reading whole parts whose pieces are each worth a read.
-    Narrowest,
+pub enum Section {
+    Merged,
+    Unmerged,
 }
 
 pub struct BandCache {
@@ -47,15 +42,25 @@ struct State {
     by_age: BTreeMap<u64, (FileId, u64)>,
     last_serial: u64,
     bytes: u64,
-    width: u64,
-    /// The bands of the present width that have been dropped: their number, their size, and what was taken from them.
+    widths: [Width; 2],
+}
+
+struct Width {
+    bytes: u64,
+    /// The bands of this width that have been dropped: their number, their size, and what was taken from them.
     dropped: (u64, u64, u64),
+}
+
+impl Default for Width {
+    fn default() -> Self {
+        Self { bytes: WIDEST_BYTES, dropped: (0, 0, 0) }
+    }
 }
 
 struct Entry {
     band: Arc<Band>,
-    /// It is `None` unless the width was adaptive.
-    width: Option<u64>,
+    section: Section,
+    width: u64,
     created_at: Instant,
     taken: u64,
 }
@@ -76,10 +81,7 @@ impl Band {
 
 impl BandCache {
     pub fn new() -> Self {
-        Self {
-            most_bytes: LEAST_ROOM_BYTES.into(),
-            state: Mutex::new(State { width: WIDEST_BYTES, ..State::default() }),
-        }
+        Self { most_bytes: LEAST_ROOM_BYTES.into(), state: Mutex::default() }
     }
 
     /// Bands take the room that the store's replicas leave, which is usually the fifth that spilling keeps free.
@@ -95,24 +97,28 @@ impl BandCache {
         self.state().bytes.saturating_sub(LEAST_ROOM_BYTES)
     }
 
-    /// Returns the band with the first byte of `wanted`, in a run of `size` bytes that is one of `runs`.
-    pub fn band(&self, (file, size): (FileId, u64), wanted: Range<u64>, runs: usize, kind: Width) -> Arc<Band> {
+    /// Returns the band with the first byte of `wanted`, in a section of a run that has these `bounds`. Such
+    /// sections are being read at up to `streams` places.
+    pub fn band(
+        &self,
+        (file, bounds): (FileId, Range<u64>),
+        wanted: Range<u64>,
+        streams: usize,
+        section: Section,
+    ) -> Arc<Band> {
         let (mut state, most_bytes) = (self.state(), self.most_bytes.load(Ordering::Relaxed));
         let before = state.bands.range((file, 0)..=(file, wanted.start)).next_back().map(|(_, entry)| &entry.band);
         if let Some(band) = before.filter(|band| band.range.contains(&wanted.start)) {
             return band.clone();
         }
-        let free_from = before.map_or(0, |band| band.range.end);
-        let free_to = state.bands.range((file, wanted.start)..(file, size)).next().map_or(size, |(key, _)| key.1);
+        let free_from = before.map_or(0, |band| band.range.end).max(bounds.start);
+        let free_to =
+            state.bands.range((file, wanted.start)..(file, bounds.end)).next().map_or(bounds.end, |(key, _)| key.1);
         // Readers that straddle two bands need both.
-        let share = (most_bytes * 2 / 3 / runs.max(1) as u64).max(NARROWEST_BYTES);
-        state.width = state.width.min(1 << share.ilog2());
-        let serial = state.last_serial + 1;
-        let width = match kind {
-            Width::Adaptive => state.width,
-            Width::Widest => WIDEST_BYTES,
-            Width::Narrowest => NARROWEST_BYTES,
-        };
+        let share = (most_bytes * 2 / 3 / streams.max(1) as u64).max(NARROWEST_BYTES);
+        let (serial, widths) = (state.last_serial + 1, &mut state.widths[section as usize]);
+        widths.bytes = widths.bytes.min(1 << share.ilog2());
+        let width = widths.bytes;
         let end = wanted.end.min(wanted.start + WIDEST_BYTES).next_multiple_of(width);
         let range = (wanted.start / width * width).max(free_from)..end.min(free_to);
         let key = (file, range.start);
@@ -120,8 +126,7 @@ impl BandCache {
         let band = Arc::new(Band { range, file, serial, bytes: OnceLock::new() });
         state.last_serial = serial;
         state.by_age.insert(serial, key);
-        let width = (kind == Width::Adaptive).then_some(width);
-        state.bands.insert(key, Entry { band: band.clone(), width, created_at: Instant::now(), taken: 0 });
+        state.bands.insert(key, Entry { band: band.clone(), section, width, created_at: Instant::now(), taken: 0 });
         state.drop_oldest_while(|state, _| state.bytes > most_bytes);
         band
     }
@@ -153,17 +158,24 @@ impl State {
     }
 
     fn drop_band(&mut self, key: (FileId, u64)) {
-        let Entry { band, width, taken, .. } = self.bands.remove(&key).expect("the caller has seen the band");
+        let Entry { band, section, width, taken, .. } = self.bands.remove(&key).expect("the caller has seen the band");
         let size = band.range.end - band.range.start;
         self.by_age.remove(&band.serial);
         self.bytes -= size;
-        let Some(width) = width.filter(|&width| width == self.width) else { return };
-        let (count, loaded, used) = (self.dropped.0 + 1, self.dropped.1 + size, self.dropped.2 + taken.min(size));
+        if self.widths[section as usize].bytes == width {
+            self.widths[section as usize].note_dropped(size, taken.min(size));
+        }
+    }
+}
+
+impl Width {
+    fn note_dropped(&mut self, size: u64, taken: u64) {
+        let (count, loaded, used) = (self.dropped.0 + 1, self.dropped.1 + size, self.dropped.2 + taken);
         self.dropped = if count < JUDGE_AFTER_BANDS { (count, loaded, used) } else { (0, 0, 0) };
         if count == JUDGE_AFTER_BANDS && used < loaded / 2 {
-            self.width = (width / 2).max(NARROWEST_BYTES);
+            self.bytes = (self.bytes / 2).max(NARROWEST_BYTES);
         } else if count == JUDGE_AFTER_BANDS && used > loaded / 8 * 7 {
-            self.width = (width * 2).min(WIDEST_BYTES);
+            self.bytes = (self.bytes * 2).min(WIDEST_BYTES);
         }
     }
 }
@@ -186,7 +198,7 @@ mod tests {
         for (column, run) in columns.flat_map(|column| (0..RUNS).map(move |run| (column, FileId(run)))) {
             let mut wanted = column * COLUMN_BYTES..(column + 1) * COLUMN_BYTES;
             while !wanted.is_empty() {
-                let band = cache.band((run, COLUMNS * COLUMN_BYTES), wanted.clone(), RUNS as usize, Width::Adaptive);
+                let band = cache.band((run, 0..COLUMNS * COLUMN_BYTES), wanted.clone(), RUNS as usize, Section::Merged);
                 band.get_or_load(|| {
                     (loads, loaded) = (loads + 1, loaded + band.range.end - band.range.start);
                     Some(Bytes::new())

@@ -30,8 +30,8 @@ pub struct Config {
     pub worker_memory_bytes: Option<u64>,
     /// The path at which the daemon creates its Unix socket.
     pub socket: PathBuf,
-    /// The folder for spill files. The daemon deletes its contents at start.
-    pub spill: PathBuf,
+    /// The folders for spill files, of which there is at least one. The daemon deletes their contents at start.
+    pub spill: Vec<PathBuf>,
     /// The most that the spill files may take up together. They always leave a reserve of their disk free.
     pub spill_limit_bytes: Option<u64>,
     /// The folder from which the daemon serves requests for its logs.

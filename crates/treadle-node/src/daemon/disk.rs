@@ -1,416 +1,161 @@
-//! Performs the store's blocking I/O jobs in the spill folder. The files are never synced, because a restarted node
-//! never reads the files of an earlier run.
+//! Performs the store's blocking I/O jobs in the spill folders.
 //!
 //! A plain file goes through the kernel's page cache. A run is read in bands, and bypasses that cache if the store says so.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
-use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use treadle_core::Map;
-use treadle_core::node::{Extent, FileId, IoError, IoJob, IoResult, RunLayout, RunRow};
-use treadle_core::protocol::timing::DISK_SUSPECT_AFTER;
-use treadle_core::protocol::wire::SHARE_FROM_BYTES;
+use treadle_core::node::{Access, Extent, FileId, IoError, IoJob, IoResult, RunLayout, RunRow, StoredPieces};
 use treadle_net::memory::Buffer;
 
-use super::band_cache::{BandCache, Width};
-use super::direct_io;
-use super::spill_quota::SpillQuota;
+use super::band_cache::BandCache;
+use super::loader::{Loader, steps};
+use super::run_table::{Freed, RunTable};
+use super::spill_files::{SpillFiles, failed_write};
+use super::{Error, direct_io};
 
-const MOST_OPEN_FILES: usize = 256;
-/// While this many reads of a file hang, further reads of it fail at once. The core cannot apply this rule, because it does
-/// not know on which of its files a load hangs.
-const HUNG_READS_FOR_EACH_FILE: usize = 4;
-const LOAD_TOGETHER_BYTES: usize = 256 << 10;
-const PREPARE_FROM_BYTES: usize = 16 << 10;
-/// A cloud volume reads about this much in the time that it allows for one operation.
-const WORTH_A_READ_BYTES: u64 = 32 << 10;
 const WRITE_TOGETHER_BYTES: usize = 32 << 10;
-/// Long reads and writes are made in steps of this size, so that their progress can be seen.
-const STEP_BYTES: usize = 512 << 10;
-/// A buffer larger than this is nearly always for a local process, so the daemon does not keep its pages mapped.
-const MOST_MAPPED_BYTES: usize = 16 << 20;
 
 pub struct Disk {
-    folder: PathBuf,
-    quota: SpillQuota,
-    open: Mutex<Map<FileId, OpenFile>>,
-    /// The file of each read that is under way, and when that read began.
-    reads: Mutex<Vec<(FileId, Instant)>>,
-    runs: Mutex<Map<FileId, Arc<Run>>>,
+    pub files: SpillFiles,
+    runs: RunTable,
     pub bands: BandCache,
-}
-
-struct Run {
-    layout: RunLayout,
-    size: u64,
-    is_direct: bool,
-}
-
-/// Readers want one piece of each of many parts. Repairs and the like want many pieces of one part.
-#[derive(Clone, Copy)]
-enum Reading {
-    Pieces,
-    Parts,
-}
-
-/// A range of a run's file, and where in a buffer it is wanted.
-struct Span {
-    range: Range<u64>,
-    to: usize,
-}
-
-#[derive(Clone)]
-struct OpenFile {
-    file: Arc<File>,
-    /// Someone else has deleted or moved the file, so only this descriptor leads to its bytes.
-    is_unlinked: bool,
+    /// A file system has refused to free part of a file. The store then rewrites the files that are mostly waste.
+    cannot_punch: AtomicBool,
 }
 
 impl Disk {
-    pub fn wiped(folder: &Path, limit: Option<u64>) -> io::Result<Self> {
-        if folder.try_exists()? {
-            fs::remove_dir_all(folder)?;
+    pub fn wiped(folders: &[PathBuf], limit: Option<u64>) -> Result<Self, Error> {
+        for folder in folders {
+            wipe(folder).map_err(|cause| Error::File { path: folder.clone(), cause })?;
         }
-        fs::create_dir_all(folder)?;
-        Ok(Self {
-            folder: folder.to_owned(),
-            quota: SpillQuota::new(folder, limit),
-            open: Mutex::default(),
-            reads: Mutex::default(),
-            runs: Mutex::default(),
-            bands: BandCache::new(),
-        })
+        let (runs, cannot_punch) = Default::default();
+        Ok(Self { files: SpillFiles::new(folders, limit), runs, bands: BandCache::new(), cannot_punch })
     }
 
     /// Performs the job, and calls `on_progress` after each step that it reads or writes.
     pub fn perform(&self, job: IoJob, on_progress: &dyn Fn()) -> Vec<IoResult> {
+        let Self { files, runs, bands, .. } = self;
+        let loader = Loader { files, runs, bands, allocate_large: Buffer::shared, on_progress };
+        let written = |result: Result<(), IoError>| vec![result.map(|()| Bytes::new())];
         match job {
             IoJob::Spill { file, extents } => {
-                self.spill(file, extents.iter().map(Extent::bytes).sum(), || self.write(file, &extents, on_progress))
+                written(
+                    files.create(file, extents.iter().map(Extent::bytes).sum(), |path| write(path, &extents, &loader)),
+                )
             }
             IoJob::SpillRun { file, rows, data, is_cached } => {
-                let size = data.iter().map(|it| it.len() as u64).sum();
-                self.spill(file, size, || self.write_run((file, size), &rows, &data, is_cached, on_progress))
+                written(self.write_run(file, &rows, &data, is_cached, on_progress))
             }
-            IoJob::Load(extents) => groups(&extents).flat_map(|it| self.load_together(it, on_progress)).collect(),
-            IoJob::Pack(extents) => vec![self.pack(extents, Reading::Parts, on_progress)],
-            IoJob::Verify(replicas) => {
-                let read = |extent| match extent {
-                    Extent::Memory(bytes) => Ok(bytes),
-                    on_disk => self.pack(vec![on_disk], Reading::Parts, on_progress),
-                };
-                replicas.iter().map(|replica| replica.verify(read)).collect()
+            IoJob::Trim { from, to, rows } => {
+                let (run, cannot_punch) = (runs.trim(from, to, &rows), self.cannot_punch.load(Ordering::Relaxed));
+                vec![IoJob::trimmed_to(if cannot_punch { run.layout.size() } else { run.size_without_holes() })]
             }
+            IoJob::Load(extents, access) => loader.load(extents, access),
+            IoJob::Pack(extents) => vec![loader.pack(extents)],
+            IoJob::Verify(replicas) => verify(&replicas, &Loader { allocate_large: Buffer::private, ..loader }),
         }
-    }
-
-    fn spill(&self, file: FileId, size: u64, write: impl FnOnce() -> Result<(), IoError>) -> Vec<IoResult> {
-        let written = self.quota.spend(&self.folder, (file, size), write);
-        vec![written.map(|()| Bytes::new()).inspect_err(|_| self.delete(file))]
     }
 
     fn write_run(
         &self,
-        (file, size): (FileId, u64),
+        file: FileId,
         rows: &[RunRow],
         data: &[Bytes],
         is_cached: bool,
         on_progress: &dyn Fn(),
     ) -> Result<(), IoError> {
-        let (layout, order) = RunLayout::new(rows);
-        let pieces = order.map(|(row, range)| &data[row][range.start as usize..range.end as usize]);
-        let is_direct = direct_io::write(&self.path(file), pieces, is_cached, on_progress).map_err(failed_write)?;
-        self.runs().insert(file, Arc::new(Run { layout, size, is_direct }));
-        Ok(())
-    }
-
-    fn write(&self, file: FileId, extents: &[Extent], on_progress: &dyn Fn()) -> Result<(), IoError> {
-        let mut out =
-            BufWriter::with_capacity(WRITE_TOGETHER_BYTES, File::create(self.path(file)).map_err(failed_write)?);
-        for step in extents.iter().flat_map(steps) {
-            let bytes = if let Extent::Memory(bytes) = step {
-                bytes
-            } else {
-                self.pack(vec![step], Reading::Parts, on_progress)?
-            };
-            out.write_all(&bytes).map_err(failed_write)?;
-            on_progress();
-        }
-        out.flush().map_err(failed_write)
-    }
-
-    /// Loads several small extents into one pooled buffer. Separate heap allocations would leave each I/O thread's heap
-    /// as large as it had ever been.
-    fn load_together(&self, extents: &[Extent], on_progress: &dyn Fn()) -> Vec<IoResult> {
-        match self.pack(extents.to_vec(), Reading::Pieces, on_progress) {
-            Ok(mut packed) => extents.iter().map(|extent| Ok(packed.split_to(length(extent)))).collect(),
-            // An error must count only against the extent that has it, so each is read again alone.
-            Err(_) if extents.len() > 1 => {
-                extents.chunks(1).flat_map(|it| self.load_together(it, on_progress)).collect()
-            }
-            Err(error) => vec![Err(error)],
-        }
-    }
-
-    /// Copies the extents into one buffer. Each extent is dropped as soon as it has been copied, so joining buffers
-    /// does not need twice their memory.
-    fn pack(&self, extents: Vec<Extent>, mut reading: Reading, on_progress: &dyn Fn()) -> IoResult {
-        let total = extents.iter().map(length).sum();
-        let has_large = extents.iter().any(|extent| length(extent) >= SHARE_FROM_BYTES);
-        let mut buffer = if has_large { Buffer::shared(total) } else { Buffer::private(total) }.map_err(transient)?;
-        // The pieces in runs are read last, file by file, since neighbours in a file need not be neighbours here.
-        let (mut filled, mut in_runs) = (0, Map::<FileId, Option<(Arc<Run>, Vec<Span>)>>::default());
-        let mut last_index = 0;
-        for extent in extents {
-            if let Extent::Disk { file, range } = &extent
-                && let Some((run, spans)) =
-                    in_runs.entry(*file).or_insert_with(|| Some((self.run_in(*file)?, Vec::new())))
-            {
-                for range in run.layout.locate(range.clone(), &mut last_index) {
-                    let to = filled;
-                    if range.end - range.start < extent.bytes() {
-                        reading = Reading::Parts;
-                    }
-                    filled += (range.end - range.start) as usize;
-                    spans.push(Span { range, to });
-                }
-                continue;
-            }
-            for step in steps(&extent) {
-                let place = filled..filled + length(&step);
-                filled = place.end;
-                fill(&mut buffer, place, on_progress, |into| match step {
-                    Extent::Memory(bytes) => copy(&bytes, into),
-                    Extent::Disk { file, range } => self.read(file, |open| open.read_exact_at(into, range.start)),
-                })?;
-            }
-        }
-        for (file, (run, spans)) in in_runs.into_iter().filter_map(|(file, run)| Some((file, run?))) {
-            let bytes: u64 = spans.iter().map(|span| span.range.end - span.range.start).sum();
-            let width = match reading {
-                Reading::Pieces => Width::Adaptive,
-                Reading::Parts if bytes < spans.len() as u64 * WORTH_A_READ_BYTES => Width::Widest,
-                Reading::Parts => Width::Narrowest,
-            };
-            self.read_run((file, &run), spans, width, &mut buffer, on_progress)?;
-        }
-        Ok(buffer.freeze())
-    }
-
-    fn read_run(
-        &self,
-        (file, run): (FileId, &Run),
-        mut spans: Vec<Span>,
-        width: Width,
-        buffer: &mut Buffer,
-        on_progress: &dyn Fn(),
-    ) -> Result<(), IoError> {
-        spans.sort_unstable_by_key(|span| span.range.start);
-        let (mut spans, run_count) = (&mut spans[..], self.runs().len());
-        while let [first, ..] = spans {
-            let start = first.range.start;
-            let is_joined = |one: &Span, next: &Span| {
-                one.range.end == next.range.start && one.range.end < start + STEP_BYTES as u64
-            };
-            let end = spans.chunk_by(is_joined).next().and_then(<[_]>::last).map_or(start, |last| last.range.end);
-            let band = self.bands.band((file, run.size), start..end, run_count, width);
-            let loaded = self
-                .read(file, |open| Ok(band.get_or_load(|| direct_io::read(open, band.range.clone()).ok()).cloned()))?;
-            // An error must count only against the pieces that have it, so they are read again without their band.
-            let (held, bytes) = match loaded {
-                Some(bytes) => (band.range.clone(), bytes),
-                None => {
-                    self.bands.note_taken(&band, band.range.end - band.range.start);
-                    let exact = start..end.min(band.range.end);
-                    (exact.clone(), self.read(file, |open| direct_io::read(open, exact))?)
-                }
-            };
-            let mut taken = 0;
-            while let [Span { range, to }, ..] = spans
-                && held.contains(&range.start)
-            {
-                let from = &bytes[(range.start - held.start) as usize..(range.end.min(held.end) - held.start) as usize];
-                fill(buffer, *to..*to + from.len(), on_progress, |into| copy(from, into))?;
-                (range.start, *to, taken) =
-                    (range.start + from.len() as u64, *to + from.len(), taken + from.len() as u64);
-                if range.is_empty() {
-                    spans = &mut spans[1..];
-                }
-            }
-            self.bands.note_taken(&band, taken);
-        }
-        Ok(())
-    }
-
-    fn read<T>(&self, file: FileId, read: impl FnOnce(&File) -> io::Result<T>) -> Result<T, IoError> {
-        let (now, mut reads) = (Instant::now(), self.reads());
-        let hung = reads.iter().filter(|&&(other, began_at)| other == file && now - began_at >= DISK_SUSPECT_AFTER);
-        if hung.count() >= HUNG_READS_FOR_EACH_FILE {
-            return Err(IoError::Transient);
-        }
-        reads.push((file, now));
-        drop(reads);
-        let result = self.open(file).and_then(|open| read(&open));
-        self.reads().extract_if(.., |read| *read == (file, now)).next();
-        result.map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
-                tracing::warn!(?file, %error, "a spill file is missing or too short");
-                IoError::Damaged
-            }
-            _ => transient(error),
+        self.files.create(file, data.iter().map(|it| it.len() as u64).sum(), |path| {
+            let (layout, order) = RunLayout::new(rows, |row| data[row].as_ptr().addr() as u64);
+            let pieces = order.map(|it| (it.offset, &data[it.row][it.bytes.start as usize..it.bytes.end as usize]));
+            self.files.note_run(file, direct_io::write(path, pieces, is_cached, on_progress).map_err(failed_write)?);
+            self.runs.insert(file, layout);
+            Ok(())
         })
     }
 
-    fn open(&self, file: FileId) -> io::Result<Arc<File>> {
-        if let Some(open) = self.open_files().get(&file) {
-            return Ok(open.file.clone());
-        }
-        let opened = Arc::new(match self.run_in(file) {
-            Some(run) => direct_io::open(&self.path(file), run.is_direct)?,
-            None => File::open(self.path(file))?,
-        });
-        self.keep_open(file, opened.clone());
-        // If the file was deleted meanwhile, nothing else would close it, and its blocks would stay allocated.
-        if opened.metadata()?.nlink() == 0 {
-            self.open_files().remove(&file);
-        }
-        Ok(opened)
-    }
-
-    /// A file that has been unlinked is never evicted, since the checks that it has passed have told others to rely on it.
-    fn keep_open(&self, id: FileId, file: Arc<File>) {
-        while let Some((evicted, open)) = self.next_to_evict() {
-            // This may hang on a stalled disk, so the table is not locked meanwhile.
-            if !self.is_at_its_path(evicted, &open.file) {
-                self.open_files().entry(evicted).and_modify(|open| open.is_unlinked = true);
-            } else {
-                self.open_files().remove(&evicted);
-            }
-        }
-        self.open_files().insert(id, OpenFile { file, is_unlinked: false });
-    }
-
-    fn is_at_its_path(&self, id: FileId, file: &File) -> bool {
-        match fs::metadata(self.path(id)) {
-            Ok(there) => file.metadata().ok().is_none_or(|open| (open.dev(), open.ino()) == (there.dev(), there.ino())),
-            Err(error) => error.kind() != io::ErrorKind::NotFound,
-        }
-    }
-
-    /// The choice is arbitrary. A shuffle reads its files in cycles, for which evicting the oldest is the worst policy.
-    fn next_to_evict(&self) -> Option<(FileId, OpenFile)> {
-        let open = self.open_files();
-        let linked = || open.iter().filter(|(_, open)| !open.is_unlinked);
-        linked().next().filter(|_| linked().count() >= MOST_OPEN_FILES).map(|(id, open)| (*id, open.clone()))
-    }
-
-    /// Unlinks the file before closing it. If another thread opens the file at the same time, then either this function
-    /// finds the file in the table of open files, or that thread finds the file unlinked.
     pub fn delete(&self, file: FileId) {
-        // A file that cannot be removed now is removed with the folder when the node exits.
-        let _ = fs::remove_file(self.path(file));
-        self.quota.release(file);
-        let _freed_with_the_rest_unlocked = self.runs().remove(&file);
-        let _closed_with_the_rest_unlocked = self.open_files().remove(&file);
-    }
-
-    fn open_files(&self) -> MutexGuard<'_, Map<FileId, OpenFile>> {
-        self.open.lock().expect("a panic ends the process")
-    }
-
-    fn runs(&self) -> MutexGuard<'_, Map<FileId, Arc<Run>>> {
-        self.runs.lock().expect("a panic ends the process")
-    }
-
-    fn run_in(&self, file: FileId) -> Option<Arc<Run>> {
-        self.runs().get(&file).cloned()
-    }
-
-    fn reads(&self) -> MutexGuard<'_, Vec<(FileId, Instant)>> {
-        self.reads.lock().expect("a panic ends the process")
-    }
-
-    fn path(&self, file: FileId) -> PathBuf {
-        self.folder.join(file.0.to_string())
-    }
-}
-
-/// Has `write` fill a range of a buffer.
-fn fill(
-    buffer: &mut Buffer,
-    place: Range<usize>,
-    on_progress: &dyn Fn(),
-    write: impl FnOnce(&mut [u8]) -> Result<(), IoError>,
-) -> Result<(), IoError> {
-    // Either call costs more than the pages of a small piece do.
-    let is_large = place.len() >= PREPARE_FROM_BYTES;
-    if is_large {
-        buffer.prepare(place.clone());
-    }
-    write(&mut buffer[place.clone()])?;
-    if is_large && buffer.len() > MOST_MAPPED_BYTES {
-        buffer.unmap_filled(place);
-    }
-    on_progress();
-    Ok(())
-}
-
-fn copy(from: &[u8], into: &mut [u8]) -> Result<(), IoError> {
-    into.copy_from_slice(from);
-    Ok(())
-}
-
-/// Groups neighbouring extents that may share a buffer. Each group is small, because a reader of any one extent keeps
-/// the whole buffer alive.
-fn groups(extents: &[Extent]) -> impl Iterator<Item = &[Extent]> {
-    let mut before_last = 0;
-    extents.chunk_by(move |last, next| {
-        let so_far = before_last + length(last);
-        let joins = so_far + length(next) <= LOAD_TOGETHER_BYTES;
-        before_last = if joins { so_far } else { 0 };
-        joins
-    })
-}
-
-/// Splits an extent into extents of at most [`STEP_BYTES`].
-fn steps(extent: &Extent) -> impl Iterator<Item = Extent> {
-    (0..length(extent)).step_by(STEP_BYTES).map(move |start| {
-        let end = length(extent).min(start + STEP_BYTES);
-        match extent {
-            Extent::Memory(bytes) => Extent::Memory(bytes.slice(start..end)),
-            Extent::Disk { file, range } => {
-                Extent::Disk { file: *file, range: range.start + start as u64..range.start + end as u64 }
+        match self.runs.remove(file) {
+            Freed::File(file) => self.files.delete(file),
+            Freed::Holes { file, holes, size } => {
+                // After any other error, the blocks are freed with the rest of the file.
+                if self
+                    .files
+                    .punch(file, holes.into_iter(), size)
+                    .is_err_and(|it| it.kind() == io::ErrorKind::Unsupported)
+                {
+                    self.cannot_punch.store(true, Ordering::Relaxed);
+                }
             }
+            Freed::Nothing => {}
         }
-    })
+    }
 }
 
-fn length(extent: &Extent) -> usize {
-    extent.bytes() as usize
+fn wipe(folder: &Path) -> io::Result<()> {
+    if folder.try_exists()? {
+        fs::remove_dir_all(folder)?;
+    }
+    fs::create_dir_all(folder)
 }
 
-fn transient(error: io::Error) -> IoError {
-    tracing::warn!(%error, "the store could not write or read, and will try again");
-    IoError::Transient
+fn in_memory(extent: Extent, loader: &Loader) -> IoResult {
+    match extent {
+        Extent::Memory(bytes) => Ok(bytes),
+        on_disk => loader.pack(vec![on_disk]),
+    }
 }
 
-fn failed_write(error: io::Error) -> IoError {
-    let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
-    let otherwise = transient(error);
-    if is_full { IoError::Full } else { otherwise }
+fn write(path: &Path, extents: &[Extent], loader: &Loader) -> Result<(), IoError> {
+    let mut out = BufWriter::with_capacity(WRITE_TOGETHER_BYTES, File::create(path).map_err(failed_write)?);
+    for step in extents.iter().flat_map(steps) {
+        out.write_all(&in_memory(step, loader)?).map_err(failed_write)?;
+        (loader.on_progress)();
+    }
+    out.flush().map_err(failed_write)
+}
+
+/// Neighbours in a file are loaded together, and a replica that is too large for that is read a block at a time.
+fn verify(replicas: &[StoredPieces], loader: &Loader) -> Vec<IoResult> {
+    let place = |nth: usize| match &replicas[nth].extent {
+        Extent::Disk { file, range } => Some((*file, range.start)),
+        Extent::Memory(_) => None,
+    };
+    let (mut order, mut results) = (Vec::from_iter(0..replicas.len()), vec![Ok(Bytes::new()); replicas.len()]);
+    order.sort_by_key(|&nth| place(nth));
+    let mut batched_bytes = 0;
+    let batches = order.chunk_by(|&last, &next| {
+        batched_bytes += replicas[last].extent.bytes();
+        let joins = place(last).zip(place(next)).is_some_and(|(last, next)| last.0 == next.0)
+            && batched_bytes + replicas[next].extent.bytes() <= IoJob::VERIFY_AT_ONCE_BYTES;
+        batched_bytes = if joins { batched_bytes } else { 0 };
+        joins
+    });
+    for batch in batches {
+        if let &[only] = batch {
+            results[only] = replicas[only].verify(|extent| in_memory(extent, loader));
+            continue;
+        }
+        let extents = batch.iter().map(|&nth| replicas[nth].extent.clone()).collect();
+        for (&nth, loaded) in batch.iter().zip(loader.load(extents, Access::Parts)) {
+            let (record, contents) = (replicas[nth].record, replicas[nth].contents.clone());
+            let replica = loaded.map(|bytes| StoredPieces { record, contents, extent: Extent::Memory(bytes) });
+            results[nth] = replica.and_then(|it| it.verify(|extent| in_memory(extent, loader)));
+        }
+    }
+    results
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Barrier;
+    use std::ops::Range;
+    use std::os::unix::fs::MetadataExt;
     use std::thread;
 
+    use treadle_core::node::KeptRow;
     use treadle_core::protocol::ids::{NodeId, OwnerId};
     use treadle_core::protocol::segment::Contents;
 
@@ -422,6 +167,10 @@ mod tests {
         }
     }
 
+    fn load(extents: Vec<Extent>) -> IoJob {
+        IoJob::Load(extents, Access::Passing)
+    }
+
     fn spill(disk: &Disk, file: FileId, text: &'static str) {
         assert_eq!(disk.run(IoJob::Spill { file, extents: vec![Extent::Memory(text.into())] }), [Ok(Bytes::new())]);
     }
@@ -429,14 +178,14 @@ mod tests {
     #[test]
     fn what_was_spilled_is_read_back_until_it_is_deleted() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None).unwrap();
+        let disk = Disk::wiped(&[folder.path().into()], None).unwrap();
         let file = FileId(7);
         let on_disk = |range| Extent::Disk { file, range };
         spill(&disk, file, "warp and weft");
 
         let packed = disk.run(IoJob::Pack(vec![on_disk(9..13), Extent::Memory("+".into()), on_disk(0..4)]));
         assert_eq!(packed, [Ok("weft+warp".into())]);
-        let loaded = disk.run(IoJob::Load(vec![on_disk(5..8), on_disk(9..14)]));
+        let loaded = disk.run(load(vec![on_disk(5..8), on_disk(9..14)]));
         assert_eq!(loaded, [Ok("and".into()), Err(IoError::Damaged)]);
 
         disk.delete(file);
@@ -444,55 +193,23 @@ mod tests {
     }
 
     #[test]
-    fn an_open_file_that_someone_else_has_deleted_or_moved_stays_readable_however_many_others_are_opened() {
-        let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None).unwrap();
-        let read = |file| disk.run(IoJob::Pack(vec![Extent::Disk { file, range: 0..4 }]));
-        let files = Vec::from_iter((0..3 * MOST_OPEN_FILES as u64).map(FileId));
-        let (deleted, others) = files.split_at(MOST_OPEN_FILES / 4);
-        files.iter().for_each(|&file| spill(&disk, file, "warp"));
-        for &file in deleted {
-            read(file);
-            let (path, elsewhere) = (disk.path(file), disk.path(file).with_extension("moved"));
-            if file.0 % 2 == 0 { fs::remove_file(path) } else { fs::rename(path, elsewhere) }.unwrap();
-        }
-        assert!(others.iter().chain(deleted).all(|&file| read(file) == [Ok("warp".into())]));
-    }
-
-    #[test]
     fn an_error_other_than_a_missing_or_short_file_is_transient() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None).unwrap();
+        let disk = Disk::wiped(&[folder.path().into()], None).unwrap();
         let file = FileId(7);
-        fs::create_dir(disk.path(file)).unwrap();
-        assert_eq!(disk.run(IoJob::Load(vec![Extent::Disk { file, range: 0..1 }])), [Err(IoError::Transient)]);
+        fs::create_dir(disk.files.path(file)).unwrap();
+        assert_eq!(disk.run(load(vec![Extent::Disk { file, range: 0..1 }])), [Err(IoError::Transient)]);
     }
 
     #[test]
     fn an_extent_that_cannot_be_read_does_not_fail_those_that_are_loaded_with_it() {
         let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None).unwrap();
+        let disk = Disk::wiped(&[folder.path().into()], None).unwrap();
         let (bad, good) = (FileId(7), FileId(8));
-        fs::create_dir(disk.path(bad)).unwrap();
+        fs::create_dir(disk.files.path(bad)).unwrap();
         spill(&disk, good, "weft");
         let extents = [bad, good].map(|file| Extent::Disk { file, range: 0..4 });
-        assert_eq!(disk.run(IoJob::Load(extents.into())), [Err(IoError::Transient), Ok("weft".into())]);
-    }
-
-    #[test]
-    fn a_file_that_is_deleted_as_it_is_read_does_not_stay_open() {
-        let folder = tempfile::tempdir().unwrap();
-        let disk = Disk::wiped(folder.path(), None).unwrap();
-        let together = Barrier::new(2);
-        for file in (0..2000).map(FileId) {
-            spill(&disk, file, "weft");
-            thread::scope(|scope| {
-                scope.spawn(|| (together.wait(), disk.open(file)));
-                together.wait();
-                disk.delete(file);
-            });
-        }
-        assert_eq!(disk.open_files().len(), 0);
+        assert_eq!(disk.run(load(extents.into())), [Err(IoError::Transient), Ok("weft".into())]);
     }
 
     const ROWS: u64 = 8;
@@ -512,7 +229,8 @@ mod tests {
         let row = |row| Bytes::from_iter((0..COLUMNS).flat_map(|column| piece(row, column)));
         let data = Vec::from_iter((0..ROWS).map(row));
         let contents = Contents::packed((0..COLUMNS as u32).map(|index| (index, PIECE_BYTES)));
-        let rows = vec![RunRow { owner: OwnerId::driver(NodeId::from_bits(1), 0), contents }; ROWS as usize];
+        let rows =
+            vec![RunRow { owner: OwnerId::driver(NodeId::from_bits(1), 0), contents, merged: None }; ROWS as usize];
         assert_eq!(disk.run(IoJob::SpillRun { file, rows, data: data.clone(), is_cached }), [Ok(Bytes::new())]);
         data
     }
@@ -521,7 +239,7 @@ mod tests {
     fn a_run_is_read_by_row_and_by_column_from_many_threads() {
         for is_cached in [false, true] {
             let folder = tempfile::tempdir().unwrap();
-            let (disk, file) = (&Disk::wiped(folder.path(), None).unwrap(), FileId(7));
+            let (disk, file) = (&Disk::wiped(&[folder.path().into()], None).unwrap(), FileId(7));
             let rows = spill_run(disk, file, is_cached);
             thread::scope(|scope| {
                 for (row, whole) in (0..).zip(rows) {
@@ -530,27 +248,25 @@ mod tests {
                         for column in (row..COLUMNS).step_by(ROWS as usize) {
                             let twice = || (0..ROWS).rev().chain(0..ROWS);
                             let extents = twice().map(|row| place(file, row, column..column + 1)).collect();
-                            assert!(
-                                disk.run(IoJob::Load(extents)).into_iter().eq(twice().map(|it| Ok(piece(it, column))))
-                            );
+                            assert!(disk.run(load(extents)).into_iter().eq(twice().map(|it| Ok(piece(it, column)))));
                         }
                     });
                 }
             });
             disk.delete(file);
-            assert!(disk.runs().is_empty());
+            assert!(disk.runs.get(file).is_none());
         }
     }
 
     #[test]
     fn a_run_that_is_cut_short_loses_only_the_pieces_beyond_the_cut() {
         let folder = tempfile::tempdir().unwrap();
-        let (disk, file) = (Disk::wiped(folder.path(), None).unwrap(), FileId(7));
+        let (disk, file) = (Disk::wiped(&[folder.path().into()], None).unwrap(), FileId(7));
         spill_run(&disk, file, false);
         let kept = 20 * ROWS + 3;
-        File::options().write(true).open(disk.path(file)).unwrap().set_len(kept * PIECE_BYTES + 1).unwrap();
+        File::options().write(true).open(disk.files.path(file)).unwrap().set_len(kept * PIECE_BYTES + 1).unwrap();
         for column in 0..COLUMNS {
-            let loaded = disk.run(IoJob::Load((0..ROWS).map(|row| place(file, row, column..column + 1)).collect()));
+            let loaded = disk.run(load((0..ROWS).map(|row| place(file, row, column..column + 1)).collect()));
             let expected =
                 |row| if column * ROWS + row < kept { Ok(piece(row, column)) } else { Err(IoError::Damaged) };
             assert!(loaded.into_iter().eq((0..ROWS).map(expected)));
@@ -558,12 +274,42 @@ mod tests {
     }
 
     #[test]
+    fn a_trimmed_run_gives_its_blocks_back_once_no_older_name_can_be_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Disk::wiped(&[folder.path().into()], None).unwrap();
+        spill_run(&disk, FileId(0), false);
+        let path = disk.files.path(FileId(0));
+        let from_column = |first: u64| Contents::packed((first..COLUMNS).map(|index| (index as u32, PIECE_BYTES)));
+        // The run that is called `first` has the columns from there on.
+        let has_its_columns = |first: u64| {
+            let (size, row) = (from_column(first).bytes(), |row| (first..COLUMNS).flat_map(move |it| piece(row, it)));
+            let extents =
+                (0..ROWS).map(|row| Extent::Disk { file: FileId(first), range: row * size..(row + 1) * size });
+            disk.run(IoJob::Load(extents.collect(), Access::Parts))
+                .into_iter()
+                .eq((0..ROWS).map(|it| Ok(row(it).collect())))
+        };
+        for (from, to) in [(0, 16), (16, 48)] {
+            let (before, after) = (from_column(from), from_column(to));
+            let row = |row| KeptRow { address: row * before.bytes(), before: before.clone(), after: after.clone() };
+            disk.run(IoJob::Trim { from: FileId(from), to: FileId(to), rows: (0..ROWS).map(row).collect() });
+        }
+        assert!([0, 16, 48].into_iter().all(has_its_columns));
+        disk.delete(FileId(16));
+        assert!(has_its_columns(0));
+        disk.delete(FileId(0));
+        assert!(has_its_columns(48) && path.metadata().unwrap().blocks() * 512 < ROWS * 17 * PIECE_BYTES);
+        disk.delete(FileId(48));
+        assert!(!path.exists());
+    }
+
+    #[test]
     fn files_of_an_earlier_run_are_never_read() {
         let folder = tempfile::tempdir().unwrap();
         let file = FileId(0);
-        spill(&Disk::wiped(folder.path(), None).unwrap(), file, "old");
+        spill(&Disk::wiped(&[folder.path().into()], None).unwrap(), file, "old");
         let loaded =
-            Disk::wiped(folder.path(), None).unwrap().run(IoJob::Load(vec![Extent::Disk { file, range: 0..3 }]));
+            Disk::wiped(&[folder.path().into()], None).unwrap().run(load(vec![Extent::Disk { file, range: 0..3 }]));
         assert_eq!(loaded, [Err(IoError::Damaged)]);
     }
 }

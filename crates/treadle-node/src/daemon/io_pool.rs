@@ -1,6 +1,6 @@
 //! Runs the store's I/O jobs on threads that may block, and reports their progress and results to the core loop.
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -25,9 +25,8 @@ pub struct IoPool {
 }
 
 impl IoPool {
-    pub fn new(folder: &Path, limit: Option<u64>, inbox: Inbox) -> Result<Self, Error> {
-        let disk = Disk::wiped(folder, limit).map_err(|cause| Error::File { path: folder.to_owned(), cause })?;
-        let disk = Arc::new(disk);
+    pub fn new(folders: &[PathBuf], limit: Option<u64>, inbox: Inbox) -> Result<Self, Error> {
+        let disk = Arc::new(Disk::wiped(folders, limit)?);
         let expiring = Arc::downgrade(&disk);
         tokio::spawn(async move {
             while expiring.upgrade().inspect(|disk| disk.bands.expire(Instant::now())).is_some() {
@@ -52,11 +51,21 @@ impl IoPool {
         self.limit_read_ahead(unused_store_bytes);
         let (disk, inbox, has_moved) = (self.disk.clone(), self.inbox.clone(), Arc::new(AtomicBool::new(false)));
         let progress = has_moved.clone();
-        let mut work = spawn_blocking(move || disk.perform(job, &|| progress.store(true, Ordering::Relaxed)));
+        let mut work = spawn_blocking(move || {
+            // Other jobs may not touch the disk, and so must not hang with it.
+            let (is_write, is_load) = (job.is_write(), matches!(job, IoJob::Load(..)));
+            let results = disk.perform(job, &|| progress.store(true, Ordering::Relaxed));
+            (results, (is_write || is_load).then(|| disk.files.quota.measure(is_write)).flatten())
+        });
         tokio::spawn(async move {
             loop {
                 match timeout(HEARTBEAT_INTERVAL, &mut work).await {
-                    Ok(Ok(results)) => return inbox.send(Event::IoDone { id, results }).await,
+                    Ok(Ok((results, disk_bytes))) => {
+                        if let Some(bytes) = disk_bytes {
+                            inbox.send(Event::DiskMeasured(bytes)).await;
+                        }
+                        return inbox.send(Event::IoDone { id, results }).await;
+                    }
                     Ok(Err(_shutting_down)) => return,
                     Err(_) if has_moved.swap(false, Ordering::Relaxed) => inbox.send(Event::IoProgress(id)).await,
                     Err(_) => {}

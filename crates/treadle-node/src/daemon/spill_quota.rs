@@ -1,9 +1,12 @@
-//! Decides whether a spill file may be written. The files stay within the node's limit, if it has one, and leave a reserve
+//! Decides whether a spill file may be written, and to which disk.
+//! The files stay within the node's limit, if it has one, and leave a reserve
 //! of their disk free, since users' own files and the job history are often on the same disk.
 
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use treadle_core::Map;
 use treadle_core::node::{FileId, IoError};
@@ -13,62 +16,125 @@ const RESERVE_ONE_IN: u64 = 10;
 const LARGEST_RESERVE_BYTES: u64 = 2 << 30;
 /// Nor is it more than this fraction of the most room that the node has seen, so a disk that was nearly full still takes spills.
 const ROOM_RESERVED_ONE_IN: u64 = 4;
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct SpillQuota {
     limit: Option<u64>,
+    disks: Vec<SpillDisk>,
     usage: Mutex<Usage>,
+}
+
+struct SpillDisk {
+    folder: PathBuf,
     most_free_bytes: AtomicU64,
+    /// What is being written, which the file system may still count as free.
+    unwritten: AtomicU64,
 }
 
 #[derive(Default)]
 struct Usage {
-    sizes: Map<FileId, u64>,
+    /// The disk and the size of each file.
+    files: Map<FileId, (usize, u64)>,
     total: u64,
-    /// The part of `total` that is being written, which the file system may still count as free.
-    unwritten: u64,
+    turn: usize,
+    measured_at: Option<Instant>,
 }
 
 impl SpillQuota {
-    pub fn new(folder: &Path, limit: Option<u64>) -> Self {
-        let most_free_bytes = size_and_free_bytes(folder).map_or(0, |(_, free)| free).into();
-        Self { limit, usage: Mutex::default(), most_free_bytes }
+    pub fn new(folders: &[PathBuf], limit: Option<u64>) -> Self {
+        let disk = |folder: &PathBuf| SpillDisk {
+            folder: folder.clone(),
+            most_free_bytes: size_and_free_bytes(folder).map_or(0, |(_, free)| free).into(),
+            unwritten: 0.into(),
+        };
+        Self { limit, disks: folders.iter().map(disk).collect(), usage: Mutex::default() }
     }
 
-    /// Calls `write` if a file of this size fits in `folder`. The file counts until it is released, even if that call fails.
-    pub fn spend(
-        &self,
-        folder: &Path,
-        (file, bytes): (FileId, u64),
-        write: impl FnOnce() -> Result<(), IoError>,
-    ) -> Result<(), IoError> {
-        let (total, unwritten) = {
-            let mut usage = self.usage();
-            usage.sizes.insert(file, bytes);
-            usage.total += bytes;
-            usage.unwritten += bytes;
-            (usage.total, usage.unwritten)
-        };
-        let fits = self.limit.is_none_or(|limit| total <= limit) && self.leaves_the_reserve(folder, unwritten);
-        let result = if fits { write() } else { Err(IoError::Full) };
-        self.usage().unwritten -= bytes;
-        result
+    /// Gives a file of this size a disk that has room for it, and calls `write`. If that fails it tries the other disks. They
+    /// take turns, but one that has more left to write comes later, so a slow disk gets fewer files.
+    pub fn spend<T>(&self, (file, bytes): (FileId, u64), write: impl Fn() -> Result<T, IoError>) -> Result<T, IoError> {
+        let mut order = Vec::from_iter(self.disks.iter().enumerate());
+        order.rotate_left(self.next_turn());
+        order.sort_by_cached_key(|(_, disk)| disk.unwritten.load(Ordering::Relaxed));
+        let mut errors = Vec::new();
+        for (nth, disk) in order {
+            let (total, unwritten) =
+                (self.charge(file, nth, bytes), disk.unwritten.fetch_add(bytes, Ordering::Relaxed));
+            // A disk that gives no size is left to refuse the write itself, and so to say what is wrong with it.
+            let fits = self.limit.is_none_or(|it| total <= it) && disk.room().is_none_or(|it| unwritten + bytes <= it);
+            let result = if fits { write() } else { Err(IoError::Full) };
+            disk.unwritten.fetch_sub(bytes, Ordering::Relaxed);
+            match result {
+                Ok(written) => return Ok(written),
+                Err(error) => errors.push(error),
+            }
+            self.release(file);
+        }
+        Err(if errors.contains(&IoError::Full) { IoError::Full } else { errors[0] })
+    }
+
+    /// Returns what all the files together may take. Unless `has_written`, it does so only if it has not lately.
+    pub fn measure(&self, has_written: bool) -> Option<u64> {
+        let mut usage = self.usage();
+        if !has_written && (usage.files.is_empty() || usage.measured_at?.elapsed() < MEASURE_EVERY) {
+            return None;
+        }
+        usage.measured_at = Some(Instant::now());
+        let unwritten: u64 = self.disks.iter().map(|disk| disk.unwritten.load(Ordering::Relaxed)).sum();
+        // On average, the file system has counted half of a file that is being written.
+        let written = usage.total.saturating_sub(unwritten / 2);
+        drop(usage);
+        // Several folders may be on one file system.
+        let room_of = |disk: &SpillDisk| Some((disk.folder.metadata().ok()?.dev(), disk.room()?));
+        let room = Map::from_iter(self.disks.iter().filter_map(room_of)).into_values().reduce(u64::saturating_add);
+        room.map(|room| written + room).into_iter().chain(self.limit).min()
+    }
+
+    fn next_turn(&self) -> usize {
+        let mut usage = self.usage();
+        usage.turn = (usage.turn + 1) % self.disks.len();
+        usage.turn
+    }
+
+    /// Returns what all the files take, with this one.
+    fn charge(&self, file: FileId, disk: usize, bytes: u64) -> u64 {
+        let mut usage = self.usage();
+        usage.files.insert(file, (disk, bytes));
+        usage.total += bytes;
+        usage.total
+    }
+
+    pub fn folder_of(&self, file: FileId) -> &Path {
+        &self.disks[self.usage().files.get(&file).map_or(0, |&(disk, _)| disk)].folder
+    }
+
+    pub fn shrink(&self, file: FileId, to_bytes: u64) {
+        let Usage { files, total, .. } = &mut *self.usage();
+        if let Some((_, bytes)) = files.get_mut(&file).filter(|(_, bytes)| *bytes > to_bytes) {
+            *total -= std::mem::replace(bytes, to_bytes) - to_bytes;
+        }
     }
 
     pub fn release(&self, file: FileId) {
         let mut usage = self.usage();
-        usage.total -= usage.sizes.remove(&file).unwrap_or(0);
-    }
-
-    /// A disk that gives no size is left to refuse the write itself, and so to say what is wrong with it.
-    fn leaves_the_reserve(&self, folder: &Path, bytes: u64) -> bool {
-        size_and_free_bytes(folder).is_none_or(|(size, free)| {
-            let most_free = self.most_free_bytes.fetch_max(free, Ordering::Relaxed).max(free);
-            free >= bytes + (size / RESERVE_ONE_IN).min(LARGEST_RESERVE_BYTES).min(most_free / ROOM_RESERVED_ONE_IN)
-        })
+        usage.total -= usage.files.remove(&file).map_or(0, |(_, bytes)| bytes);
     }
 
     fn usage(&self) -> MutexGuard<'_, Usage> {
         self.usage.lock().expect("a panic ends the process")
+    }
+}
+
+impl SpillDisk {
+    /// Returns what is free beyond the reserve.
+    fn room(&self) -> Option<u64> {
+        let (size, free) = size_and_free_bytes(&self.folder)?;
+        let most_free = self.most_free_bytes.fetch_max(free, Ordering::Relaxed).max(free);
+        Some(
+            free.saturating_sub(
+                (size / RESERVE_ONE_IN).min(LARGEST_RESERVE_BYTES).min(most_free / ROOM_RESERVED_ONE_IN),
+            ),
+        )
     }
 }
 
@@ -82,10 +148,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn disks_take_turns_and_one_that_fails_or_is_still_writing_is_passed_over() {
+        let folders = ["a", "b"].map(PathBuf::from);
+        let quota = SpillQuota::new(&folders, None);
+        let spend = |file, failing: &str| {
+            let folder = || Some(quota.folder_of(FileId(file)).to_str().unwrap()).filter(|&it| it != failing);
+            quota.spend((FileId(file), 1), || folder().ok_or(IoError::Transient)).unwrap()
+        };
+        assert_eq!([spend(1, ""), spend(2, ""), spend(3, "b"), spend(4, "b")], ["b", "a", "a", "a"]);
+        assert_eq!(quota.spend((FileId(5), 1), || Ok([spend(6, ""), spend(7, "")])), Ok(["a", "a"]));
+        assert_eq!(quota.usage().total, 7);
+    }
+
+    #[test]
     fn files_beyond_the_limit_are_refused_until_others_are_released() {
         let folder = tempfile::tempdir().unwrap();
-        let quota = SpillQuota::new(folder.path(), Some(10));
-        let spend = |file, bytes| quota.spend(folder.path(), (FileId(file), bytes), || Ok(()));
+        let quota = SpillQuota::new(&[folder.path().into()], Some(10));
+        let spend = |file, bytes| quota.spend((FileId(file), bytes), || Ok(()));
         assert_eq!([spend(1, 6), spend(2, 4), spend(3, 1)], [Ok(()), Ok(()), Err(IoError::Full)]);
         [1, 3].into_iter().for_each(|file| quota.release(FileId(file)));
         assert_eq!(spend(4, 6), Ok(()));

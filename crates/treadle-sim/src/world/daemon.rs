@@ -278,11 +278,12 @@ impl World {
             self.trace.note(now, format_args!("{node:?} {what}"));
         }
         let finds_damage = disk.finds_damage(&job);
-        let results = disk.perform(now, job);
+        let (results, size) = (disk.perform(now, job), disk.size_if_full(now));
         // A store drops a damaged replica at once, so the oracle might otherwise never see why the replica has gone.
         if finds_damage {
             self.observe();
         }
+        size.into_iter().for_each(|bytes| self.tell(node, Event::DiskMeasured(bytes)));
         self.tell(node, Event::IoDone { id, results });
     }
 

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use treadle_core::node::{Event, Extent, FileId, IoError, IoJob, IoResult, RunLayout};
+use treadle_core::node::{Access, Event, Extent, FileId, IoError, IoJob, IoResult, RunLayout};
 use treadle_core::protocol::frame::{Frame, Packet};
 use treadle_core::protocol::ids::AttemptId;
 use treadle_core::protocol::message::{Message, NodeToNode};
 use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::DISK_UNUSABLE_AFTER;
 
 use crate::rng::Rng;
 
@@ -32,8 +33,9 @@ impl Disk {
     pub fn is_touched_by(job: &IoJob) -> bool {
         match job {
             IoJob::Spill { .. } | IoJob::SpillRun { .. } => true,
+            IoJob::Trim { .. } => false,
             IoJob::Verify(replicas) => replicas.iter().any(|replica| matches!(replica.extent, Extent::Disk { .. })),
-            IoJob::Load(extents) | IoJob::Pack(extents) => {
+            IoJob::Load(extents, _) | IoJob::Pack(extents) => {
                 extents.iter().any(|extent| matches!(extent, Extent::Disk { .. }))
             }
         }
@@ -43,8 +45,14 @@ impl Disk {
     pub fn use_of_runs(&self, job: &IoJob) -> Option<&'static str> {
         let is_merged = |extent: &Extent| matches!(extent, Extent::Disk { file, .. } if self.merged.contains(file));
         match job {
-            IoJob::SpillRun { rows, .. } => (rows.len() > 1).then_some("merges a run"),
-            IoJob::Load(extents) => extents.iter().any(is_merged).then_some("loads from a run"),
+            IoJob::SpillRun { rows, .. } if rows.len() < 2 => None,
+            IoJob::SpillRun { rows, .. } if rows.iter().any(|row| row.merged.is_some()) => Some("appends to a run"),
+            IoJob::SpillRun { .. } => Some("merges a run"),
+            IoJob::Trim { from, .. } => self.merged.contains(from).then_some("trims a run"),
+            IoJob::Load(extents, Access::Parts) if extents.len() > 1 => {
+                is_merged(&extents[0]).then_some("copies from a run")
+            }
+            IoJob::Load(extents, _) => extents.iter().any(is_merged).then_some("loads from a run"),
             IoJob::Pack(extents) | IoJob::Spill { extents, .. } => {
                 extents.iter().any(is_merged).then_some("copies from a run")
             }
@@ -59,7 +67,7 @@ impl Disk {
             _ => self.read(extent),
         };
         match job {
-            IoJob::Load(extents) => extents.iter().map(read).collect(),
+            IoJob::Load(extents, _) => extents.iter().map(read).collect(),
             IoJob::Verify(replicas) => replicas.iter().map(|replica| replica.verify(|extent| read(&extent))).collect(),
             _ if now < self.failing_until && Self::is_touched_by(&job) => vec![Err(IoError::Transient)],
             IoJob::Spill { ref extents, .. } | IoJob::Pack(ref extents)
@@ -73,11 +81,31 @@ impl Disk {
                 Bytes::new()
             })],
             IoJob::SpillRun { file, rows, data, .. } => {
-                let (layout, order) = RunLayout::new(&rows);
-                let extents = order.map(|(row, range)| Extent::Memory(data[row].clone()).slice(range)).collect();
+                let (layout, order) = RunLayout::new(&rows, |row| 16 * row as u64);
+                let mut bytes = Vec::new();
+                for placed in order {
+                    bytes.resize(placed.offset as usize, 0);
+                    bytes.extend(&data[placed.row][placed.bytes.start as usize..placed.bytes.end as usize]);
+                }
+                let extents = vec![Extent::Memory(bytes.into())];
                 self.runs.insert(file, layout);
                 self.merged.extend((rows.len() > 1).then_some(file));
                 self.perform(now, IoJob::Spill { file, extents })
+            }
+            IoJob::Trim { from, to, rows } => {
+                let (layout, mut bytes) = (RunLayout::trimmed(self.runs.get(&from), &rows), self.files[&from].to_vec());
+                let mut size = bytes.len();
+                for hole in layout.holes() {
+                    let hole = hole.start as usize..bytes.len().min(hole.end as usize);
+                    size -= hole.len();
+                    bytes[hole].fill(0);
+                }
+                self.files.insert(to, bytes.into());
+                self.runs.insert(to, layout);
+                for set in [&mut self.merged, &mut self.unread_damage] {
+                    set.extend(set.contains(&from).then_some(to));
+                }
+                vec![IoJob::trimmed_to(size as u64)]
             }
             IoJob::Pack(extents) => vec![self.pack(&extents)],
         }
@@ -106,6 +134,11 @@ impl Disk {
         self.runs.remove(&file);
     }
 
+    /// A full disk has room for just what it holds. That is not said if the store would believe it beyond the fault's end.
+    pub fn size_if_full(&self, now: Time) -> Option<u64> {
+        (now + DISK_UNUSABLE_AFTER < self.full_until).then(|| self.files.values().map(|it| it.len() as u64).sum())
+    }
+
     pub fn files(&self) -> usize {
         self.files.len()
     }
@@ -119,9 +152,9 @@ impl Disk {
     /// Returns whether this job is the first to read some damaged file.
     pub fn finds_damage(&mut self, job: &IoJob) -> bool {
         let extents: Vec<&Extent> = match job {
-            IoJob::SpillRun { .. } => Vec::new(),
+            IoJob::SpillRun { .. } | IoJob::Trim { .. } => Vec::new(),
             IoJob::Verify(replicas) => replicas.iter().map(|replica| &replica.extent).collect(),
-            IoJob::Spill { extents, .. } | IoJob::Load(extents) | IoJob::Pack(extents) => extents.iter().collect(),
+            IoJob::Spill { extents, .. } | IoJob::Load(extents, _) | IoJob::Pack(extents) => extents.iter().collect(),
         };
         let is_first =
             |extent: &&Extent| matches!(extent, Extent::Disk { file, .. } if self.unread_damage.remove(file));

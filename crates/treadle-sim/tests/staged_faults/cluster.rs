@@ -373,10 +373,16 @@ impl Cluster {
         let read = |extent: &Extent| self.read(node, extent);
         let pack = |extents: &[Extent]| Ok(extents.iter().map(read).collect::<Result<Vec<_>, _>>()?.concat().into());
         match job {
-            IoJob::Load(extents) => extents.iter().map(read).collect(),
+            IoJob::Load(extents, _) => extents.iter().map(read).collect(),
             IoJob::Pack(extents) => vec![pack(&extents)],
             IoJob::SpillRun { file, data, .. } => {
                 self.perform(node, IoJob::Spill { file, extents: data.into_iter().map(Extent::Memory).collect() })
+            }
+            IoJob::Trim { from, to, rows } => {
+                let kept = rows.iter().flat_map(|row| row.addresses()).map(|it| it.start as usize..it.end as usize);
+                let bytes = Bytes::from_iter(kept.flat_map(|range| self.files[&(node, from)].slice(range)));
+                self.files.insert((node, to), bytes.clone());
+                vec![IoJob::trimmed_to(bytes.len() as u64)]
             }
             IoJob::Spill { .. } if self.node_with_full_disk == Some(node) => vec![Err(IoError::Full)],
             IoJob::Spill { file, extents, .. } => {

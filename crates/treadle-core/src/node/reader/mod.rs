@@ -39,6 +39,7 @@ use bytes::Bytes;
 pub(super) use self::gather::{BULK_FROM_BYTES, ReaderEvent, describe_miss, send_ahead_if_bulk};
 use self::gather::{Gathers, PullError, Purpose, Read};
 use self::local_loads::{LocalLoad, LocalLoads, Wanted};
+use self::pull_queues::STEP_BYTES;
 use self::puller::{Pulled, Puller, disk_last_good};
 use self::request::{NextSource, PullRequest};
 use self::resolved_inputs::{Column, ResolvedInputCache};
@@ -193,8 +194,11 @@ impl Reader {
                 continue;
             }
             let is_one_of_many = matches!(outcome, Outcome::Stored(locations) if locations.pieces > 1);
+            // Only a pull goes through the cache, or reserves memory.
+            let needs_a_pull =
+                bytes >= CACHE_FROM_BYTES && (bytes > STEP_BYTES || is_likely_shared(outcome, sources.0.len()));
             match found {
-                Some(extent) if is_one_of_many && bytes < CACHE_FROM_BYTES => on_disk.push((position, extent)),
+                Some(extent) if is_one_of_many && !needs_a_pull => on_disk.push((position, extent)),
                 _ => missing.push(position),
             }
             missing_bytes += bytes;
@@ -210,13 +214,14 @@ impl Reader {
             missing_bytes > ctx.scale().of(SCAN_FROM_BYTES) && missing_count > 1,
         );
         let first = self.gathers.open(ctx, read, sources.clone(), pieces, missing_count, is_bulk);
-        if is_bulk {
-            // Only pulls wait for their reader to keep up.
-            missing.extend(on_disk.into_iter().map(|(position, _)| position));
-            missing.sort();
-        } else if !on_disk.is_empty() {
-            let wanted = Wanted { gather: first, sources: sources.clone(), input_indices: input_indices.clone() };
-            self.local_loads.start(ctx, store, self.gathers.consumer(read.purpose), wanted, on_disk);
+        if !on_disk.is_empty() {
+            let wanted = Wanted {
+                gather: first,
+                sources: sources.clone(),
+                input_indices: input_indices.clone().into(),
+                is_bulk,
+            };
+            self.local_loads.enqueue(wanted, on_disk);
         }
         for position in missing {
             let (record, outcome) = &sources.0[position];
@@ -248,13 +253,16 @@ impl Reader {
     }
 
     pub fn has_new_pulls(&self) -> bool {
-        self.puller.has_new_requests() || self.local_loads.has_new || self.gathers.may_have_resumed()
+        self.puller.has_new_requests() || self.local_loads.has_new() || self.gathers.may_have_resumed()
     }
 
     /// Sends the requests that are ready, and queues the loads from this node's own disk.
     pub fn send_pulls(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store) {
         self.gathers.note_pulls_sent();
-        self.local_loads.has_new = false;
+        for (wanted, position) in self.local_loads.start_ready(ctx, store, &self.gathers) {
+            self.puller.start(ctx, peers, store, wanted.pull(position, ctx.scale()));
+        }
+        self.fill_gathers(ctx, peers);
         while self.puller.send_ready(ctx, peers, store, &self.gathers) {
             self.fill_gathers(ctx, peers);
         }
@@ -303,16 +311,13 @@ impl Reader {
         id: RequestId,
         results: Vec<IoResult>,
     ) {
-        let LocalLoad { wanted: Wanted { gather, sources, input_indices }, started_at, pieces } =
-            self.local_loads.end(id);
+        let LocalLoad { wanted, started_at, pieces } = self.local_loads.end(id);
         let last_good = disk_last_good(ctx.now(), started_at, store.disk_unreadable_for(ctx));
         for ((position, file), result) in pieces.into_iter().zip(results) {
-            let (record, outcome) = &sources.0[position];
-            let (object, target) = (record.object(input_indices.at(position)), gather.at(position));
             if let Ok(bytes) = result {
-                self.gathers.fill(ctx, peers, target, object, Ok(bytes));
+                self.gathers.fill(ctx, peers, wanted.gather.at(position), wanted.object(position), Ok(bytes));
             } else {
-                let mut request = PullRequest::new(object, outcome, target, false, ctx.scale());
+                let mut request = wanted.pull(position, ctx.scale());
                 (request.file, request.next) = (Some(file), NextSource::Holders);
                 self.puller.on_own_replica_read(ctx, peers, store, request, result, last_good);
             }

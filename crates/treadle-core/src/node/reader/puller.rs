@@ -19,7 +19,7 @@ use super::sources;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
-use crate::node::event::{Extent, IoError, IoJob, IoResult};
+use crate::node::event::{Access, Extent, IoError, IoJob, IoResult};
 use crate::node::memory_gauge::Room;
 use crate::node::store::{LoadFor, ReadLoad, Store};
 use crate::protocol::ids::{NodeId, ObjectId};
@@ -208,7 +208,7 @@ impl Puller {
         match batch.source {
             Source::Disk => {
                 let consumer = gathers.consumer(first.target.purpose());
-                store.load(ctx, consumer, IoJob::Load(extents), LoadFor::Read(ReadLoad::Pull(id)));
+                store.load(ctx, consumer, IoJob::Load(extents, Access::Keeping), LoadFor::Read(ReadLoad::Pull(id)));
             }
             Source::Holder(node) => {
                 let pieces = requests.map(|request| (request.attempt_id, request.index)).collect();

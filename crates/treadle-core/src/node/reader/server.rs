@@ -15,7 +15,7 @@ use super::shared_pieces::KEEP_CACHED_FOR;
 use crate::Map;
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
-use crate::node::event::{Extent, FileId, IoError, IoJob, IoResult};
+use crate::node::event::{Access, Extent, FileId, IoError, IoJob, IoResult};
 use crate::node::store::{LoadFor, ReadLoad, Store};
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId};
 use crate::protocol::message::{FetchOptions, FetchStatus, NodeToNode, Redirect, RequestId};
@@ -129,7 +129,7 @@ impl Server {
         store.load(
             ctx,
             Consumer::Reader(reader.into()),
-            IoJob::Load(extents),
+            IoJob::Load(extents, Access::Passing),
             LoadFor::Read(ReadLoad::Reply(reader, id)),
         );
     }

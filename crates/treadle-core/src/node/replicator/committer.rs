@@ -170,7 +170,8 @@ impl Committer {
         let locations = ReplicaLocations { attempt: attempt_id.attempt, pieces, bytes, home, row, moved: Vec::new() };
         let with_target = |stripe| Some((stripe, locations.indices_of(stripe), locations.second_holder(stripe)?));
         let stripes: Vec<_> = (0..locations.stripes()).filter_map(with_target).collect();
-        let role = if stripes.len() > 1 { Role::Backup } else { Role::Primary };
+        let read_here = stripes.iter().filter(|it| locations.holders(it.0)[0] == home).map(|it| it.1.clone());
+        let role = if stripes.len() > 1 { Role::Backup { read_here: read_here.collect() } } else { Role::Primary };
 
         let commit = Commit {
             locations,

@@ -346,13 +346,15 @@ impl Replicator {
         ctx: &mut Context,
         peers: &mut Peers,
         store: &mut Store,
-        stripe: StripeId,
+        stripes: Vec<StripeId>,
         results: Vec<IoResult>,
     ) {
-        if let Some((replica, goal)) = self.repairer.verify_loaded(ctx, store, stripe, results) {
-            self.repairer.push(ctx, peers, store, &self.table, &mut self.pusher, (replica, goal));
-            self.handle_ended_pushes(ctx, peers, store);
+        for (stripe, result) in stripes.into_iter().zip(results) {
+            if let Some((replica, goal)) = self.repairer.verify_loaded(ctx, store, stripe, result) {
+                self.repairer.push(ctx, peers, store, &self.table, &mut self.pusher, (replica, goal));
+            }
         }
+        self.handle_ended_pushes(ctx, peers, store);
     }
 
     /// Returns how safe this node's stripes were at the last assessment.

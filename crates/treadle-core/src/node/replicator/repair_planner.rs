@@ -237,11 +237,15 @@ impl RepairPlanner {
     }
 
     /// Returns the copies to start now. The caller must report the end of each with `finished`.
+    ///
+    /// The pieces of the stripes in one run are interleaved, so such `neighbours` are copied together. To leave room for
+    /// them, no copy from the disk starts until half of its budget is free.
     pub fn start(
         &mut self,
         now: Time,
         table: &ReplicaTable,
         is_on_disk: impl Fn(&StripeId) -> bool,
+        neighbours: impl Fn(&StripeId) -> Vec<StripeId>,
     ) -> Vec<(StripeId, Goal)> {
         let mut started = Vec::new();
         if !mem::take(&mut self.may_start) {
@@ -250,7 +254,7 @@ impl RepairPlanner {
         // The groups take turns, one stripe at a time. No stripe need be looked at twice in one call.
         let sizes = self.shortages.keys().filter_map(|set| table.group(set)).map(|group| group.stripes.len());
         let steps = sizes.max().unwrap_or(0) * self.shortages.len();
-        let first = self.turn;
+        let (first, may_read_disk) = (self.turn, self.charged_from_disk <= BUDGET_BYTES / 2);
         let mut misfits_left = if mem::take(&mut self.has_ticked) { BUDGET } else { MISFITS_AFTER_A_COPY };
         for step in 0..steps.min(BUDGET) {
             let turn = (first + step) % self.shortages.len();
@@ -266,21 +270,31 @@ impl RepairPlanner {
             if self.running.contains_key(&stripe) {
                 continue;
             }
-            if !self.try_to_start(table, &stripe, is_on_disk(&stripe)) {
+            let from_disk = is_on_disk(&stripe);
+            if (from_disk && !may_read_disk) || !self.try_to_start(table, &stripe, from_disk) {
                 misfits_left -= 1;
                 if misfits_left == 0 {
                     break;
                 }
                 continue;
             }
-            started.push((stripe, goal));
+            started.push((stripe.clone(), goal));
             self.turn = turn + 1;
             // After a failure, single stripes test whether copying works again.
             if self.shortages[turn].has_failed {
                 self.shortages[turn].retry_at = now + RETRY_REPAIR_AFTER;
+            } else if from_disk {
+                started.extend(neighbours(&stripe).into_iter().filter_map(|it| self.start_neighbour(now, table, it)));
             }
         }
         started
+    }
+
+    fn start_neighbour(&mut self, now: Time, table: &ReplicaTable, stripe: StripeId) -> Option<(StripeId, Goal)> {
+        let shortage = self.shortages.get(table.get(&stripe)?.1)?;
+        let (goal, is_due) = (shortage.goal, shortage.should_this_node_copy(now) && !shortage.has_failed);
+        (is_due && !self.running.contains_key(&stripe) && self.try_to_start(table, &stripe, true))
+            .then_some((stripe, goal))
     }
 
     fn try_to_start(&mut self, table: &ReplicaTable, stripe: &StripeId, from_disk: bool) -> bool {

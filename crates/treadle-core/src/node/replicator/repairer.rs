@@ -10,7 +10,7 @@ use crate::Map;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
-use crate::node::event::{Extent, IoJob, IoResult};
+use crate::node::event::{Access, Extent, FileId, IoJob, IoResult};
 use crate::node::store::{Flaw, LoadFor, Store, StripeId};
 use crate::protocol::ids::NodeId;
 use crate::protocol::member::{Health, MemberStatus};
@@ -19,6 +19,8 @@ use crate::protocol::segment::{Contents, Segment};
 /// The planner is shown up to this many possible targets from each of this many machines. The number only has to exceed
 /// the number of a stripe's living co-holders, for the sample to show whether the stripe has anywhere to go.
 const TARGET_SAMPLE: usize = 8;
+/// A load takes no more stripes than this, so that the first are pushed while the next are read.
+const BATCH_BYTES: u64 = 16 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Repairer {
@@ -31,6 +33,14 @@ pub(super) struct Repairer {
 struct RepairLoad {
     goal: Goal,
     contents: Contents,
+}
+
+/// Stripes of one file that are loaded together, in one pass over the file.
+struct Batch {
+    file: FileId,
+    stripes: Vec<StripeId>,
+    extents: Vec<Extent>,
+    bytes: u64,
 }
 
 impl Repairer {
@@ -75,7 +85,8 @@ impl Repairer {
         pusher: &mut Pusher,
     ) {
         let is_on_disk = |stripe: &StripeId| store.parts().is_on_disk(stripe);
-        for (stripe, goal) in self.planner.start(ctx.now(), table, is_on_disk) {
+        let mut batches = Vec::<Batch>::new();
+        for (stripe, goal) in self.planner.start(ctx.now(), table, is_on_disk, |it| neighbours(store, table, it)) {
             let sound = store.parts().sound_pieces(&stripe);
             let lengths = sound.iter().flat_map(|it| it.contents.iter()).map(|(index, at)| (index, at.end - at.start));
             let contents = Contents::packed(lengths);
@@ -91,11 +102,26 @@ impl Repairer {
                 _ if !ctx.memory.has_room_for_upkeep(now, contents.bytes()) => {
                     self.planner.finished(now, &stripe, true)
                 }
+                &[Extent::Disk { file, .. }] => {
+                    let bytes = contents.bytes();
+                    self.loading.insert(stripe.clone(), RepairLoad { goal, contents });
+                    match batches.last_mut() {
+                        Some(batch) if batch.file == file && batch.bytes + bytes <= ctx.scale().of(BATCH_BYTES) => {
+                            batch.stripes.push(stripe);
+                            batch.extents.extend(extents);
+                            batch.bytes += bytes;
+                        }
+                        _ => batches.push(Batch { file, stripes: vec![stripe], extents, bytes }),
+                    }
+                }
                 _ => {
                     self.loading.insert(stripe.clone(), RepairLoad { goal, contents });
-                    store.load(ctx, Consumer::Maintenance, IoJob::Pack(extents), LoadFor::Repair(stripe));
+                    store.load(ctx, Consumer::Maintenance, IoJob::Pack(extents), LoadFor::Repair(vec![stripe]));
                 }
             }
+        }
+        for Batch { stripes, extents, .. } in batches {
+            store.load(ctx, Consumer::Maintenance, IoJob::Load(extents, Access::Parts), LoadFor::Repair(stripes));
         }
     }
 
@@ -105,10 +131,9 @@ impl Repairer {
         ctx: &mut Context,
         store: &mut Store,
         stripe: StripeId,
-        mut results: Vec<IoResult>,
+        result: IoResult,
     ) -> Option<(Replica, Goal)> {
         let RepairLoad { goal, contents } = self.loading.remove(&stripe).expect("each load ends once");
-        let result = results.pop().expect("packing gives one result");
         Some((self.verify(ctx, store, stripe, contents, result)?, goal))
     }
 
@@ -155,11 +180,23 @@ impl Repairer {
     }
 
     pub fn check_invariants(&self, store: &Store, pusher: &Pusher) {
-        let loads = store.loads().filter(|load| matches!(load, LoadFor::Repair(_))).count();
-        assert_eq!(self.loading.len(), loads, "a repair waits for a load that is not running");
+        let stripes = store.loads().map(|load| if let LoadFor::Repair(stripes) = load { stripes.len() } else { 0 });
+        assert_eq!(self.loading.len(), stripes.sum(), "a repair waits for a load that is not running");
         let pushes = pusher.pushes().filter(|(_, reason)| matches!(reason, PushReason::Repair(_)));
         self.planner.check_invariants(pushes.map(|(stripe, _)| stripe).chain(self.loading.keys()));
     }
+}
+
+/// Lists the stripes that share a run with this one, in the run's order, beginning with this one's attempt.
+fn neighbours(store: &Store, table: &ReplicaTable, stripe: &StripeId) -> Vec<StripeId> {
+    let file = store.parts().parts_with(stripe).find_map(|part| part.file());
+    let members = file.into_iter().flat_map(|file| store.parts().members_of(file));
+    let mut stripes = Vec::from_iter(members.flat_map(|(attempt_id, part)| {
+        table.stripes_of(attempt_id).into_iter().filter(|it| part.indices.contains(&it.indices.start))
+    }));
+    let first = stripes.iter().position(|it| it.attempt_id == stripe.attempt_id);
+    stripes.rotate_left(first.unwrap_or(0));
+    stripes
 }
 
 /// Collects what the planner needs to know: the health of the other holders, and some nodes that could take a replica.

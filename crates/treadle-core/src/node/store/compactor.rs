@@ -1,87 +1,50 @@
-//! Rewrites a part (a stored result or stripe) without its freed pieces, once those are a good share of the part.
-//!
-//! Parts are compacted file by file. A part's pieces are spread over all of its run, so reading one part reads most of the
-//! run, and its neighbours cost nothing only if they come straight afterwards.
+//! Rewrites a part (a stored result or stripe) in memory without its freed pieces, once those are a good share of the part.
+//! A part that is on the disk is handed to the `trimmer`.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::io_scheduler::IO_JOBS_AT_ONCE;
-use super::parts::{Part, PartId, PartTable, Place, Role};
-use crate::BUDGET;
+use super::live_pieces::LivePieces;
+use super::parts::{Move, PartId, PartTable, Place};
+use super::trimmer::Trimmer;
 use crate::node::context::Context;
-use crate::node::event::{Effect, Extent, FileId, IoJob, IoResult};
+use crate::node::event::{FileId, IoJob, IoResult};
 use crate::protocol::ids::AttemptId;
-use crate::protocol::segment::Contents;
 use crate::protocol::time::Time;
 use crate::protocol::timing::RETRY_COMPACTION_AFTER;
-
-/// What is left of a spilled part is brought back into memory if it is no larger than this, which works even on a full
-/// disk. A larger remainder is copied from file to file, and so needs no memory.
-const MOST_LOADED_BYTES: u64 = 32 << 20;
+use crate::{BUDGET, Map};
 
 #[derive(Debug, Default)]
 pub(super) struct Compactor {
     running: usize,
-    /// The parts to judge, by the file that each was in when it was asked for. No queue is empty.
-    waiting: BTreeMap<Option<FileId>, VecDeque<Request>>,
-    /// The file whose turn it is.
-    turn: Option<FileId>,
-    /// The requests that met a transient error, each with when to try it again, soonest first.
-    backing_off: VecDeque<(Time, AttemptId, Arc<LivePieces>)>,
+    waiting: VecDeque<(AttemptId, PartId)>,
+    /// The parts that met a transient error, each with when to try it again, soonest first.
+    backing_off: VecDeque<(Time, AttemptId, PartId)>,
+    /// The latest request for each part that is running, waiting or backing off.
+    live: Map<PartId, Arc<LivePieces>>,
 }
 
-type Request = (AttemptId, PartId, Arc<LivePieces>);
-
-/// The pieces of an attempt's output to which some process still has a ref.
-#[derive(Clone, Debug)]
-pub(crate) struct LivePieces {
-    pub indices: Vec<Range<u32>>,
-    /// The other pieces must be deleted, however little room that saves.
-    pub must_delete: bool,
-}
-
-/// The compaction of one part. The part may be changed or removed while the compaction runs.
+/// The compaction of one part. The part may be spilled or removed while the compaction runs.
 #[derive(Debug)]
 pub(super) struct Compaction {
-    attempt_id: AttemptId,
-    part: PartId,
-    /// What the part will contain afterwards.
-    contents: Contents,
-    /// The live pieces of the whole output, which a retry needs in order to judge the output's other parts.
-    live: Arc<LivePieces>,
-    /// The spill file that is read and the spill file that is written. `None` stands for memory.
-    from: Option<FileId>,
+    planned: Move,
+    /// The spill file that is written, if there is no room for the copy in memory.
     to: Option<FileId>,
 }
 
-impl Compaction {
-    pub fn attempt_id(&self) -> AttemptId {
-        self.attempt_id
-    }
-
-    pub fn part(&self) -> PartId {
-        self.part
-    }
-
-    /// Returns the compaction and the extents to keep, or `None` if compacting the part is neither required nor
-    /// worthwhile.
-    fn plan(attempt_id: AttemptId, part: &Part, live: &Arc<LivePieces>) -> Option<(Self, Vec<Extent>)> {
-        let pieces: Vec<_> = live.indices.iter().flat_map(|indices| part.contents.within(indices.clone())).collect();
-        let contents = Contents::packed(pieces.iter().map(|(index, range)| (*index, range.end - range.start)));
-        let saves_a_fifth = contents.bytes() * 5 < part.contents.bytes() * 4;
-        (saves_a_fifth || (live.must_delete && contents.count() < part.contents.count())).then(|| {
-            let extents = pieces.into_iter().map(|(_, range)| part.extent(range)).collect();
-            (Self { attempt_id, part: part.id, contents, live: live.clone(), from: part.file(), to: None }, extents)
-        })
-    }
-}
-
 impl Compactor {
-    pub fn request(&mut self, parts: &PartTable, attempt_id: AttemptId, live: Arc<LivePieces>) {
+    pub fn request(&mut self, parts: &PartTable, attempt_id: AttemptId, live: &Arc<LivePieces>) {
         for part in parts.of(attempt_id) {
-            self.waiting.entry(part.file()).or_default().push_back((attempt_id, part.id, live.clone()));
+            if LivePieces::update(&mut self.live, part.id, live.clone()) {
+                self.waiting.push_back((attempt_id, part.id));
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        while let Some((_, attempt_id, part)) = self.backing_off.pop_front_if(|(at, ..)| *at <= now) {
+            self.waiting.push_back((attempt_id, part));
         }
     }
 
@@ -89,65 +52,69 @@ impl Compactor {
         self.running < IO_JOBS_AT_ONCE && !self.waiting.is_empty()
     }
 
-    fn next_request(&mut self) -> Option<Request> {
-        self.turn = *self.waiting.range(self.turn..).chain(&self.waiting).next().filter(|_| self.has_work())?.0;
-        let queue = self.waiting.get_mut(&self.turn)?;
-        let request = queue.pop_front();
-        if queue.is_empty() {
-            self.waiting.remove(&self.turn);
-        }
-        request
-    }
-
     /// Returns the I/O jobs to start now. A part that has no live pieces needs no I/O, and is removed here.
-    pub fn start(&mut self, ctx: &mut Context, parts: &mut PartTable) -> Vec<(IoJob, Compaction)> {
-        while let Some((_, attempt_id, live)) = self.backing_off.pop_front_if(|(at, ..)| *at <= ctx.now()) {
-            self.request(parts, attempt_id, live);
-        }
+    pub fn start(
+        &mut self,
+        ctx: &mut Context,
+        parts: &mut PartTable,
+        trimmer: &mut Trimmer,
+    ) -> Vec<(IoJob, Compaction)> {
         let mut jobs = Vec::new();
         for _ in 0..BUDGET {
-            let Some((attempt_id, part, live)) = self.next_request() else { break };
-            let plan = parts.get(attempt_id, part).and_then(|part| Compaction::plan(attempt_id, part, &live));
-            if let Some((mut compaction, extents)) = plan {
-                if extents.is_empty() {
-                    parts.remove_part(attempt_id, compaction.part);
-                    continue;
+            let Some((attempt_id, id)) = self.waiting.pop_front_if(|_| self.running < IO_JOBS_AT_ONCE) else { break };
+            let live = self.live.remove(&id).expect("a part waits for the sake of a request");
+            let Some(part) = parts.get(attempt_id, id) else { continue };
+            let (live_bytes, bytes) = (live.bytes_in(part), part.contents.bytes());
+            match part.file() {
+                _ if live_bytes == 0 => parts.remove_part(attempt_id, id),
+                _ if live_bytes == bytes => {}
+                Some(file) => trimmer.request(file, id, live),
+                None if live_bytes * 5 < bytes * 4 || live.must_delete => {
+                    let extents = live.pieces_of(part).map(|(_, place)| part.extent(place)).collect();
+                    let now = ctx.now();
+                    let to = (!ctx.memory.has_room_for_upkeep(now, live_bytes)).then(|| FileId(ctx.new_id()));
+                    let job = match to {
+                        Some(file) => IoJob::Spill { file, extents },
+                        None => IoJob::Pack(extents),
+                    };
+                    jobs.push((job, Compaction { planned: Move::new(attempt_id, part, live.contents_of(part)), to }));
+                    self.live.insert(id, live);
+                    self.running += 1;
                 }
-                let stays_on_disk =
-                    compaction.from.is_some() && compaction.contents.bytes() > ctx.scale().of(MOST_LOADED_BYTES);
-                let now = ctx.now();
-                let goes_to_disk = stays_on_disk || !ctx.memory.has_room_for_upkeep(now, compaction.contents.bytes());
-                compaction.to = goes_to_disk.then(|| FileId(ctx.new_id()));
-                let job = match compaction.to {
-                    Some(file) => IoJob::Spill { file, extents },
-                    None => IoJob::Pack(extents),
-                };
-                self.running += 1;
-                jobs.push((job, compaction));
+                None => {}
             }
         }
         jobs
     }
 
-    /// Replaces a part with its compacted form.
-    pub fn on_ended(&mut self, ctx: &mut Context, parts: &mut PartTable, compaction: Compaction, result: IoResult) {
-        let Compaction { attempt_id, part, contents, live, to, .. } = compaction;
+    /// Replaces a part with its compacted form. It is then judged again, since it may have been spilled meanwhile, or more of
+    /// it may have been freed.
+    pub fn on_ended(
+        &mut self,
+        now: Time,
+        parts: &mut PartTable,
+        Compaction { planned, to }: Compaction,
+        result: IoResult,
+    ) {
+        let (attempt_id, id) = (planned.attempt_id, planned.part);
         self.running -= 1;
-        let old = parts.get(attempt_id, part);
-        let is_smaller = old.is_some_and(|part| contents.count() < part.contents.count());
-        match result {
-            Ok(data) if is_smaller => {
-                let role = old.and_then(Part::resident).map_or(Role::Primary, |it| it.role.clone());
-                let place = to.map_or_else(|| Place::memory(data, role), |file| Place::Disk { file, offset: 0 });
-                parts.replace(attempt_id, part, contents, place)
-            }
-            Ok(_) => to.into_iter().for_each(|file| ctx.emit(Effect::Delete(file))),
-            Err(_) if !is_smaller => {}
-            Err(_) => self.backing_off.push_back((ctx.now() + RETRY_COMPACTION_AFTER, attempt_id, live)),
+        let Ok(data) = result else {
+            return self.backing_off.push_back((now + RETRY_COMPACTION_AFTER, attempt_id, id));
+        };
+        if let Some(file) = to {
+            parts.move_to_file(file, planned.contents.bytes(), vec![planned]);
+        } else if let Some(old) = parts.get(attempt_id, id).and_then(|part| part.resident()) {
+            parts.replace(attempt_id, id, planned.contents, Place::memory(data, old.role.clone(), old.source));
         }
+        self.waiting.push_back((attempt_id, id));
     }
 
     pub fn check_invariants(&self, compaction_jobs: usize) {
         assert_eq!(self.running, compaction_jobs, "the compactor has miscounted its jobs");
+        assert_eq!(
+            self.live.len(),
+            self.running + self.waiting.len() + self.backing_off.len(),
+            "a request was dropped"
+        );
     }
 }

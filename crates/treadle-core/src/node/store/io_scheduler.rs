@@ -9,7 +9,6 @@ use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::credit::{ByteCredit, Consumer, Grant};
 use crate::node::event::{Effect, Extent, FileId, IoError, IoJob, IoJobId, IoResult};
-use crate::protocol::piece::BLOCK_BYTES;
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
@@ -200,10 +199,10 @@ impl<P> IoScheduler<P> {
 fn loaded_bytes(job: &IoJob) -> u64 {
     let from_disk = |extent: &Extent| if matches!(extent, Extent::Disk { .. }) { extent.bytes() } else { 0 };
     match job {
-        IoJob::Spill { .. } | IoJob::SpillRun { .. } => 0,
-        IoJob::Load(extents) | IoJob::Pack(extents) => extents.iter().map(from_disk).sum(),
+        IoJob::Spill { .. } | IoJob::SpillRun { .. } | IoJob::Trim { .. } => 0,
+        IoJob::Load(extents, _) | IoJob::Pack(extents) => extents.iter().map(from_disk).sum(),
         IoJob::Verify(replicas) => {
-            replicas.iter().map(|replica| from_disk(&replica.extent)).sum::<u64>().min(BLOCK_BYTES as u64)
+            replicas.iter().map(|replica| from_disk(&replica.extent)).sum::<u64>().min(IoJob::VERIFY_AT_ONCE_BYTES)
         }
     }
 }
@@ -211,10 +210,11 @@ fn loaded_bytes(job: &IoJob) -> u64 {
 fn files_read_by(job: &IoJob) -> Vec<FileId> {
     let file_of = |extent: &Extent| if let Extent::Disk { file, .. } = extent { Some(*file) } else { None };
     let mut files: Vec<FileId> = match job {
-        IoJob::Spill { extents, .. } | IoJob::Load(extents) | IoJob::Pack(extents) => {
+        IoJob::Spill { extents, .. } | IoJob::Load(extents, _) | IoJob::Pack(extents) => {
             extents.iter().filter_map(file_of).collect()
         }
         IoJob::SpillRun { .. } => Vec::new(),
+        IoJob::Trim { from, .. } => vec![*from],
         IoJob::Verify(replicas) => replicas.iter().filter_map(|replica| file_of(&replica.extent)).collect(),
     };
     files.dedup();
@@ -225,9 +225,9 @@ fn files_read_by(job: &IoJob) -> Vec<FileId> {
 
 fn result_count(job: &IoJob) -> usize {
     match job {
-        IoJob::Load(extents) => extents.len(),
+        IoJob::Load(extents, _) => extents.len(),
         IoJob::Verify(replicas) => replicas.len(),
-        IoJob::Spill { .. } | IoJob::SpillRun { .. } | IoJob::Pack(_) => 1,
+        IoJob::Spill { .. } | IoJob::SpillRun { .. } | IoJob::Trim { .. } | IoJob::Pack(_) => 1,
     }
 }
 

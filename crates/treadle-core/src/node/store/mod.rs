@@ -14,8 +14,9 @@
 //! - `parts` is the table of what is stored, and `worker_jobs` knows which process is responsible for each part.
 //! - `attempt_map` has the compact tables that anything with an entry for each replica must use.
 //! - `spill_manager` admits new parts and chooses what to spill. A new rule for either belongs there.
-//! - `compactor` rewrites a part when many of its pieces have been freed, and `repacker` empties a file when many of its
-//!   parts have.
+//!   `job_shares` says which jobs hold too much.
+//! - `compactor` rewrites a part in memory when many of its pieces have been freed, and `trimmer` frees the blocks of those
+//!   on the disk. `repacker` empties the files that are mostly waste even so.
 //! - `inspector` finds out which pieces of a part are bad, once a read of it has gone wrong.
 //! - `io_scheduler` runs the I/O jobs, which read and write the disk, and `disk_monitor` judges the disk by their
 //!   progress.
@@ -26,12 +27,15 @@ mod compactor;
 mod disk_monitor;
 mod inspector;
 mod io_scheduler;
+mod job_shares;
+mod live_pieces;
 mod parts;
 mod repacker;
 mod replica_reports;
 mod spill_manager;
 #[cfg(test)]
 mod tests;
+mod trimmer;
 mod worker_jobs;
 
 use std::collections::VecDeque;
@@ -39,21 +43,23 @@ use std::ops::Range;
 use std::time::Duration;
 
 pub(super) use self::attempt_map::{StripeId, StripeMap, StripeSet};
-pub(super) use self::compactor::LivePieces;
 use self::compactor::{Compaction, Compactor};
 use self::inspector::{Inspection, Inspector};
 use self::io_scheduler::IoScheduler;
+use self::job_shares::JobShares;
+pub(super) use self::live_pieces::LivePieces;
 pub(super) use self::parts::{Flaw, Part, PartId, PartTable, Role};
 use self::repacker::{Reload, Repacker};
 use self::replica_reports::ReplicaReporter;
 pub(super) use self::spill_manager::{Admission, ReplyTo};
 use self::spill_manager::{Spill, SpillManager};
+use self::trimmer::{Trim, Trimmer};
 use self::worker_jobs::WorkerJobs;
 use crate::Set;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
-use crate::node::event::{Effect, Extent, FileId, IoError, IoJob, IoJobId, IoResult};
+use crate::node::event::{Access, Effect, Extent, FileId, IoError, IoJob, IoJobId, IoResult};
 use crate::node::incident::Incident;
 use crate::node::memory_gauge::Tables;
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
@@ -69,7 +75,9 @@ pub(crate) struct Store {
     parts: PartTable,
     worker_jobs: WorkerJobs,
     spill_manager: SpillManager,
+    job_shares: JobShares,
     compactor: Compactor,
+    trimmer: Trimmer,
     repacker: Repacker,
     inspector: Inspector,
     io: IoScheduler<IoPurpose>,
@@ -100,7 +108,7 @@ pub(crate) enum StoreEvent {
 #[derive(Clone, Debug)]
 pub(crate) enum LoadFor {
     Read(ReadLoad),
-    Repair(StripeId),
+    Repair(Vec<StripeId>),
     Scrub,
 }
 
@@ -120,6 +128,7 @@ pub(crate) enum ReadLoad {
 enum IoPurpose {
     Spill(Spill),
     Compaction(Box<Compaction>),
+    Trim(Trim),
     Reload(Reload),
     Inspection(Inspection),
     /// One byte of this part's spill file is being read, to see whether the disk works.
@@ -153,7 +162,8 @@ impl Store {
     pub fn insert(&mut self, ctx: &mut Context, stripe: StripeId, segment: Segment, role: Role, reply_to: ReplyTo) {
         let StripeId { attempt_id, indices } = stripe;
         ctx.request_death_notice(self.responsible_for(ctx, attempt_id));
-        let part = self.parts.insert(ctx.now(), attempt_id, indices, segment, role);
+        let source = if let ReplyTo::Push(node, _) = reply_to { Some(node) } else { None };
+        let part = self.parts.insert(ctx.now(), attempt_id, indices, segment, (role, source));
         self.spill_manager.await_room(attempt_id, part, reply_to);
         self.is_dirty = true;
     }
@@ -174,8 +184,9 @@ impl Store {
         attempt_ids.iter().for_each(|&attempt_id| self.parts.remove_up_to(attempt_id, reported_up_to));
     }
 
-    pub fn compact(&mut self, attempt_id: AttemptId, live: LivePieces) {
-        self.compactor.request(&self.parts, attempt_id, live.into());
+    pub fn compact(&mut self, attempt_ids: &[AttemptId], live: LivePieces) {
+        let live = live.into();
+        attempt_ids.iter().for_each(|&attempt_id| self.compactor.request(&self.parts, attempt_id, &live));
         self.is_dirty = true;
     }
 
@@ -254,6 +265,15 @@ impl Store {
         self.is_dirty = true;
     }
 
+    pub fn on_disk_measured(&mut self, ctx: &Context, bytes: u64) {
+        self.job_shares.on_disk_measured(ctx.now(), bytes);
+    }
+
+    fn owners_beyond_their_share(&self, ctx: &Context) -> Set<OwnerId> {
+        let capacity = spill_manager::capacity(ctx, &self.parts);
+        self.job_shares.owners_beyond(ctx.now(), capacity, &self.parts, &self.worker_jobs)
+    }
+
     pub fn needs_to_make_room(&self) -> bool {
         self.is_dirty
     }
@@ -265,19 +285,31 @@ impl Store {
         if spill_manager::is_nearly_full(ctx, &self.parts, self.parts.memory_bytes()) {
             self.reporter.request_garbage_collection(ctx, &self.parts, &self.worker_jobs);
         }
-        if self.spill_manager.ask_for_room(ctx, self.io.disk()) {
+        if self.spill_manager.ask_for_room(ctx, self.io.disk(), &self.owners_beyond_their_share(ctx)) {
             // The next write shows whether the keepers have freed enough, so it waits until they have had time to.
-            self.io.postpone_writes(ctx.now());
+            if self.io.disk().found_full_at().is_some() {
+                self.io.postpone_writes(ctx.now());
+            }
             self.events.push_back(StoreEvent::RoomNeeded);
         }
         while let Some((job, spill)) = self.spill_manager.next_spill(ctx, peers, &self.parts, self.io.disk()) {
             self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Spill(spill));
         }
-        for (job, compaction) in self.compactor.start(ctx, &mut self.parts) {
+        for (job, compaction) in self.compactor.start(ctx, &mut self.parts, &mut self.trimmer) {
             self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Compaction(compaction.into()));
         }
-        self.is_dirty |= self.compactor.has_work();
-        while let Some((reply_to, admission)) = self.spill_manager.next_admission(ctx, &mut self.parts, self.io.disk())
+        if let Some((job, trim)) = self.trimmer.step(ctx, &self.parts) {
+            self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Trim(trim));
+        }
+        self.is_dirty |= self.compactor.has_work() || self.trimmer.has_work();
+        let full_at = self.io.disk().found_full_at();
+        if full_at.is_some() {
+            self.repacker.on_disk_full(ctx.now(), &self.parts);
+        }
+        let is_room_coming = full_at.is_some_and(|time| self.repacker.may_have_made_room_since(time));
+        while let beyond = self.owners_beyond_their_share(ctx)
+            && let Some((reply_to, admission)) =
+                self.spill_manager.next_admission(ctx, &mut self.parts, self.io.disk(), is_room_coming, &beyond)
         {
             self.events.push_back(StoreEvent::AdmissionDecided { reply_to, admission });
         }
@@ -288,7 +320,10 @@ impl Store {
     }
 
     pub fn tick(&mut self, ctx: &mut Context, peers: &Peers) {
+        self.compactor.tick(ctx.now());
+        self.trimmer.tick(&mut self.parts);
         self.repacker.tick(ctx.now(), &self.parts);
+        self.is_dirty |= self.compactor.has_work() || self.trimmer.has_work();
         self.is_dirty |= self.spill_manager.has_parts_awaiting_room() || self.repacker.has_work();
         self.reporter.report_for_orphan_collection(ctx, &self.parts, &self.worker_jobs, peers.is_leaving());
         self.io.fail_stalled_loads(ctx.now()).into_iter().for_each(|ended| self.on_io_ended(ctx, ended));
@@ -318,13 +353,15 @@ impl Store {
         }
     }
 
-    /// Nothing is loaded into a store that is overfull, or from a disk that is in trouble.
+    /// Nothing is loaded from a disk that is in trouble. No file is begun while the store is overfull, not counting the parts
+    /// that wait for the room which this may make.
     fn repack(&mut self, ctx: &mut Context) {
+        let admitted_bytes = || self.parts.memory_bytes() - self.spill_manager.bytes_awaiting_room(&self.parts);
         if self.repacker.has_work()
-            && self.parts.memory_bytes() <= spill_manager::capacity(ctx, &self.parts)
+            && (self.repacker.is_within_a_file() || admitted_bytes() <= spill_manager::capacity(ctx, &self.parts))
             && self.disk_unreadable_for(ctx).is_zero()
         {
-            match self.repacker.step(&self.parts, |part| self.inspector.is_in_doubt(part)) {
+            match self.repacker.step(ctx, &self.parts, |part| self.inspector.is_in_doubt(part)) {
                 Some((job, reload)) => self.io.start(ctx, Consumer::Maintenance, job, IoPurpose::Reload(reload)),
                 None => self.is_dirty |= self.repacker.has_work(),
             }
@@ -350,7 +387,7 @@ impl Store {
         let (attempt_id, part) =
             chosen.or_else(|| self.parts.spilled_from(position).next()).expect("the caller has seen spilled bytes");
         let purpose = IoPurpose::DiskProbe(attempt_id, part.id);
-        self.io.start_probe(ctx, IoJob::Load(vec![part.extent(0..1)]), purpose);
+        self.io.start_probe(ctx, IoJob::Load(vec![part.extent(0..1)], Access::Parts), purpose);
     }
 
     pub fn check_invariants(&self) {
@@ -360,6 +397,7 @@ impl Store {
             self.io.purposes().filter_map(|it| if let IoPurpose::Spill(spill) = it { Some(spill) } else { None });
         self.spill_manager.check_invariants(spills);
         self.inspector.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Inspection(_))).count());
+        self.trimmer.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Trim(_))).count());
         self.repacker.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Reload(_))).count());
         self.compactor.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Compaction(_))).count());
     }
@@ -528,18 +566,19 @@ impl Store {
         let mut only_result = || results.pop().expect("this kind of job gives one result");
         match purpose {
             IoPurpose::Spill(spill) => {
-                self.spill_manager.on_spilled(ctx, &mut self.parts, spill, only_result().is_ok())
+                self.spill_manager.on_spilled(ctx, &mut self.parts, spill, only_result().is_ok());
+                self.is_dirty |= !self.parts.unused_files().is_empty();
             }
             IoPurpose::Compaction(compaction) => {
-                let result = only_result();
-                if result == Err(IoError::Damaged) {
-                    self.doubt_part(ctx, compaction.attempt_id(), compaction.part());
-                }
-                self.compactor.on_ended(ctx, &mut self.parts, *compaction, result);
+                self.compactor.on_ended(ctx.now(), &mut self.parts, *compaction, only_result());
+                self.is_dirty = true;
+            }
+            IoPurpose::Trim(trim) => {
+                self.trimmer.on_ended(&mut self.parts, trim, only_result());
                 self.is_dirty = true;
             }
             IoPurpose::Reload(reload) => {
-                for (attempt_id, part) in self.repacker.on_loaded(&mut self.parts, reload, results) {
+                for (attempt_id, part) in self.repacker.on_ended(ctx.now(), &mut self.parts, reload, results) {
                     self.doubt_part(ctx, attempt_id, part);
                 }
                 self.is_dirty = true;

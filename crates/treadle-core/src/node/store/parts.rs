@@ -16,14 +16,15 @@ use bytes::Bytes;
 use super::attempt_map::{AttemptMap, StripeId};
 use crate::Map;
 use crate::node::event::{Extent, FileId, StoredPieces};
-use crate::protocol::ids::{AttemptId, OwnerId, RecordId};
+use crate::node::run_layout::RunLayout;
+use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::segment;
 use crate::protocol::segment::{Contents, Segment};
 use crate::protocol::time::Time;
 
 /// What a part costs while it is in memory, beyond its data: its buffer's header and rounding, its [`Resident`], and its
 /// place in the order of spilling.
-const OVERHEAD_IN_MEMORY: u64 = 224;
+const OVERHEAD_IN_MEMORY: u64 = 256;
 
 /// Names one part for good. A part that is removed and stored again gets a new and larger id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,13 +44,16 @@ enum Priority {
 #[derive(Clone, Debug)]
 pub(crate) enum Role {
     Primary,
-    /// Readers are placed near the other replicas. So this one is read only if those are lost, but for its node's own stripe.
-    Backup,
+    /// Readers are placed near the other replicas. So this one is read only if those are lost, except for these ascending
+    /// ranges of indices, whose readers are placed on this node.
+    Backup {
+        read_here: Vec<Range<u32>>,
+    },
 }
 
 impl Role {
     fn priority(&self) -> Priority {
-        if matches!(self, Self::Backup) { Priority::Backup } else { Priority::Normal }
+        if matches!(self, Self::Backup { .. }) { Priority::Backup } else { Priority::Normal }
     }
 }
 
@@ -73,14 +77,16 @@ impl SpillCursor {
 #[derive(Debug, Default)]
 pub(crate) struct PartTable {
     parts: AttemptMap<Part>,
-    /// The number of parts of each owner that has any.
-    parts_by_owner: Map<OwnerId, usize>,
+    /// The number of parts of each owner that has any, and their size.
+    parts_by_owner: Map<OwnerId, (usize, u64)>,
     /// The parts that are in memory, in the order in which they should be spilled.
     in_memory: BTreeMap<SpillRank, AttemptId>,
     last_id: PartId,
     files: BTreeMap<FileId, FileUse>,
-    /// The files of which less than half is still in use.
+    /// The files of which more than an eighth is no longer in use.
     sparse_files: BTreeSet<FileId>,
+    /// The files with lists of members that have lost a member, and that `take_thinned_files` has not returned yet.
+    thinned_files: BTreeSet<FileId>,
     /// The spill files that no part is in any more, and which have not been deleted yet.
     unused_files: Vec<FileId>,
     /// The attempts of which a part has been removed or changed, and which `pop_changed` has not returned yet.
@@ -95,8 +101,29 @@ pub(crate) struct PartTable {
 struct FileUse {
     parts: usize,
     bytes_in_use: u64,
+    /// What was in use when the file was written or trimmed.
+    addressed_bytes: u64,
     size: u64,
     layout_bytes: u64,
+    /// The parts that the file was made with, in its order. Files of single pieces list none, since that would add a
+    /// quarter to those parts' metadata.
+    members: Box<[(AttemptId, PartId)]>,
+}
+
+/// A part's place in a file that is being made.
+#[derive(Debug)]
+pub(super) struct Move {
+    pub attempt_id: AttemptId,
+    pub part: PartId,
+    /// The part is moved only if it is still in this file, or in memory, and still has this many pieces.
+    from: (Option<FileId>, usize),
+    pub contents: Contents,
+}
+
+impl Move {
+    pub fn new(attempt_id: AttemptId, part: &Part, contents: Contents) -> Self {
+        Self { attempt_id, part: part.id, from: (part.file(), part.contents.count()), contents }
+    }
 }
 
 /// A pass through the table that is made a few parts at a time. It meets every part that stays in the table meanwhile.
@@ -180,11 +207,13 @@ pub(crate) enum Place {
 pub(crate) struct Resident {
     pub data: Bytes,
     pub role: Role,
+    /// The node that pushed the part here.
+    pub source: Option<NodeId>,
 }
 
 impl Place {
-    pub(super) fn memory(data: Bytes, role: Role) -> Self {
-        Self::Memory(Box::new(Resident { data, role }))
+    pub(super) fn memory(data: Bytes, role: Role, source: Option<NodeId>) -> Self {
+        Self::Memory(Box::new(Resident { data, role, source }))
     }
 }
 
@@ -228,6 +257,10 @@ impl PartTable {
         self.parts_by_owner.keys().copied()
     }
 
+    pub(super) fn bytes_by_owner(&self) -> impl Iterator<Item = (OwnerId, u64)> {
+        self.parts_by_owner.iter().map(|(&owner, &(_, bytes))| (owner, bytes))
+    }
+
     pub fn count(&self) -> usize {
         self.parts.len()
     }
@@ -250,12 +283,33 @@ impl PartTable {
         self.in_memory.len() as u64 * OVERHEAD_IN_MEMORY
     }
 
-    pub(super) fn has_sparse_files(&self) -> bool {
-        !self.sparse_files.is_empty()
+    pub(super) fn has_sparse_files(&self, is_disk_tight: bool) -> bool {
+        self.sparse_files.iter().any(|&file| self.is_sparse(file, is_disk_tight))
     }
 
-    pub(super) fn is_sparse(&self, file: FileId) -> bool {
+    /// Returns whether more than half of the file is wasted, or more than an eighth if the disk is short of room.
+    pub(super) fn is_sparse(&self, file: FileId, is_disk_tight: bool) -> bool {
         self.sparse_files.contains(&file)
+            && (is_disk_tight || self.files[&file].bytes_in_use * 2 < self.files[&file].size)
+    }
+
+    pub(super) fn take_thinned_files(&mut self) -> BTreeSet<FileId> {
+        mem::take(&mut self.thinned_files)
+    }
+
+    pub(super) fn addressed_bytes(&self, file: FileId) -> u64 {
+        self.files.get(&file).map_or(0, |used| used.addressed_bytes)
+    }
+
+    /// An extent that the table has given out can be loaded for as long as this is true of its file.
+    pub fn has_file(&self, file: FileId) -> bool {
+        self.files.contains_key(&file)
+    }
+
+    /// Lists the parts that are in a file, in its order. It lists none for a file of single pieces.
+    pub fn members_of(&self, file: FileId) -> impl Iterator<Item = (AttemptId, &Part)> {
+        let members = self.files.get(&file).into_iter().flat_map(|used| &used.members);
+        members.filter_map(move |&(id, part)| Some((id, self.get(id, part).filter(|it| it.file() == Some(file))?)))
     }
 
     pub fn last_id(&self) -> PartId {
@@ -268,11 +322,11 @@ impl PartTable {
         attempt_id: AttemptId,
         indices: Range<u32>,
         segment: Segment,
-        role: Role,
+        (role, source): (Role, Option<NodeId>),
     ) -> PartId {
         self.last_id.0 += 1;
         let Segment { contents, data } = segment;
-        let (place, flaws) = (Place::memory(data.0, role), Flaws::default());
+        let (place, flaws) = (Place::memory(data.0, role, source), Flaws::default());
         let part = Part { id: self.last_id, stored_at: now, indices, contents, place, flaws };
         self.put(attempt_id, part);
         self.last_id
@@ -409,23 +463,38 @@ impl PartTable {
         self.put(attempt_id, Part { contents, place, ..old });
     }
 
-    /// Notes the size of a new file, once its parts have been given their places in it. Returns false if it has none.
-    pub(super) fn note_written(&mut self, file: FileId, size: u64, layout_bytes: u64) -> bool {
-        let Some(used) = self.files.get_mut(&file) else { return false };
-        (used.size, used.layout_bytes) = (size, layout_bytes);
+    /// Puts parts into a new file of this size, in which they lie back to back. The file is listed for deletion if all of them
+    /// have changed or gone since their moves were planned.
+    pub(super) fn move_to_file(&mut self, file: FileId, size: u64, moves: Vec<Move>) {
+        let is_listed = moves.iter().any(|it| it.from != (None, 1));
+        let members: Box<[_]> = moves.iter().filter(|_| is_listed).map(|it| (it.attempt_id, it.part)).collect();
+        let of_row = |it: &Move| RunLayout::ROW_BYTES + it.contents.count() as u64 * RunLayout::PIECE_BYTES;
+        let layout_bytes = size_of_val(&*members) as u64 + moves.iter().filter(|_| is_listed).map(of_row).sum::<u64>();
+        let mut end = 0;
+        for Move { attempt_id, part, from, contents } in moves {
+            let offset = u32::try_from(end).expect("only small parts come before another");
+            end += contents.bytes();
+            if self.get(attempt_id, part).is_some_and(|part| (part.file(), part.contents.count()) == from) {
+                self.replace(attempt_id, part, contents, Place::Disk { file, offset });
+            }
+        }
+        let used = self.files.entry(file).or_default();
+        (used.addressed_bytes, used.size, used.layout_bytes, used.members) = (end, size, layout_bytes, members);
         self.offset_bytes += layout_bytes;
         self.review_file(file);
-        true
     }
 
     fn review_file(&mut self, file: FileId) {
-        let FileUse { parts, bytes_in_use, size, layout_bytes } = self.files[&file];
+        let FileUse { parts, bytes_in_use, addressed_bytes, size, layout_bytes, ref members } = self.files[&file];
+        if bytes_in_use < addressed_bytes && !members.is_empty() {
+            self.thinned_files.insert(file);
+        }
         if parts == 0 {
             self.offset_bytes -= layout_bytes;
             self.files.remove(&file);
             self.sparse_files.remove(&file);
             self.unused_files.push(file);
-        } else if bytes_in_use * 2 < size {
+        } else if bytes_in_use * 8 < size * 7 {
             self.sparse_files.insert(file);
         }
     }
@@ -474,9 +543,10 @@ impl PartTable {
 
     pub fn check_invariants(&self) {
         let (mut memory_bytes, mut spilled_bytes, mut in_memory) = (0, 0, 0);
-        let mut parts_by_owner = Map::<OwnerId, usize>::default();
+        let mut parts_by_owner = Map::<OwnerId, (usize, u64)>::default();
         for (attempt_id, part) in self.iter() {
-            *parts_by_owner.entry(attempt_id.record.owner).or_default() += 1;
+            let held = parts_by_owner.entry(attempt_id.record.owner).or_default();
+            *held = (held.0 + 1, held.1 + part.contents.bytes());
             if let Some(Resident { data, .. }) = part.resident() {
                 assert_eq!(data.len() as u64, part.contents.bytes(), "a part's size does not match its contents");
                 (memory_bytes, in_memory) = (memory_bytes + part.contents.bytes(), in_memory + 1);
@@ -511,7 +581,8 @@ impl PartTable {
             }
         }
         self.offset_bytes += part.contents.heap_bytes();
-        *self.parts_by_owner.entry(attempt_id.record.owner).or_default() += 1;
+        let held = self.parts_by_owner.entry(attempt_id.record.owner).or_default();
+        *held = (held.0 + 1, held.1 + bytes);
         self.parts.push(attempt_id, part);
     }
 
@@ -535,7 +606,10 @@ impl PartTable {
             }
         }
         self.offset_bytes -= part.contents.heap_bytes();
-        crate::count_down(&mut self.parts_by_owner, attempt_id.record.owner);
+        match self.parts_by_owner.get_mut(&attempt_id.record.owner).expect("every part is counted") {
+            (1, _) => _ = self.parts_by_owner.remove(&attempt_id.record.owner),
+            held => *held = (held.0 - 1, held.1 - bytes),
+        }
         Some(part)
     }
 }
@@ -543,7 +617,7 @@ impl PartTable {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::ids::{Attempt, NodeId};
+    use crate::protocol::ids::Attempt;
 
     fn driver(nth: u32) -> OwnerId {
         OwnerId::driver(NodeId::from_bits(1), nth)
@@ -555,12 +629,12 @@ mod tests {
 
     #[test]
     fn backups_spill_before_older_replicas_and_a_dormant_job_spills_before_both() {
-        let (mut parts, backup) = (PartTable::default(), Role::Backup);
-        let roles = [(0, Role::Primary), (0, backup.clone()), (1, Role::Primary), (0, backup)];
+        let (mut parts, backup) = (PartTable::default(), Role::Backup { read_here: Vec::new() });
+        let roles = [(0, Role::Primary), (0, backup.clone()), (1, Role::Primary), (0, backup.clone())];
         for (serial, (job, role)) in (0..).zip(roles) {
             let attempt_id =
                 AttemptId { record: RecordId { owner: driver(job), serial, item: 0 }, attempt: Attempt(0) };
-            parts.insert(Time(0), attempt_id, 0..1, Segment::single("piece".into()), role);
+            parts.insert(Time(0), attempt_id, 0..1, Segment::single("piece".into()), (role, None));
         }
         assert_eq!(spill_order(&parts), [1, 3, 0, 2]);
         parts.spill_first(|owner| owner == driver(1));
@@ -572,7 +646,7 @@ mod tests {
         let mut cursor = SpillCursor::default();
         parts.spill_order(cursor).take(3).for_each(|(rank, ..)| cursor.pass(rank));
         let attempt_id = AttemptId { record: RecordId { owner: driver(0), serial: 4, item: 0 }, attempt: Attempt(0) };
-        parts.insert(Time(0), attempt_id, 0..1, Segment::single("piece".into()), Role::Backup);
+        parts.insert(Time(0), attempt_id, 0..1, Segment::single("piece".into()), (backup, None));
         assert!(parts.spill_order(cursor).map(|(_, it, _)| it.record.serial).eq([4, 2]));
     }
 }

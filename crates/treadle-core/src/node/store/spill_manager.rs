@@ -24,15 +24,14 @@ use std::collections::VecDeque;
 
 use super::disk_monitor::DiskMonitor;
 use super::io_scheduler::IO_JOBS_AT_ONCE;
-use super::parts::{Part, PartId, PartTable, Place, Role, SpillCursor};
+use super::parts::{Move, Part, PartId, PartTable, Resident, Role, SpillCursor};
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
-use crate::node::event::{Effect, FileId, IoJob};
+use crate::node::event::{FileId, IoJob};
 use crate::node::incident::Incident;
-use crate::node::run_layout::{RunLayout, RunRow};
+use crate::node::run_layout::RunRow;
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::message::{NodeToOwner, RequestId};
-use crate::protocol::segment::Contents;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER};
 use crate::{BUDGET, Map, Set};
@@ -51,6 +50,10 @@ const RUN_BYTES: u64 = 128 << 20;
 const RUN_PIECES: usize = 1 << 19;
 /// Larger pieces are read efficiently as they lie. Their part keeps a file of its own, which is freed with it.
 const MERGE_PIECES_UP_TO_BYTES: u64 = 256 << 10;
+/// A smaller backup is merged whole, which costs little, and after a failure it would be read in scraps otherwise.
+const UNMERGED_FROM_BYTES: u64 = 256 << 10;
+/// The parts of a run are grouped by the nodes that pushed them, if there are no more of those than this.
+const FEW_SOURCES: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct SpillManager {
@@ -70,6 +73,8 @@ pub(super) struct SpillManager {
     /// The attempts whose replicas have found no room on any node.
     in_need: Map<AttemptId, Need>,
     next_full_disk_report_at: Time,
+    /// When some job was last beyond its share, if that was lately. For that job the disk is as good as full.
+    full_for_a_job_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -109,9 +114,8 @@ pub(crate) enum Admission {
 #[derive(Debug)]
 pub(super) struct Spill {
     file: FileId,
-    parts: Vec<(AttemptId, PartId, Contents)>,
+    moves: Vec<Move>,
     bytes: u64,
-    kind: FileKind,
 }
 
 /// The kind of file that a part goes to.
@@ -133,13 +137,22 @@ impl FileKind {
 }
 
 impl Spill {
-    fn plan(file: FileId, kind: FileKind, is_cached: bool, mut chosen: Vec<(AttemptId, &Part)>) -> (IoJob, Self) {
-        // Readers list their inputs in the order in which the tasks were submitted.
-        chosen.sort_by_key(|&(attempt_id, _)| attempt_id);
+    fn plan(ctx: &mut Context, kind: FileKind, is_cached: bool, mut chosen: Vec<(AttemptId, &Part)>) -> (IoJob, Self) {
+        // Readers list their inputs in the order in which the tasks were submitted. But when a node fails, a repair wants
+        // all that came from it, which is worth keeping together if it is a good share of the run.
+        let has_few_sources = Set::from_iter(chosen.iter().map(|(_, part)| resident(part).source)).len() <= FEW_SOURCES;
+        chosen.sort_by_key(|&(id, part)| (id.record.owner, resident(part).source.filter(|_| has_few_sources), id));
+        let (file, unmerged_from) = (FileId(ctx.new_id()), ctx.scale().of(UNMERGED_FROM_BYTES));
         let job = if let FileKind::Run { .. } = kind {
             let row = |(id, part): &(AttemptId, &Part)| {
-                let data = part.resident().expect("only parts in memory are ranked").data.clone();
-                (RunRow { owner: id.record.owner, contents: part.contents.clone() }, data)
+                let merged = match &resident(part).role {
+                    Role::Backup { read_here } if part.contents.bytes() >= unmerged_from => Some(read_here.clone()),
+                    _ => None,
+                };
+                (
+                    RunRow { owner: id.record.owner, contents: part.contents.clone(), merged },
+                    resident(part).data.clone(),
+                )
             };
             let (rows, data) = chosen.iter().map(row).unzip();
             IoJob::SpillRun { file, rows, data, is_cached }
@@ -150,15 +163,13 @@ impl Spill {
             }
         };
         let bytes = chosen.iter().map(|(_, part)| part.contents.bytes()).sum();
-        let parts = chosen.into_iter().map(|(id, part)| (id, part.id, part.contents.clone())).collect();
-        (job, Self { file, parts, bytes, kind })
+        let moves = chosen.into_iter().map(|(id, part)| Move::new(id, part, part.contents.clone())).collect();
+        (job, Self { file, moves, bytes })
     }
+}
 
-    /// Returns the memory that the shell keeps for as long as the file exists.
-    fn layout_bytes(&self) -> u64 {
-        let of_row = |(.., it): &(_, _, Contents)| RunLayout::ROW_BYTES + it.count() as u64 * RunLayout::PIECE_BYTES;
-        if let FileKind::Run { .. } = self.kind { self.parts.iter().map(of_row).sum() } else { 0 }
-    }
+fn resident(part: &Part) -> &Resident {
+    part.resident().expect("only parts in memory are ranked")
 }
 
 /// Counts the other nodes on this machine.
@@ -167,7 +178,7 @@ fn neighbours(ctx: &Context, peers: &Peers) -> u64 {
 }
 
 fn is_worth_spilling_early(ctx: &Context, part: &Part) -> bool {
-    part.resident().is_some_and(|it| matches!(it.role, Role::Backup))
+    part.resident().is_some_and(|it| matches!(it.role, Role::Backup { .. }))
         && part.contents.bytes() >= ctx.scale().of(EARLY_SPILL_FROM_BYTES)
 }
 
@@ -211,7 +222,8 @@ impl SpillManager {
     /// Returns whether the disk is full, and may have room once spare replicas, and the objects that are kept only for
     /// reruns, are freed.
     pub fn may_make_room(&self, disk: &DiskMonitor) -> bool {
-        disk.found_full_at().is_some() && !(self.lineage_keepers.is_empty() && self.jobs_with_spares.is_empty())
+        (disk.found_full_at().is_some() || self.full_for_a_job_at.is_some())
+            && !(self.lineage_keepers.is_empty() && self.jobs_with_spares.is_empty())
     }
 
     pub fn note_need(&mut self, now: Time, attempt_id: AttemptId) {
@@ -225,8 +237,9 @@ impl SpillManager {
 
     /// Asks the keepers of lineage for room, if a replica needs it. Returns whether they were asked. A dead disk may seem
     /// full too, and its results then need their lineage, so the disk must have been read since the need arose.
-    pub fn ask_for_room(&mut self, ctx: &mut Context, disk: &DiskMonitor) -> bool {
+    pub fn ask_for_room(&mut self, ctx: &mut Context, disk: &DiskMonitor, beyond_share: &Set<OwnerId>) -> bool {
         let now = ctx.now();
+        self.full_for_a_job_at.take_if(|at| now - *at >= DISK_UNUSABLE_AFTER);
         self.in_need.retain(|attempt_id, need| {
             if disk.may_yet_be_read_since(need.arose_at) {
                 need.since = now;
@@ -234,7 +247,9 @@ impl SpillManager {
             let is_waiting = || self.awaiting_room.iter().any(|(waiting, ..)| waiting == attempt_id);
             now - need.since < 2 * OWNERS_MAKE_ROOM_WITHIN && (!need.is_stalled(now, disk) || is_waiting())
         });
-        let is_due = self.may_make_room(disk) && !disk.may_write(now) && now >= self.next_full_disk_report_at;
+        let is_beyond = |attempt_id: &AttemptId| beyond_share.contains(&attempt_id.record.owner);
+        let is_stuck = !disk.may_write(now) || self.in_need.keys().any(is_beyond);
+        let is_due = self.may_make_room(disk) && is_stuck && now >= self.next_full_disk_report_at;
         let since = self.in_need_since(now).filter(|&since| is_due && disk.has_been_read_since(since));
         let Some(since) = since else { return false };
         self.next_full_disk_report_at = now + RETRY_SPILL_AFTER;
@@ -250,6 +265,11 @@ impl SpillManager {
         !self.awaiting_room.is_empty()
     }
 
+    pub fn bytes_awaiting_room(&self, parts: &PartTable) -> u64 {
+        let waiting = self.awaiting_room.iter().filter_map(|&(attempt_id, part, _)| parts.get(attempt_id, part));
+        waiting.filter(|part| part.file().is_none()).map(|part| part.contents.bytes()).sum()
+    }
+
     pub fn is_awaiting_room(&self, part: PartId) -> bool {
         self.awaiting_room.iter().any(|&(_, waiting, _)| waiting == part)
     }
@@ -261,24 +281,46 @@ impl SpillManager {
         ctx: &Context,
         parts: &mut PartTable,
         disk: &DiskMonitor,
+        is_room_coming: bool,
+        beyond_share: &Set<OwnerId>,
     ) -> Option<(ReplyTo, Admission)> {
         if ctx.memory.metadata_bytes() > ctx.memory.metadata_limit(ctx.member().store_bytes) {
             let (attempt_id, part, reply_to) = self.awaiting_room.pop_back()?;
             parts.remove_part(attempt_id, part);
             return Some((reply_to, Admission::Full));
         }
+        let (now, is_beyond) = (ctx.now(), |attempt_id: AttemptId| beyond_share.contains(&attempt_id.record.owner));
+        if !beyond_share.is_empty() {
+            self.full_for_a_job_at = Some(now);
+            if let refusal @ Some(_) = self.refuse_newest(now, parts, (disk, Some(now)), is_beyond) {
+                return refusal;
+            }
+        }
         let is_giving_way =
             ctx.memory.shortfall() > 0 && spillable_bytes(ctx.now(), parts, disk) > capacity(ctx, parts) / 8;
         if parts.memory_bytes() <= capacity(ctx, parts) && !is_giving_way {
-            let (attempt_id, part, reply_to) = self.awaiting_room.pop_front()?;
+            let position = self.awaiting_room.iter().position(|&(attempt_id, ..)| !is_beyond(attempt_id))?;
+            let (attempt_id, part, reply_to) = self.awaiting_room.remove(position)?;
             self.in_need.remove(&attempt_id);
             return Some((reply_to, parts.get(attempt_id, part).map_or(Admission::Full, |_| Admission::Admitted)));
         }
-        if !disk.is_unwritable(ctx.now()) {
+        if !disk.is_unwritable(ctx.now()) || (is_room_coming && !disk.are_writes_stalled(ctx.now())) {
             return None;
         }
-        let refusal = |(position, (attempt_id, ..)): (usize, &(AttemptId, _, _))| {
-            Some((position, self.refusal(ctx.now(), *attempt_id, disk)?))
+        self.refuse_newest(now, parts, (disk, disk.found_full_at()), |_| true)
+    }
+
+    /// Refuses the newest waiting part that `lacks_room` picks, and for which none may be made. `full_at` is when such a part
+    /// was last known to find the disk full.
+    fn refuse_newest(
+        &mut self,
+        now: Time,
+        parts: &mut PartTable,
+        (disk, full_at): (&DiskMonitor, Option<Time>),
+        lacks_room: impl Fn(AttemptId) -> bool,
+    ) -> Option<(ReplyTo, Admission)> {
+        let refusal = |(position, &(attempt_id, ..)): (usize, &(AttemptId, _, _))| {
+            Some((position, self.refusal(now, attempt_id, disk, full_at).filter(|_| lacks_room(attempt_id))?))
         };
         let (position, refusal) = self.awaiting_room.iter().enumerate().rev().find_map(refusal)?;
         let (attempt_id, part, reply_to) = self.awaiting_room.remove(position)?;
@@ -287,12 +329,18 @@ impl SpillManager {
     }
 
     /// Returns how to refuse a part while the disk takes no writes, or `None` if room may yet be made for it.
-    fn refusal(&self, now: Time, attempt_id: AttemptId, disk: &DiskMonitor) -> Option<Admission> {
+    fn refusal(
+        &self,
+        now: Time,
+        attempt_id: AttemptId,
+        disk: &DiskMonitor,
+        full_at: Option<Time>,
+    ) -> Option<Admission> {
         let need = self.in_need.get(&attempt_id).filter(|_| self.may_make_room(disk));
         if disk.are_writes_stalled(now) || need.is_some_and(|need| need.is_stalled(now, disk)) {
             return Some(Admission::Stalled);
         }
-        let times = need.zip(disk.found_full_at());
+        let times = need.zip(full_at);
         times.is_none_or(|(need, full_at)| full_at >= need.since + OWNERS_MAKE_ROOM_WITHIN).then_some(Admission::Full)
     }
 
@@ -319,7 +367,8 @@ impl SpillManager {
         let is_urgent = is_memory_short || is_nearly_full(ctx, parts, resident);
         let order = parts.spill_order(self.spilled_up_to).filter(|(.., part)| !self.spilling_ahead.contains(&part.id));
         let mut order = order.take_while(|(.., part)| is_urgent || is_worth_spilling_early(ctx, part)).peekable();
-        let run_bytes = RUN_BYTES.min(capacity / 8);
+        // A disk that had no room for a whole run may have room for a short one.
+        let run_bytes = RUN_BYTES.min(capacity / 8) / if disk.found_full_at().is_some() { 8 } else { 1 };
         let kind = FileKind::of(order.peek().filter(|_| is_urgent || self.may_spill_early(ctx, peers))?.2, run_bytes);
         let full_at = match kind {
             FileKind::Plain { is_shared: true } => SHARED_FILE_BYTES.min(capacity / 16),
@@ -355,8 +404,9 @@ impl SpillManager {
         self.spilling_bytes += bytes;
         // The kernel's cache spares a job the wait for a slow disk, but only while it can keep all that is spilled.
         let is_cached = is_urgent
+            && !is_memory_short
             && parts.spilled_bytes() + self.spilling_bytes <= ctx.memory.available() / (1 + neighbours(ctx, peers));
-        Some(Spill::plan(FileId(ctx.new_id()), kind, is_cached, chosen))
+        Some(Spill::plan(ctx, kind, is_cached, chosen))
     }
 
     /// Nodes that share a machine do not spill early, because their disk would not keep up with all of them.
@@ -365,9 +415,8 @@ impl SpillManager {
     }
 
     pub fn on_spilled(&mut self, ctx: &mut Context, parts: &mut PartTable, spill: Spill, was_written: bool) {
-        let layout_bytes = spill.layout_bytes();
-        let Spill { file, parts: written, bytes, .. } = spill;
-        written.iter().for_each(|(_, part, _)| _ = self.spilling_ahead.remove(part));
+        let Spill { file, moves, bytes } = spill;
+        moves.iter().for_each(|it| _ = self.spilling_ahead.remove(&it.part));
         self.running -= 1;
         ctx.memory.set_store_spilling(self.running > 0);
         self.spilling_bytes -= bytes;
@@ -375,17 +424,7 @@ impl SpillManager {
             ctx.counters.spills_failed += 1;
             return ctx.record_incident(Incident::SpillFailed);
         }
-        let mut end = 0;
-        for (attempt_id, part, contents) in written {
-            let offset = u32::try_from(end).expect("only small parts come before another");
-            end += contents.bytes();
-            if parts.get(attempt_id, part).is_some_and(|part| part.contents == contents) {
-                parts.replace(attempt_id, part, contents, Place::Disk { file, offset });
-            }
-        }
-        if !parts.note_written(file, bytes, layout_bytes) {
-            ctx.emit(Effect::Delete(file));
-        }
+        parts.move_to_file(file, bytes, moves);
     }
 
     pub fn check_invariants<'s>(&self, spills: impl Iterator<Item = &'s Spill>) {

@@ -9,6 +9,8 @@ use crate::protocol::ids::RecordId;
 use crate::protocol::member::Member;
 use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, DISK_SUSPECT_AFTER, GIVE_UP_AFTER, TICK};
 
+const BACKUP: Role = Role::Backup { read_here: Vec::new() };
+
 /// A store of 100 MiB in a cluster of two nodes.
 struct Fixture {
     ctx: Context,
@@ -67,7 +69,7 @@ impl Fixture {
         fixture.finish(spills, Ok(Bytes::new()));
         fixture.events();
         sent_to_owners(&mut fixture.ctx);
-        let job = IoJob::Load(vec![fixture.store.parts().of(attempt(0))[0].extent(0..1)]);
+        let job = IoJob::Load(vec![fixture.store.parts().of(attempt(0))[0].extent(0..1)], Access::Keeping);
         fixture.store.load(&mut fixture.ctx, Consumer::Staging, job, LoadFor::Read(ReadLoad::Pull(RequestId(1))));
         let id = fixture.make_room()[0].0;
         (fixture, id)
@@ -80,8 +82,8 @@ fn spills(parts: u64, role: Role, peer: NodeId) -> usize {
 
 #[test]
 fn a_half_full_store_spills_a_few_backups() {
-    assert_eq!(spills(25, Role::Backup, node(1)), 0);
-    assert_eq!(spills(40, Role::Backup, node(1)), 3);
+    assert_eq!(spills(25, BACKUP, node(1)), 0);
+    assert_eq!(spills(40, BACKUP, node(1)), 3);
 }
 
 #[test]
@@ -108,7 +110,7 @@ fn stripes_are_merged_into_one_run_past_the_other_parts_between_them() {
 
 #[test]
 fn other_replicas_and_shared_disks_wait_until_room_is_short() {
-    for (role, peer) in [(Role::Primary, node(1)), (Role::Backup, NodeId::new(0, 1))] {
+    for (role, peer) in [(Role::Primary, node(1)), (BACKUP, NodeId::new(0, 1))] {
         assert_eq!(spills(40, role.clone(), peer), 0);
         assert_eq!(spills(41, role, peer), 1);
     }
@@ -133,6 +135,7 @@ fn the_file_of_a_part_that_was_removed_during_its_spill_is_deleted() {
     let spills = fixture.make_room();
     fixture.store.remove(attempt(0));
     fixture.finish(spills, Ok(Bytes::new()));
+    fixture.store.make_room(&mut fixture.ctx, fixture.cluster.peers());
     assert!(matches!(effects(&mut fixture.ctx)[..], [Effect::Delete(_)]));
     assert_eq!(fixture.store.parts().spilled_bytes(), 0);
 }
@@ -154,7 +157,7 @@ fn a_file_whose_reads_hang_does_not_take_every_thread() {
     let spills = fixture.make_room();
     fixture.finish(spills, Ok(Bytes::new()));
     let load = |fixture: &mut Fixture, serial| {
-        let job = IoJob::Load(vec![fixture.store.parts().of(attempt(serial))[0].extent(0..1)]);
+        let job = IoJob::Load(vec![fixture.store.parts().of(attempt(serial))[0].extent(0..1)], Access::Keeping);
         fixture.store.load(&mut fixture.ctx, Consumer::Staging, job, LoadFor::Read(ReadLoad::Pull(RequestId(1))));
         fixture.make_room()
     };
@@ -180,7 +183,7 @@ fn files_on_which_many_loads_hang_at_once_leave_the_rest_of_the_disk_readable() 
         fixture.finish(spills, Ok(Bytes::new()));
     }
     let load = |fixture: &mut Fixture, serial| {
-        let job = IoJob::Load(vec![fixture.store.parts().of(attempt(serial))[0].extent(0..1)]);
+        let job = IoJob::Load(vec![fixture.store.parts().of(attempt(serial))[0].extent(0..1)], Access::Keeping);
         fixture.store.load(&mut fixture.ctx, Consumer::Staging, job, LoadFor::Read(ReadLoad::Pull(RequestId(1))));
         fixture.make_room()
     };
@@ -195,7 +198,8 @@ fn files_on_which_many_loads_hang_at_once_leave_the_rest_of_the_disk_readable() 
         // The disk counts as stalled until a probe succeeds.
         assert!(fixture.store.io.is_probe_due(fixture.ctx.now()));
         let part = &fixture.store.parts().of(attempt(0))[0];
-        let (job, purpose) = (IoJob::Load(vec![part.extent(0..1)]), IoPurpose::DiskProbe(attempt(0), part.id));
+        let (job, purpose) =
+            (IoJob::Load(vec![part.extent(0..1)], Access::Keeping), IoPurpose::DiskProbe(attempt(0), part.id));
         fixture.store.io.start_probe(&mut fixture.ctx, job, purpose);
         let probe = fixture.make_room();
         fixture.finish(probe, Ok(Bytes::new()));
@@ -255,7 +259,7 @@ fn a_load_that_waits_for_a_silent_reader_does_not_keep_a_freed_file() {
     let (mut fixture, id) = Fixture::loading_from_disk();
     let Fixture { ctx, cluster, store } = &mut fixture;
     store.on_io_done(ctx, id, vec![Ok(Bytes::new())]);
-    let job = IoJob::Load(vec![store.parts().of(attempt(0))[0].extent(0..1)]);
+    let job = IoJob::Load(vec![store.parts().of(attempt(0))[0].extent(0..1)], Access::Keeping);
     store.load(ctx, Consumer::Reader(node(1).into()), job, LoadFor::Read(ReadLoad::Reply(node(1), RequestId(2))));
     store.remove(attempt(0));
     let end = ctx.now() + GIVE_UP_AFTER;
@@ -286,7 +290,7 @@ fn only_a_nearly_full_store_asks_for_garbage_collection_and_not_too_often() {
 #[test]
 fn compaction_keeps_only_the_live_pieces() {
     let mut fixture = Fixture::with_parts(1, Role::Primary, node(1));
-    fixture.store.compact(attempt(0), LivePieces { indices: iter::once(1..2).collect(), must_delete: false });
+    fixture.store.compact(&[attempt(0)], LivePieces { indices: iter::once(1..2).collect(), must_delete: false });
     let jobs = fixture.make_room();
     fixture.finish(jobs, Ok(vec![0; 1 << 20].into()));
     let parts = fixture.store.parts();
@@ -297,7 +301,7 @@ fn compaction_keeps_only_the_live_pieces() {
 }
 
 #[test]
-fn parts_are_compacted_file_by_file_whatever_the_order_of_the_requests() {
+fn spilled_parts_lose_their_freed_pieces_file_by_file_and_nothing_is_read_or_written() {
     let mut fixture = Fixture::with_parts(0, Role::Primary, node(1));
     let stripe = Segment::new((1..=8).map(|nth| nth * MIB / 32), vec![0; 1 << 18].into());
     for attempt_id in (0..400).map(attempt) {
@@ -308,14 +312,21 @@ fn parts_are_compacted_file_by_file_whatever_the_order_of_the_requests() {
     assert_eq!(spills.len(), 2);
     fixture.finish(spills, Ok(Bytes::new()));
     for serial in (0..20).flat_map(|nth| [nth, 60 + nth]) {
-        fixture.store.compact(attempt(serial), LivePieces { indices: iter::once(0..1).collect(), must_delete: false });
+        fixture
+            .store
+            .compact(&[attempt(serial)], LivePieces { indices: iter::once(0..1).collect(), must_delete: false });
     }
-    let file_of = |(_, job): &(_, IoJob)| {
-        let IoJob::Pack(extents) = job else { panic!("a small part is compacted into memory") };
-        let [Extent::Disk { file, .. }] = extents[..] else { panic!("its one live piece is on the disk") };
-        file
-    };
-    assert_eq!(Set::from_iter(fixture.make_room().iter().map(file_of)).len(), 1);
+    assert!(fixture.make_room().is_empty());
+    let spilled_bytes = fixture.store.parts().spilled_bytes();
+    fixture.store.tick(&mut fixture.ctx, fixture.cluster.peers());
+    for _ in 0..2 {
+        let jobs = fixture.make_room();
+        assert!(matches!(jobs[..], [(_, IoJob::Trim { .. })]));
+        fixture.finish(jobs, IoJob::trimmed_to(0));
+    }
+    assert!(fixture.make_room().is_empty());
+    assert_eq!(fixture.store.parts().spilled_bytes(), spilled_bytes - 40 * 7 * MIB / 32);
+    assert_eq!([0, 1].map(|index| fixture.store.parts().find(attempt(60), index).is_some()), [true, false]);
 }
 
 #[test]
@@ -460,7 +471,7 @@ impl SmallParts {
                         self.files.insert(file, extents.iter().flat_map(|it| self.read(it)).collect());
                         (id, vec![Ok(Bytes::new())])
                     }
-                    Effect::Io { id, job: IoJob::Load(extents) } => {
+                    Effect::Io { id, job: IoJob::Load(extents, _) } => {
                         (id, extents.iter().map(|it| Ok(self.read(it))).collect())
                     }
                     Effect::Delete(file) => {

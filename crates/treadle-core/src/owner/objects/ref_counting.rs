@@ -3,7 +3,7 @@
 //! A record whose count may have run out is only put on a worklist, and is looked at later under the poll's budget.
 
 use super::state::borrowed_refs::counting_process;
-use super::state::table::{NewBorrow, Record};
+use super::state::table::{Compactions, EarlyRelease, NewBorrow, Record};
 use super::{ObjectEvent, Objects};
 use crate::BUDGET;
 use crate::owner::session::Context;
@@ -11,6 +11,7 @@ use crate::owner::types::Effect;
 use crate::protocol::ids::{RecordId, Span};
 use crate::protocol::message::OwnerToOwner;
 use crate::protocol::timing::COLLECT_GARBAGE_EVERY;
+use crate::ref_counts::RefCounts;
 
 /// A list of refs this long is most likely one reducer's column of a shuffle. The neighbouring objects in its records are
 /// then wanted for just as long, so the records are pinned whole.
@@ -137,6 +138,16 @@ impl Objects {
 
     pub fn unpin(&mut self, id: RecordId) {
         self.table.unpin(id);
+    }
+
+    /// Says that the caller's pins on these records are now needed only for the `wanted` indices.
+    pub fn release_early(&mut self, records: &[RecordId], wanted: RefCounts) {
+        let mut release = EarlyRelease::except(wanted);
+        for &id in records {
+            if self.owns(id) {
+                self.table.release_early(id, &mut release);
+            }
+        }
     }
 
     pub fn unpin_later(&mut self, records: impl IntoIterator<Item = RecordId>) {
@@ -272,11 +283,12 @@ impl Objects {
     /// Frees the pieces that nobody refers to, in the records that still have some refs. A piece that has only weak refs
     /// stays, and the refs inside it become weak in their turn.
     pub fn trim_records(&mut self, ctx: &mut Context) {
+        let mut compactions = Compactions::default();
         for id in self.table.take_records_to_trim() {
             if !self.table.get(id).is_some_and(Record::has_refs) {
                 continue;
             }
-            let has_released_any = self.table.trim(ctx, id);
+            let has_released_any = self.table.trim(id, &mut compactions);
             let weakened = self.table[id].weaken_nested_refs();
             self.weaken(ctx, &weakened);
             if has_released_any || !weakened.is_empty() {
@@ -286,6 +298,7 @@ impl Objects {
                 self.unavailable.examine_soon(id);
             }
         }
+        compactions.send(ctx);
     }
 
     pub fn has_deletions_for_next_tick(&self) -> bool {

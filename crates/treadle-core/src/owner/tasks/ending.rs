@@ -180,6 +180,9 @@ impl Tasks {
         let task = &self.table[id];
         objects.stop_keeping_alive(ctx, task.nested_refs());
         if let Some(list) = task.input_list() {
+            if objects[id].locations().is_some() {
+                self.input_lists.on_result_stored(list);
+            }
             self.input_lists.remove_user(ctx, objects, list);
         }
         release_source(ctx, objects, self.parked.forget(id.serial));

@@ -114,6 +114,14 @@ impl Tasks {
         }
     }
 
+    pub fn on_store_full(&mut self, ctx: &Context) {
+        self.input_lists.on_store_full(ctx.now());
+    }
+
+    pub fn release_read_inputs(&mut self, ctx: &Context, objects: &mut Objects) {
+        self.input_lists.release_read_inputs(ctx, objects, &self.table);
+    }
+
     /// A task cannot be run again if this process has freed one of its inputs from its memory.
     pub fn forget_if_its_refs_are_gone(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
         let is_freed_from_memory = |input: ObjectId| {

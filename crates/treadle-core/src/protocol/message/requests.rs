@@ -65,10 +65,10 @@ pub enum OwnerToNode {
 
     /// From an owner to a holder: deletes everything that the holder stores of this attempt.
     DeleteReplicas(AttemptId),
-    /// From an owner to a holder: says that only the pieces in `live` are still referenced, so the holder may delete
-    /// the others.
+    /// From an owner to a holder: says that in each of these outputs only the pieces in `live` are still referenced, so
+    /// the holder may delete the others.
     CompactReplicas {
-        attempt_id: AttemptId,
+        attempt_ids: Vec<AttemptId>,
         live: Vec<Range<u32>>,
         /// Makes the holder delete the other pieces even if that saves little room, because the refs inside them are no
         /// longer kept alive.

@@ -59,7 +59,12 @@ impl Holder {
     }
 
     fn start(&mut self) -> Vec<(StripeId, Goal)> {
-        self.planner.start(self.now, &self.table, |stripe| stripe.attempt_id.record.serial < self.spilled_below)
+        self.planner.start(
+            self.now,
+            &self.table,
+            |stripe| stripe.attempt_id.record.serial < self.spilled_below,
+            |_| Vec::new(),
+        )
     }
 
     fn succeed(&mut self, stripe: &StripeId, target: NodeId) {

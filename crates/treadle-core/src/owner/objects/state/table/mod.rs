@@ -7,6 +7,7 @@ mod pinned_lists;
 mod record;
 mod record_map;
 mod replicas;
+mod trimming;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -21,10 +22,10 @@ pub use self::record::{CountedBy, HeirStatus, Record, RecordState, SearchResult,
 use self::record_map::RecordMap;
 pub use self::record_map::RecordScan;
 use self::replicas::OwnedReplicas;
+pub use self::trimming::{Compactions, EarlyRelease};
 use crate::owner::session::Context;
 use crate::protocol::failure::{Loss, lost};
 use crate::protocol::ids::{ObjectId, OwnerId, RecordId, Span};
-use crate::protocol::message::OwnerToNode;
 use crate::protocol::replica_locations::{Holders, ReplicaLocations};
 use crate::ref_counts::RefCounts;
 use crate::{BUDGET, Set};
@@ -300,7 +301,7 @@ impl ObjectTable {
     }
 
     /// Keeps a whole record alive. A ref to one object splits a run in the record's counts, whereas a pin is one increment.
-    /// The price is that none of the record's pieces is freed until its last pin has gone.
+    /// The price is that none of the record's pieces is freed until its last pin has gone, or by [`Self::release_early`].
     pub fn pin(&mut self, id: RecordId) {
         self[id].pins += 1;
     }
@@ -315,6 +316,14 @@ impl ObjectTable {
             if !released.is_empty() || record.refs.is_empty() {
                 self.mark_for_gc(id);
             }
+        }
+    }
+
+    /// The caller has a pin on the record. This does nothing if anything else has one too.
+    pub fn release_early(&mut self, id: RecordId, release: &mut EarlyRelease) {
+        let record = &mut self[id];
+        if record.pins == 1 && record.locations().is_some() && !record.has_refs_inside() && release.apply(record) {
+            self.trim_at_next_tick(id);
         }
     }
 
@@ -404,7 +413,7 @@ impl ObjectTable {
 
     /// Frees the pieces that nobody refers to, in an owned record that still has some refs. Returns whether that released
     /// any refs inside those pieces.
-    pub fn trim(&mut self, ctx: &mut Context, id: RecordId) -> bool {
+    pub fn trim(&mut self, id: RecordId, compactions: &mut Compactions) -> bool {
         let refs = &self[id].kept().into_owned();
         let Record { state, lineage_refs, rare, .. } = self.records.get_mut(id).expect("the caller has seen it");
         let is_unreferenced = |(index, _): &mut (u32, Vec<Span>)| !refs.contains(*index);
@@ -418,14 +427,9 @@ impl ObjectTable {
                 self.value_bytes -= free_unreferenced_pieces(&mut Arc::make_mut(pieces).0, refs);
             }
             RecordState::Stored(locations) if locations.pieces > 1 => {
-                let (attempt_id, live) = (locations.attempt_id(id), refs.support());
-                let trimmed = &mut rare.get_or_insert_default().trimmed;
-                trimmed.add(0..locations.pieces);
-                live.iter().for_each(|indices| trimmed.subtract(indices.clone(), 1));
-                for node in locations.all_holders() {
-                    let (live, must_delete) = (live.clone(), has_nested);
-                    ctx.send_to_node(node, OwnerToNode::CompactReplicas { attempt_id, live, must_delete });
-                }
+                let (output, trimmed) =
+                    ((locations.attempt_id(id), locations.all_holders()), &mut rare.get_or_insert_default().trimmed);
+                compactions.add(output, (locations.pieces, refs), trimmed, has_nested);
             }
             _ => {}
         }

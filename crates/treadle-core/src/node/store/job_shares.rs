@@ -1,0 +1,39 @@
+//! Keeps one job from filling the node under the others. Beyond the store's size, a job may hold at most fifteen times the room
+//! that is left. So a job that is alone gets all but a sixteenth of the disks, and the largest of several is refused first. See
+//! journal/disk-shares.md.
+
+use super::parts::PartTable;
+use super::worker_jobs::WorkerJobs;
+use crate::protocol::ids::OwnerId;
+use crate::protocol::time::Time;
+use crate::protocol::timing::DISK_UNUSABLE_AFTER;
+use crate::{Map, Set};
+
+const HELD_OVER_LEFT: u64 = 15;
+
+#[derive(Debug, Default)]
+pub(super) struct JobShares {
+    /// What all the spill files together may take, and when that was measured. The probes of a working disk keep it recent.
+    disk_size: Option<(u64, Time)>,
+}
+
+impl JobShares {
+    pub fn on_disk_measured(&mut self, now: Time, bytes: u64) {
+        self.disk_size = Some((bytes, now));
+    }
+
+    /// Returns the processes whose jobs hold more than they may, with the parts that wait for room.
+    pub fn owners_beyond(&self, now: Time, capacity: u64, parts: &PartTable, jobs: &WorkerJobs) -> Set<OwnerId> {
+        let disk_size = self.disk_size.filter(|&(_, measured_at)| now - measured_at < DISK_UNUSABLE_AFTER);
+        let Some((disk_bytes, _)) = disk_size else { return Set::default() };
+        let stored = parts.memory_bytes() + parts.spilled_bytes();
+        let left = capacity.saturating_add(disk_bytes).saturating_sub(stored);
+        let most = left.saturating_mul(HELD_OVER_LEFT).saturating_add(capacity);
+        if stored <= most {
+            return Set::default();
+        }
+        let (mut held, driver_of) = (Map::<OwnerId, u64>::default(), |it| jobs.job_of(it).map_or(it, |job| job.driver));
+        parts.bytes_by_owner().for_each(|(owner, bytes)| *held.entry(driver_of(owner)).or_default() += bytes);
+        parts.owners().filter(|&owner| held[&driver_of(owner)] > most).collect()
+    }
+}
