@@ -53,7 +53,8 @@ class Rig:
         counts = Counter({f"disk_{name}": count for name, count in device_counts(self.disk).items()})
         for node in self.fleet.answering() if self.fleet else []:
             process, metrics = psutil.Process(node.pid), node.metrics()
-            counts.update(node_cpu_s=sum(process.cpu_times()[:2]), read_calls=process.io_counters().read_count)
+            io = process.io_counters()
+            counts.update(node_cpu_s=sum(process.cpu_times()[:2]), read_calls=io.read_count, nodes_read=io.read_bytes)
             names = ("pushed_bytes", "fetched_bytes", "workers_started", "workers_killed_for_memory")
             counts.update({name: metrics[f"{name}_total"] for name in names})
         return counts

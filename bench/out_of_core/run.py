@@ -54,7 +54,7 @@ def measure(job: Shuffle | Sort, runtime: str, shape: Shape, under: Path) -> dic
 
 def report(job: Shuffle | Sort, shape: Shape, args: argparse.Namespace) -> dict[str, Any]:
     found = measure(job, args.runtime, replace(shape, is_cloud_disk=args.cloud_disk), args.dir)
-    for name in ("disk_read", "disk_written", "peak_disk_bytes", "pushed_bytes", "fetched_bytes"):
+    for name in ("disk_read", "nodes_read", "disk_written", "peak_disk_bytes", "pushed_bytes", "fetched_bytes"):
         found[f"{name.removesuffix('_bytes')}_over_data"] = found.pop(name, 0) / job.data_bytes
     found["mean_read_kib"] = found["disk_read_over_data"] * job.data_bytes / max(found["disk_reads"], 1) / KIB
     if not args.no_floor:
