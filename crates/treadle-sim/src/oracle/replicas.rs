@@ -71,6 +71,13 @@ impl Oracle {
         self.records.keys().copied().collect()
     }
 
+    /// Returns whether a task has an input whose outcome no inspection has found yet.
+    pub fn has_unseen_inputs(&self, task: RecordId) -> bool {
+        let is_unseen =
+            |input: &ObjectId| self.tasks.contains_key(&input.record) && !self.had_an_outcome(input.record, self.now);
+        self.tasks.get(&task).is_some_and(|task| task.inputs.iter().any(is_unseen))
+    }
+
     pub fn owner_has_recorded(&mut self, record: RecordId, outcome: &Outcome) {
         let history = self.records.entry(record).or_default();
         history.failure_is_a_loss = matches!(outcome, Outcome::Failed(failure) if failure.is_loss());

@@ -60,6 +60,10 @@ impl World {
                         let made = batch.template.stored_as(AttemptId { record, attempt: spec.attempt });
                         self.oracle.note_if_replacement(record, made.record);
                         self.oracle.dispatched(made.record, made.attempt, node);
+                        // An input may be saved, read and freed between two inspections.
+                        if self.oracle.has_unseen_inputs(made.record) {
+                            self.observe();
+                        }
                     }
                 }
                 (Message::OwnerToOwner(OwnerToOwner::CancelLeftovers(rerun)), _) => {
