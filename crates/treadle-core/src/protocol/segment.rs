@@ -108,6 +108,7 @@ impl Contents {
     }
 
     /// Returns how many of the pieces have an index below `index`.
+    #[inline]
     pub(crate) fn rank(&self, index: u32) -> usize {
         match &self.indices {
             Indices::From(first) => (index.saturating_sub(*first) as usize).min(self.count()),
@@ -125,6 +126,7 @@ impl Contents {
     }
 
     /// Returns the index and the byte range of the piece that has `rank` others before it.
+    #[inline]
     pub(crate) fn entry(&self, rank: usize) -> (u32, Range<u64>) {
         let index = match &self.indices {
             Indices::From(first) => first + rank as u32,
@@ -136,6 +138,7 @@ impl Contents {
         (index, rank.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[rank])
     }
 
+    #[inline]
     pub fn find(&self, index: u32) -> Option<Range<u64>> {
         self.within(index..index.saturating_add(1)).next().map(|(_, place)| place)
     }

@@ -54,6 +54,10 @@ impl Disk {
                 let (run, cannot_punch) = (runs.trim(from, to, &rows), self.cannot_punch.load(Ordering::Relaxed));
                 vec![IoJob::trimmed_to(if cannot_punch { run.layout.size() } else { run.size_without_holes() })]
             }
+            // Shared memory is always fresh pages, which cost more than the copy that they would save one reader.
+            IoJob::Load(extents, Access::Passing) => {
+                Loader { allocate_large: Buffer::private, ..loader }.load(extents, Access::Passing)
+            }
             IoJob::Load(extents, access) => loader.load(extents, access),
             IoJob::Pack(extents) => vec![loader.pack(extents)],
             IoJob::Verify(replicas) => verify(&replicas, &Loader { allocate_large: Buffer::private, ..loader }),

@@ -230,7 +230,7 @@ impl<'l> Outputs<'l> {
     }
 
     fn has_failed(&self, slot: usize) -> bool {
-        matches!(self.slots[slot].result, Some(Err(_)))
+        self.error.is_some() && matches!(self.slots[slot].result, Some(Err(_)))
     }
 
     fn is_futile(&self) -> bool {

@@ -84,6 +84,11 @@ impl Cache {
         self.awaited.get_mut(&object).map(|targets| targets.push(target)).is_some()
     }
 
+    /// Returns whether an earlier scan has lately read this piece.
+    pub fn was_asked_for(&self, object: ObjectId) -> bool {
+        self.asked_once.contains_key(&object)
+    }
+
     pub fn expect(&mut self, object: ObjectId, target: GatherIndex) {
         self.awaited.insert(object, vec![target]);
     }

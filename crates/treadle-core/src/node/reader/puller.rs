@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use super::cache::{Cache, CacheAdmission};
 use super::gather::{GatherIndex, Gathers, PullError, ReaderEvent};
-use super::pull_queues::{PullBatch, PullQueues, Source};
+use super::pull_queues::{PullBatch, PullQueues, STEP_BYTES, Source};
 use super::request::{CacheUse, NextSource, PullRequest};
 use super::shared_pieces::SharedPieces;
 use super::sources;
@@ -208,7 +208,11 @@ impl Puller {
         match batch.source {
             Source::Disk => {
                 let consumer = gathers.consumer(first.target.purpose());
-                store.load(ctx, consumer, IoJob::Load(extents, Access::Keeping), LoadFor::Read(ReadLoad::Pull(id)));
+                let has_one_reader = |it: &PullRequest| {
+                    it.is_scan && it.expected_bytes <= STEP_BYTES && !self.cache.was_asked_for(it.object())
+                };
+                let access = if requests.clone().all(has_one_reader) { Access::Passing } else { Access::Keeping };
+                store.load(ctx, consumer, IoJob::Load(extents, access), LoadFor::Read(ReadLoad::Pull(id)));
             }
             Source::Holder(node) => {
                 let pieces = requests.map(|request| (request.attempt_id, request.index)).collect();

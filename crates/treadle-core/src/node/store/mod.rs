@@ -37,6 +37,7 @@ mod spill_manager;
 mod tests;
 mod trimmer;
 mod worker_jobs;
+mod write_rate;
 
 use std::collections::VecDeque;
 use std::ops::Range;

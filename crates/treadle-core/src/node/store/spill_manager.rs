@@ -25,6 +25,7 @@ use std::collections::VecDeque;
 use super::disk_monitor::DiskMonitor;
 use super::io_scheduler::IO_JOBS_AT_ONCE;
 use super::parts::{Move, Part, PartId, PartTable, Resident, Role, SpillCursor};
+use super::write_rate::WriteRate;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::event::{FileId, IoJob};
@@ -32,6 +33,7 @@ use crate::node::incident::Incident;
 use crate::node::run_layout::RunRow;
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::message::{NodeToOwner, RequestId};
+use crate::protocol::resources::UNIT;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER};
 use crate::{BUDGET, Map, Set};
@@ -54,6 +56,9 @@ const MERGE_PIECES_UP_TO_BYTES: u64 = 256 << 10;
 const UNMERGED_FROM_BYTES: u64 = 256 << 10;
 /// The parts of a run are grouped by the nodes that pushed them, if there are no more of those than this.
 const FEW_SOURCES: usize = 8;
+/// A disk that takes this much a second for each CPU of its machine keeps up with them, and the kernel's cache would only
+/// cost them time. See journal/merged-runs.md.
+const FAST_DISK_BYTES_PER_CPU: u64 = 200 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct SpillManager {
@@ -73,6 +78,7 @@ pub(super) struct SpillManager {
     /// The attempts whose replicas have found no room on any node.
     in_need: Map<AttemptId, Need>,
     next_full_disk_report_at: Time,
+    write_rate: WriteRate,
     /// When some job was last beyond its share, if that was lately. For that job the disk is as good as full.
     full_for_a_job_at: Option<Time>,
 }
@@ -116,6 +122,7 @@ pub(super) struct Spill {
     file: FileId,
     moves: Vec<Move>,
     bytes: u64,
+    is_direct: bool,
 }
 
 /// The kind of file that a part goes to.
@@ -164,7 +171,8 @@ impl Spill {
         };
         let bytes = chosen.iter().map(|(_, part)| part.contents.bytes()).sum();
         let moves = chosen.into_iter().map(|(id, part)| Move::new(id, part, part.contents.clone())).collect();
-        (job, Self { file, moves, bytes })
+        let is_direct = matches!(job, IoJob::SpillRun { is_cached: false, .. });
+        (job, Self { file, moves, bytes, is_direct })
     }
 }
 
@@ -402,11 +410,19 @@ impl SpillManager {
         self.running += 1;
         ctx.memory.set_store_spilling(true);
         self.spilling_bytes += bytes;
-        // The kernel's cache spares a job the wait for a slow disk, but only while it can keep all that is spilled.
-        let is_cached = is_urgent
-            && !is_memory_short
-            && parts.spilled_bytes() + self.spilling_bytes <= ctx.memory.available() / (1 + neighbours(ctx, peers));
-        Some(Spill::plan(ctx, kind, is_cached, chosen))
+        let is_cached = is_urgent && !is_memory_short && self.would_cache_help(ctx, peers, parts);
+        let (job, spill) = Spill::plan(ctx, kind, is_cached, chosen);
+        if spill.is_direct {
+            self.write_rate.on_started(ctx.now());
+        }
+        Some((job, spill))
+    }
+
+    /// The kernel's cache spares a job the wait for a slow disk, but only while it can keep all that is spilled.
+    fn would_cache_help(&self, ctx: &Context, peers: &Peers, parts: &PartTable) -> bool {
+        let (nodes, cpus) = (1 + neighbours(ctx, peers), (ctx.member().resources.cpu / UNIT).max(1));
+        self.write_rate.is_below(FAST_DISK_BYTES_PER_CPU * cpus * nodes)
+            && parts.spilled_bytes() + self.spilling_bytes <= ctx.memory.available() / nodes
     }
 
     /// Nodes that share a machine do not spill early, because their disk would not keep up with all of them.
@@ -415,7 +431,10 @@ impl SpillManager {
     }
 
     pub fn on_spilled(&mut self, ctx: &mut Context, parts: &mut PartTable, spill: Spill, was_written: bool) {
-        let Spill { file, moves, bytes } = spill;
+        let Spill { file, moves, bytes, is_direct } = spill;
+        if is_direct {
+            self.write_rate.on_ended(ctx.now(), if was_written { bytes } else { 0 });
+        }
         moves.iter().for_each(|it| _ = self.spilling_ahead.remove(&it.part));
         self.running -= 1;
         ctx.memory.set_store_spilling(self.running > 0);
