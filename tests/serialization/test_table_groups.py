@@ -7,12 +7,13 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
-from hypothesis import given
+from hypothesis import assume, given
 from hypothesis import strategies as st
 
 import treadle
 from support import KIB, ON_RAY, frames
 from support.frames import assert_same, generated
+from support.metrics import stored_bytes
 from support.tasks import echo
 
 if ON_RAY:
@@ -21,7 +22,10 @@ if ON_RAY:
 pytestmark = pytest.mark.usefixtures("job")
 
 PIECES = 20
-VALUES = frames.VALUES | {"arrow tables of one chunk": frames.arrow_tables(frames.arrow_arrays)}
+VALUES = frames.VALUES | {
+    "arrow tables of one chunk": frames.arrow_tables(frames.arrow_arrays),
+    "polars frames of one chunk": frames.polars_chunks().map(lambda value: pl.DataFrame(value).rechunk()),
+}
 
 
 def returned(values):
@@ -44,7 +48,10 @@ def test_the_slices_of_a_generated_value_come_back_as_the_library_cuts_them(libr
     @generated
     @given(VALUES[library], st.integers(0, 99))
     def check(value, seed):
-        assert_all_same(treadle.get(remote_cut.remote(value, seed)), cut(value, seed))
+        assume(not library.startswith("arrow") or frames.is_valid(value))
+        copies = treadle.get(remote_cut.remote(value, seed))
+        assert_all_same(copies, cut(value, seed))
+        assert_same(treadle.get(treadle.put(copies[-1])), copies[-1])
 
     check()
 
@@ -58,6 +65,14 @@ def test_numbers_come_back_whichever_of_their_bytes_vary(width):
             values[:, start:end] = random.integers(256, size=(37, end - start))
             columns.append(pa.Array.from_buffers(pa.binary(width), 37, [None, pa.py_buffer(values)]))
     assert_all_same(returned(columns), columns)
+
+
+def test_only_the_bytes_that_vary_are_stored():
+    before = stored_bytes()
+    table = pa.table({"a": np.arange(120_000) % 256 + 2**60})
+    treadle.wait([ref := treadle.put(table)])
+    assert stored_bytes() - before < table.nbytes / 2
+    assert_same(treadle.get(ref), table)
 
 
 def test_slices_on_both_sides_of_every_limit_of_size_come_back():
@@ -84,6 +99,8 @@ ODD_ONES = {
     "polars names without rows": [pl.DataFrame({"a": [1]}), pl.DataFrame({"b": [1]})[:0]],
     "polars nulls": [pl.DataFrame({"a": [value]}) for value in (1, None)],
     "polars lists of nulls": [pl.DataFrame({"a": [value]}) for value in ([1], [])],
+    "polars decimals": [pl.Series([1]).cast(pl.Decimal(digits, 2)).to_frame() for digits in (5, 6)],
+    "polars structs": [pl.DataFrame({"a": [{"b": value}]}) for value in (1, None)],
     "polars zones": [pl.Series([1], dtype=pl.Datetime("us", zone)).to_frame() for zone in ("UTC", "Asia/Tokyo")],
     "polars categories": [pl.Series([word], dtype=pl.Categorical).to_frame() for word in "xy"],
     "pandas labels": [FRAME, FRAME.rename(columns={"a": "z"})],

@@ -237,6 +237,8 @@ def _own_categories(dtype: Any) -> Any:
     """Categories can be named, and those in a NumPy array can be written to. Arrow's strings need no copy."""
     categories = dtype.categories.copy(deep=True)
     categories._cache = {}
+    if type(categories) is pd.Index and type(categories._data) is pd.arrays.ArrowStringArray:
+        categories._id = dtype.categories._id
     return pd.CategoricalDtype._from_fastpath(categories, dtype.ordered)
 
 

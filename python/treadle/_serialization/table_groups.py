@@ -25,17 +25,20 @@ def join_pyarrow(tables: list[Any]) -> Joined | None:
             whole = pa.concat_tables(parts)
             if {column.num_chunks for column in whole.columns} == {len(parts)}:
                 return whole.combine_chunks(), lengths
-    except pa.ArrowException:
-        pass  # pyarrow cannot measure or join every type.
+    except (pa.ArrowException, NotImplementedError):
+        pass  # pyarrow cannot measure or join every type, nor a table on a GPU.
     return None
 
 
 def join_polars(frames: list[Any]) -> Joined | None:
-    pl, names, dtypes = sys.modules["polars"], frames[0].columns, frames[0].dtypes
-    # `concat` checks the names of the frames that have rows. It would give a column of `Null` its neighbours' type.
+    pl, names = sys.modules["polars"], frames[0].columns
+    # `concat` checks the names of the frames that have rows. But it takes `Null` for any type, and any decimal for any.
+    types = [frame._df.dtype_strings() for frame in frames]
+    if "struct" in "".join(types[0]):
+        types = [frame.dtypes for frame in frames]  # This is four times slower, but only it has a struct's fields.
     lengths = [
-        rows if ((rows := frame.height) or frame.columns == names) and frame.dtypes == dtypes else None
-        for frame in frames
+        rows if ((rows := frame.height) or frame.columns == names) and own == types[0] else None
+        for frame, own in zip(frames, types, strict=True)
     ]
     try:
         if parts := _small_ones(frames, lengths, pl.DataFrame.estimated_size):

@@ -29,19 +29,7 @@ pub(super) fn is_pandas(value: &Bound<'_, PyAny>) -> bool {
 pub(super) fn split<'py>(frames: &[Bound<'py, PyAny>]) -> PyResult<Vec<Option<Bound<'py, PyTuple>>>> {
     static SPLIT: Cached<Py<PyAny>> = Cached::new();
     let split = SPLIT.import(frames[0].py(), "treadle._serialization.pandas_frames", "split_all")?;
-    without_collection(split.py(), || interpreter::call(split, (frames,), None))?.extract()
-}
-
-/// Pauses Python's collector. A frame is dozens of containers, and each few hundred new ones would start a collection.
-fn without_collection<T>(_attached: Python<'_>, work: impl FnOnce() -> T) -> T {
-    // SAFETY: this thread is attached to the interpreter.
-    let was_enabled = unsafe { pyo3::ffi::PyGC_Disable() } != 0;
-    let result = work();
-    if was_enabled {
-        // SAFETY: it still is.
-        unsafe { pyo3::ffi::PyGC_Enable() };
-    }
-    result
+    interpreter::call(split, (frames,), None)?.extract()
 }
 
 /// Builds a frame's body from its encoded items.
@@ -84,10 +72,12 @@ fn items_in(body: &[u8]) -> Option<Vec<(Tag, Range<usize>)>> {
 }
 
 /// Assembles the first of these frames, and some of the next if they have its schema.
+///
+/// `private_body` gives one of the bodies, from an offset on, in memory that its frame may keep.
 pub(super) fn decode_leading<'a, 'py>(
     py: Python<'py>,
     bodies: impl Iterator<Item = &'a [u8]>,
-    private_body: impl Fn(usize) -> PyResult<Bytes>,
+    private_body: impl Fn(usize, usize) -> PyResult<Bytes>,
     decode_items: impl Fn(&[(Tag, Bytes)]) -> PyResult<Vec<Bound<'py, PyAny>>>,
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     static ASSEMBLE: Cached<Py<PyAny>> = Cached::new();
@@ -98,12 +88,17 @@ pub(super) fn decode_leading<'a, 'py>(
         if bytes >= RUN_BYTES || *schema.get_or_insert(own_schema) != own_schema {
             break;
         }
-        let body = private_body(position)?;
+        // A schema with many categories may be most of the piece, and the frame need not keep it.
+        let start = items.first().map_or(0, |(_, span)| span.start);
+        let body = private_body(position, start)?;
         bytes += body.len();
         by_position.resize_with(items.len(), Vec::new);
-        by_position.iter_mut().zip(items).for_each(|(alike, (tag, span))| alike.push((tag, body.slice(span))));
+        by_position
+            .iter_mut()
+            .zip(items)
+            .for_each(|(alike, (tag, span))| alike.push((tag, body.slice(span.start - start..span.end - start))));
     }
     let items = by_position.iter().map(|alike| decode_items(alike)).collect::<PyResult<Vec<_>>>()?;
     let assemble = ASSEMBLE.import(py, "treadle._serialization.pandas_frames", "assemble_all")?;
-    without_collection(py, || interpreter::call(assemble, (schema, items), None))?.extract()
+    interpreter::call(assemble, (schema, items), None)?.extract()
 }

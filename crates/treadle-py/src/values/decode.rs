@@ -46,7 +46,7 @@ impl VerifiedPiece {
     }
 
     /// Wraps a value that lies inside a piece which has already been verified, and made private.
-    pub(super) fn inside_another(py: Python<'_>, tag: Tag, body: Bytes) -> Self {
+    fn inside_another(py: Python<'_>, tag: Tag, body: Bytes) -> Self {
         let copy = (tag == Tag::Bytes).then(|| PyBytes::new(py, &body).unbind());
         Self { tag, copy, body, is_private: true, buffers: None }
     }
@@ -181,7 +181,7 @@ fn leading_frames<'py>(
     session: &Session,
     pieces: &[VerifiedPiece],
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
-    let private_body = |position: usize| pieces[position].private_body(py, 0);
+    let private_body = |position: usize, start| pieces[position].private_body(py, start);
     dataframe::decode_leading(py, leading_bodies(pieces, Tag::Frame), private_body, |items| {
         decode_items(py, session, items)
     })

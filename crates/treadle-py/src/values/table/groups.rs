@@ -152,8 +152,11 @@ pub fn decode_leading<'a, 'py>(
         }
     }
     let schema = Schema::parse(stored_schema.ok_or_else(cut_short)?)?;
-    // The `values` of a sliced list are those of all the rows, so a program that reads them would see its neighbours'.
-    if run.batches.len() < LEAST_SLICES || schema.root.has_list() || schema.class == Class::PandasFrame {
+    // In pyarrow, a sliced list's `values` are those of all the rows, so a program would see its neighbours'.
+    if run.batches.len() < LEAST_SLICES
+        || (schema.root.has_list() && !schema.class.is_polars())
+        || schema.class == Class::PandasFrame
+    {
         return bodies.take(run.batches.len().max(1)).map(|body| decode_packed(py, body)).collect();
     }
     let lengths = Vec::from_iter(run.batches.iter().map(|batch| batch.rows()));
