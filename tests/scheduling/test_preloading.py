@@ -17,6 +17,7 @@ import pytest
 import threadpoolctl
 
 import treadle
+from support import eventually
 from support.tasks import on
 
 pytestmark = pytest.mark.treadle_only("Ray starts each worker afresh")
@@ -188,3 +189,17 @@ def test_small_objects_of_cpp_come_from_an_allocator_that_no_subprocess_inherits
         return len(pa.array([1])), size, kept, "libtreadle_alloc" in child
 
     assert in_new_worker(task) == (1, 8, b"weft", False)
+
+
+@pytest.mark.usefixtures("job")
+def test_an_idle_worker_gives_back_the_pages_of_its_small_objects():
+    @treadle.remote
+    class Slicer:
+        def slice(self):
+            table, process = pa.table({str(name): [1] for name in range(100)}), psutil.Process()
+            before, _slices = process.memory_info().rss, [table[:1] for _ in range(2000)]
+            return process.pid, before, process.memory_info().rss
+
+    slicer = Slicer.remote()
+    pid, before, peak = treadle.get(slicer.slice.remote())
+    eventually(lambda: psutil.Process(pid).memory_info().rss < (before + peak) / 2)

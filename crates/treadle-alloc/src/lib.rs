@@ -115,3 +115,15 @@ pub unsafe extern "C" fn malloc_trim(spare_bytes: usize) -> c_int {
         hidden::<unsafe extern "C" fn(usize) -> c_int>(libc::RTLD_NEXT, c"malloc_trim")(spare_bytes)
     }
 }
+
+/// An upper bound on the bytes that mimalloc has ever obtained. It gives none back while it is idle, so a worker that sees
+/// this grow calls `malloc_trim` when it has no more tasks.
+#[unsafe(no_mangle)]
+pub extern "C" fn treadle_alloc_growth() -> usize {
+    // SAFETY: the struct may be zero, and both calls only read.
+    unsafe {
+        let mut usage: libc::rusage = mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &raw mut usage);
+        usage.ru_minflt as usize * libc::sysconf(libc::_SC_PAGESIZE) as usize
+    }
+}

@@ -3,6 +3,9 @@
 //! By default glibc returns the top of its heap as soon as a little of it is free. Every task that makes or takes tens of MiB
 //! would then obtain all those pages again, which costs several times more than filling them (`journal/deposits.md`).
 
+use std::mem;
+use std::sync::LazyLock;
+
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::PROCESS_KEEPS_FREED_PAGES_FOR;
 use treadle_net::memory_limits;
@@ -60,7 +63,13 @@ pub fn release_free_pages_beyond(bytes: usize) {
     };
 }
 
+/// A number that grows with the heap.
 fn end() -> usize {
+    static PRELOADED: LazyLock<Option<extern "C" fn() -> usize>> = LazyLock::new(|| {
+        // SAFETY: the symbol is missing, or is the function of `treadle-alloc`, which has this type.
+        unsafe { mem::transmute_copy(&libc::dlsym(libc::RTLD_DEFAULT, c"treadle_alloc_growth".as_ptr())) }
+    });
     // SAFETY: with zero, this only reads a variable.
-    unsafe { libc::sbrk(0) }.addr()
+    let end = unsafe { libc::sbrk(0) }.addr();
+    end + PRELOADED.map_or(0, |growth| growth())
 }
