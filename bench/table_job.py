@@ -17,11 +17,11 @@ from main_job import cluster
 
 # Each setting's program, its options and its limit.
 SETTINGS = {
-    "arrow": ("tables.py", [], 3.5),
+    "arrow": ("tables.py", [], 2.6),
     "by_hand": ("tables_by_hand.py", [], None),
     "take": ("tables.py", ["--cut", "take"], 2),
-    "polars": ("tables.py", ["--frames", "polars"], 4),
-    "pandas": ("tables.py", ["--frames", "pandas"], 2.5),
+    "polars": ("tables.py", ["--frames", "polars"], 2.7),
+    "pandas": ("tables.py", ["--frames", "pandas", "--size", "1000"], 1.5),
 }
 
 

@@ -81,7 +81,8 @@ These were timed on a busy machine, with the variants taking turns on one core s
 
 ## Wrong guesses
 
-The schema of a pandas frame is no longer cached, and what lies under its masks is now stored.
+Small tables are now [packed](packed-tables.md), and handled [in groups](tables-in-groups.md). Frames of pandas no longer share
+mutable labels, and what lies under their masks is now stored.
 [bugs/pandas-frames-came-back-changed.md](bugs/pandas-frames-came-back-changed.md) says why, and what that cost.
 
 Property tests, and runs against older releases of the libraries, found these mistakes.

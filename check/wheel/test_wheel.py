@@ -45,7 +45,7 @@ def run(program: str, folder: Path, variables: dict[str, str]) -> subprocess.Com
 def test_the_wheel_is_stripped(wheel: Path) -> None:
     with zipfile.ZipFile(wheel) as archive:
         assert sum(entry.file_size for entry in archive.infolist()) < MOST_INSTALLED_BYTES
-        for name in ("treadle/bin/treadle", "treadle/_native.abi3.so"):
+        for name in ("treadle/bin/treadle", "treadle/bin/libtreadle_alloc.so", "treadle/_native.abi3.so"):
             assert b".symtab\0" not in archive.read(name)[-4096:], f"{name} still has a table of symbols"
 
 
