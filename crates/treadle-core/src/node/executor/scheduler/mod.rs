@@ -58,6 +58,9 @@ const DISPATCH_BATCH_TASKS: usize = 128;
 /// While jobs take turns no task is sent ahead, so a worker waits for the node after each batch. Longer batches keep that
 /// from costing a job of short tasks much of its share.
 const DISPATCH_BATCH_TIME_IN_TURNS: Duration = Duration::from_millis(4);
+/// On a saturated core a very short function's estimate is mostly the time that it waited for the kernel. Each hand-over
+/// between the node and the worker waits as long, so its tasks go this many at a time whatever the estimate is.
+const LEAST_VERY_SHORT_TASKS: usize = 4;
 
 #[derive(Debug)]
 pub(super) struct Scheduler {
@@ -460,6 +463,7 @@ impl Scheduler {
             let time = if takes_turns { DISPATCH_BATCH_TIME_IN_TURNS } else { DISPATCH_BATCH_TIME };
             let queue = job.queue(task.resources()).expect("the task is queued");
             let by_time = time.div_duration_f32(task.batch.estimate.unwrap_or(time)) as usize;
+            let by_time = if task.batch.short { by_time.max(LEAST_VERY_SHORT_TASKS) } else { by_time };
             // The batch leaves some of the queue for the other slots that are free.
             let fair_share = queue.len().div_ceil(self.slots.cpu_room(task.resources()).clamp(1, 4) as usize);
             let more = by_time.min(fair_share).min(DISPATCH_BATCH_TASKS).saturating_sub(1);
