@@ -18,7 +18,9 @@ treadle.get([treadle.remote({needs})(lambda: time.sleep(600)).remote() for _ in 
 
 def listed():
     jobs = [job for job in ask("jobs")["jobs"] if job["driver"]]
-    return sorted((it["driver"]["user"], it["driver"]["priority"], it["fair_share"], it["waiting_for"]) for it in jobs)
+    return sorted(
+        (it["driver"]["user"], it["driver"]["priority"], it["fair_share"] or 0, it["waiting_for"]) for it in jobs
+    )
 
 
 def test_each_job_is_listed_with_its_due_and_what_it_waits_for(cluster, monkeypatch):

@@ -55,6 +55,8 @@ pub(super) struct ExtraSlotRequest<'t> {
     pub has_idle_worker: bool,
     /// The task's job is using some of the node's CPUs.
     pub job_is_running: bool,
+    /// The job's user has had less of the node than another, and would fall further behind with each delay.
+    pub user_is_behind: bool,
 }
 
 #[derive(Debug)]
@@ -91,6 +93,9 @@ impl ExtraSlots {
                 // The task would be over before the delay is, so nothing is gained by making it wait.
                 ExpectedRunTime::VeryShort if request.has_idle_worker => request.arrived_at,
                 ExpectedRunTime::Estimated(estimate) if request.length.may_be_long() => after_last_grant(estimate),
+                ExpectedRunTime::Estimated(_) if request.has_idle_worker && request.user_is_behind => {
+                    request.arrived_at
+                }
                 ExpectedRunTime::Estimated(estimate) => after_last_grant(estimate).min(request.arrived_at + LONG_TASK),
                 ExpectedRunTime::VeryShort | ExpectedRunTime::Unknown | ExpectedRunTime::Unlimited => after_delay,
             }
@@ -175,7 +180,15 @@ mod tests {
     }
 
     fn request(job: JobId, template: &Arc<Template>, length: ExpectedRunTime) -> ExtraSlotRequest<'_> {
-        ExtraSlotRequest { job, template, length, arrived_at: START, has_idle_worker: true, job_is_running: false }
+        ExtraSlotRequest {
+            job,
+            template,
+            length,
+            arrived_at: START,
+            has_idle_worker: true,
+            job_is_running: false,
+            user_is_behind: false,
+        }
     }
 
     /// Returns when a job that holds no slot could have one.

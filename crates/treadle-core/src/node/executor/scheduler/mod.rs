@@ -398,6 +398,7 @@ impl Scheduler {
             arrived_at: task.arrived_at,
             has_idle_worker: workers.has_idle(ctx, task.job, &task.batch.template),
             job_is_running: job.cpu_used() > 0,
+            user_is_behind: self.shares.is_user_behind(position),
         };
         let available_from = self.extra_slots.available_from(&request, self.slots.overcommitted_cpus())?;
         Some(available_from.max(self.shares.extra_slot_from(position, request.length)?))

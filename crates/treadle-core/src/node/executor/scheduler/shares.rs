@@ -6,7 +6,7 @@
 //! 2. Among equals, whoever has had the least CPU time for its weight goes first. This shares out the CPUs that cannot be
 //!    divided, whatever the lengths of the tasks.
 //!
-//! CPU time counts only while somebody else is waiting. One who has used less than its share is owed at most `MOST_CREDIT`,
+//! CPU time counts only while there is competition for it. One who has used less than its share is owed at most `MOST_CREDIT`,
 //! which lets a burst of short tasks through at once, and is too little to starve anybody.
 
 use std::time::Duration;
@@ -61,6 +61,8 @@ struct Account<T> {
     of: T,
     weight: u64,
     usage: Usage,
+    /// It is waiting or backlogged. Tasks that may not be retried are never queued on a node, so their job seldom waits.
+    is_competing: bool,
     /// The CPUs that count under the first rule, and by how many whole CPUs they exceed the share.
     counted_cpu: u64,
     excess: i64,
@@ -105,16 +107,32 @@ impl<T> Account<T> {
 impl<T> Accounts<T> {
     fn add(&mut self, of: T, weight: u64) {
         let usage = Usage::default();
-        self.0.push(Account { of, weight, usage, counted_cpu: 0, excess: 0, lead: -MOST_CREDIT, last_granted: 0 });
+        self.0.push(Account {
+            of,
+            weight,
+            usage,
+            is_competing: false,
+            counted_cpu: 0,
+            excess: 0,
+            lead: -MOST_CREDIT,
+            last_granted: 0,
+        });
     }
 
     fn waiting(&self) -> impl Iterator<Item = &Account<T>> + Clone {
         self.0.iter().take_while(|account| account.usage.is_waiting)
     }
 
+    fn competing(&self) -> impl Iterator<Item = &Account<T>> {
+        self.0.iter().filter(|account| account.is_competing)
+    }
+
     fn charge(&mut self, seconds: f64) {
-        let (waiting, heaviest) = (self.waiting().count(), self.0.iter().map(|it| it.weight).max().unwrap_or(1));
-        for it in self.0.iter_mut().filter(|it| it.usage.cpu > 0 && waiting > usize::from(it.usage.is_waiting)) {
+        if self.waiting().next().is_none() {
+            return;
+        }
+        let (competing, heaviest) = (self.competing().count(), self.0.iter().map(|it| it.weight).max().unwrap_or(1));
+        for it in self.0.iter_mut().filter(|it| it.usage.cpu > 0 && competing > usize::from(it.is_competing)) {
             it.lead = MOST_LEAD.min(it.lead + seconds * cpus(it.usage.cpu) * heaviest as f64 / it.weight as f64);
         }
     }
@@ -175,12 +193,14 @@ impl Shares {
         self.users.charge(seconds_on_a_core);
         for user in &mut self.users.0 {
             user.of.jobs.charge(seconds_on_a_core);
-            (user.usage, user.counted_cpu) = (Usage::default(), 0);
+            (user.usage, user.counted_cpu, user.is_competing) = (Usage::default(), 0, false);
             for job in &mut user.of.jobs.0 {
                 let rate = if job.usage.cpu > 0 || job.usage.is_waiting { cpus(job.usage.cpu) } else { -1.0 };
                 job.of.busy = (job.of.busy + rate * seconds).clamp(0.0, 2.0 * BACKLOGGED_FROM);
                 job.usage = usage_of(job.of.id);
                 job.counted_cpu = job.usage.cpu;
+                job.is_competing = job.usage.is_waiting || job.of.busy >= BACKLOGGED_FROM;
+                user.is_competing |= job.is_competing;
                 user.usage.is_waiting |= job.usage.is_waiting;
                 if job.usage.cpu > 0 {
                     let extra = in_extra_slots.clone().filter(|&(id, _)| id == job.of.id).map(|(_, cpu)| cpu).sum();
@@ -228,6 +248,11 @@ impl Shares {
         self.within_share_from(user, job, length).into_iter().chain((!length.may_be_long()).then_some(ration_at)).min()
     }
 
+    /// Whether the job's user has had less of the node than another user who competes for it.
+    pub fn is_user_behind(&self, (user, _): Position) -> bool {
+        self.users.competing().any(|other| other.lead > self.users.0[user].lead)
+    }
+
     pub fn note_extra_slot(&mut self, id: JobId, length: ExpectedRunTime, estimate: Duration) {
         let (user, job) = self.find(id);
         if !length.may_be_long() && self.within_share_from(user, job, length).is_none_or(|from| from > self.observed_at)
@@ -238,20 +263,20 @@ impl Shares {
         }
     }
 
-    /// A backlogged job is beyond its share while it is ahead of another user who is waiting, or of a job of its own user that
+    /// A backlogged job is beyond its share while it is ahead of another user who competes with it, or of a job of its own user that
     /// has a higher priority. Any user may have one very short task running, however far ahead that user is.
     fn within_share_from(&self, user: usize, job: usize, length: ExpectedRunTime) -> Option<Time> {
         let user = &self.users.0[user];
         let job = &user.of.jobs.0[job];
         let mut ahead_by = 0.0_f64;
         if job.of.busy >= BACKLOGGED_FROM && (user.usage.cpu > 0 || length != ExpectedRunTime::VeryShort) {
-            for other in self.users.waiting().filter(|other| other.of.id != user.of.id) {
+            for other in self.users.competing().filter(|other| other.of.id != user.of.id) {
                 if user.usage.cpu >= other.usage.cpu.max(1) {
                     return None;
                 }
                 ahead_by = ahead_by.max(user.lead - other.lead);
             }
-            let superiors = user.of.jobs.waiting().filter(|other| other.weight > job.weight);
+            let superiors = user.of.jobs.competing().filter(|other| other.weight > job.weight);
             ahead_by = superiors.fold(ahead_by, |most, other| most.max(job.lead - other.lead));
         }
         let caught_up_at = self.observed_at + Duration::from_secs_f64(ahead_by).max(LEAST_RATIONED_RUN);

@@ -52,15 +52,20 @@ impl Machine {
     fn run(&mut self, millis: u32) -> f64 {
         let (cores, mut got) = (self.fixture.ctx.cpus() as f64, 0.0);
         for _ in 0..millis / STEP.subsec_millis() {
+            // A slot that has come free is given away before its job's next task arrives.
+            self.fixture.poll();
             self.top_up();
             self.fixture.poll();
             let Fixture { ctx, cluster, executor, executed, .. } = &mut self.fixture;
             let length = |serial: u64| self.loads[self.jobs[serial as usize]].millis as f64;
             self.running.extend(executed.drain(..).map(|(worker, serial)| (worker, serial, length(serial))));
             wait(ctx, STEP);
-            let in_use: u64 = self.running.iter().map(|it| self.loads[self.jobs[it.1 as usize]].cpus).sum();
+            // A worker runs the tasks of a batch one after another.
+            let mut workers = Set::default();
+            let active: Vec<_> = self.running.iter_mut().filter(|(worker, ..)| workers.insert(*worker)).collect();
+            let in_use: u64 = active.iter().map(|it| self.loads[self.jobs[it.1 as usize]].cpus).sum();
             let progress = f64::from(STEP.subsec_millis()) * (cores / in_use as f64).min(1.0);
-            for (_, serial, left) in &mut self.running {
+            for (_, serial, left) in active {
                 *left -= progress;
                 got += if self.jobs[*serial as usize] == 0 { progress * self.loads[0].cpus as f64 } else { 0.0 };
             }
@@ -97,6 +102,17 @@ fn one_users_job_gets_half_beside_another_users_ten_whatever_the_lengths() {
             let share = machine.run(20_000);
             assert!((0.4..=0.6).contains(&share), "{share} of {cpus} CPUs, with tasks of {ours} and {theirs} ms");
         }
+    }
+}
+
+#[test]
+fn a_job_that_sends_one_task_at_a_time_gets_its_share_too() {
+    for (ours, theirs) in [(6, 400), (20, 20), (20, 400), (400, 20), (400, 400), (150, 900)] {
+        let loads = iter::once(busy(0, ours)).chain(vec![busy(1, theirs); 10]).map(|it| Load { backlog: 1, ..it });
+        let mut machine = Machine::new(1, loads.collect());
+        machine.run(10_000);
+        let share = machine.run(20_000);
+        assert!((0.4..=0.6).contains(&share), "{share}, with tasks of {ours} and {theirs} ms");
     }
 }
 
