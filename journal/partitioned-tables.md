@@ -65,6 +65,9 @@ We expected arrow-rs's `take` to be enough. It was little faster than pyarrow's:
 The first pass helps only while a column fits in the cache, and scattering has no such limit. All of `by_key` took 15.6 ms with `take`, 11.6 to 13.1
 with the fixed copies, and 7.2 with scattering, beside 17 to 19 for the floor's own sort. Polars' frames are gathered by Polars.
 
+`take` and `concat` at first stayed for the other types. They are compiled for every type, and made the extension 14.5 MB where it is 11.0
+without them. So pyarrow now joins chunks and takes those columns, and arrow-rs supplies only the arrays and their import.
+
 ## pandas
 
 A frame's pieces are stored as Arrow tables of its raw arrays, with the labels and dtypes in the schema, so that cutting and merging are written once.

@@ -509,7 +509,7 @@ class RowOrder:
         """Returns the numbers of the rows in that order, each as a `uint32`."""
 
     def apply(self, table: object) -> object:
-        """Sorts a table that has rows. The table and the result each have an `__arrow_c_stream__`."""
+        """Sorts a table whose chunks have been combined. It and the result each have an `__arrow_c_stream__`."""
 
 @disjoint_base
 class Partitioned:

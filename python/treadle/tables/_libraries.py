@@ -15,6 +15,8 @@ from treadle import _native
 from treadle._serialization.tables import polars_survives_arrow
 from treadle.exceptions import UnsupportedError
 
+_STRINGS = frozenset({"string", "large_string", "string_view", "binary", "large_binary", "binary_view"})
+
 
 class Library(ABC):
     def rows(self, table: Any) -> int:
@@ -52,11 +54,11 @@ class _PyArrow(Library):
 
         if not table.num_columns:
             return table
-        flat = [at for at, kind in enumerate(table.schema.types) if _is_flat(kind)]
+        flat = [at for at, kind in enumerate(table.schema.types) if _is_scattered(kind)]
         ready: dict[int, Any] = {}
         if flat:
-            # `pa.table` would import pandas into every worker.
-            stream = pa.RecordBatchReader.from_stream(order.apply(_bare_table(table.select(flat).columns)))
+            whole = _bare_table(table.select(flat).columns).combine_chunks()
+            stream = pa.RecordBatchReader.from_stream(order.apply(whole))  # `pa.table` would import pandas.
             ready = dict(zip(flat, stream.read_next_batch().columns, strict=True))
         columns = [ready[at] if at in ready else _take(column, _rows(order)) for at, column in enumerate(table.columns)]
         return pa.Table.from_arrays(columns, schema=table.schema)
@@ -73,7 +75,7 @@ def _take(column: Any, rows: NDArray[np.uint32]) -> Any:
     import pyarrow as pa
 
     try:
-        return column.take(rows)
+        return column.take(pa.Array.from_buffers(pa.uint32(), len(rows), [None, pa.py_buffer(rows)]))
     except pa.ArrowNotImplementedError:  # It has no kernel for string views inside another type, for example.
         whole = column.combine_chunks()
         return pa.concat_arrays([whole.slice(row, 1) for row in rows.tolist()])
@@ -94,6 +96,14 @@ def _bare_table(columns: list[Any]) -> Any:
     import pyarrow as pa
 
     return pa.Table.from_arrays(columns, [""] * len(columns))
+
+
+def _is_scattered(kind: Any) -> bool:
+    """Whether the extension sorts columns of this type."""
+    import pyarrow as pa
+
+    kinds = pa.types.is_integer, pa.types.is_floating, pa.types.is_decimal, pa.types.is_temporal
+    return any(is_one(kind) for is_one in kinds) or str(kind) in _STRINGS
 
 
 def _is_flat(kind: Any) -> bool:

@@ -6,9 +6,8 @@ mod hash;
 mod order;
 
 use arrow_array::ffi_stream::{FFI_ArrowArrayStream, RecordBatchStreamReader};
-use arrow_array::{Array, RecordBatch, RecordBatchIterator, RecordBatchReader};
+use arrow_array::{RecordBatch, RecordBatchIterator, RecordBatchReader};
 use arrow_schema::{ArrowError, SchemaRef};
-use arrow_select::concat::concat;
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -63,18 +62,21 @@ impl RowOrder {
     }
 
     fn rows<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyByteArray>> {
-        to_python(py, self.0.rows.values())
+        to_python(py, &self.0.rows)
     }
 
     fn apply(&self, table: &Bound<'_, PyAny>) -> PyResult<SortedRows> {
         let (schema, batches) = import(table)?;
-        // A column is joined just before it is sorted, so that it is still in the CPU's cache.
-        let sort_column = |column: usize| {
-            let chunks: Vec<&dyn Array> = batches.iter().map(|batch| batch.column(column).as_ref()).collect();
-            self.0.apply(&concat(&chunks)?)
+        let [batch] = &batches[..] else {
+            return Err(PyValueError::new_err(
+                "A column has 2 GiB of strings or more. Cast it to large_string or large_binary, or use more maps.",
+            ));
         };
-        let columns = table.py().detach(|| (0..schema.fields().len()).map(sort_column).collect::<Result<_, _>>());
-        columns.and_then(|columns| RecordBatch::try_new(schema, columns)).map(SortedRows).map_err(invalid)
+        let columns: Option<_> =
+            table.py().detach(|| batch.columns().iter().map(|column| self.0.apply(column)).collect());
+        let columns =
+            columns.ok_or_else(|| PyValueError::new_err("Only numbers, times and strings are sorted here."))?;
+        RecordBatch::try_new(schema, columns).map(SortedRows).map_err(invalid)
     }
 }
 
@@ -113,11 +115,5 @@ fn to_python<'py>(py: Python<'py>, numbers: &[u32]) -> PyResult<Bound<'py, PyByt
 }
 
 fn invalid(error: ArrowError) -> PyErr {
-    PyValueError::new_err(match error {
-        ArrowError::OffsetOverflowError(_) => {
-            "A column has 2 GiB of strings or more. Cast it to large_string or large_binary, or use more maps."
-                .to_owned()
-        }
-        _ => format!("This table cannot be partitioned: {error}."),
-    })
+    PyValueError::new_err(format!("This table cannot be partitioned: {error}."))
 }

@@ -1,19 +1,19 @@
 //! Puts the rows of a column in order of partition, by a stable counting sort.
 //!
-//! Numbers and strings are scattered: they are read in turn, and each partition is written in turn, so few cache lines are
-//! in use at once. That is two to three times as fast as arrow-rs's `take`, which serves the other types
-//! (journal/partitioned-tables.md).
+//! Rows are scattered: they are read in turn, and each partition is written in turn, so few cache lines are
+//! in use at once. That is two to three times as fast as arrow-rs's `take` (journal/partitioned-tables.md).
 
 use std::iter::zip;
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
-use arrow_array::types::ByteArrayType;
+use arrow_array::types::{ByteArrayType, ByteViewType};
 use arrow_array::{
-    Array, ArrayRef, ArrowPrimitiveType, GenericByteArray, PrimitiveArray, UInt32Array, downcast_primitive_array,
+    Array, ArrayRef, ArrowPrimitiveType, GenericByteArray, GenericByteViewArray, PrimitiveArray,
+    downcast_primitive_array,
 };
 use arrow_buffer::{ArrowNativeType, BooleanBuffer, NullBuffer, OffsetBuffer};
-use arrow_schema::{ArrowError, DataType};
+use arrow_schema::DataType;
 
 #[derive(Debug)]
 pub struct Order {
@@ -21,7 +21,7 @@ pub struct Order {
     /// Where each row goes.
     places: Vec<u32>,
     /// Which row goes to each place.
-    pub rows: UInt32Array,
+    pub rows: Vec<u32>,
     pub bounds: Vec<u32>,
 }
 
@@ -38,29 +38,45 @@ impl Order {
             place
         };
         let places = partitions.iter().enumerate().map(place).collect();
-        Self { partitions, places, rows: rows.into(), bounds }
+        Self { partitions, places, rows, bounds }
     }
 
-    pub fn apply(&self, column: &dyn Array) -> Result<ArrayRef, ArrowError> {
+    /// Returns `None` unless the column has numbers, times or strings.
+    pub fn apply(&self, column: &dyn Array) -> Option<ArrayRef> {
         assert_eq!(column.len(), self.places.len(), "each row has a partition");
-        Ok(downcast_primitive_array!(
+        Some(downcast_primitive_array!(
             column => self.numbers(column),
             DataType::Utf8 => self.strings(column.as_string::<i32>()),
             DataType::LargeUtf8 => self.strings(column.as_string::<i64>()),
             DataType::Binary => self.strings(column.as_binary::<i32>()),
             DataType::LargeBinary => self.strings(column.as_binary::<i64>()),
-            _ => arrow_select::take::take(column, &self.rows, None)?
+            DataType::Utf8View => self.views(column.as_string_view()),
+            DataType::BinaryView => self.views(column.as_binary_view()),
+            _ => return None
         ))
     }
 
     fn nulls(&self, column: &dyn Array) -> Option<NullBuffer> {
-        let (nulls, rows) = (column.nulls()?, self.rows.values());
+        let (nulls, rows) = (column.nulls()?, &self.rows);
         Some(BooleanBuffer::collect_bool(rows.len(), |place| nulls.is_valid(rows[place] as usize)).into())
     }
 
+    fn scatter<T: ArrowNativeType>(&self, values: &[T]) -> Vec<T> {
+        let mut sorted = vec![T::default(); values.len()];
+        zip(values, &self.places).for_each(|(&value, &place)| sorted[place as usize] = value);
+        sorted
+    }
+
+    fn views<T: ByteViewType>(&self, column: &GenericByteViewArray<T>) -> ArrayRef {
+        let (views, buffers, _) = column.clone().into_parts();
+        // SAFETY: each view is one of the column's, with its own validity, and points into the same buffers.
+        Arc::new(unsafe {
+            GenericByteViewArray::<T>::new_unchecked(self.scatter(&views).into(), buffers, self.nulls(column))
+        })
+    }
+
     fn numbers<T: ArrowPrimitiveType>(&self, column: &PrimitiveArray<T>) -> ArrayRef {
-        let mut values = vec![T::Native::default(); column.len()];
-        zip(column.values(), &self.places).for_each(|(&value, &place)| values[place as usize] = value);
+        let values = self.scatter(column.values());
         Arc::new(PrimitiveArray::<T>::new(values.into(), self.nulls(column)).with_data_type(column.data_type().clone()))
     }
 
