@@ -60,6 +60,9 @@ interface calls for. Treadle's code is a tenth of the worker's time.
 
 - That `polars.concat` checks types. It takes `Null` for any type, and a decimal of any precision and scale for any other. So each
   frame's types are compared first: by `dtype_strings` (0.35 µs), and by `dtypes` (1.3 µs) only if there is a struct.
+- That `polars.concat` costs 1.3 µs for each piece, as it does on one core. It and `rechunk` hand their work to Polars' threads. On four
+  busy cores that made 3.5 context switches for each group, and a mean of 14.5 µs on the clock for each piece. Stacking the frames and
+  rechunking each column makes none, and takes 1.7 µs. The tables above were measured before this and the last change.
 - That the frames of a run could use their immutable labels as the identity of their indexes. `concat` hashes it. Every test
   of equality passed, and only the benchmark failed.
 

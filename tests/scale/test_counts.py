@@ -20,7 +20,7 @@ LIMITS = {
     "spilled": {"system_calls": 0.6, "bytes_copied": 12_800, "python_calls": 0.7},
     "large_outputs": {"system_calls": 2.6, "bytes_copied": 92_000, "python_calls": 3.3},
     "arrow": {"system_calls": 0.7, "bytes_copied": 4_000, "python_calls": 1.0},
-    "polars": {"system_calls": 0.7, "bytes_copied": 4_000, "python_calls": 12},
+    "polars": {"system_calls": 0.7, "bytes_copied": 4_000, "python_calls": 16},
     "pandas": {"system_calls": 1.0, "bytes_copied": 7_200, "python_calls": 65},
 }
 

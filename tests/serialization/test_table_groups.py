@@ -96,6 +96,7 @@ ODD_ONES = {
     "arrow names without rows": [pa.table({"a": [1]}), pa.table({"b": [1]})[:0]],
     "arrow dictionaries": [dictionary_of("x", "y"), dictionary_of("y", "x")],
     "polars names": [pl.DataFrame({name: [1]}) for name in "ab"],
+    "polars order": [pl.DataFrame({"a": [1], "b": [2]}).select(*names) for names in ("ab", "ba")],
     "polars names without rows": [pl.DataFrame({"a": [1]}), pl.DataFrame({"b": [1]})[:0]],
     "polars nulls": [pl.DataFrame({"a": [value]}) for value in (1, None)],
     "polars lists of nulls": [pl.DataFrame({"a": [value]}) for value in ([1], [])],

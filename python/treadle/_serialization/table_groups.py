@@ -32,7 +32,7 @@ def join_pyarrow(tables: list[Any]) -> Joined | None:
 
 def join_polars(frames: list[Any]) -> Joined | None:
     pl, names = sys.modules["polars"], frames[0].columns
-    # `concat` checks the names of the frames that have rows. But it takes `Null` for any type, and any decimal for any.
+    # Stacking checks the names of the frames that have rows. But it takes `Null` for any type, and any decimal for any.
     types = [frame._df.dtype_strings() for frame in frames]
     if "struct" in "".join(types[0]):
         types = [frame.dtypes for frame in frames]  # This is four times slower, but only it has a struct's fields.
@@ -42,9 +42,12 @@ def join_polars(frames: list[Any]) -> Joined | None:
     ]
     try:
         if parts := _small_ones(frames, lengths, pl.DataFrame.estimated_size):
-            whole = pl.concat(parts, rechunk=False)
+            # `concat` and a frame's `rechunk` would each wait for one of Polars' threads to get a core.
+            whole = parts[0].clone()
+            for part in parts[1:]:
+                whole._df.vstack_mut(part._df)
             if set(whole.n_chunks("all")) == {len(parts)}:
-                return whole.rechunk(), lengths
+                return pl.DataFrame({column.name: column.rechunk() for column in whole}), lengths
     except (pl.exceptions.PolarsError, pl.exceptions.PanicException):
         pass
     return None
