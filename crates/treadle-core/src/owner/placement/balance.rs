@@ -24,6 +24,7 @@ pub(super) struct Sink {
 /// size of each piece of a result. Less than `least_move` of a result is not worth a stripe of its own.
 pub(super) fn balance(old: &Striping, sizes: &[f64], sinks: &[Sink], least_move: f64) -> Striping {
     let mut deal = Deal::new(old, sizes, sinks);
+    let least_move = least_move.max(sizes.iter().sum::<f64>() / sinks.len() as f64 * (TOLERANCE - 1.0));
     deal.take_back_excess(least_move);
     deal.place_hot_indices();
     deal.place_the_rest(if old.is_empty() { 0.0 } else { least_move });
@@ -173,7 +174,7 @@ mod tests {
         let with_slow = after(&sinks([0.5].into_iter().chain([1.0; 9])));
         assert_eq!((moved(&old, &with_slow), loads(&with_slow, &sizes)[&0]), (95, 105.0));
         let without_first = after(&sinks([1.0; 10])[1..]);
-        assert!(moved(&old, &without_first) == 200 && loads(&without_first, &sizes).values().all(|&it| it < 224.0));
+        assert!(moved(&old, &without_first) == 200 && loads(&without_first, &sizes).values().all(|&it| it < 250.0));
         let doubled = after(&sinks([1.0; 20]));
         assert!(moved(&old, &doubled) == 1000 && loads(&doubled, &sizes).values().all(|&it| it == 100.0));
     }

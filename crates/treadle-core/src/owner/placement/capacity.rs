@@ -66,6 +66,9 @@ pub(super) struct NodeCapacity {
     column: Option<Column>,
     /// Why the tasks that were last queued for the node are better off there, if the node has no column.
     affinity: Option<Affinity>,
+    /// How long the node would take to send the inputs of all its readers elsewhere. It keeps them for at least as long after
+    /// its last progress, so waiting never costs more than giving them away would have.
+    time_to_send_all: Duration,
     /// The longest round trip that the node's tasks have lately had. It is `None` until one of them has ended.
     round_trip: Option<Duration>,
     /// Until this time the node's tasks are not recalled, and only its own column may steal them.
@@ -201,20 +204,22 @@ impl NodeCapacity {
 
     /// Keeps the node's tasks from other nodes for a while, unless they are being kept already.
     pub fn keep(&mut self, now: Time, affinity: Affinity) {
-        match (self.affinity, affinity) {
-            (Some(Affinity::Inputs(longest)), Affinity::Inputs(time_to_send)) if time_to_send <= longest => {
-                self.keeps_until.get_or_insert(now + KEEP_TASKS_ON_NODE_FOR);
-            }
-            // A hot reader may take as long as sending its inputs would, and no other reader ends meanwhile.
-            (_, Affinity::Inputs(time_to_send)) => {
-                self.affinity = Some(affinity);
-                self.keeps_until = self.keeps_until.max(Some(now + KEEP_TASKS_ON_NODE_FOR.max(time_to_send)));
-            }
-            (_, Affinity::WarmWorker) => {
-                self.affinity = Some(affinity);
-                self.keeps_until = self.keeps_until.or(Some(now + self.time_to_start_worker()));
-            }
+        let Affinity::Inputs(time_to_send) = affinity else {
+            self.affinity = Some(affinity);
+            self.keeps_until = self.keeps_until.or(Some(now + self.time_to_start_worker()));
+            return;
+        };
+        if !matches!(self.affinity, Some(Affinity::Inputs(longest)) if longest > time_to_send) {
+            self.affinity = Some(affinity);
         }
+        self.time_to_send_all = self.time_to_send_all.saturating_add(time_to_send);
+        let since = if self.placed > 0 { self.progressed_at } else { now };
+        let until = self.keeps_until.unwrap_or(now + KEEP_TASKS_ON_NODE_FOR);
+        self.keeps_until = Some(until.max(since + self.patience_with_readers()));
+    }
+
+    fn patience_with_readers(&self) -> Duration {
+        self.time_to_send_all.clamp(KEEP_TASKS_ON_NODE_FOR, KEEP_TASKS_IN_COLUMN_FOR)
     }
 
     pub fn stop_keeping_for_warm_worker(&mut self) {
@@ -236,6 +241,7 @@ impl NodeCapacity {
         self.round_trip =
             Some(self.round_trip.map_or(Duration::ZERO, |longest| latest_round_trip.max(longest * 7 / 8)));
         let time_left = took.saturating_mul(self.backlog() as u32) / self.slots.max(1);
+        self.time_to_send_all -= self.time_to_send_all / (self.backlog() as u32 + 1);
         let keeps_until = self.keeps_until.take();
         self.bound_until = None;
         match (self.column, self.affinity) {
@@ -246,7 +252,7 @@ impl NodeCapacity {
             }
             // How slowly the node gets through brief readers does not matter, because a slow machine is as slow to send.
             (None, Some(Affinity::Inputs(time_to_send))) if took < time_to_send => {
-                self.keeps_until = Some(now + KEEP_TASKS_ON_NODE_FOR + time_to_send)
+                self.keeps_until = Some(now + self.patience_with_readers())
             }
             // One long reader among brief ones is no reason to give the brief ones away.
             (None, Some(Affinity::Inputs(_))) => self.keeps_until = keeps_until.filter(|&until| until > now),
