@@ -478,6 +478,11 @@ impl Owner {
         step
     }
 
+    /// Whether this process submitted the running function, with a long list of refs that were all ready when it was sent.
+    pub fn was_given_ready_list_by(&self, submitter: OwnerId) -> bool {
+        self.worker.was_given_ready_list_by(submitter)
+    }
+
     /// Returns a number that identifies the present run of a function, if this process is running one.
     pub fn running_function(&self) -> Option<u64> {
         self.worker.running_function()

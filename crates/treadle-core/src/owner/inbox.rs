@@ -180,9 +180,7 @@ impl Owner {
             RenewLease { asked } => actors.on_renew_lease(ctx, node, asked),
 
             Subscribe(records) => objects.on_subscribe(ctx, node, records.unfold()),
-            Outcomes(outcomes) => {
-                outcomes.0.into_iter().for_each(|(id, outcome)| objects.learn_outcome(ctx, id, outcome))
-            }
+            Outcomes(outcomes) => objects.on_outcomes(ctx, outcomes),
             AskAboutRefs(cached) => objects.on_asked_about_refs(ctx, node, cached),
             Fetch { id, objects: wanted } => objects.on_fetch(ctx, node, id, &wanted),
             BarrierParticipants { id, endpoints } => objects.on_barrier_participants(ctx, node, id, endpoints),

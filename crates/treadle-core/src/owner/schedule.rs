@@ -101,6 +101,7 @@ steps! {
         MissedReads,
         BlockedRecords,
         Delays,
+        HeldReaders,
         ParkedTasks,
         Trimming,
         ReplicaDeletions,
@@ -298,7 +299,7 @@ impl Owner {
         let now_if = |has_work: bool| has_work.then_some(ctx.now());
         match step {
             Flush::LookAhead => now_if(reads.has_chunks_to_scan()),
-            Flush::Placement => now_if(placement.has_tasks_to_place()),
+            Flush::Placement => now_if(placement.has_tasks_to_place() || tasks.has_readers_to_release()),
             Flush::Calls => now_if(tasks.calls().has_dirty_queues()),
             Flush::NestedRefs => now_if(objects.has_uncounted_nested_refs()),
             Flush::Borrows => now_if(objects.has_borrows_to_register()),
@@ -367,6 +368,7 @@ impl Owner {
                 objects.tick_blocked_records(ctx);
                 objects.tick_lookup_deadlines(ctx);
             }
+            Periodic::HeldReaders => tasks.review_held_readers(ctx, objects, placement),
             Periodic::Delays => {
                 objects.tick_delays(ctx);
                 tasks.start_reviewing_delays_if_due(ctx, objects);
@@ -433,6 +435,7 @@ impl Owner {
             | Periodic::MissedReads
             | Periodic::BlockedRecords
             | Periodic::Delays
+            | Periodic::HeldReaders
             | Periodic::ParkedTasks
             | Periodic::Trimming
             | Periodic::SchedulingClasses

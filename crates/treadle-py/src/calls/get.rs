@@ -29,6 +29,11 @@ use crate::values::piece_list::PieceList;
 /// A `get` of objects that are already saved has this long to fetch them, however short its timeout. Otherwise a
 /// program that polls with a timeout of zero would start a fetch and abandon it, for ever.
 const LEAST_FETCH_TIME: Duration = Duration::from_secs(1);
+/// How long an owner usually takes, at most, to say that an object is ready.
+const OWNER_ANSWERS_WITHIN: Duration = Duration::from_millis(10);
+/// A task whose list of refs was ready when it was sent gives a busy submitter this long to say where they are. A task that
+/// took its slot would need a process of its own, only to wait for the same submitter.
+const BUSY_OWNER_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 
 #[pyfunction]
 #[pyo3(signature = (refs, timeout = None))]
@@ -72,10 +77,12 @@ fn slot_policy(owner: &Owner, spans: &[Span]) -> SlotPolicy {
         None if spans.iter().any(|span| owner.is_being_located(span.record)) => SlotPolicy::Release,
         None => SlotPolicy::KeepForNow,
         Some(_) => {
-            if pending.any(|span| span.record.owner == owner.id()) {
+            if pending.clone().any(|span| span.record.owner == owner.id()) {
                 SlotPolicy::Release
+            } else if pending.all(|span| owner.was_given_ready_list_by(span.record.owner)) {
+                SlotPolicy::ReleaseIfSlow(BUSY_OWNER_ANSWERS_WITHIN)
             } else {
-                SlotPolicy::ReleaseIfSlow
+                SlotPolicy::ReleaseIfSlow(OWNER_ANSWERS_WITHIN)
             }
         }
     }

@@ -31,8 +31,6 @@ const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(100);
 /// the same periods, so that a child which needs several slots finds them free together.
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 const POLL_LENDS_FOR: Duration = Duration::from_millis(1);
-/// How long an owner usually takes, at most, to say that an object is ready.
-const OWNER_ANSWERS_WITHIN: Duration = Duration::from_millis(10);
 
 thread_local! {
     static NEXT_POLL_PERIOD: Cell<Time> = const { Cell::new(Time(0)) };
@@ -54,9 +52,9 @@ pub enum SlotPolicy {
     KeepForNow,
     /// Release the slot, because the call waits for other tasks, which may need it.
     Release,
-    /// Release the slot only if the call is still waiting after [`OWNER_ANSWERS_WITHIN`]. The call waits for objects of
+    /// Release the slot only if the call is still waiting after this long. The call waits for objects of
     /// other owners, which may well be ready already.
-    ReleaseIfSlow,
+    ReleaseIfSlow(Duration),
 }
 
 /// Holds a blocking call's pending operation, and remembers whether the call has released its task's slot. However the
@@ -95,10 +93,10 @@ impl WaitGuard<'_> {
         match slot {
             SlotPolicy::Keep => {}
             SlotPolicy::KeepForNow => self.review_slot_at = clock::now() + TICK,
-            SlotPolicy::ReleaseIfSlow if clock::now() + OWNER_ANSWERS_WITHIN < self.deadline => {
-                self.release_slot_at = clock::now() + OWNER_ANSWERS_WITHIN;
+            SlotPolicy::ReleaseIfSlow(after) if clock::now() + after < self.deadline => {
+                self.release_slot_at = clock::now() + after;
             }
-            SlotPolicy::Release | SlotPolicy::ReleaseIfSlow => self.release_slot(owner),
+            SlotPolicy::Release | SlotPolicy::ReleaseIfSlow(_) => self.release_slot(owner),
         }
     }
 

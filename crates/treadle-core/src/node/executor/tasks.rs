@@ -61,6 +61,7 @@ pub(super) struct Task {
     /// The worker that has been sent some of the task's inputs ahead of the task itself.
     pub streamed_to: Option<OwnerId>,
     arguments: Blob,
+    is_list_ready: bool,
     /// The task may have crashed its last worker or filled its memory, so it must have a worker to itself to be blamed
     /// or cleared.
     pub must_run_alone: bool,
@@ -139,6 +140,7 @@ impl Task {
             inputs: Inputs::NotRequested,
             streamed_to: None,
             arguments: spec.arguments,
+            is_list_ready: spec.is_list_ready,
             must_run_alone: spec.must_run_alone,
             sent_order: 0,
             sent_at: Time::default(),
@@ -323,7 +325,19 @@ impl TaskTable {
         let input_ids = task.input_list.as_ref().map(|(list, indices)| list.id_hash(indices)).unwrap_or_default();
         let (depth, arguments, ends_window) =
             (task.rank.depth.0, task.arguments.clone(), mem::take(&mut task.ends_window));
-        (&task.batch, Execution { attempt_id, depth, arguments, inputs, input_ids, gpus: gpus.to_vec(), ends_window })
+        (
+            &task.batch,
+            Execution {
+                attempt_id,
+                depth,
+                arguments,
+                inputs,
+                input_ids,
+                gpus: gpus.to_vec(),
+                ends_window,
+                is_list_ready: task.is_list_ready,
+            },
+        )
     }
 
     /// Marks the task as queued. If some of its inputs were streamed to a worker, this forgets all of them and returns

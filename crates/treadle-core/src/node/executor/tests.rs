@@ -104,6 +104,7 @@ impl Fixture {
             self.executor.client(owner).define_input_list(InputListId(serial), &wire::to_bytes(&sources));
             let inputs = (input_bytes > 0).then_some((InputListId(serial), InputIndices::Same(0)));
             TaskSpec {
+                is_list_ready: false,
                 serial,
                 attempt: Attempt(0),
                 depth: 0,

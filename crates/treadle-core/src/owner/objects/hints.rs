@@ -6,6 +6,7 @@ use super::state::table::{HeirStatus, Record, RecordState, is_always_with_owner}
 use crate::owner::session::Context;
 use crate::owner::types::Hints;
 use crate::protocol::ids::{RecordId, Span};
+use crate::protocol::message::Sources;
 use crate::protocol::outcome::Outcome;
 
 /// A hint that carried a larger value would cost more than the request that it saves.
@@ -62,6 +63,31 @@ impl Objects {
         hints.ready.into_iter().for_each(|id| self.known_ready.insert(id));
         hints.from_creators.0.into_iter().for_each(|(id, outcome)| self.learn_outcome(ctx, id, outcome));
         hints.from_driver.0.into_iter().for_each(|(id, outcome)| self.borrow_from_driver(ctx, id, outcome));
+        if spans.len() > ctx.scale().of(MOST_HINTS_FROM_DRIVER) && !ctx.is_driver() {
+            self.recall_locations(ctx, spans);
+        }
+    }
+
+    /// A column of a shuffle has no hints for the maps that had not ended when it was passed. But this worker's last task
+    /// was most likely given another column of the same maps.
+    fn recall_locations(&mut self, ctx: &Context, spans: &[Span]) {
+        self.lookups.note_cache_use(ctx.now());
+        for id in spans.iter().map(|span| span.record).filter(|id| id.owner.is_driver()) {
+            if let Some(outcome) = self.lookups.cached(id) {
+                self.learn_outcome(ctx, id, outcome.clone());
+            }
+        }
+    }
+
+    /// Takes in the outcomes that this process has subscribed to.
+    pub fn on_outcomes(&mut self, ctx: &Context, outcomes: Sources) {
+        let is_reading_columns = self.lookups.is_cache_in_use(ctx.now());
+        for (id, outcome) in outcomes.0 {
+            if is_reading_columns && id.owner.is_driver() && matches!(outcome, Outcome::Stored(_)) {
+                self.lookups.add_to_cache(ctx.now(), id, outcome.clone());
+            }
+            self.learn_outcome(ctx, id, outcome);
+        }
     }
 
     /// Takes in a hint from the driver, or from a process that had it from the driver. The borrow is then registered with

@@ -16,8 +16,16 @@ use crate::protocol::timing::GIVE_UP_AFTER;
 
 fn send_task(ctx: &mut Context, serial: u64, template: &Arc<Template>) {
     let (attempt, arguments) = Default::default();
-    let spec =
-        TaskSpec { serial, attempt, depth: 0, may_spill_back: false, must_run_alone: false, arguments, inputs: None };
+    let spec = TaskSpec {
+        serial,
+        attempt,
+        depth: 0,
+        may_spill_back: false,
+        must_run_alone: false,
+        is_list_ready: false,
+        arguments,
+        inputs: None,
+    };
     let task = OutgoingTask { spec, template, inline_bytes: 0, call: None, restarted: false, is_retry: false };
     ctx.send_task(sample_node(2), task, || (None, false));
 }

@@ -158,6 +158,7 @@ impl Tasks {
         }
         placement.on_finished(ctx, id.serial, &self.table[id].template);
         self.former_workers.forget(id);
+        self.early_readers.forget(id.serial);
         self.forget_leftovers(ctx, id);
         if let Some(rerun) = self.table[id].template.serves_rerun {
             self.remove_leftover(ctx, id, rerun);

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use super::Tasks;
+use super::list_readers::{Turn, if_long};
 use super::state::in_flight::AttemptInFlight;
 use super::state::input_lists::{InputState, Inputs};
 use super::state::table::{Task, TaskState};
@@ -13,12 +14,10 @@ use crate::owner::session::{Context, OutgoingTask};
 use crate::owner::types::Target;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, ObjectId, RecordId};
-use crate::protocol::message::{ActorCall, ChildPolicy, OwnerToNode};
+use crate::protocol::message::{ActorCall, ChildPolicy, OwnerToNode, TaskSpec};
 use crate::protocol::progress::Repeat;
 use crate::protocol::task::Kind;
 
-/// A task with no inputs that is passed a longer list of refs most likely reads those refs itself, as a reducer does.
-const MOST_REFS_IGNORED_FOR_LOCALITY: usize = 8;
 /// Ray refuses any function that is larger than this.
 const FUNCTION_BYTES_ALWAYS_SENT: u64 = 100 << 20;
 /// The size of a task's inputs is estimated from this many of them.
@@ -62,10 +61,14 @@ fn refusal_of_function(ctx: &Context, task: &Task, node: NodeId) -> Option<Failu
 
 impl Tasks {
     /// Hands a function or a constructor whose inputs are ready to `placement`.
-    pub(super) fn enqueue(&self, ctx: &mut Context, objects: &Objects, placement: &mut Placement, id: RecordId) {
+    pub(super) fn enqueue(&mut self, ctx: &mut Context, objects: &Objects, placement: &mut Placement, id: RecordId) {
         let task = &self.table[id];
-        let (ready, inputs, nested) = (describe(id.serial, task), self.input_lists.inputs_of(task), task.nested_refs());
-        if inputs.len() == 0 && nested.len() > MOST_REFS_IGNORED_FOR_LOCALITY {
+        if task.dependencies().is_some() && self.pending_part(ctx, objects, id, usize::MAX) > Some(0) {
+            self.early_readers.note_queued(id.serial);
+        }
+        let (ready, inputs) = (describe(id.serial, task), self.input_lists.inputs_of(task));
+        let in_arguments = if_long(ctx, task.nested_refs()).filter(|_| inputs.len() == 0);
+        if let Some(nested) = in_arguments.or_else(|| self.stored_list(ctx, objects, task)) {
             placement.enqueue(ctx, objects, ready, nested.len(), |position| nested[position].first());
         } else {
             placement.enqueue(ctx, objects, ready, inputs.len(), |position| inputs.at(position));
@@ -74,6 +77,7 @@ impl Tasks {
 
     /// Sends a bounded number of queued tasks to the nodes that `placement` offers.
     pub fn launch_queued_tasks(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
+        self.release_readers(ctx, objects, placement);
         let Some(mut round) = placement.begin_round(ctx, objects, self.unfinished_count()) else { return };
         while let Some((serial, node)) = placement.next_offer(ctx, &mut round) {
             let id = ctx.own_record(serial);
@@ -82,7 +86,7 @@ impl Tasks {
             }
             if let Some(failure) = refusal_of_function(ctx, &self.table[id], node) {
                 placement.refuse(serial, failure);
-            } else {
+            } else if let Turn::Send = self.take_turn(ctx, objects, placement, id, node) {
                 let task = &self.table[id];
                 let bytes = queued_bytes(objects, task, self.input_lists.inputs_of(task));
                 let terms = placement.accept_offer(ctx, &round, describe(serial, task), bytes);
@@ -120,6 +124,7 @@ impl Tasks {
         if let Some(repeat) = self.table[id].repeat.take() {
             self.count_repeat(ctx, id, repeat);
         }
+        let is_list_ready = self.has_ready_list(ctx, objects, id, node);
         let task = &mut self.table[id];
         ctx.send_job(node);
         placement.before_sending(ctx, id.serial, &task.template, node);
@@ -141,7 +146,7 @@ impl Tasks {
         let is_rerun =
             task.template.replaces.is_some() || (task.template.kind != Kind::Actor && !objects[id].is_pending());
         let inline_bytes = if is_rerun { 0 } else { inline_limit(objects.bytes_in_memory()) };
-        let spec = task.begin_attempt(id.serial, may_spill_back);
+        let spec = TaskSpec { is_list_ready, ..task.begin_attempt(id.serial, may_spill_back) };
         self.in_flight.add(id.serial, spec.attempt, node, room, bytes);
         let (template, restarted, is_retry) =
             (&task.template, is_rerun || task.has_constructed(), task.has_spent_a_retry());
@@ -162,6 +167,7 @@ impl Tasks {
         took: Option<Duration>,
     ) -> Option<NodeId> {
         let AttemptInFlight { node, room, bytes, .. } = self.in_flight.remove(attempt_id)?;
+        self.readers_to_release.extend(self.early_readers.note_left(node, attempt_id.record.serial));
         if !self.silent_sources.is_empty() {
             self.silent_sources.remove(&attempt_id);
         }

@@ -21,6 +21,7 @@
 //! - `advancing`: whether a task may start, given the state of its inputs.
 //! - `delays`: what borrowers are told of a task that waits for an input which is out of reach.
 //! - `launching` and `calls`: sending an attempt to the node that `placement` chose, or to an actor's node.
+//! - `list_readers`: how many tasks are sent while the long lists of refs that they were given are pending.
 //! - `results` and `streaming`: what an attempt's report means.
 //! - `rerun_notes`: what an accepted result adds to its task's arguments.
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
@@ -45,6 +46,7 @@ mod launching;
 mod leftovers;
 mod lineage;
 mod lineage_budget;
+mod list_readers;
 mod missed_inputs;
 mod needed;
 mod repeats;
@@ -72,6 +74,7 @@ use self::state::call_queues::CallQueues;
 pub use self::state::call_queues::actor_died;
 pub use self::state::counter::TaskCounter;
 use self::state::cut::Cut;
+use self::state::early_readers::EarlyReaders;
 use self::state::former_workers::FormerWorkers;
 use self::state::functions::SentFunctions;
 use self::state::held::HeldRecords;
@@ -125,6 +128,8 @@ pub struct Tasks {
     leftovers: Leftovers,
     calls: CallQueues,
     parked: ParkedTasks,
+    early_readers: EarlyReaders,
+    readers_to_release: VecDeque<u64>,
     streams: Streams,
     /// The generators' attempts that have been given up on, and that stay in flight because nothing has matched them.
     silent_sources: Map<AttemptId, Silence>,
@@ -161,6 +166,8 @@ impl Tasks {
             losers: Default::default(),
             calls: Default::default(),
             parked: Default::default(),
+            early_readers: Default::default(),
+            readers_to_release: VecDeque::new(),
             streams: Default::default(),
             silent_sources: Default::default(),
             blocked_on_silent_nodes: Default::default(),
@@ -244,6 +251,8 @@ impl Tasks {
         self.in_flight.check_invariants(ctx, &self.table);
         self.calls.check_invariants(ctx, &self.table, &self.in_flight);
         self.parked.check_invariants(ctx, &self.table);
+        self.early_readers
+            .check_invariants(|it| self.is_unfinished(ctx.own_record(it)), |it| self.in_flight.has_any(it));
         self.streams.check_invariants(ctx, objects, &self.table);
         assert!(self.silent_sources.keys().all(|&it| self.in_flight.contains(it)), "a silent source has left flight");
         let occupying = self.in_flight.iter().filter(|(_, attempt)| attempt.room.is_some()).count();

@@ -105,6 +105,7 @@ struct RunningTask {
     rerun: Option<AttemptId>,
     may_be_retried: bool,
     may_be_passed: bool,
+    is_list_ready: bool,
     yielded_items: u32,
     item_window: ItemWindow,
     error_item: Option<ErrorItem>,
@@ -329,7 +330,7 @@ impl Worker {
         has_room: impl Fn(&Template) -> bool,
     ) -> Option<Assignment> {
         let (batch, target, execution) = self.queue.pop(now, has_room, |task| self.running.contains_key(&task))?;
-        let Execution { attempt_id, depth, arguments, inputs, input_ids, gpus, ends_window } = execution;
+        let Execution { attempt_id, depth, arguments, inputs, input_ids, gpus, ends_window, is_list_ready } = execution;
         if ends_window || !self.running.is_empty() {
             ctx.send_to_own_node(OwnerToNode::CallStarted(attempt_id));
         }
@@ -356,6 +357,7 @@ impl Worker {
             rerun: (restarted && template.kind == Kind::Function).then_some(attempt_id).or(template.serves_rerun),
             may_be_retried: template.retries > 0,
             may_be_passed: template.may_be_passed,
+            is_list_ready,
             yielded_items: 0,
             error_item: None,
             inline_bytes: batch.inline_bytes,
@@ -564,6 +566,10 @@ impl Worker {
     /// Returns a number that identifies the present run of a function, if one is running.
     pub fn running_function(&self) -> Option<u64> {
         self.running.values().next().filter(|running| running.kind == Kind::Function).map(|running| running.position)
+    }
+
+    pub fn was_given_ready_list_by(&self, owner: OwnerId) -> bool {
+        self.running.iter().next().is_some_and(|(task, running)| task.owner == owner && running.is_list_ready)
     }
 
     /// One of the running function's waits begins or ends. The function is blocked while it has any. The caller must first

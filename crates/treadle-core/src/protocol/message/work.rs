@@ -60,6 +60,8 @@ pub struct TaskSpec {
     pub may_spill_back: bool,
     /// The task has spent a retry, so it may well crash its worker, and must then be known as the cause.
     pub must_run_alone: bool,
+    /// The task is given a long list of refs, and none of those that its submitter owns is pending.
+    pub is_list_ready: bool,
     pub arguments: Blob,
     /// The objects that are passed to the task as arguments, given as one piece of each record of an input list.
     pub inputs: Option<(InputListId, InputIndices)>,
@@ -93,6 +95,8 @@ pub struct Execution {
     pub gpus: Vec<u32>,
     /// Whether the node holds back the actor's further calls until it is sent `CallStarted` for this one.
     pub ends_window: bool,
+    /// As in [`TaskSpec`].
+    pub is_list_ready: bool,
 }
 
 /// Reports how an attempt, a stream's item or a large put ended. It goes from the worker to its node, and from there to

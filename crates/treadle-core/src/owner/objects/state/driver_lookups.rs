@@ -32,7 +32,7 @@ pub struct DriverLookups {
     /// What the driver has said of the records in long lists, kept for the next task that is passed such a list. Like any
     /// hint it may be out of date, so a read that misses empties it.
     cache: Map<RecordId, Outcome>,
-    cache_used_at: Time,
+    cache_used_at: Option<Time>,
     /// In the driver, the latest long lists in which it stands in for every record.
     lists_found_at_driver: VecDeque<Vec<RecordId>>,
 }
@@ -83,7 +83,7 @@ impl DriverLookups {
     }
 
     pub fn note_cache_use(&mut self, now: Time) {
-        self.cache_used_at = now;
+        self.cache_used_at = Some(now);
     }
 
     pub fn add_to_cache(&mut self, now: Time, id: RecordId, outcome: Outcome) {
@@ -91,7 +91,7 @@ impl DriverLookups {
             self.clear_cache();
         }
         self.cache.insert(id, outcome);
-        self.cache_used_at = now;
+        self.cache_used_at = Some(now);
     }
 
     pub fn clear_cache(&mut self) {
@@ -114,8 +114,12 @@ impl DriverLookups {
         self.deadlines.iter_mut().filter_map(|(&id, deadline)| deadline.take_if(|at| *at <= now).map(|_| id)).collect()
     }
 
+    pub fn is_cache_in_use(&self, now: Time) -> bool {
+        self.cache_used_at.is_some_and(|at| now - at < KEEP_LOCATIONS_FOR)
+    }
+
     pub fn expire_cache(&mut self, now: Time) {
-        if now - self.cache_used_at >= KEEP_LOCATIONS_FOR {
+        if !self.is_cache_in_use(now) {
             self.clear_cache();
         }
     }

@@ -5,6 +5,7 @@ pub mod bequeathed;
 pub mod call_queues;
 pub mod counter;
 pub mod cut;
+pub mod early_readers;
 pub mod former_workers;
 pub mod functions;
 pub mod held;

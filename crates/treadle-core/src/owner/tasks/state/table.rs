@@ -182,6 +182,7 @@ impl Task {
             attempt,
             depth: self.depth,
             may_spill_back,
+            is_list_ready: false,
             must_run_alone: self.has_spent_a_retry(),
             arguments,
             inputs,
