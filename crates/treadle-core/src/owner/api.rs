@@ -36,6 +36,9 @@ use crate::protocol::wire::Blob;
 impl Owner {
     /// Counts one more ref to each object. Use it for refs that were just unpickled, with the hints that came with them.
     pub fn acquire(&mut self, spans: &[Span], hints: Hints) {
+        if self.worker.runs_one_task() {
+            self.reads.on_refs_arrived(&self.ctx, spans);
+        }
         self.objects.acquire(&self.ctx, spans, hints);
     }
 
@@ -161,6 +164,12 @@ impl Owner {
         let step = self.reads.get(&mut self.ctx, &mut self.objects, spans, retry);
         self.route_component_events();
         step
+    }
+
+    /// Whether a `get` has begun to read ahead since this was last called. The owner must then be polled without delay, even if
+    /// that `get` was answered at once.
+    pub fn take_has_begun_to_read_ahead(&mut self) -> bool {
+        self.reads.take_has_begun_to_read_ahead()
     }
 
     /// Begins a `get` that is read one chunk at a time. The caller waits on the completion queue until no object is pending,
@@ -455,6 +464,7 @@ impl Owner {
             worker.announce_dependents(ctx, tasks.unfinished_count() > 0);
         }
         worker.finish(ctx, objects, inheritance, task, ending, (now, took));
+        self.reads.on_task_ended();
         self.route_component_events();
     }
 

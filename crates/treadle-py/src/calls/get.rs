@@ -191,7 +191,17 @@ impl<'py, 's> GetCall<'py, 's> {
     }
 
     fn fetch(&self, spans: &[Span], question: impl FnOnce(&mut Owner) -> Step) -> PyResult<(Vec<Bytes>, Outage)> {
-        match self.session.ask_until(self.py, self.deadline, question, |owner| slot_policy(owner, spans))? {
+        let mut reads_ahead = false;
+        let question = |owner: &mut Owner| {
+            let step = question(owner);
+            reads_ahead = owner.take_has_begun_to_read_ahead();
+            step
+        };
+        let answer = self.session.ask_until(self.py, self.deadline, question, |owner| slot_policy(owner, spans))?;
+        if reads_ahead {
+            self.session.flush();
+        }
+        match answer {
             Some(Answer::Pieces(pieces, outage)) => Ok((pieces, outage)),
             Some(Answer::Failed(object, failure)) => {
                 self.session.with(|owner| owner.mark_error_read(&failure))?;

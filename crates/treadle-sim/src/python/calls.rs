@@ -9,7 +9,7 @@ use treadle_core::protocol::resources::{CPU, Resources};
 use treadle_core::protocol::task::{Environment, Function, Kind, Returns, Strategy, Template};
 
 use super::Context;
-use super::script::Script;
+use super::script::{MOST_DRAWN_REFS, Script};
 use super::value::{Call, CallEnd, Ref, Value, padded, spans_of};
 
 /// A function that nearly always returns at once.
@@ -39,7 +39,12 @@ impl Script {
         let (map, reduce) = (function_for(&mapper), function_for(&reducer));
         let maps: Vec<RecordId> = (0..maps).map(|_| self.call(ctx, &mapper, map.clone(), Vec::new())).collect();
         for index in 0..reduces {
-            self.call(ctx, &reducer, reduce.clone(), maps.iter().map(|map| map.object(index)).collect());
+            let column = maps.iter().map(|map| map.object(index));
+            if maps.len() > MOST_DRAWN_REFS && index % 3 > 0 && ctx.features.nested_refs && !self.is_in_actor() {
+                self.call_with_refs(ctx, &reducer, reduce.clone(), Vec::new(), column.map(Ref::Object).collect());
+            } else {
+                self.call(ctx, &reducer, reduce.clone(), column.collect());
+            }
         }
         self.refs.release_if(ctx, |ctx, held| maps.contains(&held.object().record) && !ctx.rng.one_in(8));
     }
@@ -70,8 +75,19 @@ impl Script {
         target: Target,
         inputs: Vec<ObjectId>,
     ) -> RecordId {
-        let actor = target.actor();
         let refs = self.draw_refs(ctx);
+        self.call_with_refs(ctx, template, target, inputs, refs)
+    }
+
+    fn call_with_refs(
+        &mut self,
+        ctx: &mut Context,
+        template: &Arc<Template>,
+        target: Target,
+        inputs: Vec<ObjectId>,
+        refs: Vec<Ref>,
+    ) -> RecordId {
+        let actor = target.actor();
         let submission = self.draw_submission(ctx, template, target, inputs.clone(), refs.clone());
         ctx.owner.renew(ctx.permit).expect("no program here can fill a backlog");
         let task = ctx.permit.admit(&submission).expect("it was just renewed");
@@ -171,7 +187,7 @@ impl Script {
 
     /// Draws some refs to pickle inside a value or a task's arguments.
     pub(super) fn draw_refs(&self, ctx: &mut Context) -> Vec<Ref> {
-        if ctx.features.nested_refs { ctx.rng.some(self.usable(ctx), 3) } else { Vec::new() }
+        if ctx.features.nested_refs { ctx.rng.some(self.usable(ctx), MOST_DRAWN_REFS as u32) } else { Vec::new() }
     }
 
     /// Half of the time, drops the refs that this step has passed on, so that the receiver has the only ones left.

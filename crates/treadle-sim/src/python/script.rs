@@ -1,5 +1,7 @@
 //! One simulated thread, which takes a fixed number of random steps. Any step may block.
 
+use std::collections::VecDeque;
+
 use treadle_core::Set;
 use treadle_core::protocol::ids::{ObjectId, OperationId, RecordId};
 use treadle_core::protocol::time::Time;
@@ -17,6 +19,9 @@ pub enum Role {
     Task(Box<Running>),
 }
 
+/// Only a reducer that gets its column itself is given more refs than this.
+pub(super) const MOST_DRAWN_REFS: usize = 3;
+
 #[derive(Debug)]
 pub struct Script {
     pub role: Role,
@@ -31,6 +36,8 @@ pub struct Script {
     pub(super) passed_on: Vec<Ref>,
     steps_left: u32,
     to_reread: Vec<ObjectId>,
+    /// The objects of a list that the task gets one at a time, before its other steps.
+    pub(super) to_get_in_order: VecDeque<ObjectId>,
 }
 
 impl Script {
@@ -46,6 +53,7 @@ impl Script {
             passed_on,
             steps_left: steps,
             to_reread,
+            to_get_in_order: VecDeque::new(),
         }
     }
 
@@ -68,7 +76,9 @@ impl Script {
 
     /// Takes the thread's next action, and returns false if it has none left.
     fn advance(&mut self, ctx: &mut Context) -> bool {
-        if self.steps_left > 0 {
+        if let Some(object) = self.to_get_in_order.pop_front() {
+            self.ask(ctx, Request::Get { retry: None }, vec![object], None);
+        } else if self.steps_left > 0 {
             self.steps_left -= 1;
             self.step(ctx);
             self.hand_over(ctx);
@@ -147,6 +157,7 @@ impl Script {
             ctx.oracle.named_handle_dropped(actor);
         }
         (self.steps_left, self.asleep_until) = (0, None);
+        self.to_get_in_order.clear();
     }
 
     pub fn release_everything(&mut self, ctx: &mut Context) {
@@ -169,7 +180,11 @@ impl Script {
     pub fn is_idle(&self) -> bool {
         let more_to_yield = self.running().is_some_and(Running::has_items_left);
         let resting = self.blocked.is_none() && self.asleep_until.is_none();
-        resting && self.steps_left == 0 && self.to_reread.is_empty() && !more_to_yield
+        resting
+            && self.steps_left == 0
+            && self.to_reread.is_empty()
+            && self.to_get_in_order.is_empty()
+            && !more_to_yield
     }
 
     pub fn due(&self) -> Option<Time> {

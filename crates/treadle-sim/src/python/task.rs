@@ -16,7 +16,7 @@ use treadle_core::protocol::{piece, wire};
 use super::Context;
 use super::reads::Request;
 use super::refs::Refs;
-use super::script::{Role, Script};
+use super::script::{MOST_DRAWN_REFS, Role, Script};
 use super::value::{Call, CallEnd, Ref, Value, spans_of};
 
 #[derive(Debug)]
@@ -106,6 +106,9 @@ impl Script {
             ctx.oracle.possibly_dangling(refs.iter().map(|held| held.object()).chain(script.inputs()));
         }
         script.refs.unpickle(ctx, &refs, hints);
+        if refs.len() > MOST_DRAWN_REFS {
+            script.to_get_in_order = refs.iter().map(|held| held.object()).collect();
+        }
         script.open_inputs(ctx, &pieces);
         script
     }

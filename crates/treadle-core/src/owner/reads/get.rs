@@ -2,11 +2,13 @@
 //! node for the rest. A read that misses is reported to `objects`, and is tried again at the next tick.
 
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::progress::ReadProgress;
+use super::read_ahead::{Found, ReadAhead, send_read};
 use crate::owner::objects::{Objects, Readability, Watcher};
 use crate::owner::outage::Outage;
 use crate::owner::session::Context;
@@ -14,9 +16,9 @@ use crate::owner::types::{Answer, Step};
 use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{AttemptId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::Health;
-use crate::protocol::message::{InputIndices, OwnerToNode, ReadMiss, RequestId, Sources};
+use crate::protocol::message::{OwnerToNode, ReadMiss, RequestId};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{BYTES_WITHIN_DEADLINE, GIVE_UP_AFTER, SMALL_READ_DEADLINE};
+use crate::protocol::timing::{BYTES_WITHIN_DEADLINE, GIVE_UP_AFTER, SMALL_READ_DEADLINE, TICK};
 use crate::protocol::wire::Blobs;
 use crate::{Map, Set};
 
@@ -35,6 +37,7 @@ pub(super) struct Gets {
     overdue_reads: Map<RequestId, Vec<ObjectId>>,
     /// When bytes last arrived that the answer to any read may be waiting behind.
     bytes_arrived_at: Time,
+    pub read_ahead: ReadAhead,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +60,8 @@ struct Get {
     /// Whether the holders must verify their replicas first, because a checksum has failed in the caller.
     verify: bool,
     unfired_watchers: usize,
+    /// Where the objects are in the list that is being read ahead, if they are.
+    listed_at: Option<Range<usize>>,
     state: GetState,
     outage: Outage,
     began_at: Time,
@@ -84,6 +89,7 @@ enum GetState {
 enum NextStep {
     Answer(Answer),
     WaitFor(Vec<Span>),
+    WaitForReadAhead,
     /// The pieces that are in this process, with an empty piece for each of the listed objects, which are not.
     Read(Vec<Bytes>, Vec<ObjectId>),
 }
@@ -258,25 +264,42 @@ impl Gets {
         outage: Outage,
         verify: bool,
     ) -> Step {
-        let step = match next_step(ctx, objects, spans) {
-            NextStep::Answer(answer) => return Step::Done(answer),
-            step => step,
+        let listed_at = if verify { None } else { self.read_ahead.follow(spans) };
+        let is_in_order = listed_at.is_some();
+        let step = match self.use_read_ahead(next_step(ctx, objects, spans), &listed_at, true) {
+            NextStep::Answer(answer) => Step::Done(answer),
+            step => {
+                let operation = ctx.open_operation();
+                let get = Get {
+                    spans: spans.to_vec(),
+                    verify,
+                    unfired_watchers: 0,
+                    listed_at,
+                    state: GetState::Waiting,
+                    outage,
+                    began_at: ctx.now(),
+                    had_nothing_to_read_at: Time::default(),
+                    excused_until: ctx.now(),
+                    met_fault_at: None,
+                };
+                self.unanswered.insert(operation, get);
+                self.take_step(ctx, objects, operation, step);
+                Step::Pending(operation)
+            }
         };
-        let operation = ctx.open_operation();
-        let get = Get {
-            spans: spans.to_vec(),
-            verify,
-            unfired_watchers: 0,
-            state: GetState::Waiting,
-            outage,
-            began_at: ctx.now(),
-            had_nothing_to_read_at: Time::default(),
-            excused_until: ctx.now(),
-            met_fault_at: None,
-        };
-        self.unanswered.insert(operation, get);
-        self.take_step(ctx, objects, operation, step);
-        Step::Pending(operation)
+        if is_in_order {
+            self.read_ahead.top_up(ctx, objects);
+        }
+        step
+    }
+
+    fn use_read_ahead(&self, step: NextStep, listed_at: &Option<Range<usize>>, may_wait: bool) -> NextStep {
+        let (NextStep::Read(pieces, _), Some(positions)) = (&step, listed_at) else { return step };
+        match self.read_ahead.find(positions, pieces) {
+            Found::All(pieces) => NextStep::Answer(Answer::Pieces(pieces, Outage::default())),
+            Found::Coming if may_wait => NextStep::WaitForReadAhead,
+            Found::Coming | Found::NotAll => step,
+        }
     }
 
     pub fn reread_inputs(&mut self, ctx: &mut Context, attempt_id: AttemptId) -> OperationId {
@@ -291,7 +314,9 @@ impl Gets {
     }
 
     pub fn is_read_wanted(&self, ctx: &Context, id: RequestId) -> bool {
-        self.reads.get(&id).is_some_and(|read| ctx.is_open(read.operation)) || self.overdue_reads.contains_key(&id)
+        self.reads.get(&id).is_some_and(|read| ctx.is_open(read.operation))
+            || self.overdue_reads.contains_key(&id)
+            || self.read_ahead.awaits(id)
     }
 
     pub fn oldest_read(&self) -> Option<Time> {
@@ -326,7 +351,8 @@ impl Gets {
     fn advance(&mut self, ctx: &mut Context, objects: &mut Objects, operation: OperationId) {
         let Some(get) = self.unanswered.get(&operation) else { return };
         let is_busy = matches!(get.state, GetState::Reading { .. }) || get.unfired_watchers > 0;
-        let step = next_step(ctx, objects, &get.spans);
+        let may_wait = ctx.now() - get.began_at < TICK;
+        let step = self.use_read_ahead(next_step(ctx, objects, &get.spans), &get.listed_at, may_wait);
         if !is_busy || matches!(step, NextStep::Answer(_)) {
             self.take_step(ctx, objects, operation, step);
         }
@@ -337,18 +363,14 @@ impl Gets {
         let get = self.unanswered.get_mut(&operation).expect("the caller has just worked out its next step");
         match step {
             NextStep::Answer(answer) => self.answer(ctx, operation, answer),
+            NextStep::WaitForReadAhead => get.state = GetState::RetryAtNextTick,
             NextStep::WaitFor(spans) => {
                 (get.unfired_watchers, get.state) = (spans.len(), GetState::Waiting);
                 spans.into_iter().for_each(|span| objects.watch(ctx, span.record, Watcher::Operation(operation, 1)));
             }
             NextStep::Read(pieces, wanted) => {
                 let earlier = self.overdue_reads.extract_if(|_, objects| !get.verify && *objects == wanted).next();
-                let id = earlier.map(|(id, _)| id).unwrap_or_else(|| {
-                    let (id, input_indices) = (ctx.new_request(), InputIndices::of(wanted.iter().map(|it| it.index)));
-                    let sources = Sources(wanted.iter().map(|it| (it.record, objects.outcome_of(it.record))).collect());
-                    ctx.send_to_own_node(OwnerToNode::Read { id, sources, input_indices, verify: get.verify });
-                    id
-                });
+                let id = earlier.map_or_else(|| send_read(ctx, objects, wanted.iter().copied(), get.verify), |it| it.0);
                 get.state = GetState::Reading { id, pieces, since: ctx.now(), progress: ReadProgress::new(ctx.now()) };
                 self.reads.insert(id, Read { operation, inputs_of: None });
                 if ctx.has_no_node() {
@@ -365,6 +387,11 @@ impl Gets {
         id: RequestId,
         result: Result<Blobs, ReadMiss>,
     ) -> Option<RereadResult> {
+        if self.read_ahead.awaits(id) {
+            self.read_ahead.on_read_result(result.ok().map(|pieces| pieces.0));
+            self.retry_missed(ctx, objects);
+            return None;
+        }
         self.overdue_reads.remove(&id);
         let Read { operation, inputs_of } = self.reads.remove(&id)?;
         if let Some(task) = inputs_of {
@@ -384,6 +411,9 @@ impl Gets {
         debug_assert_eq!(asked, id);
         let answer = match result {
             Ok(Blobs(read)) => {
+                if get.listed_at.is_some() {
+                    self.read_ahead.note_sizes(&read);
+                }
                 pieces.iter_mut().filter(|piece| piece.is_empty()).zip(read).for_each(|(gap, piece)| *gap = piece);
                 Answer::Pieces(pieces, get.outage)
             }

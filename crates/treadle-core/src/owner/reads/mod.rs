@@ -14,6 +14,7 @@ mod get;
 mod input_batches;
 mod look_ahead;
 mod progress;
+mod read_ahead;
 mod streamed;
 #[cfg(test)]
 mod tests;
@@ -115,6 +116,19 @@ impl Reads {
         self.gets.start_in_outage(ctx, objects, spans, outage, false)
     }
 
+    /// A running task has been given these refs.
+    pub fn on_refs_arrived(&mut self, ctx: &Context, spans: &[Span]) {
+        self.gets.read_ahead.on_refs_arrived(ctx, spans);
+    }
+
+    pub fn on_task_ended(&mut self) {
+        self.gets.read_ahead.clear();
+    }
+
+    pub fn take_has_begun_to_read_ahead(&mut self) -> bool {
+        self.gets.read_ahead.take_has_new_read()
+    }
+
     /// Drops what this component keeps for an operation. Any other kind of operation is ignored.
     pub fn forget(&mut self, ctx: &mut Context, operation: OperationId) {
         self.gets.forget(operation);
@@ -182,6 +196,7 @@ impl Reads {
 
     pub fn on_streamed(&mut self, ctx: &Context, stream: StreamId, positions: Vec<u32>, pieces: Blobs) {
         self.on_bytes_arriving(ctx);
+        self.gets.read_ahead.note_streamed(pieces.bytes());
         match stream {
             StreamId::Read(id) if !self.gets.is_read_wanted(ctx, id) && !self.input_batches.contains(id) => {
                 self.streamed.discard(stream)
