@@ -120,7 +120,7 @@ class Sort(Job):
             records = in_order(self.records(index))
             return np.split(records, np.searchsorted(records["key"], bounds))
 
-        @ray.remote(**options)
+        @ray.remote(num_returns=1, **options)
         def merge(*pieces: np.ndarray) -> np.ndarray:
             return in_order(np.concatenate([piece.view(OPAQUE) for piece in pieces]).view(RECORD))
 
