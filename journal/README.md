@@ -112,6 +112,8 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [trimmed-runs](trimmed-runs.md) | Freed pieces become holes in their runs, as a stage's readers finish. | A chain of shuffles takes 2.1 times one stage on the disks, against 3.9. |
 | [disk-shares](disk-shares.md) | A job may hold fifteen times the room that it leaves on a node. | No rival was built. A second job finds room beside one that has been refused. |
 | [metadata](metadata.md) | Metadata is kept in compact trees, and shares a budget with the replicas in memory. | A small result costs a node 150 bytes and not 700. |
+| [streamed-inputs](streamed-inputs.md) | The node hands a task its streamed inputs in batches. | A worker of 101 MiB reads 6 GiB, at no more for each byte than plain arguments. |
+| [list-readers](list-readers.md) | Tasks with long lists of pending refs wait at their owner, and a list is read ahead. | 14 s with 2 workers a CPU, against over 100 s with 70. |
 | [inputs-held-once](inputs-held-once.md) | A worker frees the buffers of its inputs while it decodes them. | 381 MiB of inputs take 395 to 439 MiB, against 762 to 777. |
 | [one-memory-budget](one-memory-budget.md) | The store spills before a worker is killed, and tasks are admitted by their real inputs. | A reducer that needs over half of its machine runs, with nothing killed. |
 | [fresh-pages](fresh-pages.md) | Backup replicas spill early, and freed pages are kept for 7 s. | A node's CPU time for a job fell from 5.31 to 4.38 s. |

@@ -97,7 +97,7 @@ with the old code, and 1 MiB was stopped after 150 s. We did not find out why. N
   request for each piece, since only those are paced.
 - Reducers that get their refs 16 at a time start before their inputs exist, block, and are replaced by more: 70 workers on
   a node of one CPU, whose memory emptied the store. That run was stopped after three minutes, and a smaller one after
-  100 s with the old code and the new alike. It is the scheduler's to cure.
+  100 s with the old code and the new alike. [Another entry](list-readers.md) has the cure.
 
 ## Measuring it again
 
