@@ -69,8 +69,10 @@ def test_waiters_hear_of_a_final_loss_that_the_reader_has_not_come_to(gate):
         assert raised.value.is_final
 
 
-def test_a_transient_loss_reaches_waiters_and_spends_no_retry(gate, log):
-    @treadle.remote(resources={"reader": 1}, max_retries=1, retry_exceptions=[KeyError])
+@pytest.mark.parametrize("paused", ["holder", "reader"])
+def test_a_transient_loss_reaches_waiters_and_spends_no_retry(gate, log, paused):
+    # A task whose own node is given up on does spend a retry.
+    @treadle.remote(resources={"reader": 1}, max_retries=1 + (paused == "reader"), retry_exceptions=[KeyError])
     def read_with_no_retry_left(values):
         if log.add() == 1:
             raise KeyError
@@ -92,9 +94,10 @@ def test_a_transient_loss_reaches_waiters_and_spends_no_retry(gate, log):
         make = treadle.remote(copies=1, max_retries=0, resources={"holder": 1})(blob)
         reader = read_with_no_retry_left.remote(treadle.stream(map(make.remote, range(COUNT))))
         gate.wait_for()
-        holder.freeze()
-        assert result_unless_lost() is None
+        node = holder if paused == "holder" else fleet.members[0]
+        node.freeze(workers=False)
+        assert paused == "reader" or result_unless_lost() is None
         gate.open()
         log.wait_for(3)
-        holder.thaw()
+        node.thaw()
         assert eventually(result_unless_lost) == EXPECTED

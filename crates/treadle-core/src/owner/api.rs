@@ -475,9 +475,10 @@ impl Owner {
     }
 
     /// Begins to read the next batch of a running task's streamed inputs. The answer is an `InputBatch`, which may be empty if
-    /// it was asked for ahead of need.
+    /// it was asked for ahead of need. It is `Failed` if this process has given up on its node.
     pub fn read_input_batch(&mut self, task: RecordId, cursor: InputCursor, is_ahead: bool) -> OperationId {
-        self.reads.read_input_batch(&mut self.ctx, self.worker.running_attempt(task), cursor, is_ahead)
+        let reader = (self.worker.running_attempt(task), self.worker.last_unread_input(task));
+        self.reads.read_input_batch(&mut self.ctx, reader, cursor, is_ahead)
     }
 
     /// A `get` of a batch that has missed, whose deadline does not begin again. The caller must have acquired the objects.

@@ -9,6 +9,7 @@ use treadle_core::owner::{Answer, Outage, Owner, Step};
 use treadle_core::protocol::ids::Span;
 use treadle_core::protocol::piece::IdHash;
 
+use super::failure::Failure;
 use super::get::GetCall;
 use crate::clock::NEVER;
 use crate::hooks;
@@ -47,7 +48,13 @@ fn refill(py: Python<'_>, unread: &mut UnreadInputs) -> PyResult<()> {
         let (session, ahead) = (unread.session().clone(), unread.ahead.take());
         let operation = ahead.map_or_else(|| unread.begin_read(false), Ok)?;
         let take = |owner: &mut Owner| owner.take_answer(operation).map_or(Step::Pending(operation), Step::Done);
-        let Answer::InputBatch(objects, pieces) = session.ask(py, take)? else { unreachable!("a batch was asked for") };
+        let (objects, pieces) = match session.ask(py, take)? {
+            Answer::InputBatch(objects, pieces) => (objects, pieces),
+            // The node may have come back since.
+            Answer::Failed(..) if ahead.is_some() => continue,
+            Answer::Failed(object, failure) => return Err(Failure::new(object, &failure).into_error(py)),
+            answer => unreachable!("a batch was answered with {answer:?}"),
+        };
         match ahead {
             _ if !objects.is_empty() => {}
             Some(_) => continue,

@@ -204,7 +204,7 @@ impl Script {
                     None => self.ask_since(ctx, Request::MissedBatch { outage, is_corrupt: true }, waiter, None),
                 }
             }
-            (Request::MissedBatch { .. }, Answer::Failed(object, failure)) => {
+            (Request::InputBatch { .. } | Request::MissedBatch { .. }, Answer::Failed(object, failure)) => {
                 ctx.saw_failure(&waiter, object, &failure);
                 self.may_raise(ctx, waiter.since, object, &failure);
                 self.unwind(ctx);

@@ -10,6 +10,7 @@ use super::clients::InputList;
 use super::input_size::{InputSize, Piece};
 use crate::node::reader::BULK_FROM_BYTES;
 use crate::node::store::PartTable;
+use crate::protocol::ids::ObjectId;
 use crate::protocol::message::{InputCursor, InputIndices, Sources};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::scale::Scale;
@@ -67,6 +68,11 @@ impl StreamedInputs {
             }
         };
         start..(start..end).find(is_too_much).unwrap_or(end)
+    }
+
+    pub fn last(&self) -> ObjectId {
+        let position = self.list.sources.0.len() - 1;
+        self.list.sources.0[position].0.object(self.indices.at(position))
     }
 
     pub fn slice(&self, positions: Range<usize>) -> (Sources, InputIndices) {

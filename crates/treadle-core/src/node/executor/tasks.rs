@@ -335,6 +335,7 @@ impl TaskTable {
                 input_ids,
                 gpus: gpus.to_vec(),
                 ends_window,
+                last_unread_input: task.streamed_inputs.as_ref().map(|inputs| inputs.last().into()),
                 is_list_ready: task.is_list_ready,
             },
         )

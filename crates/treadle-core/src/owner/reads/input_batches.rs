@@ -9,6 +9,7 @@ use crate::Map;
 use crate::owner::outage::Outage;
 use crate::owner::session::Context;
 use crate::owner::types::Answer;
+use crate::protocol::failure::{Loss, lost};
 use crate::protocol::ids::{AttemptId, ObjectId, OperationId};
 use crate::protocol::message::{InputCursor, OwnerToNode, ReadMiss, RequestId};
 use crate::protocol::wire::Blobs;
@@ -20,6 +21,7 @@ pub(super) struct InputBatches(Map<RequestId, Batch>);
 #[derive(Debug)]
 struct Batch {
     operation: OperationId,
+    last_input: ObjectId,
     objects: Option<Vec<ObjectId>>,
     pieces: Option<Result<Vec<Bytes>, Outage>>,
 }
@@ -28,14 +30,24 @@ impl InputBatches {
     pub fn start(
         &mut self,
         ctx: &mut Context,
-        attempt_id: AttemptId,
+        (attempt_id, last_input): (AttemptId, ObjectId),
         cursor: InputCursor,
         is_ahead: bool,
     ) -> OperationId {
         let (id, operation) = (ctx.new_request(), ctx.open_operation());
-        self.0.insert(id, Batch { operation, objects: None, pieces: None });
+        self.0.insert(id, Batch { operation, last_input, objects: None, pieces: None });
         ctx.send_to_own_node(OwnerToNode::ReadInputBatch { id, attempt_id, cursor, is_ahead });
+        if ctx.has_no_node() {
+            self.fail_all(ctx);
+        }
         operation
+    }
+
+    /// This process has given up on its node.
+    pub fn fail_all(&mut self, ctx: &mut Context) {
+        for Batch { operation, last_input, .. } in std::mem::take(&mut self.0).into_values() {
+            ctx.answer(operation, Answer::Failed(last_input, lost(last_input, Loss::Unreachable)));
+        }
     }
 
     pub fn contains(&self, id: RequestId) -> bool {
@@ -63,7 +75,7 @@ impl InputBatches {
 
     fn answer_if_complete(&mut self, ctx: &mut Context, id: RequestId) {
         match self.0.remove(&id) {
-            Some(Batch { operation, objects: Some(objects), pieces: Some(pieces) }) => {
+            Some(Batch { operation, objects: Some(objects), pieces: Some(pieces), .. }) => {
                 ctx.answer(operation, Answer::InputBatch(objects, pieces))
             }
             incomplete => self.0.extend(incomplete.map(|batch| (id, batch))),

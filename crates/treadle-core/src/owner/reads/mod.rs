@@ -105,11 +105,11 @@ impl Reads {
     pub fn read_input_batch(
         &mut self,
         ctx: &mut Context,
-        attempt_id: AttemptId,
+        reader: (AttemptId, ObjectId),
         cursor: InputCursor,
         is_ahead: bool,
     ) -> OperationId {
-        self.input_batches.start(ctx, attempt_id, cursor, is_ahead)
+        self.input_batches.start(ctx, reader, cursor, is_ahead)
     }
 
     pub fn get_after_miss(&mut self, ctx: &mut Context, objects: &mut Objects, spans: &[Span], outage: Outage) -> Step {
@@ -235,6 +235,7 @@ impl Reads {
     /// This process has given up on its node, so every read that is under way fails with a transient loss. The
     /// worker must be told the returned results.
     pub fn fail_reads(&mut self, ctx: &mut Context) -> Vec<RereadResult> {
+        self.input_batches.fail_all(ctx);
         self.gets.fail_reads(ctx)
     }
 

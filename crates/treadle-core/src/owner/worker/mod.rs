@@ -106,6 +106,7 @@ struct RunningTask {
     may_be_retried: bool,
     may_be_passed: bool,
     is_list_ready: bool,
+    last_unread_input: Option<Box<ObjectId>>,
     yielded_items: u32,
     item_window: ItemWindow,
     error_item: Option<ErrorItem>,
@@ -330,7 +331,17 @@ impl Worker {
         has_room: impl Fn(&Template) -> bool,
     ) -> Option<Assignment> {
         let (batch, target, execution) = self.queue.pop(now, has_room, |task| self.running.contains_key(&task))?;
-        let Execution { attempt_id, depth, arguments, inputs, input_ids, gpus, ends_window, is_list_ready } = execution;
+        let Execution {
+            attempt_id,
+            depth,
+            arguments,
+            inputs,
+            input_ids,
+            gpus,
+            ends_window,
+            is_list_ready,
+            last_unread_input,
+        } = execution;
         if ends_window || !self.running.is_empty() {
             ctx.send_to_own_node(OwnerToNode::CallStarted(attempt_id));
         }
@@ -358,6 +369,7 @@ impl Worker {
             may_be_retried: template.retries > 0,
             may_be_passed: template.may_be_passed,
             is_list_ready,
+            last_unread_input,
             yielded_items: 0,
             error_item: None,
             inline_bytes: batch.inline_bytes,
@@ -378,6 +390,10 @@ impl Worker {
 
     pub fn running_attempt(&self, task: RecordId) -> AttemptId {
         AttemptId { record: task, attempt: self.running[&task].attempt }
+    }
+
+    pub fn last_unread_input(&self, task: RecordId) -> ObjectId {
+        *self.running[&task].last_unread_input.as_deref().expect("the task has a batch to read")
     }
 
     /// The depth of a task that `parent` submits.

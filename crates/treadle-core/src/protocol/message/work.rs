@@ -95,6 +95,8 @@ pub struct Execution {
     pub gpus: Vec<u32>,
     /// Whether the node holds back the actor's further calls until it is sent `CallStarted` for this one.
     pub ends_window: bool,
+    /// If there are more batches to read, the last input. It is the one that an error names if the node falls silent.
+    pub last_unread_input: Option<Box<ObjectId>>,
     /// As in [`TaskSpec`].
     pub is_list_ready: bool,
 }
