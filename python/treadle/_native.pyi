@@ -524,9 +524,12 @@ class Partitioned:
 
 @final
 class Merged:
-    """A whole argument, which the task is given as one table. A `LazyRefs` stands for its ref at `index`."""
+    """A whole argument, which the task is given as one table. A `LazyRefs` stands for its ref at `index`.
 
-    def __new__(cls, refs: tuple[ObjectRef[Any] | LazyRefs, ...], index: int) -> Self: ...
+    With `as_runs`, the task is given a list of the values, in which consecutive tables of one schema may be merged.
+    """
+
+    def __new__(cls, refs: tuple[ObjectRef[Any] | LazyRefs, ...], index: int, as_runs: bool = False) -> Self: ...
 
 @final
 class TableBatches:

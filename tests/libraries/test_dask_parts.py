@@ -108,7 +108,8 @@ UNFIT_FOR_AN_INDEX = ("arrow", "mixed", "negative zeros", "surrogates", "uneven 
 def shuffled(frames, meta, ignore_index=False):
     """Shuffles the frames, and returns four new partitions and the pieces that they were made from."""
     layout = pieces.Layout(meta, "_partitions", ignore_index)
-    rows = [pieces.split(frame, range(4), layout, index == 0) for index, frame in enumerate(frames)]
+    count = 4 + layout.shares_categories
+    rows = [list(pieces.split(count, frame, range(4), layout, index == 0)) for index, frame in enumerate(frames)]
     exchange = dict(enumerate(zip(*rows, strict=True)))
     parts = [pieces.gather(exchange, index, layout, *range(4, len(exchange))) for index in range(4)]
     return parts, [piece for row in rows for piece in row[:4]]
@@ -136,7 +137,7 @@ def test_a_shuffle_keeps_every_value_its_dtype_and_its_order(name, index):
         assert_same(part, frame.iloc[2 * np.flatnonzero(frame._partitions == number).tolist()])
     if not index:
         kinds = {type(piece) for piece in cut if piece is None or len(piece)}
-        assert kinds == {type(None), pa.Table if name in THROUGH_ARROW else pd.DataFrame}
+        assert kinds == ({pa.Table} if name in THROUGH_ARROW else {type(None), pd.DataFrame})
 
 
 @generated_frames.generated

@@ -6,6 +6,7 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 |---|---|
 | `nodes` | The kinds of node that Treadle adds to Dask's graphs. |
 | `shuffle` | Makes Dask build a data frame's shuffle out of those nodes. |
+| `rechunk` | Does the same for an array's `rechunk`. |
 | `hashing` | Makes equal frozen sets go to the same partition of a shuffle. |
 | `pieces` | Cuts a partition into the pieces of a shuffle, and concatenates them again. |
 | `writers` | Finds the nodes that write files or arrays, and makes them safe to run on a cluster. |
@@ -15,5 +16,7 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 | `settings` | Carries the driver's settings, such as pandas' options, to the tasks. |
 | `backlog` | Holds back the tasks that make chunks while earlier chunks are unread. |
 | `plan` | Turns a graph into a list of tasks. It needs no cluster. |
+| `program` | Turns one task's nodes into a flat list of calls. |
+| `siblings` | Pickles only once what the tasks of one kind share. |
 | `run` | Submits those tasks, and holds each ref for only as long as it is needed. |
 """

@@ -12,10 +12,8 @@ import numbers
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
 from typing import Any
 
-from dask._task_spec import DataNode, Task
 from dask.utils import methodcaller
 
-from treadle._dask.nodes import Key
 from treadle._serialization.imports import loads
 from treadle._serialization.pickling import dumps
 from treadle.exceptions import UnsupportedError
@@ -72,28 +70,6 @@ def check_rows(rows: Any) -> None:
             check(values.to_numpy(), matches_nan=True)
 
 
-def with_checks(graph: Mapping[Key, Any]) -> dict[Key, Any]:
-    """Returns the graph, in which each of Dask's functions that match rows by their keys also checks those keys."""
-    return {key: _with_checks(node) for key, node in graph.items()}
-
-
-def _with_checks(node: Any) -> Any:
-    if not isinstance(node, Task):
-        return node
-    function, arguments = _checking(node.func), [*map(_with_checks, node.args)]
-    if node.has_subgraph():
-        inner = {key: _with_checks(task) for key, task in node.args[0].items()}
-        if any(inner[key] is not task for key, task in node.args[0].items()):
-            arguments[0] = inner
-    elif _name_of(function) == "dask.bag.core.empty_safe_apply":
-        reduction = arguments[0].value if isinstance(arguments[0], DataNode) else arguments[0]
-        if (checking := _checking(reduction)) is not reduction:
-            arguments[0] = checking
-    if function is node.func and all(new is old for new, old in zip(arguments, node.args, strict=True)):
-        return node
-    return Task(node.key, function, *arguments, **node.kwargs)
-
-
 def _name_of(function: Any) -> str:
     if type(function) is functools.partial:
         return _name_of(function.func)
@@ -103,10 +79,15 @@ def _name_of(function: Any) -> str:
     return f"{getattr(named, '__module__', '')}.{named.__qualname__}".removeprefix("cy")
 
 
-def _checking(function: Any) -> Any:
+def checking(function: Any) -> Any:
+    """If this is one of Dask's functions that match rows by their keys, returns one that also checks those keys."""
     name = _name_of(function)
     caller = _call_checking_index if name.startswith(_OF_GROUPS) else _CALLERS.get(name)
     return function if caller is None else functools.partial(caller, function)
+
+
+def _call_reduction(function: Any, reduction: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    return function(checking(reduction), *arguments, **keywords)
 
 
 def _call_checking_items(function: Any, /, *arguments: Any, **keywords: Any) -> Any:
@@ -237,6 +218,7 @@ _CALLERS: dict[str, Callable[..., Any]] = {
     "_operator.eq": _call_comparison,
     "_operator.ne": _call_comparison,
     "dask.bag.core.chunk_distinct": _call_distinct,
+    "dask.bag.core.empty_safe_apply": _call_reduction,
     "dask.dataframe.dask_expr._reductions.ReductionConstantDim.chunk": _call_checking_index,
     "dask.dataframe.methods.unique": _call_checking_rows,
     "dask.dataframe.multi.merge_chunk": _call_merge,

@@ -1,13 +1,14 @@
 """The kinds of node that Treadle adds to Dask's graphs. Any Dask scheduler can run them.
 
-A shuffle of M partitions into R is M `Split` nodes, one `Exchange` and R `Gather` nodes, so it has M + R edges.
-Treadle's scheduler never runs the `Exchange`. It makes each `Split` a task with R returns, and passes each `Gather` its
-M pieces.
+A shuffle of M partitions into R is M `Split` nodes, one `Exchange` and R `Gather` nodes, so it has M + R edges. A
+rechunk has one `Exchange` for each group of new chunks that are made from the same old ones. Treadle's scheduler never
+runs an `Exchange`. It makes each `Split` a task with a return for each piece, and passes each `Gather` its own pieces.
 """
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from itertools import islice
 from typing import Any
 
 from dask._task_spec import GraphNode, Task
@@ -26,13 +27,17 @@ class _Unfused(Task):  # type: ignore[misc]  # Dask's types are not checked.
 
 
 class Split(_Unfused):
-    """A task that returns a list with one piece for each `Gather` of its shuffle, and perhaps a shared one."""
+    """A task that returns a sequence of pieces. Its first argument is their number."""
 
     __slots__ = ()
 
+    @property
+    def count(self) -> int:
+        return int(self.args[0])
+
 
 class Exchange(_Unfused):
-    """A task that calls `transpose`. Its arguments are the number of pieces in each `Split`, and then the splits."""
+    """A task that calls `transpose`."""
 
     __slots__ = ()
 
@@ -41,8 +46,12 @@ class Exchange(_Unfused):
         return int(self.args[0])
 
     @property
+    def offsets(self) -> tuple[int, ...]:
+        return tuple(self.args[1])
+
+    @property
     def splits(self) -> list[Key]:
-        return [split.key for split in self.args[1:]]
+        return [split.key for split in self.args[2:]]
 
 
 class Gather(_Unfused):
@@ -79,8 +88,10 @@ class InDriver(_Unfused):
     __slots__ = ()
 
 
-def transpose(width: int, *splits: Sequence[Any]) -> list[list[Any]]:
-    return [[pieces[index] for pieces in splits] for index in range(width)]
+def transpose(width: int, offsets: Sequence[int], *splits: Iterable[Any]) -> list[list[Any]]:
+    """Takes `width` pieces of each split, from that split's offset on. Item `i` has the `i`th taken of each."""
+    rows = [islice(pieces, offset, offset + width) for offset, pieces in zip(offsets, splits, strict=True)]
+    return list(map(list, zip(*rows, strict=True)))
 
 
 class Persisted(GraphNode):  # type: ignore[misc]

@@ -1,11 +1,12 @@
 """Cuts a partition into the pieces of a shuffle, and concatenates the pieces that belong to one new partition.
 
 A shuffle may have millions of pieces of a few rows, and slicing or concatenating costs pandas many times what it costs
-Arrow. So a piece is a slice of an Arrow table if every column will come back from Arrow exactly, a slice of the frame
-if not, and `None` if it has no rows. Rows keep their order, so a task that runs again gives the same result.
+Arrow. So a partition becomes an Arrow table if every column will come back from Arrow exactly. `treadle.tables` then
+cuts and merges it, with no Python object for a piece. Otherwise a piece is a slice of the frame, or `None` if it has no
+rows. Rows keep their order, so a task that runs again gives the same result.
 
-The first partition gives an empty frame in place of `None`. A new partition with no rows is that frame, because the
-frame that Dask expects is only a guess, which may have made-up rows and categories.
+The first partition never gives `None`. A new partition with no rows is made from its piece, because the frame that Dask
+expects is only a guess, which may have made-up rows and categories.
 
 Categories that Dask does not know may differ between partitions, and a new partition needs all of them, used or not. A
 partition then gives one more piece, which has its categorical dtypes and which every new partition reads.
@@ -19,7 +20,7 @@ import functools
 import hashlib
 import itertools
 import pickle
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from types import NoneType
 from typing import Any
 
@@ -29,10 +30,11 @@ import pyarrow as pa
 from dask.dataframe.core import _concat
 from dask.dataframe.utils import UNKNOWN_CATEGORIES
 
+from treadle import tables
 from treadle._serialization import imports, pickling
 
-# A field's name says how its column is restored.
-_NUMPY, _OBJECTS, _AS_META, _OWN_DTYPE, _SHARED_DTYPE = "numpy", "objects", "meta", "dtype", "shared"
+# A field's name says how its column is restored. Every piece repeats the names.
+_NUMPY, _OBJECTS, _AS_META, _OWN_DTYPE, _SHARED_DTYPE = "n", "o", "m", "d", "s"
 _ARROW_TYPES = {str: pa.large_string(), bytes: pa.large_binary(), datetime.date: pa.date32()}
 _ARROW_BYTES = (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())
 _DECIMAL_DIGITS = 38
@@ -72,44 +74,44 @@ class _InexactError(Exception):
     """The frame might not come back from Arrow as it is."""
 
 
-def split(frame: Any, wanted: Sequence[int], layout: Layout, is_first: bool) -> list[Any]:
+def split(count: int, frame: Any, wanted: Sequence[int], layout: Layout, is_first: bool) -> Iterable[Any]:
     """Returns one piece for each of the wanted partitions, with the rows of the frame that belong to it."""
     shared: dict[bytes, bytes] = {}  # The pickled dtypes, by their digests.
-    pieces = _cut(frame, wanted, layout, is_first, shared)
-    return [*pieces, shared] if layout.shares_categories else pieces
-
-
-def _cut(frame: Any, wanted: Sequence[int], layout: Layout, is_first: bool, shared: dict[bytes, bytes]) -> list[Any]:
-    empty = frame.take([]) if is_first else None
-    if not len(frame):
-        return [empty] * len(wanted)
-    targets = frame[layout.column].to_numpy()
-    counts = np.bincount(targets, minlength=max(wanted) + 1)
-    # A stable sort of integers of 16 bits or fewer is a radix sort.
-    order = np.argsort(targets.astype(np.min_scalar_type(len(counts))), kind="stable")
-    starts, lengths = (counts.cumsum() - counts).tolist(), counts.tolist()
+    targets = frame[layout.column].to_numpy() if len(frame) else np.empty(0, int)
+    partitions = max(int(targets.max(initial=0)), *wanted) + 1
+    pieces: Any
     try:
-        cut = _to_table(frame, order, layout, shared).slice
-    except (_InexactError, pa.ArrowException, UnicodeError):
-        rows = (frame.take(order).reset_index(drop=True) if layout.ignore_index else frame.take(order)).iloc
+        pieces = tables.by_row(_to_table(frame, targets, layout, shared), targets, partitions)
+    except (_InexactError, pa.ArrowException, ValueError):
+        pieces = _slices(frame, targets, partitions, layout, is_first)
+    if count == len(wanted) and list(wanted) == list(range(partitions)):
+        return pieces  # type: ignore[no-any-return]
+    return [*map(list(pieces).__getitem__, wanted), shared][:count]
 
-        def cut(start: int, length: int) -> Any:
-            return rows[start : start + length]
 
-    return [cut(starts[target], lengths[target]) if lengths[target] else empty for target in wanted]
+def _slices(frame: Any, targets: Any, partitions: int, layout: Layout, is_first: bool) -> list[Any]:
+    empty = frame.take([]) if is_first else None
+    frame = frame.take(_order_of(targets))
+    rows = (frame.reset_index(drop=True) if layout.ignore_index else frame).iloc
+    bounds = [0, *np.bincount(targets, minlength=partitions).cumsum().tolist()]
+    return [rows[start:end] if start < end else empty for start, end in itertools.pairwise(bounds)]
+
+
+def _order_of(targets: Any) -> Any:
+    # A stable sort of integers of 16 bits or fewer is a radix sort.
+    return np.argsort(targets.astype(np.min_scalar_type(targets.max(initial=0))), kind="stable")
 
 
 def gather(exchange: Mapping[int, Sequence[Any]], index: int, layout: Layout, shared_index: int | None = None) -> Any:
-    """Concatenates the pieces at `index` of the exchange into one new partition."""
-    pieces = [piece for piece in exchange[index] if piece is not None and len(piece)]
+    """Concatenates the pieces at `index` of the exchange, some of which may have been merged, into one partition."""
+    pieces = [piece for piece in exchange[index] if piece is not None and len(piece)] or [exchange[index][0]]
     shared = {} if shared_index is None else {k: v for dtypes in exchange[shared_index] for k, v in dtypes.items()}
     load = functools.cache(lambda digest: imports.loads(shared[digest]))
     frames: list[Any] = []
     for kind, alike in itertools.groupby(pieces, type):
         run = list(alike)
         frames += _to_frames(run, layout, load) if kind is pa.Table else run
-    frames = frames or [exchange[index][0].copy()]
-    frame = _concat(frames) if frames[1:] else frames[0]
+    frame = _concat(frames) if frames[1:] else frames[0] if len(frames[0]) else frames[0].copy()
     return frame.reset_index(drop=True) if layout.ignore_index else frame
 
 
@@ -120,10 +122,9 @@ def _columns_of(frame: Any, ignore_index: bool) -> list[Any]:
     return [column for _, column in frame.items()] + [index.get_level_values(level) for level in levels]
 
 
-def _to_table(frame: Any, order: Any, layout: Layout, shared: dict[bytes, bytes]) -> Any:
-    """Returns the rows of the frame in the given order."""
+def _to_table(frame: Any, targets: Any, layout: Layout, shared: dict[bytes, bytes]) -> Any:
     meta = layout.meta
-    has_same_index = layout.ignore_index or (frame.index.names == meta.index.names and _is_plain(frame.index, order))
+    has_same_index = layout.ignore_index or (frame.index.names == meta.index.names and _is_plain(frame.index, targets))
     if (
         type(frame) is not pd.DataFrame
         or frame.attrs
@@ -134,17 +135,17 @@ def _to_table(frame: Any, order: Any, layout: Layout, shared: dict[bytes, bytes]
         raise _InexactError
     convert = functools.partial(_to_arrow, shared)
     fields, arrays = zip(*map(convert, _columns_of(frame, layout.ignore_index), layout.dtypes), strict=True)
-    return pa.Table.from_arrays(arrays, schema=pa.schema(fields)).take(order)
+    return pa.Table.from_arrays(arrays, schema=pa.schema(fields))
 
 
-def _is_plain(index: Any, order: Any) -> bool:
+def _is_plain(index: Any, targets: Any) -> bool:
     """Whether the index can be rebuilt from the values of its levels.
 
     A `MultiIndex` with only one level cannot. Nor can one that lacks a value in a level of integers, as pandas gives
     the others as floats. Nor can an index of times that keeps its frequency in the new order.
     """
     if not isinstance(index, pd.MultiIndex):
-        return getattr(index, "freq", None) is None or index.take(order).freq is None
+        return getattr(index, "freq", None) is None or index.take(_order_of(targets)).freq is None
     levels = zip(index.levels, index.codes, strict=True)
     return index.nlevels > 1 and not any(level.dtype.kind in "iu" and -1 in codes for level, codes in levels)
 

@@ -8,13 +8,16 @@ from __future__ import annotations
 
 import copy
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, NamedTuple
 
 from dask._task_spec import DataNode, Task, TaskRef
 from dask.order import order
 
 from treadle._dask.nodes import Exchange, Gather, InDriver, Key, Persisted, Split, Write
+
+Wanted = list[tuple[int, set[int]]]
+"""For each exchange that reads a split, its offset there and the items that are gathered from it."""
 
 
 class Stage(NamedTuple):
@@ -42,17 +45,21 @@ class Transposition(NamedTuple):
 
     key: Key
     inputs: list[Key]
+    offsets: tuple[int, ...]
 
 
 def plan(graph: Mapping[Key, Any], outputs: Collection[Key], retries: Mapping[Key, int]) -> list[Stage | Transposition]:
     """Returns the work that the outputs need, inputs first, in the order that Dask expects to take the least memory."""
-    nodes = _needed(graph, outputs)
+    # Dask does not require a node to know the key that it is filed under.
+    nodes = {key: node if node.key == key else _renamed(node, key) for key, node in needed(graph, outputs).items()}
     readers: dict[Key, list[Key]] = {key: [] for key in nodes}
     for key, node in nodes.items():
         for source in node.dependencies:
             readers[source].append(key)
-    exchanges = {key for key in nodes if _is_whole_shuffle(key, nodes, readers, outputs)}
-    widths = {split: nodes[key].width for key in exchanges for split in nodes[key].splits}
+    exchanges = _whole_exchanges(nodes, readers, outputs)
+    widths = {split: nodes[split].count for key in exchanges for split in nodes[key].splits}
+    for key, wanted in _wanted_pieces(nodes, readers, exchanges).items():
+        nodes[key] = Split(key, _keep_wanted, widths[key], nodes[key], wanted)
     position = {key: index for index, key in enumerate(nodes)}.__getitem__
 
     steps: dict[Key, Stage | Transposition] = {}
@@ -61,7 +68,7 @@ def plan(graph: Mapping[Key, Any], outputs: Collection[Key], retries: Mapping[Ke
         sources[key] = {source for node in members for source in node.dependencies}
         sources[key].difference_update(node.key for node in members)
         if key in exchanges:
-            steps[key] = Transposition(key, nodes[key].splits)
+            steps[key] = Transposition(key, nodes[key].splits, nodes[key].offsets)
             continue
         # Sibling stages list their inputs in the same order, which lets their owner wait for all of them at once.
         gathers = [node for node in members if not exchanges.isdisjoint(node.dependencies)]
@@ -73,11 +80,11 @@ def plan(graph: Mapping[Key, Any], outputs: Collection[Key], retries: Mapping[Ke
     return [steps[key] for key in sorted(steps, key=rank.__getitem__)]
 
 
-def _needed(graph: Mapping[Key, Any], outputs: Collection[Key]) -> dict[Key, Any]:
-    """Returns the nodes that the outputs need, each after the nodes that it reads."""
+def needed(graph: Mapping[Key, Any], outputs: Collection[Key], given: Collection[Key] = ()) -> dict[Key, Any]:
+    """Returns the nodes that the outputs need besides the given keys, each after the nodes that it reads."""
     nodes: dict[Key, Any] = {}
-    entered: set[Key] = set()
-    stack = list(outputs)
+    entered, done = set(given), set(given)
+    stack = [key for key in outputs if key not in done]
     while stack:
         key = stack[-1]
         if key not in graph:
@@ -86,11 +93,11 @@ def _needed(graph: Mapping[Key, Any], outputs: Collection[Key]) -> dict[Key, Any
         if key not in entered:
             entered.add(key)
             stack += node.dependencies - entered
-        elif stack.pop() not in nodes:
-            if not node.dependencies <= nodes.keys():
+        elif stack.pop() not in done:
+            if not node.dependencies <= done:
                 raise RuntimeError(f"The graph has a cycle, which goes through the key {key!r}.")
-            # Dask does not require a node to know the key that it is filed under.
-            nodes[key] = node if node.key == key else _renamed(node, key)
+            nodes[key] = node
+            done.add(key)
     return nodes
 
 
@@ -132,15 +139,36 @@ def _renamed(node: Any, key: Key) -> Any:
     return node
 
 
-def _is_whole_shuffle(
-    key: Key, nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], outputs: Collection[Key]
-) -> bool:
-    """Whether the key is an `Exchange` whose shuffle Dask has not rewritten. A rewritten one runs as a plain task."""
-    if not isinstance(nodes[key], Exchange) or key in outputs:
-        return False
-    gathers = [nodes[reader] for reader in readers[key]]
-    return (
-        all(isinstance(nodes[it], Split) and len(readers[it]) == 1 and it not in outputs for it in nodes[key].splits)
-        and all(isinstance(gather, Gather) for gather in gathers)
-        and len({gather.index for gather in gathers}) == len(gathers)
-    )
+def _whole_exchanges(nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], outputs: Collection[Key]) -> set[Key]:
+    """Returns the exchanges that Dask has not rewritten. Any other runs as a plain task, and needs its splits whole."""
+
+    def is_gathered(key: Key) -> bool:
+        gathers = [nodes[reader] for reader in readers[key]]
+        return all(isinstance(it, Gather) for it in gathers) and len({it.index for it in gathers}) == len(gathers)
+
+    def is_exchanged(key: Key) -> bool:
+        return isinstance(nodes[key], Split) and key not in outputs and whole.issuperset(readers[key])
+
+    whole = {key for key in nodes if isinstance(nodes[key], Exchange) and key not in outputs and is_gathered(key)}
+    while broken := {key for key in whole if not all(map(is_exchanged, nodes[key].splits))}:
+        whole -= broken
+    return whole
+
+
+def _wanted_pieces(
+    nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], exchanges: set[Key]
+) -> dict[Key, Wanted]:
+    """Returns the pieces that are read, for each split that has lost some of its gathers, as to a slice."""
+    reads: defaultdict[Key, Wanted] = defaultdict(list)
+    for key in exchanges:
+        indexes = {index for gather in readers[key] for index in nodes[gather].indexes}
+        for split, offset in zip(nodes[key].splits, nodes[key].offsets, strict=True):
+            reads[split].append((offset, indexes))
+    return {
+        split: parts for split, parts in reads.items() if sum(len(indexes) for _, indexes in parts) < nodes[split].count
+    }
+
+
+def _keep_wanted(_count: int, pieces: Iterable[Any], wanted: Wanted) -> list[Any]:
+    kept = {offset + index for offset, indexes in wanted for index in indexes}
+    return [piece if index in kept else None for index, piece in enumerate(pieces)]

@@ -15,7 +15,7 @@ from collections.abc import Callable, Collection, Sequence
 from types import GeneratorType
 from typing import Any, NamedTuple
 
-from dask._task_spec import Alias, DataNode
+from dask._task_spec import Alias, DataNode, Task, TaskRef
 from dask.tokenize import normalize_token, tokenize
 from dask.utils import key_split
 
@@ -26,7 +26,9 @@ from treadle._dask.backlog import Backlog
 from treadle._dask.diversion import attempting
 from treadle._dask.nodes import InDriver, Key, Persisted, Write
 from treadle._dask.plan import Stage, Transposition
-from treadle._native import ObjectRef
+from treadle._dask.program import Program
+from treadle._dask.siblings import Siblings, unpack
+from treadle._native import LazyRefs, ObjectRef
 from treadle._output.staging import Staging
 from treadle._serialization.imports import import_module
 from treadle.exceptions import RayTaskError
@@ -60,7 +62,7 @@ class _Submitter:
 
     def __init__(self, steps: Sequence[Step], outputs: Collection[Key], tasks: _PendingTasks, staging: Staging) -> None:
         self._steps, self._outputs, self._tasks, self._staging = steps, outputs, tasks, staging
-        # A key's value is a ref, the refs that a split returned, or for an exchange a list of such lists.
+        # A key's value is a ref, the `LazyRefs` that a split returned, or `_Exchanged`.
         self._held: dict[Key, Any] = {}
         self._uses_left = Counter(itertools.chain(outputs, *map(_sources_of, steps)))
         self._ready_from_start: set[Key] = set()
@@ -69,11 +71,15 @@ class _Submitter:
         self._released: deque[tuple[Step, list[Key]]] = deque()
         self._backlog = Backlog(_CHUNKS_FOR_EACH_CPU * max(1, int(treadle.cluster_resources().get("CPU", 0))))
         self._settings = settings.capture()
+        self._siblings: defaultdict[object, Siblings] = defaultdict(Siblings)
 
     def submit_all(self) -> dict[Key, ObjectRef[Any]]:
+        turns = {step.key: turn for turn, step in enumerate(self._steps)}
         for step in self._steps:
             if isinstance(step, Stage):
                 self._admit(step)
+            else:
+                self._backlog.add_alias(step.key, max(step.inputs, key=turns.__getitem__))
             self._released.append((step, _sources_of(step)))
             self._advance(timeout=0)
         while self._tasks:
@@ -82,13 +88,13 @@ class _Submitter:
 
     def _admit(self, stage: Stage) -> None:
         """Enters the stage in the backlog. A root first waits for room there."""
-        chunks = [key for key in stage.inputs if key not in self._ready_from_start]
+        chunks = [key for key in _sources_of(stage) if key not in self._ready_from_start]
         if _is_data(stage) or (_is_alias(stage) and not chunks):
             self._ready_from_start.add(stage.key)
         elif _is_alias(stage):
             self._backlog.add_alias(stage.key, chunks[0])
         else:
-            is_root = not chunks and not stage.columns
+            is_root = not chunks
             while is_root and self._backlog.is_full():
                 self._advance(timeout=None)
             self._backlog.add(stage.key, chunks, is_root)
@@ -117,7 +123,7 @@ class _Submitter:
 
     def _submit(self, step: Step) -> None:
         if isinstance(step, Transposition):
-            self._hold(step.key, list(map(self._use, step.inputs)))
+            self._hold(step.key, _Exchanged(tuple(map(self._use, step.inputs)), step.offsets))
         elif _is_data(step):
             self._hold(step.key, _store(step.nodes[-1]))
         elif _is_alias(step):
@@ -127,21 +133,27 @@ class _Submitter:
             self._tasks.after(inputs, functools.partial(self._run_here, step, inputs))
         else:
             # A split's refs are dropped together after its last reader, which is far cheaper than one at a time.
-            columns = [[pieces[index] for pieces in self._use(exchange)] for exchange, index in step.columns]
-            self._start(step, list(map(len, columns)), [*itertools.chain(*columns, map(self._use, step.inputs))])
+            columns = [self._use(exchange).column(index) for exchange, index in step.columns]
+            self._start(step, [*columns, *map(self._use, step.inputs)])
 
-    def _start(self, stage: Stage, column_lengths: list[int], arguments: list[ObjectRef[Any]]) -> None:
-        named = stage.nodes[-1 if stage.pieces is None or len(stage.nodes) == 1 else -2]
-        function = _function_for(key_split(named.key), stage.pieces or 1, self._settings)
-        returned = function.remote(stage, column_lengths, *arguments)
-        first = returned if stage.pieces in (None, 1) else returned[0]
-        if stage.pieces is not None:
-            # The garbage collector soon stops tracking a tuple of refs, whereas it would walk a list again and again.
-            returned = (returned,) if stage.pieces == 1 else tuple(returned)
+    def _start(self, stage: Stage, arguments: list[Any]) -> None:
+        key = stage.nodes[-1 if stage.pieces is None or len(stage.nodes) == 1 else -2].key
+        name, exchanges = key_split(key), list(dict(stage.columns))
+        only_piece = [Task(None, next, Task(None, iter, TaskRef(stage.key)))] if stage.pieces == 1 else []
+        program = Program.of(stage.nodes + only_piece, [*exchanges, *stage.inputs])
+        columns = [(exchanges.index(exchange), index) for exchange, index in stage.columns]
+        siblings = self._siblings[key[0] if type(key) is tuple and key else name, len(program.constants)]
+        packed = siblings.pack((tuple(program), columns, isinstance(stage.nodes[-1], Write)), program.constants)
+        function = _function_for(name, stage.pieces or 1, self._settings)
+        if stage.pieces is None:
+            first = returned = function.remote(*packed, *arguments)
+        else:
+            returned = function._cached_remote().func.call_lazily((*packed, *arguments), {})
+            first = returned.at(0)
         retry = None
         if stage.retries:
             # Treadle's own `retry_exceptions` would share one number between exceptions and crashes.
-            retry = functools.partial(self._start, stage._replace(retries=stage.retries - 1), column_lengths, arguments)
+            retry = functools.partial(self._start, stage._replace(retries=stage.retries - 1), arguments)
         if isinstance(stage.nodes[-1], Write):
             self._tasks.add(first, functools.partial(self._commit, stage.key, returned), retry)
         elif retry:
@@ -169,13 +181,27 @@ class _Submitter:
     def _run_here(self, stage: Stage, inputs: list[ObjectRef[Any]]) -> None:
         for retries_left in range(stage.retries, -1, -1):
             values = treadle.get(inputs)
+            self._siblings.clear()  # This stage may change an object that they have pickled.
             try:
-                result = _execute(stage, [], *values)
+                result = _execute(Program.of(stage.nodes, stage.inputs), values, is_write=False)
             except Exception:
                 if not retries_left:
                     raise
             else:
                 return self._finish(stage.key, treadle.put(result))
+
+
+class _Exchanged:
+    """The pieces of an exchange. If a column has the same index in every split, none of its refs is made."""
+
+    def __init__(self, splits: tuple[LazyRefs, ...], offsets: tuple[int, ...]) -> None:
+        self._splits, self._offsets, self._is_even = splits, offsets, len(set(offsets)) == 1
+
+    def column(self, index: int) -> _native.Merged:
+        if self._is_even:
+            return _native.Merged(self._splits, self._offsets[0] + index, as_runs=True)
+        refs = (pieces.at(offset + index) for pieces, offset in zip(self._splits, self._offsets, strict=True))
+        return _native.Merged(tuple(refs), 0, as_runs=True)
 
 
 def _is_data(stage: Stage) -> bool:
@@ -204,29 +230,22 @@ def _function_for(name: str, returns: int, drivers_settings: settings.Captured) 
     return treadle.remote(name=name, num_returns=returns)(functools.partial(_execute_under, drivers_settings))
 
 
-def _execute_under(drivers_settings: settings.Captured, *arguments: Any) -> Any:
+def _execute_under(drivers_settings: settings.Captured, prefix: bytes, rest: list[Any], *arguments: Any) -> Any:
+    program, columns, is_write = unpack(prefix, rest)
+    exchanges: defaultdict[int, dict[int, Any]] = defaultdict(dict)
+    for (exchange, index), pieces in zip(columns, arguments, strict=False):
+        exchanges[exchange][index] = pieces
     with settings.applied(drivers_settings):
-        return _execute(*arguments)
+        return _execute(Program(*program), [*exchanges.values(), *arguments[len(columns) :]], is_write=is_write)
 
 
-def _execute(stage: Stage, column_lengths: list[int], *arguments: Any) -> Any:
+def _execute(program: Program, inputs: Sequence[Any], *, is_write: bool) -> Any:
     if "dask.dataframe" in sys.modules:
         import_module("treadle._dask.hashing")
-    remaining = iter(arguments)
-    values: dict[Key, Any] = {}
-    for (exchange, index), length in zip(stage.columns, column_lengths, strict=True):
-        values.setdefault(exchange, {})[index] = list(itertools.islice(remaining, length))
-    values.update(zip(stage.inputs, remaining, strict=True))
-    last_reader = {key: node for node in stage.nodes for key in node.dependencies}
     with attempting() as attempt:
-        for node in stage.nodes:
-            values[node.key] = node({key: values[key] for key in node.dependencies})
-            for key in node.dependencies:
-                if last_reader[key] is node:
-                    del values[key]
-    if isinstance(stage.nodes[-1], Write):
-        return values[stage.key], attempt.staged
-    result = values[stage.key][0] if stage.pieces == 1 else values[stage.key]
+        result = program.run(inputs)
+    if is_write:
+        return result, attempt.staged
     # A generator cannot be stored, and a task that returns one has its items taken for the task's results.
     return iter(list(result)) if isinstance(result, GeneratorType) else result
 

@@ -235,6 +235,37 @@ class ValuePickler(_Pickler):
         super().__init__(out_of_band=True)
 
 
+class Prefix(_Pickler):
+    """The start of many pickles, which has the objects that their values share.
+
+    `pickled`, followed by what `parts_after` gives, is one pickle of that value. So an object that is in both is still
+    one object. `refs` are the refs in `pickled`, which must be sent along with it to be kept alive.
+    """
+
+    def __init__(self, shared: list[Any]) -> None:
+        super().__init__(out_of_band=False)
+        self.pickled: bytes = self.parts(shared)[0].removesuffix(pickle.STOP) + pickle.POP
+        self.refs = [each for _, each in self._last_memo.values() if type(each) is ObjectRef]
+
+    def dump(self, value: object) -> None:
+        super().dump(value)
+        self._last_memo, self._last_globals = self.memo.copy(), self.globals_ref.copy()
+
+    def parts_after(self, value: object) -> list[Any]:
+        return _Continuation(self._last_memo, self._last_globals).parts(value)
+
+
+class _Continuation(ValuePickler):
+    def __init__(self, memo: dict[int, Any], globals_ref: dict[int, Any]) -> None:
+        super().__init__()
+        self._first_memo, self._first_globals = memo, globals_ref
+
+    def dump(self, value: object) -> None:
+        self.memo = self._first_memo
+        self.globals_ref.update(self._first_globals)
+        super().dump(value)
+
+
 class _OrderedSet:
     """Is unpickled as the set that it was made from."""
 

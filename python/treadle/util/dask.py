@@ -15,7 +15,6 @@ from dask.utils import is_dataframe_like, is_series_like
 
 import treadle
 from treadle._dask.annotations import refuse_demands, retries_of
-from treadle._dask.keys import with_checks
 from treadle._dask.nodes import Key, Persisted
 from treadle._dask.plan import plan
 from treadle._dask.run import run
@@ -83,7 +82,7 @@ def _compute(graph: Any, keys: Any, options: dict[str, object]) -> dict[Key, Obj
     _refuse_shuffles_on_disk(nodes)
     outputs = dict.fromkeys(flatten([keys]))
     with Staging() as staging:
-        nodes = make_safe(with_checks(nodes), staging)
+        nodes = make_safe(nodes, staging)
         steps = plan(nodes, outputs, retries_of(nodes, graph, options))
         return run(steps, outputs, staging)
 
@@ -120,6 +119,15 @@ def _wants_our_shuffle() -> bool:
     """
     return _is_building_graph.get() or dask.config.get("scheduler", None) is get
 
+
+try:
+    import dask.array
+except ImportError:
+    pass  # Without NumPy there are still bags and delayed calls.
+else:
+    from treadle._dask import rechunk
+
+    rechunk.install(_wants_our_shuffle)
 
 try:
     import dask.dataframe

@@ -13,13 +13,16 @@ use super::lazy::LazyRefs;
 pub struct Merged {
     pub refs: Py<PyTuple>,
     pub index: u32,
+    /// The task is given a list, with a table for each run of tables that could be merged, and any other value as it is.
+    pub as_runs: bool,
 }
 
 #[pymethods]
 impl Merged {
     #[new]
-    fn new(refs: Py<PyTuple>, index: u32) -> Self {
-        Self { refs, index }
+    #[pyo3(signature = (refs, index, as_runs = false))]
+    fn new(refs: Py<PyTuple>, index: u32, as_runs: bool) -> Self {
+        Self { refs, index, as_runs }
     }
 
     fn __reduce__(&self) -> PyResult<()> {

@@ -76,7 +76,8 @@ impl Arguments {
         }
         if let Ok(merged) = value.cast_exact::<Merged>() {
             let refs = merged.get().refs.bind(value.py());
-            self.append(Encoded::simple(Tag::Merged, Part::Word((refs.len() as u64).to_le_bytes())));
+            let tag = if merged.get().as_runs { Tag::MergedRuns } else { Tag::Merged };
+            self.append(Encoded::simple(tag, Part::Word((refs.len() as u64).to_le_bytes())));
             return append_ids(refs, merged.get().index, &mut self.inputs);
         }
         let mut encoded = Encoded::with_hints(value, session)?;
@@ -198,9 +199,12 @@ pub fn decode<'py>(
                     args.push(input.ok_or_else(|| malformed("an input is missing"))??);
                 }
             }
-            Tag::Merged => {
+            Tag::Merged | Tag::MergedRuns => {
                 let pieces = iter::from_fn(|| inputs.take(py)).take(u64::from_le_bytes(piece.word()?) as usize);
-                args.push(partitioned::merge(py, session, pieces)?);
+                args.push(match piece.tag {
+                    Tag::Merged => partitioned::merge(py, session, pieces)?,
+                    _ => partitioned::runs(py, session, pieces)?.values.into_pyobject(py)?,
+                });
             }
             _ => args.push(piece.decode(py, session)?),
         }

@@ -104,7 +104,13 @@ impl VerifiedPiece {
             }
             Tag::Pickle => unpickle(py, self.body.clone(), None)?,
             Tag::PickleWithEnvelope => self.unpickle_with_envelope(py, session)?,
-            Tag::Inputs | Tag::Keyword | Tag::Ancestry | Tag::RerunNote | Tag::Stream | Tag::Merged => {
+            Tag::Inputs
+            | Tag::Keyword
+            | Tag::Ancestry
+            | Tag::RerunNote
+            | Tag::Stream
+            | Tag::Merged
+            | Tag::MergedRuns => {
                 return Err(malformed("it is part of a task's arguments"));
             }
         })

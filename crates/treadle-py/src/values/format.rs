@@ -58,6 +58,8 @@ pub enum Tag {
     Stream,
     /// Used only among a call's arguments. The body says how many of the next inputs are merged into one table.
     Merged,
+    /// Like [`Self::Merged`], but the argument is the list of what would be concatenated.
+    MergedRuns,
 }
 
 /// What a reader needs to know before it unpickles a value. It is written after its own length, which takes eight

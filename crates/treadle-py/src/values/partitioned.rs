@@ -7,6 +7,7 @@ use pyo3::prelude::*;
 
 use super::decode::VerifiedPiece;
 use super::encode::{Encoded, has_serializer};
+use super::piece_list::PieceList;
 use super::table::{self, Exported};
 use crate::interpreter::{self, Cached};
 use crate::session::Session;
@@ -56,6 +57,25 @@ pub fn merge<'py>(
     pieces: impl Iterator<Item = VerifiedPiece>,
 ) -> PyResult<Bound<'py, PyAny>> {
     static CONCAT: Cached<Py<PyAny>> = Cached::new();
+    let runs = runs(py, session, pieces)?;
+    match runs.values.as_slice() {
+        [whole] if runs.last_is_merged => Ok(whole.clone()),
+        _ => interpreter::call(CONCAT.import(py, "treadle.tables._libraries", "concat")?, (runs.values,), None),
+    }
+}
+
+#[derive(Debug)]
+pub struct Runs<'py> {
+    /// A table for each run of pieces that could be merged, and the value of each other piece.
+    pub values: Vec<Bound<'py, PyAny>>,
+    last_is_merged: bool,
+}
+
+pub fn runs<'py>(
+    py: Python<'py>,
+    session: &Session,
+    pieces: impl Iterator<Item = VerifiedPiece>,
+) -> PyResult<Runs<'py>> {
     let (mut pieces, mut tables, mut open) = (pieces.peekable(), Vec::new(), None::<Exported>);
     while pieces.peek().is_some() {
         let mut group = Group::default();
@@ -64,17 +84,16 @@ pub fn merge<'py>(
             (Some(more), Some(open)) if more.schema.stored == open.schema.stored => open.batches.extend(more.batches),
             (more, open) => {
                 tables.extend(std::mem::replace(open, more).map(|ended| ended.into_value(py)).transpose()?);
-                for piece in group.pieces.into_iter().filter(|_| open.is_none()) {
-                    tables.push(piece.decode(py, session)?);
+                let mut unmerged = PieceList::from(if open.is_none() { group.pieces } else { Vec::new() });
+                while let Some(value) = unmerged.decode_next(py, session) {
+                    tables.push(value?);
                 }
             }
         }
     }
-    match open.map(|last| last.into_value(py)).transpose()? {
-        Some(whole) if tables.is_empty() => return Ok(whole),
-        last => tables.extend(last),
-    }
-    interpreter::call(CONCAT.import(py, "treadle.tables._libraries", "concat")?, (tables,), None)
+    let last_is_merged = open.is_some();
+    tables.extend(open.map(|last| last.into_value(py)).transpose()?);
+    Ok(Runs { values: tables, last_is_merged })
 }
 
 /// Consecutive pieces that are merged together.

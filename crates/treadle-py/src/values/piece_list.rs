@@ -51,6 +51,12 @@ pub fn is_long(pieces: &[Bytes]) -> bool {
     pieces.len() > 1 && pieces.iter().map(Bytes::len).sum::<usize>() > SPARE_BYTES
 }
 
+impl From<Vec<VerifiedPiece>> for PieceList {
+    fn from(pieces: Vec<VerifiedPiece>) -> Self {
+        Self { pieces: pieces.into_iter(), ..Self::default() }
+    }
+}
+
 impl PieceList {
     /// Returns `None` if a checksum fails. `ids` is the hash of the ids that the pieces must have, in order.
     pub fn verify(py: Python<'_>, pieces: Vec<Bytes>, ids: IdHash) -> PyResult<Option<Self>> {
@@ -94,7 +100,7 @@ impl PieceList {
         let mut pieces = Vec::from_iter(std::mem::take(&mut self.pieces));
         let rest = pieces.split_off(at.min(pieces.len()));
         self.pieces = pieces.into_iter();
-        Self { pieces: rest.into_iter(), ..Self::default() }
+        rest.into()
     }
 
     pub fn decode_next<'py>(&mut self, py: Python<'py>, session: &Session) -> Option<PyResult<Bound<'py, PyAny>>> {
