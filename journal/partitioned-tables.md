@@ -79,4 +79,7 @@ return one whenever the rows happen to be evenly spaced, and nothing else about 
 
 - `pyarrow.table(...)` imports pandas, in every worker. `Table.from_arrays` does not.
 - A third of the job was page faults, since glibc gave each sorted table's pages back. With a heap that is kept between tasks, 100 files fell from 7.5 to 4.7 CPU seconds.
+- A reducer of 83 MB got its pieces in private buffers, copied them out, and gave the buffers' pages back. Copying packed tables to the heap as they
+  arrive took 240 files in 48 partitions from 14.0 to 15.2 CPU seconds down to 11.4 to 14.3 (six warm runs each, in turn), beside a floor of 12.8 to 14.4.
+  Plain tasks went from 18.5 to 20.0 down to 13.5 to 17.4. The clock showed no gain for the interface, at a load of 130.
 - The `quick` profile does not inline the codec's copies, and made the job cost 11.7 where the release cost 7.5.

@@ -1,8 +1,9 @@
 //! Copies the pieces of a bulk read out of the link's arena as they arrive, so that a few pages carry the whole read.
 //!
-//! A `bytes` or an array is summed and copied straight to the memory that its value will have. A *ticket* then takes the piece's
-//! place in the read, and is redeemed when the whole list is verified. Decoding any other piece may run the user's code or trusts
-//! its contents, so it only moves to a private buffer.
+//! A `bytes` or an array is summed and copied straight to the memory that its value will have. A packed table is copied to the
+//! heap, whose pages the unpacked tables then reuse. A *ticket* takes the piece's place in the read, and is redeemed when the
+//! whole list is verified. Decoding any other piece may run the user's code or trusts its contents, so it only moves to a
+//! private buffer.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -68,7 +69,8 @@ fn copy_out(py: Python<'_>, pieces: &[Bytes], arena: &Range<usize>) -> PyResult<
 
 fn ticket_for(py: Python<'_>, piece: &Bytes) -> PyResult<Option<Bytes>> {
     let tag = Header::split(piece).and_then(|(header, _)| Tag::from_repr(header.tag));
-    let is_only_copied = tag == Some(Tag::Bytes) || (tag == Some(Tag::Array) && piece.len() < SHARE_FROM_BYTES);
+    let is_only_copied = tag == Some(Tag::Bytes)
+        || (matches!(tag, Some(Tag::Array | Tag::PackedTable)) && piece.len() < SHARE_FROM_BYTES);
     let Some((id, mut verified)) = is_only_copied.then(|| VerifiedPiece::identify(py, piece.clone())).flatten() else {
         return Ok(None);
     };
