@@ -21,12 +21,14 @@ const BATCH_BYTES: usize = 256 << 10;
 pub(super) struct Encrypted {
     pub socket: TcpStream,
     session: Connection,
+    /// The kernel holds a short last packet back, for the next write to fill.
+    is_corked: bool,
 }
 
 impl Encrypted {
     pub fn new(socket: TcpStream, mut session: Connection) -> Box<Self> {
         session.set_buffer_limit(Some(BATCH_BYTES));
-        Box::new(Self { socket, session })
+        Box::new(Self { socket, session, is_corked: false })
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -38,7 +40,19 @@ impl Encrypted {
         if !self.has_unsent() {
             writer.write_with(|slices, _| self.session.writer().write_vectored(slices))?;
         }
-        self.session.write_tls(&mut NonBlocking(&self.socket))
+        let has_more = writer.bytes_ahead() > 0;
+        if has_more {
+            self.set_corked(true)?;
+        }
+        let written = self.session.write_tls(&mut NonBlocking(&self.socket));
+        self.set_corked(has_more).and(written)
+    }
+
+    fn set_corked(&mut self, is_corked: bool) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_corked, is_corked) != is_corked {
+            rustix::net::sockopt::set_tcp_cork(&self.socket, is_corked)?;
+        }
+        Ok(())
     }
 
     pub fn poll_receive<T: DeserializeOwned>(
