@@ -233,7 +233,12 @@ impl Receiver {
     /// Reads once without blocking, appends the frames that the read completes, and returns whether the socket was
     /// emptied. The end of the link is reported as [`Error::Closed`].
     pub fn receive<T: DeserializeOwned>(&mut self, frames: &mut Vec<T>) -> Result<Received> {
-        self.reader.receive_on(self.socket.as_fd(), frames, self.without_descriptors)
+        loop {
+            let received = self.reader.receive_on(self.socket.as_fd(), frames, self.without_descriptors)?;
+            if !self.reader.has_backlog() {
+                return Ok(received);
+            }
+        }
     }
 
     /// Returns where the payloads lie that the other end has only lent. It reuses their pages once they are dropped.

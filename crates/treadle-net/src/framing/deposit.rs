@@ -5,6 +5,7 @@
 //! receipt only wakes the sender, which can see for itself when there is room. A sender waits only between frames, where it can
 //! still send receipts of its own, so two ends cannot wait for each other. `journal/deposits.md` has the measurements.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -51,6 +52,12 @@ impl Notice {
         words.map(u64::to_le_bytes).as_flattened().try_into().expect("a marker and a notice are four words")
     }
 
+    /// Returns whether these bytes, which follow a frame or a notice, are sure to begin with a step's notice.
+    pub fn is_step_next(bytes: &[u8]) -> bool {
+        let notice = bytes.strip_prefix(&NOTICE_MARKER).and_then(|rest| rest.get(..NOTICE_BYTES));
+        notice.is_some_and(|notice| matches!(Self::parse(notice), Ok(Self::Step { .. })))
+    }
+
     pub fn parse(bytes: &[u8]) -> Result<Self> {
         let &[first, len, offset] = bytes.as_chunks().0 else { unreachable!("the reader took a notice's length") };
         let [first, len, offset] = [first, len, offset].map(u64::from_le_bytes);
@@ -68,7 +75,11 @@ impl Notice {
 
 /// The receiver's deposits.
 #[derive(Debug, Default)]
-pub(super) struct Deposits(Map<DepositId, Deposit>);
+pub(crate) struct Deposits {
+    by_id: Map<DepositId, Deposit>,
+    /// The steps that have arrived and have yet to be copied.
+    steps: VecDeque<(DepositId, Bytes)>,
+}
 
 #[derive(Debug)]
 enum Deposit {
@@ -78,17 +89,33 @@ enum Deposit {
 
 impl Deposits {
     pub fn open(&mut self, id: DepositId, len: usize) -> Result<()> {
-        self.0.insert(id, Deposit::Filling { buffer: Buffer::private(len)?, filled: 0 });
+        self.by_id.insert(id, Deposit::Filling { buffer: Buffer::private(len)?, filled: 0 });
         Ok(())
     }
 
-    pub fn append(&mut self, id: DepositId, step: &[u8]) -> Result<()> {
-        match self.0.remove(&id) {
+    pub fn add_step(&mut self, id: DepositId, step: Bytes) {
+        self.steps.push_back((id, step));
+    }
+
+    pub fn has_steps(&self) -> bool {
+        !self.steps.is_empty()
+    }
+
+    pub fn copy_all_steps(mut self) -> Result<Self> {
+        while self.has_steps() {
+            self.copy_step()?;
+        }
+        Ok(self)
+    }
+
+    pub fn copy_step(&mut self) -> Result<()> {
+        let Some((id, step)) = self.steps.pop_front() else { return Ok(()) };
+        match self.by_id.remove(&id) {
             Some(Deposit::Filling { mut buffer, filled }) if filled + step.len() <= buffer.len() => {
-                buffer.write_at(filled, step);
+                buffer.write_at(filled, &step);
                 let filled = filled + step.len();
                 let is_whole = filled == buffer.len();
-                self.0.insert(
+                self.by_id.insert(
                     id,
                     if is_whole { Deposit::Whole(buffer.freeze()) } else { Deposit::Filling { buffer, filled } },
                 );
@@ -99,15 +126,15 @@ impl Deposits {
     }
 
     pub fn whole(&self, id: DepositId) -> Option<Bytes> {
-        if let Deposit::Whole(bytes) = self.0.get(&id)? { Some(bytes.clone()) } else { None }
+        if let Deposit::Whole(bytes) = self.by_id.get(&id)? { Some(bytes.clone()) } else { None }
     }
 
     pub fn forget(&mut self, id: DepositId) {
-        self.0.remove(&id);
+        self.by_id.remove(&id);
     }
 
     pub fn is_any_filling(&self) -> bool {
-        self.0.values().any(|deposit| matches!(deposit, Deposit::Filling { .. }))
+        self.by_id.values().any(|deposit| matches!(deposit, Deposit::Filling { .. }))
     }
 }
 

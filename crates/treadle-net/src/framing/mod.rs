@@ -22,6 +22,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 pub use deposit::DepositId;
+pub(crate) use deposit::Deposits;
 pub use reader::FrameReader;
 pub use writer::FrameWriter;
 

@@ -27,11 +27,9 @@ const PREPARE_BYTES: usize = 1 << 20;
 #[derive(Debug, Default)]
 pub struct FrameReader {
     stores: bool,
-    /// After a step, the reader leaves the bytes that follow in `unread`, so that other links get their turns.
-    takes_turns: bool,
-    is_turn_over: bool,
+    /// What came after the steps that have yet to be copied. Nothing more is decoded or read until they have been.
     pub(super) unread: Vec<u8>,
-    deposits: Deposits,
+    pub(crate) deposits: Deposits,
     owes_receipt: Arc<AtomicBool>,
     has_receipt: bool,
     arena: Option<PeerArena>,
@@ -112,10 +110,6 @@ impl FrameReader {
         Self { owes_receipt: writer.owes_receipt.clone(), ..self }
     }
 
-    pub(crate) fn taking_turns(self) -> Self {
-        Self { takes_turns: true, ..self }
-    }
-
     pub(crate) fn take_receipt(&mut self) -> bool {
         mem::take(&mut self.has_receipt)
     }
@@ -153,9 +147,9 @@ impl FrameReader {
 
     /// Takes the next bytes of the stream, and appends the frames that they complete. An error ends the stream.
     pub fn feed<T: DeserializeOwned>(&mut self, mut bytes: &[u8], frames: &mut Vec<T>) -> Result<()> {
-        self.is_turn_over = false;
         while !bytes.is_empty() {
-            if self.is_turn_over {
+            if self.deposits.has_steps() && matches!(self.expecting, Expecting::Prefix) && !Notice::is_step_next(bytes)
+            {
                 self.unread = bytes.to_vec();
                 break;
             }
@@ -225,10 +219,7 @@ impl FrameReader {
     fn on_notice(&mut self, notice: Notice) -> Result<()> {
         match notice {
             Notice::Open { id, len } => self.deposits.open(id, len)?,
-            Notice::Step { id, len, offset } => {
-                self.deposits.append(id, &self.block(offset, len)?)?;
-                self.is_turn_over = self.takes_turns;
-            }
+            Notice::Step { id, len, offset } => self.deposits.add_step(id, self.block(offset, len)?),
             Notice::Forget(id) => self.deposits.forget(id),
             Notice::AskForReceipt => self.owes_receipt.store(true, Ordering::Relaxed),
             Notice::Receipt => self.has_receipt = true,
@@ -356,7 +347,7 @@ mod tests {
         fn pair() -> [Self; 2] {
             <[_; 2]>::from(UnixStream::pair().unwrap()).map(|socket| {
                 let writer = FrameWriter::open_on(socket.as_fd());
-                let reader = FrameReader::for_a_store().beside(&writer).taking_turns();
+                let reader = FrameReader::for_a_store().beside(&writer);
                 Self(socket, writer, reader, Vec::new())
             })
         }

@@ -131,13 +131,21 @@ unsafe fn leave_descriptor_table(kept: BorrowedFd<'_>) -> Result<()> {
 }
 
 impl FrameReader {
-    /// Reads from the socket once, and appends the frames that the read completes.
+    /// Whether [`Self::receive_on`] has work to do even if the socket is empty.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.deposits.has_steps() || !self.unread.is_empty()
+    }
+
+    /// Copies one step, or else reads from the socket once, and appends the frames that this completes.
     pub(crate) fn receive_on<T: DeserializeOwned>(
         &mut self,
         socket: BorrowedFd<'_>,
         frames: &mut Vec<T>,
         without_descriptors: WithoutDescriptors,
     ) -> Result<Received> {
+        if self.deposits.has_steps() {
+            return self.deposits.copy_step().map(|()| Received::Part);
+        }
         if !self.unread.is_empty() {
             let unread = std::mem::take(&mut self.unread);
             return self.feed(&unread, frames).map(|()| Received::Part);
@@ -169,7 +177,7 @@ impl FrameReader {
             files.into_iter().try_for_each(|file| self.add_file(file))?;
             self.filled(count.min(direct), frames)?;
             self.feed(&scratch[..count.saturating_sub(direct)], frames)?;
-            Ok(if drained && self.unread.is_empty() { Received::Everything } else { Received::Part })
+            Ok(if drained && !self.has_backlog() { Received::Everything } else { Received::Part })
         })
     }
 }

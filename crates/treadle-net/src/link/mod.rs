@@ -7,6 +7,7 @@ mod progress;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
+use std::sync::LazyLock;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::Interest;
 use tokio::net::UnixStream;
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Sleep, sleep};
 use treadle_core::protocol::frame::Lane;
 
@@ -24,7 +27,9 @@ pub use progress::ProgressMeter;
 
 use self::encrypted::Encrypted;
 use crate::error::{Error, Result};
-use crate::framing::{FRAGMENT_BYTES, FrameReader, FrameWriter, LOOK_FOR_ROOM_EVERY, Received, WithoutDescriptors};
+use crate::framing::{
+    Deposits, FRAGMENT_BYTES, FrameReader, FrameWriter, LOOK_FOR_ROOM_EVERY, Received, WithoutDescriptors,
+};
 use crate::socket;
 
 const PAUSE_WITHOUT_DESCRIPTORS: Duration = Duration::from_millis(100);
@@ -34,6 +39,10 @@ pub struct Link {
     socket_kind: LinkSocket,
     reader: FrameReader,
     writer: FrameWriter,
+    /// Whether steps are copied on other threads, because this runtime's one thread could not keep up with several cores.
+    copies_aside: bool,
+    /// The reader's deposits, while another thread copies their steps. The socket is not read meanwhile.
+    copying: Option<JoinHandle<Result<Deposits>>>,
     /// When a writer that has no room for a step looks again.
     next_look: Option<Pin<Box<Sleep>>>,
     /// While this process can take no more descriptors, the socket is not read until this pause has ended.
@@ -52,8 +61,10 @@ impl Link {
             LinkSocket::Unix(socket) => FrameWriter::open_on(socket.as_fd()),
             LinkSocket::Tls(_) => FrameWriter::default(),
         };
-        let reader = FrameReader::for_a_store().beside(&writer).taking_turns();
-        Self { socket_kind, reader, writer, next_look: None, pause: None }
+        let reader = FrameReader::for_a_store().beside(&writer);
+        static HAS_SEVERAL_CORES: LazyLock<bool> = LazyLock::new(|| crate::cores() > 1);
+        let copies_aside = Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread && *HAS_SEVERAL_CORES;
+        Self { socket_kind, reader, writer, copies_aside, copying: None, next_look: None, pause: None }
     }
 
     /// Moves the link's socket from the tokio runtime that made the link to the runtime that calls this function.
@@ -128,6 +139,15 @@ impl Link {
     /// Reads once, which may complete any number of frames. Frames that were appended are valid even if an error is
     /// returned.
     pub fn poll_receive<T: DeserializeOwned>(&mut self, cx: &mut Context<'_>, frames: &mut Vec<T>) -> Poll<Result<()>> {
+        if self.copies_aside && self.reader.deposits.has_steps() {
+            let deposits = std::mem::take(&mut self.reader.deposits);
+            self.copying = Some(spawn_blocking(move || deposits.copy_all_steps()));
+        }
+        if let Some(copying) = &mut self.copying {
+            let deposits = ready!(Pin::new(copying).poll(cx));
+            self.copying = None;
+            self.reader.deposits = deposits.map_err(io::Error::from)??;
+        }
         loop {
             if let Some(pause) = &mut self.pause {
                 ready!(pause.as_mut().poll(cx));
