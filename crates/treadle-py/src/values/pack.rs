@@ -217,7 +217,7 @@ fn write_all(values: &[Encoded], total: usize, arena: Option<&SharedArena>) -> i
     let mut buffer = if shared { Buffer::recycled(total)? } else { unshared()? };
     // Pages are faulted in beforehand only for short bodies. A long body is filled by several threads, which fault its
     // pages in faster between them.
-    if values.iter().all(|value| value.body_bytes() < 2 * BLOCK_BYTES) {
+    if values.iter().all(|value| value.body_bytes() < 2 * BLOCK_BYTES) || treadle_net::cores() == 1 {
         buffer.prepare(0..total);
     }
     write_each(values, &mut buffer);
