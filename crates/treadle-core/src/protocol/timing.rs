@@ -416,7 +416,7 @@ pub const KEEP_SURPLUS_WORKER: Duration = Duration::from_secs(2);
 
 /// How long a driver or a worker keeps the pages of freed buffers for reuse.
 pub const PROCESS_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(2);
-/// How long a node keeps the pages of freed buffers for its next job, unless memory is short. An idle node is small
+/// How long a node keeps the pages of freed buffers for its next job, and a worker those of its heap. An idle node is small
 /// within 10 s.
 pub const NODE_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(7);
 /// How long it keeps them while it is busy. A job may take this long to fill the store that the last one has left.

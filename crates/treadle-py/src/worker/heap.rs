@@ -7,7 +7,7 @@ use std::mem;
 use std::sync::LazyLock;
 
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::PROCESS_KEEPS_FREED_PAGES_FOR;
+use treadle_core::protocol::timing::NODE_KEEPS_FREED_PAGES_FOR;
 use treadle_net::memory_limits;
 
 use crate::clock::{self, NEVER};
@@ -43,7 +43,7 @@ impl Heap {
     /// Returns when to call [`Self::trim`], if no task comes before then.
     pub fn time_to_trim(&self) -> Time {
         if end() > self.end_after_trimming + TRIM_FROM_BYTES {
-            clock::now() + PROCESS_KEEPS_FREED_PAGES_FOR
+            clock::now() + NODE_KEEPS_FREED_PAGES_FOR
         } else {
             NEVER
         }
