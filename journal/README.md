@@ -80,6 +80,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [extra-replica](extra-replica.md) | Behind a partial partition, an owner moves the task or adds a replica. Replaced. | A simulated job that failed after 18 s ends in 8.5 s. |
 | [proxy-fetch](proxy-fetch.md) | A reader that reaches no holder fetches through the owner's node. Replaced. | Reads that failed now take 10.3 to 11.0 s. |
 | [routing-around-partitions](routing-around-partitions.md) | One router carries all traffic round a partial partition. | None of 2,000 simulated partitions gives an error, against 313. A first read takes 3 s, and not 10 s. |
+| [packets-for-each-stripe](packets-for-each-stripe.md) | A push's reply carries its acknowledgement, and one node of a pair pings. | 15% fewer TCP packets, and 31% fewer heartbeats. |
 | [bulk-connection](bulk-connection.md) | Large payloads have their own connection and thread. | Small tasks' p99 fell from 139 to 78 ms. |
 | [byte-credit](byte-credit.md) | Reads are served under a budget of bytes. | A node that serves 2.7 GB peaks at 58 MiB, against 2,604 MiB. |
 | [link-payload-cache](link-payload-cache.md) | A function or an input list crosses each link once. | The driver's node sends 21 to 23 MB, against 268 MB. |
@@ -116,6 +117,8 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [list-readers](list-readers.md) | Tasks with long lists of pending refs wait at their owner, and a list is read ahead. | 14 s with 2 workers a CPU, against over 100 s with 70. |
 | [inputs-held-once](inputs-held-once.md) | A worker frees the buffers of its inputs while it decodes them. | 381 MiB of inputs take 395 to 439 MiB, against 762 to 777. |
 | [one-memory-budget](one-memory-budget.md) | The store spills before a worker is killed, and tasks are admitted by their real inputs. | A reducer that needs over half of its machine runs, with nothing killed. |
+| [warm-store](warm-store.md) | A node that has a machine to itself obtains its store's pages while it is idle. | A node's CPU time for a first job fell from 1.55 to 0.99 s. |
+| [deposits](deposits.md) | Outputs and inputs of any size cross a few reused pages. | Maps of 64 MB cost 7.8 CPU seconds, against 13.7. |
 | [fresh-pages](fresh-pages.md) | Backup replicas spill early, and freed pages are kept for 7 s. | A node's CPU time for a job fell from 5.31 to 4.38 s. |
 | [saturated-machines](saturated-machines.md) | A slow machine keeps its readers and makes fewer results. Short tasks stay with warm workers. | A job on ten one-core machines fell from 20.9 to 16 s. |
 | [pending-task-size](pending-task-size.md) | Pending tasks share or defer their input lists. | 371 bytes for a task, and 451 against 627 with arguments. |

@@ -1,5 +1,7 @@
 # Touch fewer fresh pages: spill backups early, and keep freed pages
 
+> [warm-store.md](warm-store.md) later changed how long freed pages are kept.
+
 ## The problem
 
 When many main jobs run at once on separate groups of ten machines, each one-core machine makes 760 MB, receives as

@@ -1,5 +1,7 @@
 # A worker frees the buffers of its inputs while it decodes them
 
+> [deposits.md](deposits.md) later had `bytes` and arrays copied as they arrive.
+
 ## The problem
 
 A reducer needed twice its inputs, so one with 1.9 GB could not run on a machine of 3.5 GiB. Reading the path from the store to

@@ -1,5 +1,7 @@
 # Small values reach workers through shared memory that is reused
 
+> [deposits.md](deposits.md) later replaced the socket for what does not fit.
+
 ## The problem
 
 Values under 1 MiB crossed the Unix socket between a worker and its node, and the [main job](main-job.md)'s 7.6 GiB
