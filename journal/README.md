@@ -115,6 +115,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [metadata](metadata.md) | Metadata is kept in compact trees, and shares a budget with the replicas in memory. | A small result costs a node 150 bytes and not 700. |
 | [streamed-inputs](streamed-inputs.md) | The node hands a task its streamed inputs in batches. | A worker of 101 MiB reads 6 GiB, at no more for each byte than plain arguments. |
 | [list-readers](list-readers.md) | Tasks with long lists of pending refs wait at their owner, and a list is read ahead. | 14 s with 2 workers a CPU, against over 100 s with 70. |
+| [out-of-core-sort](out-of-core-sort.md) | A ready task goes before those that were submitted after it. | A sort's files peak at 0.8 times its data, against 1.7. |
 | [inputs-held-once](inputs-held-once.md) | A worker frees the buffers of its inputs while it decodes them. | 381 MiB of inputs take 395 to 439 MiB, against 762 to 777. |
 | [one-memory-budget](one-memory-budget.md) | The store spills before a worker is killed, and tasks are admitted by their real inputs. | A reducer that needs over half of its machine runs, with nothing killed. |
 | [warm-store](warm-store.md) | A node that has a machine to itself obtains its store's pages while it is idle. | A node's CPU time for a first job fell from 1.55 to 0.99 s. |

@@ -41,9 +41,10 @@ when it was sent keeps its slot for a second while it asks.
 |---|---|---|---|
 | Before | stopped at 100 | | 70 on a node |
 | Early readers held back, and locations remembered | 28.9 | 43 | 8 in all |
-| And reading ahead | 14.1 | 22 | 8 in all |
-| Plain arguments | 8.3, 8.9, 10.6 | 19 to 20 | 4 in all |
+| And reading ahead | 14.1, 15.4 | 22, 24 | 8 in all |
+| Plain arguments | 8.3, 8.9, 10.6, 9.3 | 18 to 20 | 4 in all |
 
+In turn, that is 1.33 and 1.66 times the time of plain arguments, where the limit is 1.5. The nodes read 0.92 times the data.
 The first two changes were not measured apart. All processes together now use 1.28 times the CPU time of plain arguments. Most of
 the rest is the refs themselves: a Python object and a record for each.
 

@@ -47,6 +47,10 @@ So a byte costs no more for being part of a large stream. It costs twice as much
 The shuffle of 1,000 x 2,000 pieces of 2 KiB, out of core, took 11.5, 11.9 and 9.1 s with streams, and 8.3, 8.9 and 10.6 s with
 arguments. The nodes' CPU seconds were 22.9, 17.7 and 18.6, against 19.0, 19.2 and 20.0.
 
+With 2,000² pieces of 64 bytes in memory, the reducers cost the driver 0.41 s of CPU as streams, and 0.32 to 0.40 s as arguments.
+They took 3.6 to 4.0 s against 2.2 to 2.5 s. The node looks up the size of every piece of a stream, where it only probes plain
+arguments, and these reducers also counted their pieces in a Python loop. We did not measure the two apart.
+
 ## Measuring it again
 
 ```sh

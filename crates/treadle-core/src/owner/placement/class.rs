@@ -28,6 +28,8 @@ const STALL_COMPENSATION: u32 = 3;
 /// This many tasks that prefer a node may overtake the first task that prefers none. They go first because their inputs can
 /// then be freed, but a steady stream of them must not starve the others.
 const MOST_OVERTAKES: u32 = 8;
+/// A task that becomes ready is compared with this many at the front of its queue.
+const PLACES_CONTESTED: usize = 16;
 /// Short tasks are sparse if they would keep one worker busy for at most one part in this many.
 const SPARSE_IDLENESS: u32 = 10;
 /// Sparse tasks may come in bursts of this much work, which is less than it takes to start a worker.
@@ -136,6 +138,8 @@ impl SchedulingClass {
         self.preferred > 0
     }
 
+    /// A task goes before those at the front of its queue that were submitted after it. Its input has only just been made, and
+    /// can then be used and freed before it is spilled.
     pub fn enqueue(
         &mut self,
         now: Time,
@@ -155,7 +159,8 @@ impl SchedulingClass {
             }
             None => &mut self.anywhere,
         };
-        if goes_first { queue.push_front(serial) } else { queue.push_back(serial) }
+        let place = if goes_first { Some(0) } else { queue.iter().take(PLACES_CONTESTED).position(|&it| it > serial) };
+        queue.insert(place.unwrap_or(queue.len()), serial);
     }
 
     pub fn take_for_anywhere(&mut self) -> Option<u64> {
@@ -335,6 +340,13 @@ impl SchedulingClass {
 mod tests {
     use super::*;
     use crate::owner::samples::sample_node;
+
+    #[test]
+    fn a_task_that_becomes_ready_goes_before_those_that_were_submitted_after_it() {
+        let mut class = SchedulingClass::default();
+        [4, 6, 8, 1, 3, 9].into_iter().for_each(|it| class.enqueue(Time(0), it, FunctionId([0; 16]), None, false));
+        assert_eq!(class.take_all(), [1, 3, 4, 6, 8, 9]);
+    }
 
     #[test]
     fn sparse_tasks_and_their_bursts_wait_for_a_warm_worker_but_a_dense_stream_does_not() {
