@@ -12,6 +12,8 @@ pandas [214 against 87](bugs/pandas-shuffle-had-nearly-doubled.md).
   encoded alone, so a piece is still checked, moved and recomputed by itself.
 - **Inputs.** Consecutive pieces with one schema and equal dictionaries are [unpacked](packed-tables.md) into one batch of at most
   256 KiB, which is imported once and sliced. Fewer than eight are imported alone, so an ordinary call never gets a slice.
+  Eight may take up to 1 MiB. With TPC-H's pieces of 84 KB, that cut a worker's medians on four cores from 444, 449, 463 and 483 µs
+  to 391, 430, 438 and 461. The job's own Python is 300 of those, and ce3a812a took 465 to 503.
 - **pandas.** Consecutive frames with one schema are taken apart, and assembled, by one comprehension for each part. Each keeps its
   own NumPy memory. Only its Arrow columns are slices.
 

@@ -19,9 +19,11 @@ use crate::interpreter::call;
 use crate::values::format::{Tag, Tagged};
 use crate::values::view::{View, make_private};
 
-/// Tables that are read together share at most this much memory, besides their dictionaries. So a program that keeps
-/// one of them keeps no more than this.
+/// Tables that are read together share this much memory, besides their dictionaries. A program that keeps one of them
+/// keeps it all.
 const SHARED_BYTES: usize = 256 << 10;
+/// They share up to this much if [`LEAST_SLICES`] of them need it.
+const MOST_SHARED_BYTES: usize = 1 << 20;
 /// Slicing fewer tables than this out of one saves next to nothing.
 const LEAST_SLICES: usize = 8;
 /// A merged batch stays well within what offsets of 32 bits can reach, even in a list of booleans.
@@ -146,8 +148,9 @@ pub fn decode_leading<'a, 'py>(
     let (mut stored_schema, mut run) = (None, Run::default());
     for table in bodies.clone().map_while(packed::Table::parse) {
         let is_alike = *stored_schema.get_or_insert(table.schema) == table.schema;
+        let most_bytes = if run.batches.len() < LEAST_SLICES { MOST_SHARED_BYTES } else { SHARED_BYTES };
         match table.batches[..] {
-            [batch] if is_alike && run.accepts(&batch, SHARED_BYTES) => run.push(batch),
+            [batch] if is_alike && run.accepts(&batch, most_bytes) => run.push(batch),
             _ => break,
         }
     }
