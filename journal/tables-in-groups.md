@@ -44,6 +44,17 @@ least of five runs.
 | 12,000 rows | 102+66, 83+73 | 299+94, 136+100 | 142+119, 79+91 |
 | Inside a list, so pickled | 22+10, 27+11 | 29+13, 26+11 | 108+48, 101+37 |
 
+Whole jobs took these seconds on four cores of that machine, three runs in order. The first Arrow run and the first run of each
+`repartition.py` were a new cluster's first job. These were taken as the last changes came in, and the floors moved with the load.
+
+| | Before | After | Floor |
+|---|---|---|---|
+| `bench/tables.py` on four nodes, Arrow, 720 squared | 8.0, 7.8, 8.7 | 5.4, 4.8, 4.3; later 5.5, 5.7, 7.1 | 1.5 to 2.3 |
+| Polars | 9.8, 10.1, 10.2 | 6.3, 6.4, 6.3; later 7.2, 6.6, 5.7 | 1.9 to 3.1 |
+| pandas, 360 squared | 8.7, 9.7, 10.9 | 5.7, 5.9, 6.6 | 3.2 to 4.8 |
+| `bench/repartition.py tasks`, 300 files, 200 partitions | 8.6, 6.9, 7.1 | 7.3, 5.3, 5.8 | 3.0 to 4.2 |
+| 2,000 partitions | 18.1, 19.1, 17.1 | 11.3, 12.7, 12.2 | 3.9 |
+
 What is left for Arrow is mostly cache misses on the six C++ objects of each column of each slice, which the program's own
 interface calls for. Treadle's code is a tenth of the worker's time.
 

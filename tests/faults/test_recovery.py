@@ -71,6 +71,26 @@ def test_lost_tables_are_computed_again_by_a_worker_with_another_history(fleet, 
     assert len(log.lines()) == 2
 
 
+def test_small_tables_have_the_same_bytes_whether_they_are_encoded_together_or_alone(fleet, log):
+    def make_slices():
+        import polars as pl
+        import pyarrow as pa
+
+        words = ["warp", None, "too long to be inside its view"] * 500
+        table = pa.table({"odd": [True, None, False] * 500, "word": words, "words": [[word] for word in words]})
+        wholes = table, pl.from_arrow(table), table.select(["word"]).to_pandas().assign(row=range(1500))
+        slices = [whole[start : start + start % 60] for whole in wholes for start in range(1000)]
+        return slices if log.add() == 1 else iter(slices)
+
+    node = start_small(fleet)
+    there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
+    refs = treadle.remote(make_slices).options(scheduling_strategy=there, copies=1, num_returns=3000).remote()
+    treadle.wait(refs, num_returns=3000)
+    fleet.kill(node)
+    assert list(map(len, treadle.get(refs, timeout=PROMISE_S))) == [start % 60 for start in range(1000)] * 3
+    assert len(log.lines()) == 2
+
+
 def test_a_retry_that_is_sent_to_a_node_that_the_same_fault_has_killed_costs_nothing(fleet, gate):
     first, second = fleet.start(2, resources='{"rack": 1}')
     eventually(lambda: len(treadle.nodes()) == 3)
