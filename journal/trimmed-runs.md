@@ -14,7 +14,7 @@ Three shuffles in a chain took 3.88 times one stage's data on the disks, where o
 1. **A run is trimmed in place.** The store asks for a new file that has only the live pieces. The I/O threads make a new layout over the
    same blocks, and punch the holes when the store deletes the old name. The store already deletes a file only when no load needs it, so no
    read can meet a hole, and to the rest of the store a trim looks like a spill.
-2. **A list releases the indices that no unfinished task wants,** each time that an eighth of its tasks has stored a result, and only while some
+2. **The running lists release the indices that no unfinished task wants,** each time that an eighth of their tasks has stored a result, and only while some
    store is full. The records of a stage have equal counts, so the result is computed once and shared, and each holder gets one message.
 3. **What shares its blocks with live pieces is still repacked:** at half of a file, or at an eighth once the disk is full.
 
@@ -40,7 +40,7 @@ and reported them as damage.
 ## The price, and what is left
 
 - In the chain, `fallocate` is 2.5% of all samples.
-- Lists that differ from reader to reader, and lists of refs that a task gets itself, still pin their records to the end of the stage. So do two lists over the same records.
+- Lists of refs that a task gets itself still pin their records to the end of the stage. An index stays while any running stage wants it, of any record.
 - A file system without holes falls back on repacking, from the second trim on.
 
 ## Measuring it again

@@ -109,8 +109,10 @@ def test_a_full_disk_does_not_keep_results_that_share_their_blocks_with_others()
             assert treadle.get([row[-1] for row in kept.values()]) == [bytes([it % 256]) * (2 * KIB) for it in kept]
 
 
-def test_the_pieces_that_have_been_read_leave_the_disks_while_their_stage_still_runs(tmp_path):
+@pytest.mark.parametrize("is_ragged", [False, True])
+def test_the_pieces_that_have_been_read_leave_the_disks_while_their_stage_still_runs(tmp_path, is_ragged):
     size, gate = 32, tmp_path / "gate"
+    wanted = [[row for row in range(size) if row != column or not is_ragged] for column in range(size)]
 
     @treadle.remote(num_returns=size)
     def split(row):
@@ -129,12 +131,12 @@ def test_the_pieces_that_have_been_read_leave_the_disks_while_their_stage_still_
             kept = [row[3] for row in rows]
             treadle.wait(kept, num_returns=size, fetch_local=False)
             assert sum(disk_bytes(node.folder) for node in nodes) >= 32 * MIB
-            merged = [merge.remote(column, *pieces) for column, pieces in enumerate(zip(*rows, strict=True))]
-            del rows
+            merged = [merge.remote(column, *(rows[row][column] for row in wanted[column])) for column in range(size)]
+            rows.clear()
             eventually(lambda: sum(disk_bytes(node.folder) for node in nodes) < 16 * MIB)
             gate.touch()
             for column, ref in enumerate(merged):
-                assert treadle.get(ref) == b"".join(bytes([row, column]) * (2 * KIB) for row in range(size))
+                assert treadle.get(ref) == b"".join(bytes([row, column]) * (2 * KIB) for row in wanted[column])
             assert treadle.get(kept) == [bytes([row, 3]) * (16 * KIB) for row in range(size)]
 
 

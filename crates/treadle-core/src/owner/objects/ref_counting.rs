@@ -11,7 +11,6 @@ use crate::owner::types::Effect;
 use crate::protocol::ids::{RecordId, Span};
 use crate::protocol::message::OwnerToOwner;
 use crate::protocol::timing::COLLECT_GARBAGE_EVERY;
-use crate::ref_counts::RefCounts;
 
 /// A list of refs this long is most likely one reducer's column of a shuffle. The neighbouring objects in its records are
 /// then wanted for just as long, so the records are pinned whole.
@@ -140,12 +139,12 @@ impl Objects {
         self.table.unpin(id);
     }
 
-    /// Says that the caller's pins on these records are now needed only for the `wanted` indices.
-    pub fn release_early(&mut self, records: &[RecordId], wanted: RefCounts) {
+    /// Says that this many pins on each of these records are now needed only for the `wanted` indices.
+    pub fn release_early(&mut self, pins: impl Iterator<Item = (RecordId, u32)>, wanted: impl Iterator<Item = u32>) {
         let mut release = EarlyRelease::except(wanted);
-        for &id in records {
+        for (id, pins) in pins {
             if self.owns(id) {
-                self.table.release_early(id, &mut release);
+                self.table.release_early(id, pins, &mut release);
             }
         }
     }

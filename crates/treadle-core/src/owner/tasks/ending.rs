@@ -183,7 +183,7 @@ impl Tasks {
         objects.stop_keeping_alive(ctx, task.nested_refs());
         if let Some(list) = task.input_list() {
             if objects[id].locations().is_some() {
-                self.input_lists.on_result_stored(list);
+                self.input_lists.on_result_stored(list, task.template.second_copy);
             }
             self.input_lists.remove_user(ctx, objects, list);
         }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
+use super::release_timer::ReleaseTimer;
 use super::table::{Task, TaskTable};
 use crate::owner::objects::{Objects, Readability, Record, Watcher};
 use crate::owner::session::Context;
@@ -17,14 +18,9 @@ use crate::protocol::failure::Failure;
 use crate::protocol::ids::{InputListId, NodeId, ObjectId, RecordId};
 use crate::protocol::message::{InputIndices, OwnerToNode, Sources};
 use crate::protocol::time::Time;
-use crate::protocol::timing::COLLECT_GARBAGE_EVERY;
 use crate::protocol::wire;
 use crate::protocol::wire::DeduplicatedBlob;
-use crate::ref_counts::RefCounts;
 use crate::{Map, Set};
-
-/// A list's inputs are released each time that this fraction of its tasks has stored its results.
-const RELEASE_FROM_ONE_IN: usize = 8;
 
 /// Whether the records that a task needs allow it to start.
 #[derive(Debug)]
@@ -72,10 +68,7 @@ pub struct InputLists {
     /// The list that the latest task named, which the next task most likely shares.
     latest: Option<InputListId>,
     bytes: usize,
-    /// The lists that have lost a good share of their users since their inputs were last released.
-    thinned: Set<InputListId>,
-    /// Some store with this process's objects counts as full until this time.
-    stores_full_until: Time,
+    release_timer: ReleaseTimer,
 }
 
 #[derive(Debug, Default)]
@@ -84,12 +77,6 @@ struct InputList {
     /// The number of unfinished tasks, and of attempts whose arguments are in transit. While there are any, the records
     /// are pinned.
     users: usize,
-    /// The most users that the list has had, and how many have stored a result since its inputs were last released.
-    most_users: usize,
-    results_stored: usize,
-    /// Some task's result has only one replica. One failure would have that task run again, and if its inputs had been
-    /// freed, every task that made them.
-    has_fragile_reader: bool,
     /// One ref for each user, and one for each task that names the list, finished or not.
     refs: usize,
     /// The serials of the list's unfinished tasks, and of some that have finished.
@@ -202,7 +189,6 @@ impl InputLists {
         let list = self.list(id);
         list.refs += 1;
         list.users += 1;
-        list.most_users = list.most_users.max(list.users);
         if list.users > 1 {
             return;
         }
@@ -225,36 +211,33 @@ impl InputLists {
                 ctx.send_to_node(node, OwnerToNode::ForgetInputList(id));
             }
             list.records.iter().for_each(|&record| objects.unpin(record));
-            self.thinned.remove(&id);
+            self.release_timer.on_list_unused(id);
         }
         self.release(ctx, objects, id);
     }
 
     /// Call this before `remove_user` for a task whose result is stored. Other tasks do not add to what the stores hold.
-    pub fn on_result_stored(&mut self, id: InputListId) {
-        let list = self.list(id);
-        list.results_stored += 1;
-        if list.results_stored * RELEASE_FROM_ONE_IN >= list.most_users && list.users > 1 && !list.has_fragile_reader {
-            list.results_stored = 0;
-            self.thinned.insert(id);
-        }
+    pub fn on_result_stored(&mut self, id: InputListId, has_second_copy: bool) {
+        self.release_timer.on_result_stored(id, has_second_copy);
     }
 
     pub fn on_store_full(&mut self, now: Time) {
-        self.stores_full_until = now + 2 * COLLECT_GARBAGE_EVERY;
+        self.release_timer.on_store_full(now);
     }
 
-    /// Releases the objects whose readers have finished, although other tasks still use their lists. That costs the holders
-    /// some work, and so is done only while a store is full.
+    /// Releases the objects whose readers have finished, although other tasks still pin their records.
     pub fn release_read_inputs(&mut self, ctx: &Context, objects: &mut Objects, table: &TaskTable) {
-        if ctx.now() >= self.stores_full_until {
-            return;
-        }
-        for id in mem::take(&mut self.thinned) {
-            if let Some(wanted) = self.all[&id].wanted_indices(ctx, table, id) {
-                objects.release_early(&self.all[&id].records, wanted);
+        let Some(lists) = self.release_timer.lists_if_due(ctx.now()) else { return };
+        let (mut pins, mut wanted, mut readers) =
+            (IndexMap::<RecordId, u32, FxBuildHasher>::default(), Set::default(), 0);
+        for (id, list) in lists.iter().map(|&id| (id, &self.all[&id])) {
+            readers += list.users;
+            if list.add_wanted_indices(ctx, table, id, &mut wanted) {
+                list.records.iter().for_each(|&record| *pins.entry(record).or_default() += 1);
             }
         }
+        self.release_timer.on_released(readers);
+        objects.release_early(pins.into_iter(), wanted.into_iter());
     }
 
     /// Adds an unfinished task as a user. The task is advanced whenever the state of the list changes.
@@ -269,7 +252,6 @@ impl InputLists {
             list.tasks.retain(|&other| table.get(ctx.own_record(other)).is_some_and(Task::is_unfinished));
         }
         list.tasks.push(serial);
-        list.has_fragile_reader |= !table[ctx.own_record(serial)].template.second_copy;
     }
 
     /// The serials of every list's unfinished tasks, and of some that have finished.
@@ -405,19 +387,22 @@ impl InputLists {
             None => {
                 (list.progress.is_complete, list.progress.failure) = (true, None);
                 to_advance.extend(&list.tasks);
+                if list.records.iter().any(|&it| objects[it].locations().is_some_and(|it| it.pieces > 1)) {
+                    self.release_timer.on_list_ready(id);
+                }
             }
         }
     }
 }
 
 impl InputList {
-    /// Returns the indices that the list's users want of any record, unless some user is an attempt in transit.
-    fn wanted_indices(&self, ctx: &Context, table: &TaskTable, id: InputListId) -> Option<RefCounts> {
+    /// Adds the indices that the list's tasks want of any record. Returns false if it has other users, which want all.
+    fn add_wanted_indices(&self, ctx: &Context, table: &TaskTable, id: InputListId, wanted: &mut Set<u32>) -> bool {
         let indices_of = |serial| {
             let task = table.get(ctx.own_record(serial)).filter(|task| task.is_unfinished())?;
             task.dependencies()?.inputs.as_ref().filter(|(list, _)| *list == id).map(|(_, indices)| indices)
         };
-        let (mut wanted, mut users) = (Set::default(), 0);
+        let mut users = 0;
         for indices in Set::from_iter(self.tasks.iter().copied()).into_iter().filter_map(indices_of) {
             match indices {
                 InputIndices::Same(index) => wanted.extend([*index]),
@@ -425,9 +410,7 @@ impl InputList {
             }
             users += 1;
         }
-        let mut counts = RefCounts::default();
-        wanted.into_iter().for_each(|index: u32| counts.add(index..index + 1));
-        (users == self.users).then_some(counts)
+        users == self.users
     }
 
     /// Takes in the readability of one record, and has the tasks advanced if what they would be told has changed.

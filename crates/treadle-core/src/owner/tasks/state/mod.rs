@@ -17,6 +17,7 @@ pub mod losers;
 pub mod parked;
 pub mod partitions;
 pub mod permit;
+mod release_timer;
 pub mod streams;
 pub mod table;
 pub mod unwanted;

@@ -319,10 +319,10 @@ impl ObjectTable {
         }
     }
 
-    /// The caller has a pin on the record. This does nothing if anything else has one too.
-    pub fn release_early(&mut self, id: RecordId, release: &mut EarlyRelease) {
+    /// The caller has this many pins on the record. This does nothing if there are others.
+    pub fn release_early(&mut self, id: RecordId, pins: u32, release: &mut EarlyRelease) {
         let record = &mut self[id];
-        if record.pins == 1 && record.locations().is_some() && !record.has_refs_inside() && release.apply(record) {
+        if record.pins == pins && record.locations().is_some() && !record.has_refs_inside() && release.apply(record) {
             self.trim_at_next_tick(id);
         }
     }

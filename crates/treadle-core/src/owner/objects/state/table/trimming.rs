@@ -33,7 +33,9 @@ pub struct EarlyRelease {
 }
 
 impl EarlyRelease {
-    pub fn except(wanted: RefCounts) -> Self {
+    pub fn except(indices: impl Iterator<Item = u32>) -> Self {
+        let mut wanted = RefCounts::default();
+        indices.for_each(|index| wanted.add(index..index + 1));
         Self { wanted, latest: Memo::default() }
     }
 
