@@ -290,10 +290,6 @@ pub struct StoredPieces {
 }
 
 impl StoredPieces {
-    pub(crate) fn find(&self, index: u32) -> Option<Extent> {
-        self.contents.find(index).map(|place| self.extent.slice(place))
-    }
-
     /// Checks every piece against its checksum, and gives an empty result or [`IoError::Damaged`]. It asks `read` for
     /// no more than a block at a time, so a piece of any size needs little memory.
     pub fn verify(&self, mut read: impl FnMut(Extent) -> IoResult) -> IoResult {

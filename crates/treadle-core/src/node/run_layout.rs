@@ -210,6 +210,17 @@ impl RunLayout {
         })
     }
 
+    /// Prepares for locating this many pieces of one index. Each row's offsets are a miss of the CPU's cache, and in a loop
+    /// as short as this one the misses overlap.
+    pub fn prefetch(&self, index: u32, pieces: usize) {
+        for Row { contents, first_piece, .. } in self.rows.iter().take_while(|_| 2 * pieces >= self.rows.len()) {
+            std::hint::black_box((
+                contents.find(index),
+                self.low_offsets.get(first_piece + contents.rank(index)).copied(),
+            ));
+        }
+    }
+
     fn row_at(&self, address: u64) -> &Row {
         &self.rows[self.rows.partition_point(|row| row.start <= address) - 1]
     }

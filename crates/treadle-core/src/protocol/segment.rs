@@ -140,7 +140,8 @@ impl Contents {
 
     #[inline]
     pub fn find(&self, index: u32) -> Option<Range<u64>> {
-        self.within(index..index.saturating_add(1)).next().map(|(_, place)| place)
+        let (found, place) = self.entry(Some(self.rank(index)).filter(|&rank| rank < self.count())?);
+        (found == index).then_some(place)
     }
 
     /// Returns the index and the byte range of each piece in a range of indices.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use treadle_core::Map;
-use treadle_core::node::{Access, Extent, FileId, IoError, IoResult};
+use treadle_core::node::{Access, Extent, FileId, IoError, IoResult, RunLayout};
 use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 use treadle_net::memory::Buffer;
 
@@ -89,17 +89,14 @@ impl Loader<'_> {
     }
 
     fn read(&self, extents: Vec<Extent>, access: Access, outputs: &mut Outputs) {
-        let (mut in_runs, mut last_index) = (Map::<FileId, Option<(Arc<Run>, Vec<Span>)>>::default(), 0);
+        let mut in_runs = Map::<FileId, Option<(Arc<Run>, Vec<Span>)>>::default();
         for (slot, extent) in extents.into_iter().enumerate() {
             let mut to = 0;
             if let Extent::Disk { file, range } = &extent
-                && let Some((run, spans)) =
+                && let Some((_, wanted)) =
                     in_runs.entry(*file).or_insert_with(|| Some((self.runs.get(*file)?, Vec::new())))
             {
-                for range in run.layout.locate(range.clone(), &mut last_index) {
-                    spans.push(Span { range: range.clone(), slot, to });
-                    to += length_of(&range);
-                }
+                wanted.push(Span { range: range.clone(), slot, to });
                 continue;
             }
             for step in steps(&extent) {
@@ -111,8 +108,9 @@ impl Loader<'_> {
                 });
             }
         }
-        for (run, mut spans) in in_runs.into_values().flatten() {
-            spans.sort_unstable_by_key(|span| span.range.start);
+        let mut last_index = 0;
+        for (run, wanted) in in_runs.into_values().flatten() {
+            let mut spans = locate(&run.layout, wanted, &mut last_index);
             let mut left = &mut spans[..];
             while !left.is_empty() && !outputs.is_futile() {
                 self.read_next(&run, left, access, outputs);
@@ -270,6 +268,20 @@ impl Group {
     fn freeze(self) -> Bytes {
         self.buffer.map(Buffer::freeze).unwrap_or_default()
     }
+}
+
+/// Turns spans of the store's addresses into spans of the file, in the file's order.
+fn locate(layout: &RunLayout, wanted: Vec<Span>, last_index: &mut u32) -> Vec<Span> {
+    layout.prefetch(*last_index, wanted.len());
+    let mut spans = Vec::with_capacity(wanted.len());
+    for Span { range, slot, mut to } in wanted {
+        for range in layout.locate(range, last_index) {
+            spans.push(Span { range: range.clone(), slot, to });
+            to += length_of(&range);
+        }
+    }
+    spans.sort_unstable_by_key(|span| span.range.start);
+    spans
 }
 
 fn copy(from: &[u8], into: &mut [u8]) -> Result<(), IoError> {

@@ -267,6 +267,22 @@ fn a_large_result_is_reported_only_after_its_commit() {
 }
 
 #[test]
+fn a_shortage_of_memory_holds_tasks_back_for_fewer_uncommitted_results() {
+    for (available, started) in [(1 << 30, 1), (0, 0)] {
+        let mut fixture = Fixture::new();
+        fixture.submit(needing_cpus(1), 0..1);
+        fixture.poll();
+        fixture.ctx.memory.on_sample(fixture.ctx.now(), 1 << 30, available);
+        let body = OutputBody::Inline(crate::protocol::segment::Segment::single(vec![0; 16 << 20].into()));
+        fixture.report(0, AttemptResult::Succeeded(TaskOutput { body, digest: 0, nested: None, rerun_note: None }));
+        fixture.submit(needing_cpus(1), 1..2);
+        assert_eq!(fixture.poll().len(), started);
+        fixture.executor.on_commit_ended(&mut fixture.ctx, attempt(0), Ok(locations(1)));
+        assert_eq!(fixture.poll().len(), 1 - started);
+    }
+}
+
+#[test]
 fn a_task_spends_no_retry_on_a_worker_that_died_before_it_began_that_task() {
     let mut fixture = Fixture::new();
     fixture.submit(needing_cpus(1), 0..1);

@@ -172,6 +172,9 @@ impl Reader {
     ) {
         let (mut missing, mut on_disk, mut missing_bytes) = (Vec::new(), Vec::new(), 0);
         let mut pieces = Vec::with_capacity(sources.0.len());
+        // Each part's offsets are a miss of the CPU's cache. In a short loop of their own, the misses overlap.
+        let places = resolved.unwrap_or_default().iter().enumerate();
+        let places = Vec::from_iter(places.map(|(position, part)| part.contents.find(input_indices.at(position))));
         for (position, (record, outcome)) in sources.0.iter().enumerate() {
             let (found, bytes) = match outcome {
                 Outcome::Value(value) => (Some(Extent::Memory(value.0.clone())), 0),
@@ -181,7 +184,7 @@ impl Reader {
                 }
                 Outcome::Stored(locations) => {
                     let found = match resolved {
-                        Some(parts) => parts[position].find(input_indices.at(position)),
+                        Some(parts) => places[position].clone().map(|place| parts[position].extent.slice(place)),
                         None => store.parts().find(locations.attempt_id(*record), input_indices.at(position)),
                     };
                     let bytes = found.as_ref().map_or_else(|| locations.mean_piece_bytes(), Extent::bytes);

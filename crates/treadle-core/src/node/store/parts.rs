@@ -117,12 +117,20 @@ pub(super) struct Move {
     pub part: PartId,
     /// The part is moved only if it is still in this file, or in memory, and still has this many pieces.
     from: (Option<FileId>, usize),
+    /// The part belongs to a result of several pieces.
+    has_siblings: bool,
     pub contents: Contents,
 }
 
 impl Move {
     pub fn new(attempt_id: AttemptId, part: &Part, contents: Contents) -> Self {
-        Self { attempt_id, part: part.id, from: (part.file(), part.contents.count()), contents }
+        Self {
+            attempt_id,
+            part: part.id,
+            from: (part.file(), part.contents.count()),
+            has_siblings: part.indices.end > 1,
+            contents,
+        }
     }
 }
 
@@ -466,12 +474,12 @@ impl PartTable {
     /// Puts parts into a new file of this size, in which they lie back to back. The file is listed for deletion if all of them
     /// have changed or gone since their moves were planned.
     pub(super) fn move_to_file(&mut self, file: FileId, size: u64, moves: Vec<Move>) {
-        let is_listed = moves.iter().any(|it| it.from != (None, 1));
+        let is_listed = moves.iter().any(|it| it.has_siblings);
         let members: Box<[_]> = moves.iter().filter(|_| is_listed).map(|it| (it.attempt_id, it.part)).collect();
         let of_row = |it: &Move| RunLayout::ROW_BYTES + it.contents.count() as u64 * RunLayout::PIECE_BYTES;
         let layout_bytes = size_of_val(&*members) as u64 + moves.iter().filter(|_| is_listed).map(of_row).sum::<u64>();
         let mut end = 0;
-        for Move { attempt_id, part, from, contents } in moves {
+        for Move { attempt_id, part, from, contents, .. } in moves {
             let offset = u32::try_from(end).expect("only small parts come before another");
             end += contents.bytes();
             if self.get(attempt_id, part).is_some_and(|part| (part.file(), part.contents.count()) == from) {

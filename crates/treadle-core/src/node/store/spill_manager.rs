@@ -10,8 +10,8 @@
 //!
 //! Metadata takes its room from the parts in memory. When it has reached its own limit, every new part is refused.
 //!
-//! Parts of many pieces are merged into runs, which are ordered for a shuffle's readers. Small parts of one piece share a
-//! plain file.
+//! The parts of results with several pieces go into runs, which are ordered for a shuffle's readers. Small results of one
+//! piece share a plain file.
 //!
 //! While the machine is short of memory, parts are spilled however little the store holds. New parts then wait until it
 //! is down to an eighth of its size, or they would take the room as fast as it is made. That alone refuses no part.
@@ -50,8 +50,10 @@ const SHARED_FILE_BYTES: u64 = 1 << 20;
 const RUN_BYTES: u64 = 128 << 20;
 /// This bounds the memory in which a run's pieces are put in order.
 const RUN_PIECES: usize = 1 << 19;
-/// Larger pieces are read efficiently as they lie. Their part keeps a file of its own, which is freed with it.
+/// Larger pieces are read efficiently as they lie.
 const MERGE_PIECES_UP_TO_BYTES: u64 = 256 << 10;
+/// A part of such pieces has a file of its own from this size on.
+const OWN_RUN_FROM_BYTES: u64 = 2 << 20;
 /// A smaller backup is merged whole, which costs little, and after a failure it would be read in scraps otherwise.
 const UNMERGED_FROM_BYTES: u64 = 256 << 10;
 /// The parts of a run are grouped by the nodes that pushed them, if there are no more of those than this.
@@ -135,12 +137,17 @@ enum FileKind {
 impl FileKind {
     fn of(part: &Part, run_bytes: u64) -> Self {
         match (part.contents.count(), part.contents.bytes()) {
-            (..=1, bytes) => Self::Plain { is_shared: bytes < OWN_FILE_FROM_BYTES },
-            (count, bytes) => {
-                Self::Run { is_shared: bytes < run_bytes && bytes / count as u64 <= MERGE_PIECES_UP_TO_BYTES }
+            // Any other part of one piece is a stripe, such as a hot index, and is read with its siblings.
+            (..=1, bytes) if part.indices.end <= 1 => Self::Plain { is_shared: bytes < OWN_FILE_FROM_BYTES },
+            (_, bytes) => {
+                Self::Run { is_shared: bytes < run_bytes && (bytes < OWN_RUN_FROM_BYTES || !has_large_pieces(part)) }
             }
         }
     }
+}
+
+fn has_large_pieces(part: &Part) -> bool {
+    part.contents.bytes() > MERGE_PIECES_UP_TO_BYTES * part.contents.count() as u64
 }
 
 impl Spill {
@@ -153,6 +160,7 @@ impl Spill {
         let job = if let FileKind::Run { .. } = kind {
             let row = |(id, part): &(AttemptId, &Part)| {
                 let merged = match &resident(part).role {
+                    _ if has_large_pieces(part) => Some(Vec::new()),
                     Role::Backup { read_here } if part.contents.bytes() >= unmerged_from => Some(read_here.clone()),
                     _ => None,
                 };

@@ -109,6 +109,18 @@ fn stripes_are_merged_into_one_run_past_the_other_parts_between_them() {
 }
 
 #[test]
+fn the_stripes_of_a_hot_index_share_a_run_and_are_not_copied() {
+    let mut fixture = Fixture::with_parts(0, Role::Primary, node(1));
+    let segment = Segment::new([0, MIB / 2], vec![0; 1 << 19].into()).slice(1..2);
+    for attempt_id in (0..161).map(attempt) {
+        let (stripe, reply_to) = (StripeId { attempt_id, indices: 1..2 }, ReplyTo::Commit(attempt_id));
+        fixture.store.insert(&mut fixture.ctx, stripe, segment.clone(), Role::Primary, reply_to);
+    }
+    let [(_, IoJob::SpillRun { rows, .. })] = &fixture.make_room()[..] else { panic!("one run makes enough room") };
+    assert!(rows.len() == 25 && rows.iter().all(|row| row.merged == Some(Vec::new())));
+}
+
+#[test]
 fn other_replicas_and_shared_disks_wait_until_room_is_short() {
     for (role, peer) in [(Role::Primary, node(1)), (BACKUP, NodeId::new(0, 1))] {
         assert_eq!(spills(40, role.clone(), peer), 0);

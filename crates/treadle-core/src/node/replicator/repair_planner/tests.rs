@@ -212,3 +212,15 @@ fn a_draining_node_does_not_leave_two_replicas_on_one_machine_if_another_machine
         assert_eq!(holder.planner.shortfall().to_move, to_move);
     }
 }
+
+#[test]
+fn stripes_that_share_a_run_are_copied_together() {
+    let Holder { mut planner, table, view, now, .. } = Holder::with_dead_co_holder(100, MIB);
+    planner.assess(now, &table, &view);
+    let run_of =
+        |it: &StripeId| Vec::from_iter((it.attempt_id.record.serial % 3..100).step_by(3).map(|it| stripe(it, 0..1)));
+    let started = Vec::from_iter(planner.start(now, &table, |_| true, run_of).into_iter().map(|(stripe, _)| stripe));
+    assert_eq!(started, run_of(&started[0])[..32]);
+    planner.finished(now, &started[0], false);
+    assert!(planner.start(now, &table, |_| true, run_of).is_empty(), "the next copies wait for room for several");
+}
