@@ -110,6 +110,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [shared-memory-arena](shared-memory-arena.md) | Small values reach workers through reused shared memory. | The kernel takes 8.3 core-seconds of a job, against 21.3. |
 | [spilling](spilling.md) | A store spills from 80% full, and delays its acknowledgements. | No rival was built. 6 GiB passed through 2 GiB of stores in 9.6 s. |
 | [merged-runs](merged-runs.md) | Spilled stripes are merged by index, and read in bands. | A shuffle reads its data about once, in reads of hundreds of KiB. |
+| [spills-without-copies](spills-without-copies.md) | Backups go to the disk as they lie, and readers get slices of their bands. | The I/O threads use 43% less CPU. |
 | [trimmed-runs](trimmed-runs.md) | Freed pieces become holes in their runs, as a stage's readers finish. | A chain of shuffles takes 2.1 times one stage on the disks, against 3.9. |
 | [disk-shares](disk-shares.md) | A job may hold fifteen times the room that it leaves on a node. | No rival was built. A second job finds room beside one that has been refused. |
 | [metadata](metadata.md) | Metadata is kept in compact trees, and shares a budget with the replicas in memory. | A small result costs a node 150 bytes and not 700. |

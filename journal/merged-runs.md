@@ -90,6 +90,8 @@ with the old code, and 1 MiB was stopped after 150 s. We did not find out why. N
 
 ## The price, and what is left
 
+[Spills without copies](spills-without-copies.md) and [trimmed runs](trimmed-runs.md) have since taken up the first three.
+
 - **Repairs read more.** That repair now reads 3.6 times what it copies and takes 46 s, against 23 s from a file for each
   stripe. Choosing all the wanted parts of one run together would bring it near the share of each run that is wanted.
 - A freed part's space comes back only when half of its run is free. A read that hangs holds up all of a run's pieces.

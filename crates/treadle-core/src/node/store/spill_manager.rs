@@ -59,7 +59,7 @@ const UNMERGED_FROM_BYTES: u64 = 256 << 10;
 /// The parts of a run are grouped by the nodes that pushed them, if there are no more of those than this.
 const FEW_SOURCES: usize = 8;
 /// A disk that takes this much a second for each CPU of its machine keeps up with them, and the kernel's cache would only
-/// cost them time. See journal/merged-runs.md.
+/// cost them time. See journal/spills-without-copies.md.
 const FAST_DISK_BYTES_PER_CPU: u64 = 200 << 20;
 
 #[derive(Debug, Default)]
