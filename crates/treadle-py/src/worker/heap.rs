@@ -31,8 +31,11 @@ impl Heap {
         #[cfg(target_env = "gnu")]
         // SAFETY: this only changes settings of the allocator, under the allocator's own lock.
         unsafe {
-            libc::mallopt(libc::M_TRIM_THRESHOLD, kept as libc::c_int);
-            libc::mallopt(libc::M_MMAP_THRESHOLD, LARGEST_ALLOCATION.min(kept / 2) as libc::c_int);
+            // Setting either threshold stops glibc from raising them by itself, which it does up to this.
+            if kept > 2 * LARGEST_ALLOCATION {
+                libc::mallopt(libc::M_TRIM_THRESHOLD, kept as libc::c_int);
+                libc::mallopt(libc::M_MMAP_THRESHOLD, LARGEST_ALLOCATION as libc::c_int);
+            }
             // A task with thousands of Arrow tables frees tens of thousands of small C++ objects at once. glibc would put them in
             // its fastbins and visit them all again at the next large allocation, which took a sixth of such a task's time.
             libc::mallopt(libc::M_MXFAST, 0);
