@@ -4,18 +4,21 @@
 //! background thread therefore stands back meanwhile, but only briefly, since the leader may wait for the GIL for any time.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use pyo3::prelude::*;
+use treadle_core::protocol::time::Time;
 
 use super::Session;
 use crate::clock;
 use crate::sync::lock;
 
 const STAND_BACK_FOR: Duration = Duration::from_millis(50);
+/// A copier that takes this long may never get the GIL, as in a halted worker. It then delays no more reads.
+const LONGEST_COPY: Duration = Duration::from_secs(1);
 
 static HANDLER: OnceLock<ArrivalHandler> = OnceLock::new();
 static HAS_ABANDONED_COPIES: AtomicBool = AtomicBool::new(false);
@@ -45,6 +48,7 @@ pub fn note_abandoned_copies() {
 #[derive(Debug, Default)]
 pub(super) struct Copiers {
     count: Mutex<usize>,
+    latest_began_at: AtomicU64,
     fell: Condvar,
 }
 
@@ -56,6 +60,7 @@ impl Copiers {
     pub fn stand_back(&self) -> bool {
         let count = lock(&self.count);
         *count > 0
+            && clock::now() - Time(self.latest_began_at.load(Ordering::Relaxed)) < LONGEST_COPY
             && self
                 .fell
                 .wait_timeout_while(count, STAND_BACK_FOR, |count| *count > 0)
@@ -68,6 +73,7 @@ impl Session {
     pub(super) fn copier_if_needed(&self) -> Option<Copier<'_>> {
         (self.state.lock().owner.has_arrivals() || HAS_ABANDONED_COPIES.load(Ordering::Relaxed)).then(|| {
             self.drop_queue.alarm.ring_by(clock::now() + STAND_BACK_FOR);
+            self.copiers.latest_began_at.store(clock::now().0, Ordering::Relaxed);
             *lock(&self.copiers.count) += 1;
             Copier(self)
         })
