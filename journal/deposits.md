@@ -34,6 +34,7 @@ result of several values gets a memory file only if a reader could map one of th
 Bulk inputs come in messages of 1 MiB, under a window of 2 MiB. The blocked thread copies `bytes` and arrays to their final memory before
 it acknowledges them. Other pieces move to a private buffer, since nothing may be decoded until the whole list has been verified.
 A worker's heap keeps up to 160 MiB, or a 24th of a core's share of the memory, until it has been idle for 7 s.
+Where that would be under 64 MiB, glibc's own rule stays.
 
 The second job on four one-core nodes, 2.3 GB. Three runs in turn, in the `quick` profile, on a host with a load of over 100. Each row
 includes those above it, and the last rows include other work on the store.
@@ -51,7 +52,7 @@ includes those above it, and the last rows include other work on the store.
 | Copied on arrival | 11.5, 10.8, 10.9 | 104 to 161 |
 | The heap is kept | 10.2, 8.6, 11.2 | 58 to 120 |
 
-Maps and reducers of 4 MB cost the same as before.
+Maps and reducers of 4 MB cost the same as before. A reducer of 1,811 MiB grew its worker by 1,868.
 
 What it costs: a task whose output is over 8 MiB waits for its node. A node has about 4 MiB more for each process that is reading in
 bulk. Pickles and tables are still encoded whole before their first step, because the node must know the length.
@@ -61,6 +62,8 @@ bulk. Pickles and tables are still encoded whole before their first step, becaus
 - We took the socket for the main cost of large inputs. Replacing it gained 3%, within the noise. The cost was the pages.
 - We thought that steps were short enough for a node's only thread to copy. With four CPUs that thread fell behind, and an embedded
   shuffle took 5.3, 5.3 and 4.7 s against 4.1, 4.6 and 3.9. With the copies on other threads again it took 4.2, 4.2 and 5.4.
+- A ticket for every piece made a task with 60,000 inputs of 500 bytes take 118 ms against 80. Pieces under 2 KiB now get none: 84, 120
+  and 78 ms against 85, 63 and 79.
 - A window of 4 MiB, with eight readers, put a node 2 MB over the memory that it promises. With 2 MiB it is 35 MB under.
 
 ## Measuring it again

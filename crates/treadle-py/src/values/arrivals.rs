@@ -20,6 +20,9 @@ use super::format::Tag;
 use crate::session;
 use crate::sync::{GilCell, lock};
 
+/// A shorter piece costs less to copy twice than a ticket does.
+const TICKET_FROM_BYTES: usize = 2048;
+
 /// The tickets that have not been redeemed, by address. An entry keeps its address from being used again.
 static TICKETS: GilCell<BTreeMap<usize, Weak<Copied>>> = GilCell::new(BTreeMap::new());
 
@@ -68,6 +71,9 @@ fn copy_out(py: Python<'_>, pieces: &[Bytes], arena: &Range<usize>) -> PyResult<
 }
 
 fn ticket_for(py: Python<'_>, piece: &Bytes) -> PyResult<Option<Bytes>> {
+    if piece.len() < TICKET_FROM_BYTES {
+        return Ok(None);
+    }
     let tag = Header::split(piece).and_then(|(header, _)| Tag::from_repr(header.tag));
     let is_only_copied = tag == Some(Tag::Bytes)
         || (matches!(tag, Some(Tag::Array | Tag::PackedTable)) && piece.len() < SHARE_FROM_BYTES);
