@@ -193,7 +193,8 @@ pub(super) mod tests {
     fn one_users_job_gets_as_many_nodes_as_another_users_ten() {
         let mut requests = jobs(&[2000; 11]);
         requests[0].claim.user = UserId::of("ann");
-        assert_eq!(sizes(cluster(100, 1), requests)[..3], [50, 5, 5]);
+        assert_eq!(sizes(cluster(100, 1), requests.clone())[..3], [50, 5, 5]);
+        assert_eq!(sizes(cluster(24, 1), requests)[..3], [20, 2, 2]);
     }
 
     #[test]

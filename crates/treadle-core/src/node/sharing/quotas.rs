@@ -55,10 +55,25 @@ pub(super) fn quotas(ring: &[&Member], requests: &[&Request]) -> Option<Vec<usiz
                 quotas[job] = (left * (before + weight) / total - left * before / total) as usize;
                 before += weight;
             }
-            return Some(quotas.into_iter().map(|quota| quota.max(LEAST_NODES)).collect());
+            quotas.iter_mut().for_each(|quota| *quota = LEAST_NODES.max(*quota));
+            if quotas.iter().sum::<usize>() > ring.len() {
+                level_users(ring, requests, &capped, &mut quotas);
+            }
+            return Some(quotas);
         }
         left -= content.iter().map(|&(job, _)| quotas[job] as u64).sum::<u64>();
         capped = rest.into_iter().map(|(job, _)| job).collect();
+    }
+}
+
+/// A user with many jobs gains from the least size of a set. The other users get as many nodes, and each node then shares
+/// itself between its users.
+fn level_users(ring: &[&Member], requests: &[&Request], capped: &[usize], quotas: &mut [usize]) {
+    let (mut totals, wanted) = (Map::<UserId, usize>::default(), nodes_wanted(ring, requests));
+    capped.iter().for_each(|&job| *totals.entry(requests[job].claim.user).or_default() += quotas[job]);
+    let most = totals.values().copied().max().unwrap_or(0);
+    for &job in capped {
+        quotas[job] = quotas[job].max((quotas[job] * most / totals[&requests[job].claim.user]).min(wanted[job]));
     }
 }
 
