@@ -95,6 +95,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [fan-out-limit](fan-out-limit.md) | Very short tasks go to only as many nodes as their owner can feed. | The owner sends 13,692 packets, against 93,499. |
 | [warm-worker-affinity](warm-worker-affinity.md) | Occasional short tasks stay on their driver's node. Partly replaced. | Their p99 beside one job was 88 ms, against 287 to 375 ms on earlier machines. |
 | [fair-shares](fair-shares.md) | The job that uses the fewest CPUs on a node goes first. | No rival was built. A job beside a flood is 2.05 times slower than alone. |
+| [user-shares](user-shares.md) | Users go first, then jobs by priority, and ties by CPU time. | A small graph beside twenty shuffles takes 1.05 s, against 8.5. |
 | [out-of-memory](out-of-memory.md) | A node kills one task before the kernel does, and retries it alone. | No rival was built. A leaking task is killed once and not four times. |
 | [memory-brake](memory-brake.md) | A thread pauses growing workers when memory is nearly gone. | In the same rounds the kernel killed 1 worker, where it had killed 66. |
 | [extra-slots](extra-slots.md) | A node has a fixed pool of slots beyond its CPUs. | Forty jobs run 10 long tasks on 8 CPUs, against 26. |

@@ -1,7 +1,7 @@
 # The job that uses the fewest CPUs on a node goes first
 
 > [extra-slots.md](extra-slots.md) later bounded the extra workers, and [node-sets.md](node-sets.md) divides a cluster
-> that many jobs share.
+> that many jobs share. [user-shares.md](user-shares.md) replaced the order of the jobs.
 
 ## The problem
 
