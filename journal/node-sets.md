@@ -1,5 +1,7 @@
 # Sharing a busy cluster by node sets
 
+> [stage-maps.md](stage-maps.md) later replaced the rows, and [sharing-by-size.md](sharing-by-size.md) the rule about batches.
+
 ## The problem
 
 Forty main jobs took 45 s on one cluster of 400 machines, and 18 s when the same machines were divided by hand into forty

@@ -1,5 +1,7 @@
 # The second replica is the shuffle's first hop
 
+> [stage-maps.md](stage-maps.md) later gave the choice of nodes to the owner, and kept the grid only for small stripes.
+
 ## The problem
 
 A result is saved only when two nodes have it, so every byte of a shuffle crosses the network once before anyone reads
