@@ -261,7 +261,9 @@ pub enum Access {
     /// Pieces that are passed on to a reader, whose neighbours the next reader will want. A result may keep several times
     /// its size in memory.
     Passing,
-    /// Such pieces, which may also be kept in a cache.
+    /// Such pieces, for one step of a bulk read. Nothing is read ahead for it where one index is worth a read by itself.
+    Bulk,
+    /// Pieces that may also be kept in a cache.
     Keeping,
     /// Whole parts or stripes, for which nothing is read ahead.
     Parts,

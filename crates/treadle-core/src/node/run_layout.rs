@@ -51,6 +51,7 @@ pub struct RunLayout {
     high_offsets: Vec<u32>,
     /// The merged pieces come first, and end here.
     merged_bytes: u64,
+    mean_column_bytes: u64,
     unmerged_rows: usize,
     size: u64,
 }
@@ -93,10 +94,10 @@ impl RunLayout {
         let mut layout = Self::of_rows(parts.iter().map(|part| &part.contents));
         let merged =
             Vec::from_iter(parts.iter().map(|it| if parts.len() > 1 { it.merged_ranks() } else { Vec::new() }));
-        let order = merge(parts, &merged);
+        let (order, columns) = merge(parts, &merged);
         let bytes_of = |(row, rank): (u32, u32)| parts[row as usize].contents.entry(rank as usize).1;
         order.iter().for_each(|&(row, rank)| layout.append(row as usize, rank as usize));
-        layout.merged_bytes = layout.size;
+        (layout.merged_bytes, layout.mean_column_bytes) = (layout.size, layout.size / columns.max(1));
 
         let mut unmerged = Vec::new();
         for (row, (RunRow { contents, .. }, merged)) in parts.iter().zip(merged).enumerate() {
@@ -122,7 +123,7 @@ impl RunLayout {
     /// Returns a layout that has only these rows' pieces, which stay where they are. `old` is `None` for a plain file.
     pub fn trimmed(old: Option<&Self>, kept: &[KeptRow]) -> Self {
         let mut layout = Self::of_rows(kept.iter().map(|row| &row.after));
-        let Some(old @ &Self { merged_bytes, unmerged_rows, size, .. }) = old else {
+        let Some(old @ &Self { merged_bytes, mean_column_bytes, unmerged_rows, size, .. }) = old else {
             kept.iter()
                 .flat_map(KeptRow::addresses)
                 .enumerate()
@@ -134,7 +135,7 @@ impl RunLayout {
             after.iter().map(move |(index, _)| first_piece + before.rank(index))
         });
         old_pieces.enumerate().for_each(|(piece, old_piece)| layout.set_offset(piece, old.offset(old_piece)));
-        Self { merged_bytes, unmerged_rows, size, ..layout }
+        Self { merged_bytes, mean_column_bytes, unmerged_rows, size, ..layout }
     }
 
     fn of_rows<'c>(all_contents: impl Iterator<Item = &'c Contents>) -> Self {
@@ -172,6 +173,11 @@ impl RunLayout {
     /// The merged pieces lie before this offset, and the others from there on.
     pub fn merged_bytes(&self) -> u64 {
         self.merged_bytes
+    }
+
+    /// Returns how much of the merged pieces one reader is likely to want.
+    pub fn mean_column_bytes(&self) -> u64 {
+        self.mean_column_bytes
     }
 
     pub fn unmerged_rows(&self) -> usize {
@@ -244,8 +250,9 @@ fn gaps<T: Copy + Default + Ord>(ranges: Vec<Range<T>>, end: T) -> impl Iterator
 }
 
 /// Lists the pieces with these ranks, each as its row and its rank in that row, by owner, then by index, and then by row.
-fn merge(parts: &[RunRow], ranks: &[Vec<Range<usize>>]) -> Vec<(u32, u32)> {
-    let (mut order, mut row) = (Vec::new(), 0);
+/// Also returns the number of columns, each of which is one owner's pieces of one index.
+fn merge(parts: &[RunRow], ranks: &[Vec<Range<usize>>]) -> (Vec<(u32, u32)>, u64) {
+    let (mut order, mut row, mut columns) = (Vec::new(), 0, 0);
     for siblings in parts.chunk_by(|one, next| one.owner == next.owner) {
         let mut pieces = Vec::new();
         for part in siblings {
@@ -254,9 +261,10 @@ fn merge(parts: &[RunRow], ranks: &[Vec<Range<usize>>]) -> Vec<(u32, u32)> {
             row += 1;
         }
         pieces.sort_by_key(|&(index, ..)| index);
+        columns += pieces.chunk_by(|one, next| one.0 == next.0).count() as u64;
         order.extend(pieces.into_iter().map(|(_, row, rank)| (row, rank)));
     }
-    order
+    (order, columns)
 }
 
 #[cfg(test)]

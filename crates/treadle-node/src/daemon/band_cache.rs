@@ -40,6 +40,8 @@ struct State {
     bands: BTreeMap<(FileId, u64), Entry>,
     /// The bands by their serial numbers, and so oldest first.
     by_age: BTreeMap<u64, (FileId, u64)>,
+    /// Where the band ends that was last used up in each file.
+    used_up_to: BTreeMap<FileId, u64>,
     last_serial: u64,
     bytes: u64,
     widths: [Width; 2],
@@ -112,6 +114,9 @@ impl BandCache {
             return band.clone();
         }
         let free_from = before.map_or(0, |band| band.range.end).max(bounds.start);
+        // A band that has become wider must not go back over bytes that have been read, or it would never be used up.
+        let used_up_to = state.used_up_to.get(&file).filter(|&&end| end <= wanted.start);
+        let free_from = used_up_to.map_or(free_from, |&end| end.max(free_from));
         let free_to =
             state.bands.range((file, wanted.start)..(file, bounds.end)).next().map_or(bounds.end, |(key, _)| key.1);
         // Readers that straddle two bands need both.
@@ -137,8 +142,13 @@ impl BandCache {
             entry.taken += bytes;
             if entry.taken >= band.range.end - band.range.start {
                 state.drop_band(key);
+                state.used_up_to.insert(band.file, band.range.end);
             }
         }
+    }
+
+    pub fn forget(&self, file: FileId) {
+        self.state().used_up_to.remove(&file);
     }
 
     pub fn expire(&self, now: Instant) {
@@ -219,6 +229,14 @@ mod tests {
             assert_eq!(read(&cache, (0..COLUMNS).map(|column| column ^ 3)), (1.0, width));
             assert_eq!(cache.state().bytes, 0);
         }
+    }
+
+    #[test]
+    fn bands_that_widen_load_nothing_twice() {
+        let cache = with_room(32 << 20);
+        cache.state().widths[0].bytes = 2 * COLUMN_BYTES;
+        assert_eq!(read(&cache, 0..COLUMNS).0, 1.0);
+        assert_eq!(cache.state().widths[0].bytes, WIDEST_BYTES);
     }
 
     #[test]

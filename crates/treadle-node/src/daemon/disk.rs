@@ -55,8 +55,8 @@ impl Disk {
                 vec![IoJob::trimmed_to(if cannot_punch { run.layout.size() } else { run.size_without_holes() })]
             }
             // Shared memory is always fresh pages, which cost more than the copy that they would save one reader.
-            IoJob::Load(extents, Access::Passing) => {
-                Loader { allocate_large: Buffer::private, ..loader }.load(extents, Access::Passing)
+            IoJob::Load(extents, access @ (Access::Passing | Access::Bulk)) => {
+                Loader { allocate_large: Buffer::private, ..loader }.load(extents, access)
             }
             IoJob::Load(extents, access) => loader.load(extents, access),
             IoJob::Pack(extents) => vec![loader.pack(extents)],
@@ -83,7 +83,10 @@ impl Disk {
 
     pub fn delete(&self, file: FileId) {
         match self.runs.remove(file) {
-            Freed::File(file) => self.files.delete(file),
+            Freed::File(file) => {
+                self.bands.forget(file);
+                self.files.delete(file);
+            }
             Freed::Holes { file, holes, size } => {
                 // After any other error, the blocks are freed with the rest of the file.
                 if self
@@ -260,6 +263,26 @@ mod tests {
             disk.delete(file);
             assert!(disk.runs.get(file).is_none());
         }
+    }
+
+    #[test]
+    fn a_bulk_read_of_a_long_column_reads_nothing_ahead() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, file, lengths) =
+            (Disk::wiped(&[folder.path().into()], None).unwrap(), FileId(7), [90_000, 700_000, 16, 450_000]);
+        let pieces = lengths.map(|length| Bytes::from_iter((0..length).map(|offset| (offset % 251) as u8)));
+        let row = |length| RunRow {
+            owner: OwnerId::driver(NodeId::from_bits(1), 0),
+            contents: Contents::packed([(0, length), (1, length)]),
+            merged: None,
+        };
+        let data = pieces.iter().map(|piece| piece.repeat(2).into()).collect();
+        disk.run(IoJob::SpillRun { file, rows: lengths.map(row).into(), data, is_cached: false });
+        let start_of = |row: usize| 2 * lengths[..row].iter().sum::<u64>();
+        let column = (0..4).map(|row| Extent::Disk { file, range: start_of(row)..start_of(row) + lengths[row] });
+        assert!(disk.run(IoJob::Load(column.collect(), Access::Bulk)) == pieces.map(Ok));
+        File::create(disk.files.path(file)).unwrap();
+        assert_eq!(disk.run(load(vec![Extent::Disk { file, range: 90_000..90_001 }])), [Err(IoError::Damaged)]);
     }
 
     #[test]

@@ -124,22 +124,30 @@ impl Loader<'_> {
     fn read_next(&self, run: &Run, spans: &mut [Span], access: Access, outputs: &mut Outputs) {
         let start = spans[0].range.start;
         let (section, bounds) = run.section_at(start);
-        if section == Section::Unmerged
+        // A band that outlasts a bulk read would have to wait for all of that read, and there is no room for so many.
+        let has_long_columns =
+            section == Section::Merged && run.layout.mean_column_bytes() >= LOAD_TOGETHER_BYTES as u64;
+        let reads_ahead = access != Access::Parts && !(access == Access::Bulk && has_long_columns);
+        if (section == Section::Unmerged || !reads_ahead)
             && length_of(&spans[0].range) >= LOAD_TOGETHER_BYTES
             && outputs.is_whole(&spans[0])
         {
             return outputs.set(spans[0].slot, self.read_in_place(run.file, std::mem::take(&mut spans[0].range)));
         }
-        let (widest_gap, most) =
-            (if access == Access::Parts { WORTH_A_READ_BYTES } else { 0 }, start + STEP_BYTES as u64);
+        let (widest_gap, most) = (if reads_ahead { 0 } else { WORTH_A_READ_BYTES }, start + STEP_BYTES as u64);
         let mut end = start;
         for span in spans.iter() {
             if span.range.start > end + widest_gap || span.range.start >= most {
                 break;
             }
-            end = end.max(span.range.end).min(most);
+            // A piece that two reads share would have to be copied.
+            let is_short = !reads_ahead && length_of(&span.range) <= STEP_BYTES;
+            if !reads_ahead && !is_short && end > start {
+                break;
+            }
+            end = end.max(if is_short { span.range.end } else { span.range.end.min(most) });
         }
-        let band = (access != Access::Parts)
+        let band = reads_ahead
             .then(|| self.bands.band((run.file, bounds), start..end, self.runs.streams_in(section), section));
         let held = band.as_ref().map_or(start..end, |band| band.range.clone());
         let loaded = self.files.read(run.file, |open| {
@@ -150,7 +158,8 @@ impl Loader<'_> {
         let count = spans.iter().take_while(|span| held.contains(&span.range.start)).count();
         let held_of = |span: &Span| span.range.start..span.range.end.min(held.end);
         let taken = spans[..count].iter().map(|span| length_of(&held_of(span)) as u64).sum::<u64>();
-        let may_lend = access == Access::Passing && taken * LEND_FROM_ONE_IN >= held.end - held.start;
+        let may_lend =
+            matches!(access, Access::Passing | Access::Bulk) && taken * LEND_FROM_ONE_IN >= held.end - held.start;
         for span in &mut spans[..count] {
             let wanted = held_of(span);
             let (from, place) = ((wanted.start - held.start) as usize, span.to..span.to + length_of(&wanted));

@@ -21,6 +21,8 @@ use crate::protocol::time::Time;
 
 /// A bulk read has this many loads under way, so that the disk works while the last load is passed on.
 const STEPS_AT_ONCE: usize = 2;
+/// The pieces of one file are loaded together if they are this close in the list. A worker may hold twice what comes out of order.
+const REORDER_WITHIN_BYTES: u64 = 16 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct LocalLoads {
@@ -57,7 +59,15 @@ struct Queue {
 
 impl LocalLoads {
     /// Queues the extents, which are all on disk and come with their positions.
-    pub fn enqueue(&mut self, wanted: Wanted, found: Vec<(usize, Extent)>) {
+    pub fn enqueue(&mut self, wanted: Wanted, mut found: Vec<(usize, Extent)>) {
+        let mut bytes = 0;
+        let windows = found.chunk_by_mut(|_, (_, next)| {
+            bytes = if bytes < REORDER_WITHIN_BYTES { bytes + next.bytes() } else { 0 };
+            bytes > 0
+        });
+        for window in windows.take_while(|_| wanted.is_bulk) {
+            window.sort_by_key(|(_, extent)| if let Extent::Disk { file, .. } = extent { Some(*file) } else { None });
+        }
         self.queues.push(Queue { wanted, pieces: found.into() });
         self.has_new = true;
     }
@@ -86,7 +96,8 @@ impl LocalLoads {
                 if pieces.is_empty() {
                     break;
                 }
-                let (id, job) = (ctx.new_request_id(), IoJob::Load(extents, Access::Passing));
+                let access = if queue.wanted.is_bulk { Access::Bulk } else { Access::Passing };
+                let (id, job) = (ctx.new_request_id(), IoJob::Load(extents, access));
                 self.running.insert(id, LocalLoad { wanted: queue.wanted.clone(), started_at: ctx.now(), pieces });
                 store.load(ctx, gathers.consumer(gather.purpose()), job, LoadFor::Read(ReadLoad::Local(id)));
             }
