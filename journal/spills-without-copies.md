@@ -43,6 +43,19 @@ On the limited volume, with `--shrink 2`, three times the data take 98 s. Halvin
 | 1 MiB | 90.9 | 0.88 | 343 |
 | Tall | 100.9 | 1.19 | 192 |
 
+## Bands that were loaded twice
+
+Counting the nodes' own reads showed up to 1.4 times the data. A log of every band gave three causes. The table above was measured before their cures.
+
+| Cause | Cure | Case | Read over data, before | After |
+|---|---|---|---|---|
+| The bands at the ends of a long column wait for a whole bulk read, and push each other out. | A bulk read has no bands where columns average 256 KiB. | Tall | 1.09 | 0.92 |
+| | | Tall, a half | 1.40, 1.39 | 1.24 |
+| A band that has widened goes back over what has been read. | It begins where the last one ended. | 2 KiB | 1.30 | 1.22, 1.18 |
+| Some reducers' inputs are read twice, and their band had just been dropped. | A file's last band stays until the next is used up. | 2 KiB | 1.22, 1.18 | 0.97 |
+
+The first cure shortens the tall job's mean read from 491 KiB to 195, or 228 with each 16 MiB of the list sorted by file. We did not find out why those inputs are read twice.
+
 ## Wrong guesses
 
 We had merged backups because their pieces are read by column after a failure. With one of four nodes killed before the reducers began, on the limited volume, those reducers and the

@@ -1,7 +1,9 @@
 //! Reads runs in *bands*. A band is a range of a run that holds the pieces of several adjacent indices. The first reader
 //! that wants any of it loads all of it, and the readers of the next indices then find their pieces in memory.
 //!
-//! A band is dropped once as many bytes have been taken from it as it has, when it is old, or when its room is needed.
+//! A band is used up once as many bytes have been taken from it as it has. It is then kept only until the next of its file is,
+//! since some inputs are read twice. A band is also dropped when it is old, or when its room is needed.
+//!
 //! Bands are as wide as lets every run have one. They narrow while most of what is loaded goes unused, as when readers
 //! come in no order, and widen again when it is used. See journal/merged-runs.md.
 
@@ -42,6 +44,8 @@ struct State {
     by_age: BTreeMap<u64, (FileId, u64)>,
     /// Where the band ends that was last used up in each file.
     used_up_to: BTreeMap<FileId, u64>,
+    /// Where that band begins, while it is kept.
+    used_up: BTreeMap<FileId, u64>,
     last_serial: u64,
     bytes: u64,
     widths: [Width; 2],
@@ -90,7 +94,7 @@ impl BandCache {
     pub fn set_room(&self, bytes: u64) {
         let most_bytes = bytes.max(LEAST_ROOM_BYTES);
         if self.most_bytes.swap(most_bytes, Ordering::Relaxed) > most_bytes {
-            self.state().drop_oldest_while(|state, _| state.bytes > most_bytes);
+            self.state().shrink_to(most_bytes);
         }
     }
 
@@ -132,7 +136,7 @@ impl BandCache {
         state.last_serial = serial;
         state.by_age.insert(serial, key);
         state.bands.insert(key, Entry { band: band.clone(), section, width, created_at: Instant::now(), taken: 0 });
-        state.drop_oldest_while(|state, _| state.bytes > most_bytes);
+        state.shrink_to(most_bytes);
         band
     }
 
@@ -141,8 +145,14 @@ impl BandCache {
         if let Some(entry) = state.bands.get_mut(&key).filter(|entry| entry.band.serial == band.serial) {
             entry.taken += bytes;
             if entry.taken >= band.range.end - band.range.start {
-                state.drop_band(key);
                 state.used_up_to.insert(band.file, band.range.end);
+                match state.used_up.insert(band.file, band.range.start) {
+                    Some(earlier) if earlier != band.range.start => state.drop_band((band.file, earlier)),
+                    _ => {}
+                }
+                if band.bytes.get().is_none_or(Option::is_none) {
+                    state.drop_band(key);
+                }
             }
         }
     }
@@ -161,6 +171,13 @@ impl BandCache {
 }
 
 impl State {
+    fn shrink_to(&mut self, most_bytes: u64) {
+        while let Some((&file, &start)) = self.used_up.first_key_value().filter(|_| self.bytes > most_bytes) {
+            self.drop_band((file, start));
+        }
+        self.drop_oldest_while(|state, _| state.bytes > most_bytes);
+    }
+
     fn drop_oldest_while(&mut self, must_go: impl Fn(&Self, &Entry) -> bool) {
         while let Some(&oldest) = self.by_age.values().next().filter(|key| must_go(self, &self.bands[key])) {
             self.drop_band(oldest);
@@ -171,6 +188,9 @@ impl State {
         let Entry { band, section, width, taken, .. } = self.bands.remove(&key).expect("the caller has seen the band");
         let size = band.range.end - band.range.start;
         self.by_age.remove(&band.serial);
+        if self.used_up.get(&key.0) == Some(&key.1) {
+            self.used_up.remove(&key.0);
+        }
         self.bytes -= size;
         if self.widths[section as usize].bytes == width {
             self.widths[section as usize].note_dropped(size, taken.min(size));
@@ -223,11 +243,11 @@ mod tests {
     }
 
     #[test]
-    fn readers_that_come_nearly_in_order_load_each_byte_once_and_leave_nothing() {
+    fn readers_that_come_nearly_in_order_load_each_byte_once_and_leave_one_band_of_each_run() {
         for (most_bytes, width) in [(32 << 20, WIDEST_BYTES), (4 << 20, 128 << 10)] {
             let cache = with_room(most_bytes);
             assert_eq!(read(&cache, (0..COLUMNS).map(|column| column ^ 3)), (1.0, width));
-            assert_eq!(cache.state().bytes, 0);
+            assert_eq!(cache.state().bytes, RUNS * width);
         }
     }
 
@@ -237,6 +257,12 @@ mod tests {
         cache.state().widths[0].bytes = 2 * COLUMN_BYTES;
         assert_eq!(read(&cache, 0..COLUMNS).0, 1.0);
         assert_eq!(cache.state().widths[0].bytes, WIDEST_BYTES);
+    }
+
+    #[test]
+    fn a_column_that_is_soon_read_again_is_not_loaded_again() {
+        let with_repeats = |column: u64| [column].into_iter().chain((column % 10 == 9).then(|| column - 2));
+        assert_eq!(read(&with_room(32 << 20), (0..COLUMNS).flat_map(with_repeats)).0, 1.0);
     }
 
     #[test]
