@@ -1,14 +1,16 @@
 """The parts of the scheduler for Dask that need no cluster: planning a graph, and cutting a frame into pieces."""
 
 import datetime
+import operator
 from decimal import Decimal
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
-from dask._task_spec import Task, TaskRef
+from dask._task_spec import Alias, Dict, List, Task, TaskRef
 from dask.dataframe.core import _concat
+from dask.dataframe.dask_expr._shuffle import AssignPartitioningIndex
 from dask.dataframe.dispatch import group_split_dispatch
 from dask.dataframe.utils import clear_known_categories
 from hypothesis import given, reject
@@ -19,6 +21,8 @@ from support import frames as generated_frames
 from treadle._dask import pieces
 from treadle._dask.backlog import Backlog
 from treadle._dask.plan import plan
+from treadle._dask.program import Program
+from treadle._dask.shortcuts import faster
 from treadle._serialization import pickling
 
 pytestmark = pytest.mark.treadle_only("tests Treadle's own scheduler for Dask")
@@ -45,6 +49,13 @@ def test_the_nodes_of_one_chunk_are_one_stage():
 def test_a_cycle_is_reported():
     with pytest.raises(RuntimeError, match="cycle"):
         stages_of({"a": "b", "b": "a"}, ["a"])
+
+
+def test_a_program_gives_what_its_nodes_give_however_long_a_fused_chain_is():
+    chain = [Task(f"x{number + 1}", operator.add, TaskRef(f"x{number}"), 1) for number in range(3000)]
+    last = Task("last", dict, Dict(first=Alias("x0")), both=List(TaskRef("x3000"), TaskRef("x0")))
+    program = Program.of([Task.fuse(*chain), last], ["x0"])
+    assert program.run([5]) == {"first": 5, "both": [3005, 5]}
 
 
 def backlog_of(sources, finished):
@@ -219,3 +230,25 @@ def test_categories_in_another_order_keep_their_values():
     frames = [pd.DataFrame({"value": pd.Categorical(["a"], list(order)), "_partitions": 0}) for order in ("ab", "ba")]
     parts, _ = shuffled(frames, frames[0].iloc[:0])
     assert parts[0].value.tolist() == ["a", "a"]
+
+
+def outcome(function, *arguments):
+    try:
+        frame = function(*arguments)
+    except Exception as error:
+        return type(error)
+    return repr((frame.columns, frame.dtypes.tolist(), [*frame.itertuples(name=None)], frame.attrs))
+
+
+@pytest.mark.filterwarnings("ignore:Casting complex")
+@pytest.mark.parametrize("seed", range(4))
+def test_columns_are_selected_and_hashed_as_by_their_names(seed):
+    random, whole = np.random.default_rng(seed), pd.DataFrame(COLUMNS).rename_axis(columns="label")
+    whole.attrs["unit"] = "m"
+    for _ in range(40):
+        frame = whole[random.choice(list(COLUMNS), 4).tolist()]  # A name may be repeated.
+        names = random.choice([*frame.columns, *frame.columns, "absent"], random.integers(0, 4)).tolist()
+        meta = frame.iloc[:0] if random.random() < 0.7 else frame.iloc[:0].astype(object)
+        assign = AssignPartitioningIndex.operation, frame, names, "_partitions", 1000, meta, False
+        for function, *arguments in (assign, (operator.getitem, frame, names)):
+            assert outcome(faster(function), *arguments) == outcome(function, *arguments)

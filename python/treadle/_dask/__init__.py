@@ -17,6 +17,7 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 | `backlog` | Holds back the tasks that make chunks while earlier chunks are unread. |
 | `plan` | Turns a graph into a list of tasks. It needs no cluster. |
 | `program` | Turns one task's nodes into a flat list of calls. |
+| `shortcuts` | Selects a frame's columns faster than pandas does by their names. |
 | `siblings` | Pickles only once what the tasks of one kind share. |
 | `run` | Submits those tasks, and holds each ref for only as long as it is needed. |
 """

@@ -228,7 +228,8 @@ def _to_frames(tables: list[Any], layout: Layout, load: _LoadDtype) -> list[Any]
     for end, table in enumerate([*tables[1:], None], 1):
         following = None if table is None else table.schema
         if following is None or not schema.equals(following, check_metadata=True):
-            frames.append(_to_frame(pa.concat_tables(tables[start:end]).combine_chunks(), layout, load))
+            run = tables[start:end]
+            frames.append(_to_frame(pa.concat_tables(run).combine_chunks() if run[1:] else run[0], layout, load))
             start, schema = end, following
     return frames
 
@@ -249,10 +250,9 @@ def _to_frame(table: Any, layout: Layout, load: _LoadDtype) -> Any:
 def _from_arrow(load: _LoadDtype, field: Any, column: Any, expected_dtype: Any) -> Any:
     if field.name in (_NUMPY, _OBJECTS):
         # Arrow's memory is read-only, so it is copied: a function that is given the partition may write to it.
-        values = column.combine_chunks()
-        if field.name == _OBJECTS and pa.types.is_date(field.type):
-            return values.to_numpy(zero_copy_only=False).astype(object)
-        return values.to_numpy(zero_copy_only=False, writable=True)
+        chunks = column.chunks or [column.combine_chunks()]
+        values = np.concatenate([chunk.to_numpy(zero_copy_only=False) for chunk in chunks])
+        return values.astype(object, copy=False) if field.name == _OBJECTS else values
     dtype = expected_dtype
     if field.name != _AS_META:
         dtype = (load if field.name == _SHARED_DTYPE else pickle.loads)(field.metadata[field.name.encode()])

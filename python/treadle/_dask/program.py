@@ -14,6 +14,7 @@ from dask._task_spec import Alias, DataNode, GraphNode, Task, TaskRef, _execute_
 from treadle._dask.keys import checking
 from treadle._dask.nodes import Key
 from treadle._dask.plan import needed
+from treadle._dask.shortcuts import faster
 
 _Call = tuple[tuple[int, ...], tuple[str, ...]]
 """The slots of a function and of its arguments, and the names of those last arguments that are keywords."""
@@ -81,7 +82,7 @@ class _Compiler:
 
 def _call(names: tuple[str, ...], function: Any, *arguments: Any) -> Any:
     positional = len(arguments) - len(names)
-    return checking(function)(*arguments[:positional], **dict(zip(names, arguments[positional:], strict=True)))
+    return checking(faster(function))(*arguments[:positional], **dict(zip(names, arguments[positional:], strict=True)))
 
 
 def _call_node(node: Any, keys: list[Key], *values: Any) -> Any:

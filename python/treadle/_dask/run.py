@@ -12,7 +12,7 @@ import itertools
 import sys
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Sequence
-from types import GeneratorType
+from types import GeneratorType, ModuleType
 from typing import Any, NamedTuple
 
 from dask._task_spec import Alias, DataNode, Task, TaskRef
@@ -144,7 +144,7 @@ class _Submitter:
         columns = [(exchanges.index(exchange), index) for exchange, index in stage.columns]
         siblings = self._siblings[key[0] if type(key) is tuple and key else name, len(program.constants)]
         packed = siblings.pack((tuple(program), columns, isinstance(stage.nodes[-1], Write)), program.constants)
-        function = _function_for(name, stage.pieces or 1, self._settings)
+        function = _function_for(name, stage.pieces or 1, self._settings, _libraries_of(program))
         if stage.pieces is None:
             first = returned = function.remote(*packed, *arguments)
         else:
@@ -221,13 +221,24 @@ def _store(node: Any) -> ObjectRef[Any]:
     return value if isinstance(value, ObjectRef) else treadle.put(value)
 
 
+def _libraries_of(program: Program) -> tuple[ModuleType, ...]:
+    """Returns pandas if the program is sure to import it."""
+    modules = (str(getattr(constant, "__module__", "")) for constant in program.constants if callable(constant))
+    return (sys.modules["pandas"],) if any(name.startswith("dask.dataframe.") for name in modules) else ()
+
+
 @functools.lru_cache(maxsize=1024)
-def _function_for(name: str, returns: int, drivers_settings: settings.Captured) -> Any:
+def _function_for(
+    name: str, returns: int, drivers_settings: settings.Captured, libraries: tuple[ModuleType, ...]
+) -> Any:
     """Returns a remote function for one kind of stage, since an owner estimates a task's duration by its function.
 
-    The settings are part of the function, so they are not sent again with each task.
+    The settings are part of the function, so they are not sent again with each task. So are the libraries, so that
+    a new worker is forked with them already imported.
     """
-    return treadle.remote(name=name, num_returns=returns)(functools.partial(_execute_under, drivers_settings))
+    function = functools.partial(_execute_under, drivers_settings)
+    vars(function).update(libraries=libraries)
+    return treadle.remote(name=name, num_returns=returns)(function)
 
 
 def _execute_under(drivers_settings: settings.Captured, prefix: bytes, rest: list[Any], *arguments: Any) -> Any:

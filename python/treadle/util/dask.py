@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import gc
 from collections.abc import Iterator, Sequence
 from contextvars import ContextVar
 from typing import Any
@@ -77,14 +78,29 @@ get.persist = _persist  # type: ignore[attr-defined]  # This is where Dask looks
 
 def _compute(graph: Any, keys: Any, options: dict[str, object]) -> dict[Key, ObjectRef[Any]]:
     refuse_demands(graph, options)
-    with _building_graph():
-        nodes = convert_legacy_graph(dict(graph.__dask_graph__() if hasattr(graph, "__dask_graph__") else graph))
-    _refuse_shuffles_on_disk(nodes)
     outputs = dict.fromkeys(flatten([keys]))
     with Staging() as staging:
-        nodes = make_safe(nodes, staging)
-        steps = plan(nodes, outputs, retries_of(nodes, graph, options))
+        with _without_collections():
+            with _building_graph():
+                built = graph.__dask_graph__() if hasattr(graph, "__dask_graph__") else graph
+                nodes = convert_legacy_graph(dict(built))
+            _refuse_shuffles_on_disk(nodes)
+            nodes = make_safe(nodes, staging)
+            steps = plan(nodes, outputs, retries_of(nodes, graph, options))
         return run(steps, outputs, staging)
+
+
+@contextlib.contextmanager
+def _without_collections() -> Iterator[None]:
+    """The garbage collector would walk a growing graph again and again, while the cluster waits for its first task."""
+    was_enabled = gc.isenabled()
+    try:
+        if was_enabled:
+            gc.disable()
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def _refuse_shuffles_on_disk(nodes: dict[Key, Any]) -> None:
