@@ -76,12 +76,8 @@ disk. None is of a data frame, except one that ran out of time.
 
 ### What is left
 
-- 1,000 partitions take four times as long as 200. Each shuffle then has a million pieces of at most a few dozen rows,
-  and the driver spends about half of its time pickling tasks. Siblings repeat the same empty frames and readers, which
-  could be sent once.
-- Each worker imports Dask, pandas and pyarrow itself, since a task's function does not name them. The benchmark does
-  that off the clock.
-- An array's `rechunk` and a bag's `groupby` could use the same three nodes.
+- 1,000 partitions take four times as long as 200. [dask-exchanges.md](dask-exchanges.md) has what was done about it.
+- A bag's `groupby` could use the same three nodes.
 
 ## Wrong guesses
 

@@ -97,6 +97,13 @@ def test_a_rechunk_is_one_task_for_each_old_chunk_and_each_new_one(job):
     eventually(lambda: sum(event["ph"] == "X" for event in treadle.timeline()) == 20 + 30)
 
 
+def test_a_chunk_that_a_rechunk_leaves_whole_stays_in_its_task(job):
+    with enable_dask_on_treadle():
+        array = (da.arange(100, chunks=10).rechunk(((10,) * 9 + (4, 6),)) + 1).persist()
+        eventually(lambda: sum(event["ph"] == "X" for event in treadle.timeline()) == 10 + 2)
+        assert array.compute().tolist() == list(range(1, 101))
+
+
 def test_a_slice_of_a_rechunked_array_makes_only_the_chunks_that_it_needs(job, log):
     array = da.arange(100, chunks=10).map_blocks(lambda chunk: (log.add("made"), chunk)[1], meta=np.empty(0, int))
     with enable_dask_on_treadle():

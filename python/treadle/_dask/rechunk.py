@@ -13,7 +13,7 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import groupby, product
 from typing import Any, NamedTuple
 
-from dask._task_spec import TaskRef
+from dask._task_spec import Alias, TaskRef
 from dask.array.chunk import getitem
 from dask.array.core import Array, concatenate_shaped
 from dask.highlevelgraph import HighLevelGraph
@@ -75,6 +75,9 @@ def _rechunked(array: Any, chunks: _Chunks) -> Any:
     counts: defaultdict[tuple[int, ...], int] = defaultdict(int)
     for number, groups in enumerate(product(*map(_groups, _dasks.old_to_new(array.chunks, chunks)))):
         olds, news = list(product(*(it.cuts for it in groups))), list(product(*(it.new for it in groups)))
+        if len(olds) == len(news) == 1 and _shape_of(array.chunks, olds[0]) == _shape_of(chunks, news[0]):
+            nodes.append(Alias((name, *news[0]), (array.name, *olds[0])))  # This chunk need not even be stored.
+            continue
         exchange, shape = (exchange_name, number), [len(group.cuts) for group in groups]
         splits = [TaskRef((split_name, *old)) for old in olds]
         nodes.append(Exchange(exchange, transpose, len(news), [counts[old] for old in olds], *splits))
@@ -85,6 +88,10 @@ def _rechunked(array: Any, chunks: _Chunks) -> Any:
     nodes += (Split((split_name, *old), _split, counts[old], TaskRef((array.name, *old)), grids[old]) for old in grids)
     graph = HighLevelGraph.from_collections(name, {node.key: node for node in nodes}, dependencies=[array])
     return Array(graph, name, chunks, meta=array)
+
+
+def _shape_of(chunks: _Chunks, position: tuple[int, ...]) -> list[int]:
+    return [lengths[index] for lengths, index in zip(chunks, position, strict=True)]
 
 
 def _split(_count: int, chunk: Any, grids: list[list[list[slice]]]) -> list[Any]:
