@@ -68,7 +68,7 @@ impl Contents {
     pub fn packed(pieces: impl IntoIterator<Item = (u32, u64)>) -> Self {
         let (mut stretches, mut ends, mut next_index) = (Vec::new(), Vec::new(), None);
         for (index, length) in pieces {
-            if next_index.replace(index + 1) != Some(index) {
+            if std::mem::replace(&mut next_index, index.checked_add(1)) != Some(index) {
                 stretches.push(Stretch { index, rank: ends.len() as u32 });
             }
             ends.push(ends.last().unwrap_or(&0) + length);
