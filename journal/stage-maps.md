@@ -46,6 +46,21 @@ at each of four judgements.
 Giving a laggard no tasks at all took 30.5 s, against 22.2 with one at a time and 21.9 with no limit, so the gain is from moving indices.
 Some node is always later than the median. A window of eight tasks, and three times the uncommitted bytes, gained nothing.
 
+**Stragglers.** Two real machines fell to a third of their speed in mid-night (654ad571). One task at a time hardly slowed their maps, every
+commit waited for them, and the others were idle for a quarter of the time. So a node that is half a second behind for most results now
+gets no tasks, and loses indices at any point of the stage if it stays behind. A one-core node may also have 256 MiB uncommitted, where it had 64.
+The model was given such spells afterwards, so its other figures for the quarter night are without them.
+
+| The quarter night with slow spells, in the model | Seconds |
+|---|---|
+| Neither change; resting alone; running further ahead alone | 168; 159; 157 |
+| Both (3f197503) | 163 |
+| **Both, and the rest outlasts the signs, and a stage lends its nodes once its last task is sent** | 158 |
+| No spells | 125 |
+
+So most of the loss remains. A slow node's readers cannot be moved without that node sending their inputs, and a small job with such a node took 51 to 66 s.
+Reading those inputs from the first replicas might cure that, and was not built.
+
 **Whether to move.** Following the job's share made the mixed jobs' mean 8.9 s, and never moving made it 7.5. But ten equal jobs then
 took 23.1 s and not 21.5, since the first to start keep too many nodes. So a map follows for the first sixteenth of its stage, and after
 that only a share that has tripled.
@@ -69,7 +84,16 @@ The code is in `owner/placement` (`stage`, `sinks`, `balance`, `laggards`) and `
 | Its bytes sent over its data; the fullest node over the mean; the slowest small job | 1.62; 1.30; 37 s | 1.02; 1.27; 26 s |
 | Ten equal jobs: the last; mixed jobs: the mean; one job | 23.0; 10.0; 3.4 s | 19.7; 7.6; 3.4 s |
 
-On real machines c0ec7bfd, which had no homes yet, sent 1.05 times the quarter night's data, and had ended its maps after 136 s.
+| On 100 real machines, one run each | ce3a812a | 654ad571 | 3f197503 |
+|---|---|---|---|
+| The quarter night; its slowest small job | over 220; 46 s | over 160; 28 s | 115; 27 s |
+| Its bytes sent over its data | 1.9 | 1.01 | 1.02 |
+| Ten equal jobs: the last; mixed jobs: the mean | over 32; 12.1 s | 18.7; 8.4 s | |
+| One job: the first; later ones | 6.0; 4.0 to 4.8 s | 5.4; 3.8 s | |
+
+The hosts differed between the columns, and those of the last run had no slow spell that we could see, so it does not show what resting gains.
+Its floor was 48 s. On the same hosts, eight tasks in flight and a wider test for stragglers took 125 s.
+
 On eight local nodes of a very busy machine, three runs of each build in turn showed no difference for a shuffle of 600 x 600: with `--barrier`
 2.1 to 2.6 s against ce3a812a's 2.0 to 2.5, and with `--form puts` 2.4 to 3.0 against 2.7 to 3.0.
 

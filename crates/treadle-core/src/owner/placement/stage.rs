@@ -136,7 +136,10 @@ impl Stage {
             if let Some(node) = locations.second_holder(*stripe).filter(|node| !holders.contains(node)) {
                 let misses = before.get(&node).unwrap_or(&0) + 1;
                 self.misses.insert(node, misses);
-                self.avoided_until.extend((misses >= MISSES_TO_AVOID).then_some((node, now + AVOID_SINK_FOR)));
+                if misses >= MISSES_TO_AVOID {
+                    let is_new = self.avoided_until.insert(node, now + AVOID_SINK_FOR).is_none();
+                    self.laggards.note_passed_over(now, node, is_new);
+                }
             }
         }
     }
@@ -153,6 +156,10 @@ impl Stage {
 
     pub fn is_read(&self) -> bool {
         self.is_read
+    }
+
+    pub fn is_past_half(&self) -> bool {
+        self.is_announced() && !self.has_ended_less_than(2)
     }
 
     pub fn is_starting(&self) -> bool {
@@ -380,7 +387,7 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_keeps_refusing_its_stripes_is_left_out_for_a_while() {
+    fn a_node_that_keeps_refusing_its_stripes_is_left_out_for_a_while_and_returns_with_fewer() {
         let (mut ctx, mut stage) = under_way();
         let (striping, home) = (stage.map.clone(), sample_node(1));
         let stripe = striping.nodes().position(|node| node == sample_node(3)).unwrap() as u32;
@@ -389,7 +396,7 @@ mod tests {
         (0..MISSES_TO_AVOID).for_each(|_| stage.add_locations(ctx.now(), &mut locations));
         assert_eq!(indices_after_tick(&mut ctx, &mut stage), [40, 40, 0, 40, 0]);
         ctx.pass_time(AVOID_SINK_FOR);
-        assert_eq!(indices_after_tick(&mut ctx, &mut stage), [30, 30, 30, 30, 0]);
+        assert_eq!(indices_after_tick(&mut ctx, &mut stage)[2], 20);
     }
 
     #[test]
