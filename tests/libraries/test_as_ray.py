@@ -135,8 +135,15 @@ def test_modins_partitions_are_written_by_tasks_and_its_single_file_by_the_calle
             frame, func=lambda rows, partition_idx: rows.to_json(f"{folder}/{partition_idx}", default_handler=str)
         )
         print(text.getvalue(), end="")
+
+        def append(rows, partition_idx):
+            rows.to_json(f"{folder}-{partition_idx}", default_handler=str, orient="records", lines=True, mode="a")
+
+        for _ in range(2):
+            io.PandasOnRayIO.to_json_glob(frame, func=append)
     """)
     assert printed == [",where", "first,task", "second,task"]
+    assert (tmp_path / "output-0").read_text() == '{"where":"caller"}\n' * 2
     assert [file.read_text() for file in sorted((tmp_path / "output").iterdir())] == [
         '{"where":{"first":"task"}}',
         '{"where":{"second":"task"}}',

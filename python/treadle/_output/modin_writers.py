@@ -3,7 +3,8 @@
 Modin appends to a file or a table from ordinary tasks, and rewrites whole files under their real names, so a task that
 ran twice would double rows and damage files. So Modin's code for each partition runs in the calling process, on a
 stand-in that leaves the work to a task. A file for each partition is staged. The text of a single CSV file is made by
-tasks, and appended here. Only a database, or a folder that the nodes do not see, needs the rows to come here.
+tasks, and appended here. The rows come here only for a database, a folder that the nodes do not see, or an option that
+a staged write could not obey.
 """
 
 from __future__ import annotations
@@ -28,6 +29,17 @@ from treadle._output.staging import Staging
 
 _WRITERS = ("to_csv", "to_parquet", "to_sql", "to_json_glob", "to_parquet_glob", "to_pickle_glob", "to_xml_glob")
 _TEXTS_FOR_EACH_CPU = 2
+# A task writes into an empty folder, so it cannot obey the options of pyarrow and fastparquet that concern what the
+# output already has, or that are the caller's own ways to reach the files or to learn of them.
+_UNSTAGED_OPTIONS = (
+    "append",
+    "existing_data_behavior",
+    "file_visitor",
+    "filesystem",
+    "metadata_collector",
+    "mkdirs",
+    "open_with",
+)
 
 
 def _adapt_io(module: Any) -> None:
@@ -85,7 +97,8 @@ class _Files:
         self.staged: list[ObjectRef[list[Staged]]] = []
 
     def write(self, row: list[ObjectRef[Any]], /, path: str, **options: Any) -> None:
-        if options.get("filesystem") is None and "::" not in path:
+        is_plain = options.get("mode", "w") == "w" and all(options.get(name) is None for name in _UNSTAGED_OPTIONS)
+        if is_plain and "::" not in path:
             fs, target = url_to_fs(path, **options.get("storage_options") or {})
             if folder := self._staging.shared_folder(fs, posixpath.dirname(target)):
                 options = options | {"storage_options": None}
