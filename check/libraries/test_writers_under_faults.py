@@ -68,6 +68,27 @@ def test_daft_writes_a_sorted_frame_in_order(tmp_path: Path) -> None:
     subprocess.run([sys.executable, "-c", SORTED_WRITE, tmp_path], check=True, env=os.environ | {"DO_NOT_TRACK": "1"})
 
 
+OVERWRITES = """
+import os, sys, pandas, treadle
+treadle.install_as_ray()
+treadle.init(address="local", num_cpus=2)
+import daft
+daft.set_runner_ray()
+os.chdir(sys.argv[1])
+os.makedirs("real/scripts")
+os.symlink("real/scripts", "link")
+for output, neighbour in [("link/../rows", "rows"), (r"a\\b", "ab")]:
+    for folder in (output, neighbour):
+        daft.range(10).write_parquet(folder)
+    daft.range(3).write_parquet(output, write_mode="overwrite")
+    assert [len(pandas.read_parquet(folder)) for folder in (output, neighbour)] == [3, 10]
+"""
+
+
+def test_daft_overwrites_only_the_folder_that_it_was_given(tmp_path: Path) -> None:
+    subprocess.run([sys.executable, "-c", OVERWRITES, tmp_path], check=True, env=os.environ | {"DO_NOT_TRACK": "1"})
+
+
 MODIN_WRITES = """
 import sys, pandas, treadle
 treadle.install_as_ray()
@@ -89,6 +110,13 @@ for mode in ("w", "a", "ab"):
 assert open(f"{folder}/all.csv").read() == 3 * wide.to_csv()
 frame.to_parquet(f"{folder}/days", partition_cols=["day"])
 assert sorted(pandas.read_parquet(f"{folder}/days")["first"]) == list(range(300))
+for _ in range(2):
+    frame.to_parquet(f"{folder}/days", partition_cols=["day"], existing_data_behavior="delete_matching")
+    frame.modin.to_json_glob(f"{folder}/log*", orient="records", lines=True, mode="a")
+assert len(pandas.read_parquet(f"{folder}/days")) == 300
+assert sum(len(open(f"{folder}/log{n}").readlines()) for n in range(3)) == 600
+frame.to_parquet(f"{folder}/described", metadata_collector=(footers := []))
+assert len(footers) == 3
 frame.modin.to_pickle_glob(f"{folder}/packed*.gz")
 assert pandas.concat(pandas.read_pickle(f"{folder}/packed{n}.gz") for n in range(3)).equals(wide)
 """

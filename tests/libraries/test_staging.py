@@ -91,12 +91,19 @@ class Unmounted(LocalFileSystem):
         return super().exists(path)
 
 
-def test_a_folder_is_shared_only_if_every_machine_sees_it(tmp_path, monkeypatch):
+@treadle.remote(num_cpus=1)
+class Occupant:
+    pass
+
+
+def test_a_folder_is_shared_only_if_every_machine_sees_it_even_one_with_no_free_cpu(tmp_path, monkeypatch):
     treadle.shutdown()
     with connected_fleet(3, cpus=1), Staging() as staging:
         eventually(lambda: treadle.cluster_resources()["CPU"] == 3)
         nodes = [node | {"NodeManagerHostname": node["NodeID"]} for node in treadle.nodes()]
         monkeypatch.setattr(treadle, "nodes", lambda: nodes)
+        occupant = Occupant.remote()
+        treadle.get(occupant.__ray_ready__.remote())
         assert not any(staging.shared_folder(Unmounted(on=node["NodeID"]), str(tmp_path)) for node in nodes)
         assert not os.listdir(tmp_path)
         assert staging.shared_folder(Unmounted(on=None), str(tmp_path))
@@ -156,6 +163,17 @@ def test_only_blocks_that_share_a_zarr_chunk_are_stored_by_the_driver(tmp_path, 
     da.store(da.arange(1, 41, chunks=((10, 3, 7, 20),)), array)
     assert array[:].tolist() == list(range(1, 41))
     assert sorted(index.start for (index,) in stored_by_driver) == [10, 13]
+
+
+def test_the_parent_of_a_link_is_that_of_its_target(tmp_path):
+    (tmp_path / "real/scripts").mkdir(parents=True)
+    (tmp_path / "link").symlink_to(tmp_path / "real/scripts")
+    array = da.arange(8, chunks=4)
+    array.to_zarr(f"{tmp_path}/link/../chunks")
+    da.to_npy_stack(f"{tmp_path}/link/../stack", array)
+    assert zarr.open_array(tmp_path / "real/chunks")[:].tolist() == list(range(8))
+    assert np.load(tmp_path / "real/stack/1.npy").tolist() == [4, 5, 6, 7]
+    assert sorted(os.listdir(tmp_path)) == ["link", "real"]
 
 
 def test_a_zarr_array_that_the_nodes_do_not_see_is_filled_by_the_driver(tmp_path):

@@ -25,7 +25,7 @@ from treadle._dask.diversion import StagingFileSystem
 from treadle._dask.nodes import InDriver, Key, Write
 from treadle._dask.zarr_chunks import Block, StagedStore, block_of
 from treadle._native import ObjectRef
-from treadle._output.folder import StagingFolder
+from treadle._output.folder import StagingFolder, absolute
 from treadle._output.staging import Staging
 from treadle.exceptions import UnsupportedError
 
@@ -170,7 +170,7 @@ class _Rewriter:
         elif name in _OF_OPEN_FILES:
             fs, output = first(OpenFile).fs, posixpath.dirname(first(OpenFile).path)
         elif literals[:1] and isinstance(literals[0], str) and re.fullmatch(r".*/\d+\.npy", literals[0]):
-            fs, output = filesystem("file"), os.path.dirname(os.path.abspath(literals[0]))
+            fs, output = filesystem("file"), os.path.dirname(absolute(literals[0]))
         else:
             return None  # This call of `numpy.save` is the user's own, and not one of `to_npy_stack`.
         return self._staging.folder(fs, output)

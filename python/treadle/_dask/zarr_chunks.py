@@ -7,7 +7,6 @@ memory, and that array's files are staged. Zarr is imported only where the progr
 from __future__ import annotations
 
 import itertools
-import os
 import posixpath
 import sys
 from collections.abc import Iterator
@@ -17,7 +16,7 @@ from fsspec import filesystem
 from fsspec.implementations.local import LocalFileSystem
 
 from treadle._dask.diversion import current_attempt
-from treadle._output.folder import StagingFolder
+from treadle._output.folder import StagingFolder, absolute
 
 # The files of other file systems, such as an archive or a cache, cannot be written by several processes.
 _OBJECT_STORES = {"s3", "gs", "abfs"}
@@ -59,7 +58,7 @@ def block_of(target: Any, index: Any, region: Any) -> Block | None:
     except NotImplementedError:  # The chunks have several sizes.
         return None
     if type(store) is zarr.storage.LocalStore:
-        fs, root = filesystem("file"), os.path.abspath(store.root)
+        fs, root = filesystem("file"), absolute(store.root)
     elif type(store) is not zarr.storage.FsspecStore:
         return None
     elif isinstance(getattr(store.fs, "sync_fs", None), LocalFileSystem):

@@ -24,7 +24,7 @@ import fsspec
 
 import treadle
 from treadle._output.daft_workers import Spool, announce, with_paths
-from treadle._output.folder import StagingFolder, concurrently
+from treadle._output.folder import StagingFolder, absolute, concurrently
 from treadle._output.staging import Staging, on_each_machine
 from treadle.exceptions import RayError
 
@@ -90,7 +90,7 @@ def _output_of(options: dict[str, Any]) -> tuple[Any, str] | None:
         return None
     protocol, _, path = str(options["root_dir"]).rpartition("://")
     if protocol in ("", "file"):
-        return fsspec.filesystem("file"), os.path.abspath(os.path.expanduser(path))
+        return fsspec.filesystem("file"), absolute(os.path.expanduser(path))
     s3 = options["io_config"].s3
     if protocol not in ("s3", "s3a", "s3n") or s3.credentials_provider:
         return None
@@ -146,7 +146,7 @@ def _remove_old_files(folder: StagingFolder, overwritten: set[str], new: set[str
     from daft.daft import io_glob
 
     def files_in(path: str) -> list[str]:
-        pattern = folder.fs.unstrip_protocol(re.sub(r"[*?[{}]", r"[\g<0>]", path)) + "/**"
+        pattern = folder.fs.unstrip_protocol(re.sub(r"[*?[{}\\]", r"[\g<0>]", path)) + "/**"
         return [file["path"].partition("://")[2] for file in io_glob(pattern, io_config=io_config)]
 
     old = {path for paths in concurrently(files_in, list(overwritten)) for path in paths} - new

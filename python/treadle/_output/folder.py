@@ -39,6 +39,12 @@ def concurrently(request: Callable[[T], R], items: Sequence[T]) -> list[R]:
         return list(threads.map(request, items))
 
 
+def absolute(path: str | os.PathLike[str]) -> str:
+    """Unlike `abspath`, takes `link/..` as the kernel does. Other links stay, since each machine may have its own."""
+    before, up, after = f"{path}/".rpartition("/../")
+    return os.path.abspath(f"{os.path.realpath(before + up).rstrip('/')}/{after}" if up else path)
+
+
 class StagingFolder(NamedTuple):
     """A hidden folder, inside the output that it is for."""
 

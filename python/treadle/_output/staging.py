@@ -105,13 +105,16 @@ class Staging:
 
 
 def on_each_machine(function: Any, argument: object) -> list[ObjectRef[Any]]:
-    """Starts the task on each machine that has CPUs. That of a machine which has failed runs on another."""
+    """Starts the task on each machine that has CPUs. That of a machine which has failed runs on another.
+
+    It takes none of those CPUs, since actors may hold them all for good.
+    """
     nodes = [node for node in treadle.nodes() if node["Alive"] and node["Resources"].get("CPU")]
     machines = {(node["NodeManagerHostname"], node["NodeManagerAddress"]): node["NodeID"] for node in nodes}
-    if len(machines) < 2:
+    if not machines:
         return [function.remote(argument)]
     strategies = [NodeAffinitySchedulingStrategy(node_id, soft=True) for node_id in machines.values()]
-    return [function.options(scheduling_strategy=strategy).remote(argument) for strategy in strategies]
+    return [function.options(num_cpus=0, scheduling_strategy=strategy).remote(argument) for strategy in strategies]
 
 
 def _is_own_on_nodes(folder: StagingFolder) -> bool:
