@@ -63,6 +63,20 @@ def test_tasks_that_need_only_some_of_their_refs_all_end_and_any_can_be_cancelle
     assert not treadle.wait(readers, num_returns=20, timeout=60)[1]
 
 
+def test_the_readers_of_one_function_do_not_hold_back_those_of_another():
+    @treadle.remote
+    def supervise(refs):
+        return len(treadle.wait(refs, num_returns=len(refs), timeout=0.2)[1])
+
+    mapper = Mapper.remote()
+    treadle.get(mapper.slowly.remote(0))
+    refs = [mapper.slowly.remote(n) for n in range(600)]  # They make steady progress, so the room does not double.
+    read = treadle.remote(treadle.get)
+    readers = [read.remote(refs) for _ in range(16)]
+    assert not treadle.wait(readers, timeout=0.3)[0]
+    assert treadle.get(supervise.remote(refs)) > 0
+
+
 def pieces(count):
     return [n.to_bytes(4) * 500 for n in range(count)]
 

@@ -1,9 +1,9 @@
 //! Functions that are given a long list of refs, as the reducers of Ray Data are.
 //!
 //! Such a task may start while its refs are pending, since it may want to `wait` on them. But if it blocks it keeps its process,
-//! and a shuffle has thousands of them. So a node is sent only as many *early* readers as it has slots, and the others wait here
-//! until their refs are ready or one of those has ended. The refs may depend on a task that is held back, so whenever they have
-//! made no progress for a while, twice as many are sent.
+//! and a shuffle has thousands of them. So a node is sent only as many *early* readers of a function as it has slots, and the others
+//! wait here until their refs are ready or one of those has ended. The refs may depend on a task that is held back, so whenever
+//! they have made no progress for a while, twice as many are sent.
 
 use std::iter;
 use std::time::Duration;
@@ -69,16 +69,17 @@ impl Tasks {
         if !self.early_readers.forget(id.serial) {
             return Turn::Send;
         }
-        let resources = &self.table[id].template.resources;
+        let template = &self.table[id].template;
+        let (resources, room) = (&template.resources, (node, template.function));
         let slots = ctx.cluster().member_state(node).map_or(1, |it| it.member.resources.fits(resources));
         match self.pending_part(ctx, objects, id, usize::MAX).unwrap_or(0) {
             // It can now be placed beside its refs.
             0 => self.enqueue(ctx, objects, placement, id),
-            _ if self.early_readers.has_room(node, slots) => {
-                self.early_readers.note_sent(node, id.serial);
+            _ if self.early_readers.has_room(room, slots) => {
+                self.early_readers.note_sent(room, id.serial);
                 return Turn::Send;
             }
-            unchecked => self.early_readers.hold(id.serial, node, unchecked),
+            unchecked => self.early_readers.hold(id.serial, room, unchecked),
         }
         Turn::Skip
     }
