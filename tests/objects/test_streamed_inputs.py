@@ -1,5 +1,6 @@
 """`treadle.stream(refs)` gives a task its inputs as an iterator, a batch at a time."""
 
+import asyncio
 import random
 import resource
 import zlib
@@ -150,6 +151,25 @@ def test_an_async_method_reads_with_async_for():
 
     reader, values = AsyncReader.remote(), treadle.stream(stored(SEVERAL_BATCHES))
     assert treadle.get([reader.read.remote(values) for _ in range(3)]) == [EXPECTED] * 3
+
+
+@pytest.mark.parametrize("keeps_iterator", [True, False])
+def test_an_async_read_that_timed_out_loses_no_value(keeps_iterator):
+    @treadle.remote
+    class ImpatientReader:
+        async def read(self, values):
+            iterator, seen, timeouts = aiter(values), [], 0
+            for _ in EXPECTED:
+                try:
+                    async with asyncio.timeout(0):
+                        seen.append(await anext(iterator))
+                except TimeoutError:
+                    timeouts += 1
+                    seen.append(await anext(iterator if keeps_iterator else aiter(values)))
+            return sums(seen), timeouts > 0, await anext(iterator, "ended")
+
+    reader = ImpatientReader.remote()
+    assert treadle.get(reader.read.remote(treadle.stream(stored(SEVERAL_BATCHES)))) == (EXPECTED, True, "ended")
 
 
 def test_a_retry_reads_from_the_start(log):

@@ -21,8 +21,38 @@ def stream(object_refs: Iterable[ObjectRef[T]]) -> Iterator[T]:
     return cast(Iterator[T], Streamed(object_refs))  # That is what the function's parameter is declared as.
 
 
-async def iterate_asynchronously(values: InputStream) -> AsyncIterator[Any]:
-    while values.__length_hint__():
-        if values.would_block():
-            await import_module("asyncio").to_thread(values.wait)
-        yield next(values)
+# A thread cannot be cancelled, so its fetch may outlast the read that began it. The stream's next read takes it over.
+_fetches: dict[InputStream, Any] = {}
+
+
+class _AsyncValues:
+    """An async generator would not do: after an error or a timeout it would say that the stream had ended."""
+
+    def __init__(self, values: InputStream) -> None:
+        self._values = values
+
+    def __aiter__(self) -> _AsyncValues:
+        return self
+
+    async def __anext__(self) -> Any:
+        values = self._values
+        while values in _fetches or values.would_block():
+            asyncio = import_module("asyncio")
+            if values not in _fetches:
+                _fetches[values] = asyncio.create_task(asyncio.to_thread(values.wait))
+                _fetches[values].add_done_callback(self._forget)
+            await asyncio.wait([fetch := _fetches[values]])
+            fetch.result()
+        try:
+            return next(values)
+        except StopIteration:
+            raise StopAsyncIteration from None
+
+    def _forget(self, fetch: Any) -> None:
+        del _fetches[self._values]
+        if not fetch.cancelled():
+            fetch.exception()  # asyncio would log an error that nobody awaits. The next read tries again.
+
+
+def iterate_asynchronously(values: InputStream) -> AsyncIterator[Any]:
+    return _AsyncValues(values)
