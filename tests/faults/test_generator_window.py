@@ -47,3 +47,27 @@ def test_a_generator_runs_only_a_window_ahead_of_its_node(tmp_path, is_async):
                 time.sleep(0.5)
                 assert made() == WINDOW
             assert [treadle.get(ref)[0] for ref in stream] == list(range(ITEMS))
+
+
+def test_a_generator_that_blocks_its_actors_loop_is_cancelled_while_it_waits(tmp_path):
+    class Watched(Source):
+        def watched_items(self):
+            try:
+                yield from items(tmp_path)
+            finally:
+                (tmp_path / "ended").touch()
+
+    with Fleet() as fleet:
+        [node] = fleet.start(1)
+        with treadle.init(node.address):
+            stream = treadle.remote(Watched).remote().watched_items.remote()
+            eventually((tmp_path / "started").exists)
+            [backup] = fleet.start(1)
+            eventually(lambda: len(treadle.nodes()) == 2)
+            backup.freeze()
+            (tmp_path / "go").touch()
+            eventually((tmp_path / f"item-{WINDOW - 1}").exists)
+            treadle.cancel(stream)
+            eventually((tmp_path / "ended").exists)
+            assert not treadle.wait([stream], timeout=0.2)[0], "it ended only when its items had been stored"
+            backup.thaw()

@@ -37,7 +37,7 @@ impl ItemWindow {
         Ok(())
     }
 
-    /// Call this when the node has confirmed the items, or the task has ended.
+    /// Call this when the node has confirmed the items, or the task has ended or been interrupted.
     pub fn open(&mut self, ctx: &mut Context) {
         self.awaits_confirmation = false;
         self.waiting.take().into_iter().for_each(|operation| ctx.wake_and_close(operation));

@@ -257,6 +257,7 @@ impl Worker {
             }
             ctx.emit(Effect::Interrupt(task));
             self.unread_items.wake_generators(ctx);
+            running.item_window.open(ctx);
             if running.kind == Kind::Function {
                 self.interrupted.insert(task, 0);
             }
