@@ -1,5 +1,6 @@
 """Small tables are packed, and are encoded and decoded in groups. Each must come back as its library would cut it."""
 
+import pickle
 from itertools import pairwise
 
 import numpy as np
@@ -136,6 +137,25 @@ def test_small_tables_are_read_together_but_keeping_one_does_not_keep_all():
 def test_the_values_of_a_list_that_was_read_with_others_are_its_own():
     tables = [pa.table({"a": pa.array([[row, row]], pa.list_(pa.int8(), 2))}) for row in range(PIECES)]
     assert returned(tables)[7]["a"].chunk(0).values.to_pylist() == [7, 7]
+
+
+def test_the_nested_columns_of_a_polars_frame_are_its_own():
+    lists = returned([pl.DataFrame({"a": [[row, row]]}) for row in range(PIECES)])
+    assert lists[7]["a"].to_arrow().values.to_pylist() == [7, 7]
+    structs = returned([pl.DataFrame({"a": [{"b": row}, None, {"b": None}]}) for row in range(PIECES)])
+    assert structs[7].to_arrow()["a"].to_pylist() == [{"b": 7}, None, {"b": None}]
+
+
+def test_a_table_of_string_views_is_written_without_its_neighbours_strings():
+    batches = [pa.record_batch([pa.array([f"customer number {row}"], pa.string_view())], ["a"]) for row in range(PIECES)]
+    assert returned(batches)[7].serialize().to_pybytes().count(b"customer") == 1
+
+
+def test_the_tables_of_a_stream_do_not_depend_on_which_of_them_arrived_together():
+    refs = [treadle.put(pa.table({"a": [row]})) for row in range(PIECES)]
+    last_pickle = treadle.remote(lambda tables: pickle.dumps(list(tables)[-1]))
+    among_others, alone = treadle.get([last_pickle.remote(treadle.stream(some)) for some in (refs, refs[-1:])])
+    assert among_others == alone
 
 
 def test_changing_one_polars_series_changes_no_other():

@@ -95,7 +95,8 @@ impl InputStream {
         let mut unread = self.unread(py)?;
         refill(py, &mut unread)?;
         let session = unread.session().clone();
-        unread.batch.decode_next(py, &session).transpose().map_err(|error| not_the_end(py, error))
+        // Tables that are decoded together share buffers, and which ones arrive together differs in a rerun.
+        unread.batch.decode_next_of(py, &session, 1).transpose().map_err(|error| not_the_end(py, error))
     }
 
     fn __length_hint__(&self, py: Python<'_>) -> PyResult<usize> {

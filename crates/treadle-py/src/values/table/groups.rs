@@ -13,7 +13,7 @@ use super::exported::{Exported, schema_of, store};
 use super::ffi::ArrowArray;
 use super::packed::read::{self as packed, Batch};
 use super::read::{self, cut_short};
-use super::schema::{Class, LastSchema, Schema};
+use super::schema::{Class, LastSchema, Layout, Schema};
 use crate::hooks;
 use crate::interpreter::call;
 use crate::values::format::{Tag, Tagged};
@@ -155,11 +155,7 @@ pub fn decode_leading<'a, 'py>(
         }
     }
     let schema = Schema::parse(stored_schema.ok_or_else(cut_short)?)?;
-    // In pyarrow, a sliced list's `values` are those of all the rows, so a program would see its neighbours'.
-    if run.batches.len() < LEAST_SLICES
-        || (schema.root.has_list() && !schema.class.is_polars())
-        || schema.class == Class::PandasFrame
-    {
+    if run.batches.len() < LEAST_SLICES || !may_be_slice(&schema) {
         return bodies.take(run.batches.len().max(1)).map(|body| decode_packed(py, body)).collect();
     }
     let lengths = Vec::from_iter(run.batches.iter().map(|batch| batch.rows()));
@@ -167,4 +163,15 @@ pub fn decode_leading<'a, 'py>(
     run.flush(&mut whole)?;
     let slice = whole.into_value(py)?.getattr(intern!(py, "slice"))?;
     ends(lengths.iter().copied()).zip(&lengths).map(|(end, rows)| call(&slice, (end - rows, rows), None)).collect()
+}
+
+/// A sliced list's `values` are those of its neighbours too, and some releases of Polars export a sliced struct wrongly.
+/// pyarrow writes a slice of string views with all its neighbours' strings.
+fn may_be_slice(schema: &Schema) -> bool {
+    let columns = match schema.class {
+        Class::PandasFrame => return false,
+        Class::Table | Class::RecordBatch | Class::PolarsFrame => schema.root.children(),
+        Class::Array | Class::ChunkedArray | Class::PolarsSeries => std::slice::from_ref(&schema.root),
+    };
+    columns.iter().all(|it| it.children().is_empty() && (schema.class.is_polars() || it.layout != Layout::BinaryView))
 }

@@ -216,11 +216,6 @@ impl Field {
         self.is_dictionary || self.dependents.iter().any(Self::has_dictionary)
     }
 
-    pub fn has_list(&self) -> bool {
-        matches!(self.layout, Layout::List { .. } | Layout::FixedList { .. })
-            || self.dependents.iter().any(Self::has_list)
-    }
-
     /// The dependents, unless they are a dictionary's values.
     pub fn children(&self) -> &[Self] {
         if self.is_dictionary { &[] } else { &self.dependents }
