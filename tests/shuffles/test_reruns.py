@@ -8,7 +8,6 @@ import pytest
 
 import treadle
 from support import ON_RAY, eventually
-from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 if ON_RAY:
     pytest.skip("treadle_only: Ray has no such module", allow_module_level=True)
@@ -31,9 +30,9 @@ def test_lost_pieces_are_cut_again():
         )
 
     with connected_fleet(1) as fleet:
-        [node] = fleet.start(cpus=1)
+        [node] = fleet.start(cpus=1, resources="maps=1")
         eventually(lambda: len(treadle.nodes()) == 2)
-        there = treadle.remote(scheduling_strategy=NodeAffinitySchedulingStrategy(node.node_id, True), copies=1)(split)
+        there = treadle.remote(resources={"maps": 1}, copies=1)(split)
         shuffles = {library: tables.Shuffle(PARTITIONS) for library in ("pandas", "polars", "pyarrow")}
         for library, shuffle in shuffles.items():
             for seed in (1, 2):
@@ -41,6 +40,7 @@ def test_lost_pieces_are_cut_again():
             treadle.wait(list(shuffle[0]), num_returns=2, fetch_local=False)
         assert node.metrics()["stored_parts"] == 2 * len(shuffles)
         fleet.kill(node)
+        fleet.start(cpus=1, resources="maps=1")
         count = treadle.remote(lambda table: len(table))
         for shuffle in shuffles.values():
             counts = [count.remote(tables.merged(partition[1:])) for partition in shuffle]
