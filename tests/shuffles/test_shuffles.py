@@ -258,6 +258,15 @@ def test_bad_input_is_refused_with_advice():
             treadle.get(echo.remote(tables.merged([treadle.put(table), treadle.put(other)])))
 
 
+def test_record_batches_and_arrays_are_refused_and_never_merged_in_part():
+    column = pa.array(np.arange(150_000))
+    for piece in (column, pa.record_batch([column], ["a"])):
+        refs = [treadle.put(piece)] * 2
+        for result in (echo.remote(tables.merged(refs)), treadle.remote(lambda it: [*it]).remote(tables.batches(refs))):
+            with pytest.raises(TypeError, match="Expected a pyarrow Table"):
+                treadle.get(result)
+
+
 def test_a_map_that_the_partitions_would_lack_is_refused():
     shuffle = tables.Shuffle(2)
     shuffle.map(by_key, sales(pa.table), "key", 2)

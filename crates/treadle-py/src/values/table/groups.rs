@@ -115,6 +115,10 @@ pub fn merge<'a>(py: Python<'_>, pieces: impl Iterator<Item = (Tag, &'a [u8])>) 
             }
             _ => return Ok(None),
         };
+        // A record batch or an array cannot hold several batches.
+        if !matches!(schema.class, Class::Table | Class::PolarsFrame | Class::PandasFrame) {
+            return Ok(None);
+        }
         let merged = merged.get_or_insert_with(|| Exported { schema: Arc::clone(&schema), batches: Vec::new() });
         if merged.schema.stored != schema.stored {
             return Ok(None);
