@@ -147,7 +147,9 @@ def test_the_nested_columns_of_a_polars_frame_are_its_own():
 
 
 def test_a_table_of_string_views_is_written_without_its_neighbours_strings():
-    batches = [pa.record_batch([pa.array([f"customer number {row}"], pa.string_view())], ["a"]) for row in range(PIECES)]
+    batches = [
+        pa.record_batch([pa.array([f"customer number {row}"], pa.string_view())], ["a"]) for row in range(PIECES)
+    ]
     assert returned(batches)[7].serialize().to_pybytes().count(b"customer") == 1
 
 

@@ -37,7 +37,7 @@ _SHUFFLE_METHOD = "dataframe.shuffle.method"
 _is_building_graph = ContextVar("is_building_graph", default=False)
 
 
-# This puts Dask's graphs on the cluster, where TPC-H ran 3.5 times as fast as on `dask.distributed`. The gain over
+# This puts Dask's graphs on the cluster, where TPC-H runs faster than on `dask.distributed`. The gain over
 # Dask's local schedulers was not measured. It is off by default because it changes Dask's settings for the whole
 # process. Turn it on in a program whose Dask work is to run on Treadle. See journal/dask.md.
 def enable_dask_on_treadle() -> contextlib.AbstractContextManager[object]:
