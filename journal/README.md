@@ -223,6 +223,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [memory-disk-and-lineage-limits](runs/memory-disk-and-lineage-limits.md) | Attacks on the brake, the quarantine, kept arguments, the disk's reserve, shared spill files and runs. |
 | [spilled-runs-and-streamed-inputs](runs/spilled-runs-and-streamed-inputs.md) | Faults under spilled shuffles and long lists of inputs, and what upkeep reads from runs. |
 | [jobs-and-endings](runs/jobs-and-endings.md) | A tester's attempts to break submitted jobs, relative paths and the endings of actors. |
+| [tables-and-shuffles](runs/tables-and-shuffles.md) | Small tables, `treadle.tables` and Dask's exchanges, on three sets of library releases. |
 | [against-ray](runs/against-ray.md) | Unusual programs that gave different answers on Treadle and on Ray. |
 | [store-baselines](runs/store-baselines.md) | Out-of-core shuffles, the main job and everyday operations against 0.1.0, on a quiet machine. |
 | [quarter-night](runs/quarter-night.md) | The quarter night, the equal night and single jobs on 100 real machines, with profiles. |
