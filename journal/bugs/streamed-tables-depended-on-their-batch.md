@@ -18,8 +18,9 @@ A stream decodes each value alone. Arguments and `get` still decode in groups, w
 
 ## The cost
 
-A stream of small tables loses the gain of [a shared import](../tables-in-groups.md), which that entry puts at 8 to 10 µs for a piece of Arrow or Polars,
-and up to 30 for pandas. `tables.batches` merges its pieces, and is unchanged.
+A stream of small tables loses the gain of [a shared import](../tables-in-groups.md). With 2,000 pieces of 2 KB, a task's median µs for each piece,
+as arguments and as a stream, were 12 and 18 for pyarrow, 8 and 23 for Polars, and 31 and 61 for pandas. Those are six runs of each in turn, on a machine so busy
+that the slowest took up to three times the median. `tables.batches` merges its pieces, and is unchanged.
 
 ## The test
 

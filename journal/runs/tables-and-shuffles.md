@@ -24,6 +24,7 @@ Three sets of libraries were used: pyarrow 27, Polars 2.2 and pandas 3.1; 22, 1.
 - 100 random rechunks (masked, object, structured and big-endian arrays, and empty chunks) and 116 shuffles, sorts and joins over 13 types gave what Dask's own scheduler gives.
 - Sibling tasks with refs, the script's classes and constants of up to 5 MB each got a copy of their own.
 - A rechunk and a join gave the right answer when two of four nodes were killed as their second halves began. Each was run once.
+- A reader of `batches` (240 MB, one copy) got the same batches when one of the two nodes with its pieces was killed after the first.
 - A worker with the allocator ran DuckDB, scikit-learn, SciPy, Polars, threads and a forked pool, and its subprocess did not inherit it. PyTorch and CUDA were not tried.
 
 ## Tests that these changes altered
