@@ -34,7 +34,7 @@ result of several values gets a memory file only if a reader could map one of th
 Bulk inputs come in messages of 1 MiB, under a window of 2 MiB. The blocked thread copies `bytes` and arrays to their final memory before
 it acknowledges them. Other pieces move to a private buffer, since nothing may be decoded until the whole list has been verified.
 A worker's heap keeps up to 160 MiB, or a 24th of a core's share of the memory, until it has been idle for 7 s.
-Where that would be under 64 MiB, glibc's own rule stays.
+Where that would be under 64 MiB, glibc's own rule stays, as it does [for actors and fractional tasks](bugs/kept-heaps-got-actors-killed.md).
 
 The second job on four one-core nodes, 2.3 GB. Three runs in turn, in the `quick` profile, on a host with a load of over 100. Each row
 includes those above it, and the last rows include other work on the store.

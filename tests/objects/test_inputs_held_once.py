@@ -107,3 +107,36 @@ def test_hot_reducers_whose_inputs_exceed_the_store_together_run_one_at_a_time(m
         rows = [skewed.remote() for _ in range(maps)]
         first, second = sorted(treadle.get([span.remote(*[row[n] for row in rows]) for n in range(2)]))
         assert first[1] <= second[0]
+
+
+def use_and_free_memory():
+    before = memory("RssAnon")
+    assert len([b"x" * (PIECE_BYTES + n) for n in range(500)]) == 500
+    return os.getpid(), before
+
+
+def keeps_little(pid, before):
+    return memory("RssAnon", pid) < before + 20 * MIB
+
+
+def test_only_a_task_that_holds_a_whole_cpu_keeps_its_freed_heap(gate):
+    """A core may have any number of the others."""
+
+    @treadle.remote
+    class Actor:
+        def work(self):
+            return keeps_little(*use_and_free_memory())
+
+    @treadle.remote
+    def parent():
+        usage = use_and_free_memory()
+        treadle.wait([treadle.remote(num_cpus=0)(lambda: gate.hold()).remote()], timeout=0.3)
+        return keeps_little(*usage)
+
+    with connected_fleet(1, cpus=1):
+        for threads in (1, 2):
+            actor = Actor.options(max_concurrency=threads).remote()
+            assert treadle.get(actor.work.remote())
+        assert treadle.get(treadle.remote(num_cpus=0.1)(lambda: keeps_little(*use_and_free_memory())).remote())
+        assert treadle.get(parent.remote())
+        gate.open()

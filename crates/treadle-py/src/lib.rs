@@ -23,6 +23,7 @@ mod cancellation;
 mod clock;
 mod convert;
 mod halt;
+mod heap;
 mod hooks;
 mod interpreter;
 mod partitions;

@@ -21,7 +21,7 @@ use super::blocked_threads::{BlockedThread, WakeKey};
 use super::function_thread;
 use super::state::State;
 use crate::clock::{self, NEVER};
-use crate::threads;
+use crate::{heap, threads};
 
 /// How often a blocked main thread checks for signals. A signal that the kernel gave to another thread does not wake
 /// it.
@@ -31,6 +31,8 @@ const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(100);
 /// the same periods, so that a child which needs several slots finds them free together.
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 const POLL_LENDS_FOR: Duration = Duration::from_millis(1);
+/// A task that has released its slot keeps its heap's free pages for about as long as it would take to obtain them again.
+const KEEP_HEAP_FOR: Duration = Duration::from_millis(50);
 
 thread_local! {
     static NEXT_POLL_PERIOD: Cell<Time> = const { Cell::new(Time(0)) };
@@ -73,6 +75,7 @@ pub struct WaitGuard<'s> {
     release_slot_at: Time,
     /// When the call will decide again whether to keep its slot.
     review_slot_at: Time,
+    trim_heap_at: Time,
 }
 
 impl WaitGuard<'_> {
@@ -123,6 +126,7 @@ impl WaitGuard<'_> {
             self.deadline = now + POLL_LENDS_FOR;
         }
         self.released_slot_of = function;
+        self.trim_heap_at = if heap::may_keep_much() { now + KEEP_HEAP_FOR } else { NEVER };
         owner.set_blocked(true);
     }
 
@@ -167,6 +171,7 @@ impl Session {
             waiter: None,
             release_slot_at: NEVER,
             review_slot_at: NEVER,
+            trim_heap_at: NEVER,
         };
         let mut woke_at = None;
         loop {
@@ -193,13 +198,22 @@ impl Session {
                 py,
                 &blocked,
                 key,
-                guard.deadline.min(guard.release_slot_at).min(guard.review_slot_at).min(sample_at),
+                guard
+                    .deadline
+                    .min(guard.release_slot_at)
+                    .min(guard.review_slot_at)
+                    .min(guard.trim_heap_at)
+                    .min(sample_at),
                 guard.beside_function.is_some(),
             );
             if !blocked.is_woken() {
                 self.state()?.blocked_threads.remove(key, &blocked);
             }
             slept?;
+            if guard.trim_heap_at != NEVER && clock::now() >= guard.trim_heap_at {
+                guard.trim_heap_at = NEVER;
+                py.detach(heap::trim);
+            }
             woke_at = (deadline != NEVER).then(clock::now);
         }
     }

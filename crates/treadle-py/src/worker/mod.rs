@@ -4,7 +4,6 @@
 //! Each task is ended exactly once, and a cancellation interrupts only the call that it was meant for. Python decides
 //! what to call for a task and on which thread, in `treadle._worker`.
 
-mod heap;
 pub mod output;
 pub mod serve;
 pub mod task;

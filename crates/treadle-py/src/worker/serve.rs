@@ -14,15 +14,15 @@ use treadle_core::Map;
 use treadle_core::owner::{Assignment, Owner};
 use treadle_core::protocol::ids::{AttemptId, FunctionId, RecordId};
 use treadle_core::protocol::task::{Kind, Template};
-use treadle_core::protocol::timing::TICK;
+use treadle_core::protocol::timing::{NODE_KEEPS_FREED_PAGES_FOR, TICK};
 use treadle_core::protocol::wire::Blob;
 
 use super::functions;
-use super::heap::Heap;
 use super::task::{Task, ancestry, finish, running};
 use super::title::ProcessTitle;
 use crate::cancellation::Cancellation;
 use crate::clock;
+use crate::heap;
 use crate::session::waiting::Poll;
 use crate::session::{self, Session, State, WakeKey};
 
@@ -108,12 +108,13 @@ pub fn serve<'py>(
     let py = dispatch.py();
     let session = session::connect::current(py)?;
     running::listen_for_interrupts(py)?;
-    let mut heap = Heap::set_up();
+    heap::set_up();
     let mut dispatch_cache = DispatchCache::default();
     // SAFETY: a process runs its main loop only once.
     let mut title = unsafe { ProcessTitle::take_over() };
     loop {
-        let (park_at, trim_at) = (functions::time_to_park(), heap.time_to_trim());
+        let park_at = functions::time_to_park();
+        let trim_at = if heap::may_keep_much() { clock::now() + NODE_KEEPS_FREED_PAGES_FOR } else { clock::NEVER };
         let step = session.block_on(py, park_at.min(trim_at), |state, _| {
             let step = next(state);
             if matches!(step, Poll::Pending(_)) {
@@ -132,6 +133,7 @@ pub fn serve<'py>(
                 if functions::must_park_before(assignment.template.function) {
                     dispatch_cache.park_refs(py);
                 }
+                heap::prepare_for(&assignment.template);
                 title.show_running(&assignment.template);
                 let task = Bound::new(py, Task::new(&session, assignment, cancellation))?;
                 match dispatch_cache.find(&task, dispatch) {
@@ -154,7 +156,7 @@ pub fn serve<'py>(
                 session.with(Owner::hook_returned)?;
                 session.flush();
             }
-            None if trim_at < park_at => heap.trim(),
+            None if trim_at < park_at => heap::trim(),
             None => dispatch_cache.park_refs(py),
             Some(Next::WindDown) => {
                 functions::unpark_all(&session)?;

@@ -22,9 +22,9 @@ use treadle_core::protocol::task::Template;
 use treadle_core::protocol::time::Time;
 
 use crate::cancellation::Cancellation;
+use crate::heap;
 use crate::session::Session;
 use crate::values::{arrivals, piece_list};
-use crate::worker::heap;
 
 #[pyclass(frozen, weakref, module = "treadle._native")]
 #[derive(Debug)]

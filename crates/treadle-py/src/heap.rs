@@ -1,0 +1,86 @@
+//! Has a worker's C heap keep one task's pages for the next, and give them back when no next task comes.
+//!
+//! By default glibc returns the top of its heap as soon as a little of it is free. Every task that makes or takes tens of MiB
+//! would then obtain all those pages again, which costs several times more than filling them (`journal/deposits.md`).
+//!
+//! What is kept is a share of one core's memory, and a core may have any number of actors, of tasks that ask for less than a CPU,
+//! and of tasks that wait. So those keep nothing. Idle workers may be many too, but their node ends them when memory is short.
+
+use std::mem;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{LazyLock, Once};
+
+use treadle_core::protocol::resources::UNIT;
+use treadle_core::protocol::task::{Kind, Template};
+use treadle_net::memory_limits;
+
+/// A worker keeps this fraction of one core's share of the memory, or [`MOST_KEPT_BYTES`] if that is less.
+const KEPT_DIVISOR: usize = 24;
+pub const MOST_KEPT_BYTES: usize = 160 << 20;
+/// This is the most that glibc allows. A larger allocation gets a mapping of its own.
+const LARGEST_ALLOCATION: usize = 32 << 20;
+/// Trimming visits every free chunk, so it is done only for a heap that has grown by this much.
+const TRIM_FROM_BYTES: usize = 4 << 20;
+
+static END_AFTER_TRIMMING: AtomicUsize = AtomicUsize::new(0);
+
+pub fn set_up() {
+    // A task with thousands of Arrow tables frees tens of thousands of small C++ objects at once. glibc would put them in
+    // its fastbins and visit them all again at the next large allocation, which took a sixth of such a task's time.
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this only changes a setting of the allocator, under the allocator's own lock.
+    unsafe {
+        libc::mallopt(libc::M_MXFAST, 0)
+    };
+    END_AFTER_TRIMMING.store(end(), Ordering::Relaxed);
+}
+
+/// The heap keeps its pages from the first function on that holds a whole CPU.
+pub fn prepare_for(template: &Template) {
+    static KEEPING: Once = Once::new();
+    if template.kind == Kind::Function && template.resources.cpu >= UNIT {
+        KEEPING.call_once(raise_thresholds);
+    }
+}
+
+fn raise_thresholds() {
+    let kept = (memory_limits::tightest() as usize / treadle_net::cores() / KEPT_DIVISOR).min(MOST_KEPT_BYTES);
+    // Setting either threshold stops glibc from raising them by itself, which it does up to this.
+    if kept > 2 * LARGEST_ALLOCATION {
+        #[cfg(target_env = "gnu")]
+        // SAFETY: this only changes settings of the allocator, under the allocator's own lock.
+        unsafe {
+            libc::mallopt(libc::M_TRIM_THRESHOLD, kept as libc::c_int);
+            libc::mallopt(libc::M_MMAP_THRESHOLD, LARGEST_ALLOCATION as libc::c_int);
+        }
+    }
+}
+
+/// Returns whether [`trim`] may be worth its time.
+pub fn may_keep_much() -> bool {
+    end() > END_AFTER_TRIMMING.load(Ordering::Relaxed) + TRIM_FROM_BYTES
+}
+
+pub fn trim() {
+    release_free_pages_beyond(0);
+    END_AFTER_TRIMMING.store(end(), Ordering::Relaxed);
+}
+
+pub fn release_free_pages_beyond(bytes: usize) {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this only releases free memory, under the allocator's own lock.
+    unsafe {
+        libc::malloc_trim(bytes)
+    };
+}
+
+/// A number that grows with the heap.
+fn end() -> usize {
+    static PRELOADED: LazyLock<Option<extern "C" fn() -> usize>> = LazyLock::new(|| {
+        // SAFETY: the symbol is missing, or is the function of `treadle-alloc`, which has this type.
+        unsafe { mem::transmute_copy(&libc::dlsym(libc::RTLD_DEFAULT, c"treadle_alloc_growth".as_ptr())) }
+    });
+    // SAFETY: with zero, this only reads a variable.
+    let end = unsafe { libc::sbrk(0) }.addr();
+    end + PRELOADED.map_or(0, |growth| growth())
+}
