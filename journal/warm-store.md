@@ -30,6 +30,7 @@ These are CPU seconds for each GiB in a small C program, once, on a busy Firecra
   By default that is the whole store on a machine that the nodes have to themselves: they have all of its CPUs, and listen beyond
   loopback. A laptop's cluster, an embedded node and a container with some of a machine's CPUs stay small.
 - Kept pages go back as needed to leave a sixth of the memory available. They count as available, so nothing is spilled or refused for them.
+  The brake's thread [watches for that](bugs/warm-store-got-fast-allocations-killed.md).
 - Slabs grow with the pool, since a freed output of 100 MB could not serve one of 101.
 
 The first job on four one-core nodes, 500 x 2,000. Three runs in turn, in the `quick` profile, on a host with a load of over 100:

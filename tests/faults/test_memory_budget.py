@@ -86,3 +86,23 @@ def test_warm_memory_is_obtained_in_advance_serves_the_first_job_and_gives_way_t
             assert treadle.get(grow.remote(), timeout=60) == 480
             assert node.metrics()["workers_killed_for_memory_total"] == 0
         assert groups.kills_by_kernel() == 0
+
+
+def test_warm_memory_gives_way_to_a_program_or_a_task_that_takes_its_memory_in_one_call():
+    take = f"import mmap; mmap.mmap(-1, {560 * MIB}, flags=mmap.MAP_PRIVATE | mmap.MAP_POPULATE).close()"
+    with MemoryGroups() as groups, Fleet(cpus=1, object_store_memory="300MiB", warm_memory="300MiB") as fleet:
+        with groups.new(LIMIT):
+            [node] = fleet.start(1)
+
+        def wait_until_warm():
+            eventually(lambda: psutil.Process(node.pid).memory_info().rss > 300 * MIB, within_s=120)
+
+        wait_until_warm()
+        with subprocess.Popen([sys.executable, "-c", f"input(); {take}"], stdin=subprocess.PIPE) as other:
+            groups.add_to_latest(other.pid)
+            other.communicate(b"\n")
+        assert other.returncode == 0
+        wait_until_warm()
+        with treadle.init(address=node.address):
+            treadle.get(treadle.remote(max_retries=0)(lambda: exec(take)).remote(), timeout=60)
+        assert groups.kills_by_kernel() == 0

@@ -134,7 +134,7 @@ impl CoreLoop {
         let wake = self.node.poll(now, effects);
         effects.drain(..).for_each(|effect| self.carry_out(effect));
         self.incidents.turn(now, &mut self.node);
-        if self.node.is_busy() {
+        if (self.node.is_busy() && self.owners.has_workers()) || self.housekeeping.keeps_many_pages() {
             self.memory_brake.keep_watching();
         }
         let next_sample = self.memory_sampler.turn(

@@ -16,6 +16,8 @@ const BUSY_INPUTS: usize = 200;
 /// Trimming the heap can take milliseconds, so a node that stays quiet trims only once in this many periods.
 const QUIET_PERIODS_A_TRIM: u32 = 3;
 const TRIM_WHILE_SHORT_EVERY: Duration = Duration::from_millis(200);
+/// An idle node that keeps this much for reuse watches the machine's memory.
+const WATCH_FROM_BYTES: usize = 32 << 20;
 
 #[derive(Debug)]
 pub struct Housekeeping {
@@ -56,6 +58,10 @@ impl Housekeeping {
             self.next_trim_at = now + TRIM_WHILE_SHORT_EVERY;
             mimalloc::collect(true);
         }
+    }
+
+    pub fn keeps_many_pages(&self) -> bool {
+        self.page_warmer.is_warming() || memory::freed_bytes() >= WATCH_FROM_BYTES
     }
 
     pub fn turn(&mut self, now: Time, inputs: usize, has_workers: bool) -> Option<Event> {

@@ -7,6 +7,8 @@
 //! The brake leaves the choice of a victim to the core. It kills a worker itself only where the kernel was about to: if pauses
 //! have not helped and a third of the margin is left, or if three quarters are left and the worker is in a system call that goes on
 //! taking memory, which only a fatal signal interrupts.
+//!
+//! Well before that, the same thread gives back the pages that the node keeps for reuse, whichever program is growing.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -20,12 +22,14 @@ use treadle_core::protocol::timing::SUSPECT_AFTER;
 use treadle_core::{Map, Set};
 
 use super::memory_sampler::process_trees;
+use super::page_warmer;
 use treadle_net::memory_limits;
 
 /// The next look is due before threads that fill huge pages on every core could reach the margin. Beyond a few cores they
 /// are held back by the memory's bandwidth.
 const GROWTH_PER_CORE: f64 = 8e9;
 const MOST_GROWING_CORES: usize = 8;
+const NICENESS: i32 = -10;
 const SHORTEST_SLEEP: Duration = Duration::from_millis(1);
 const SHORTEST_SLEEP_WHILE_FALLING: Duration = Duration::from_micros(100);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
@@ -74,11 +78,10 @@ impl MemoryBrake {
         lock(&self.workers).get(&worker).and_then(|it| it.paused_at).is_some_and(|at| at.elapsed() < SUSPECT_AFTER)
     }
 
-    /// Call this on each turn in which the node is busy. It makes no system call unless the node was idle.
+    /// Call this on each turn in which the node has busy workers, or keeps many pages. It makes no system call unless the node was idle.
     pub fn keep_watching(&mut self) {
         match &self.thread {
             Some((thread, was_busy)) if !thread.is_finished() => was_busy.store(true, Ordering::Relaxed),
-            _ if lock(&self.workers).is_empty() => {}
             _ => {
                 let (watcher, was_busy) =
                     (Watcher::new(self.workers.clone(), self.cpus), Arc::new(AtomicBool::new(true)));
@@ -141,7 +144,11 @@ impl Watcher {
             let until = Instant::now() + WATCH_FOR;
             while Instant::now() < until || !self.paused.is_empty() {
                 let (limit, available) = memory_limits::tightest_and_least_available();
-                thread::sleep(self.look(margin(limit, self.cpus), available));
+                let margin = margin(limit, self.cpus);
+                let pause = self.look(margin, available);
+                if !page_warmer::give_way(limit, available, 2 * margin) {
+                    thread::sleep(pause);
+                }
             }
         }
     }
@@ -269,6 +276,8 @@ fn signal(pid: u32, signal: Signal) {
 /// Asks for the shortest time slice, with which a thread that wakes runs before the threads that are using the CPUs. It
 /// needs no privilege, and has no effect before Linux 6.12.
 fn preempt_on_waking() {
+    // Giving pages back takes longer than a slice. This helps with that, where the node has the privilege.
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
     // SAFETY: the attributes are plain data of the size that is given.
     unsafe {
         let (mut attributes, size) = (mem::zeroed::<libc::sched_attr>(), size_of::<libc::sched_attr>());

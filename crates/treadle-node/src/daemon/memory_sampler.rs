@@ -17,6 +17,7 @@ use treadle_core::protocol::time::Time;
 
 use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
+use super::page_warmer;
 use super::speed_test::thread_cpu_time;
 use treadle_net::{memory, memory_limits};
 
@@ -34,9 +35,6 @@ const MEASURE_SHARED_BELOW_BYTES: u64 = 128 << 20;
 
 /// A node that holds this much is sampled although it runs nothing, because a driver may come to need the room.
 const WATCH_STORE_FROM_BYTES: u64 = 64 << 20;
-
-/// The pages that the node keeps for reuse go back to the kernel while less than this fraction of the memory is available.
-const KEEP_PAGES_DIVISOR: u64 = 6;
 
 pub struct MemorySampler {
     /// Only the thread that is taking a sample locks the meter.
@@ -62,7 +60,7 @@ impl MemorySampler {
         stored: u64,
         workers: impl Iterator<Item = (OwnerId, Pid)>,
     ) -> Option<Time> {
-        let is_busy = is_busy || stored + memory::freed_bytes() as u64 >= WATCH_STORE_FROM_BYTES;
+        let is_busy = is_busy || stored >= WATCH_STORE_FROM_BYTES;
         self.is_stale |= is_busy;
         let due_at = self.not_before.filter(|_| self.is_stale)?;
         if now < due_at {
@@ -112,7 +110,7 @@ impl Meter {
             (*id, bytes.saturating_sub(self.overcounts.get(id).map_or(0, |it| it.bytes)))
         };
         let workers = trees.iter().map(quick_count).collect();
-        let (limit, available) = memory_limits::tightest_and_least_available();
+        let (mut kept, (limit, available)) = look();
         let mut sample = MemorySample {
             workers,
             shared: Vec::new(),
@@ -123,11 +121,9 @@ impl Meter {
             allowance: self.allowance,
         };
         // What the store has spilled is of use to others only once the kernel has its pages.
-        let lack = sample.kept_free().max(limit / KEEP_PAGES_DIVISOR).saturating_sub(available);
-        if lack > 0 && memory::freed_bytes() > 0 {
-            let lack = lack.next_multiple_of(procfs::page_size()) as usize;
-            memory::release_freed_pages_beyond(memory::freed_bytes().saturating_sub(lack));
-            (_, sample.available) = memory_limits::tightest_and_least_available();
+        let wanted = sample.kept_free();
+        while page_warmer::give_way(limit, sample.available, wanted) {
+            (kept, (_, sample.available)) = look();
         }
         if available < MEASURE_SHARED_BELOW_BYTES.max(limit / 8) {
             sample.shared =
@@ -136,11 +132,11 @@ impl Meter {
         let least_pause = (thread_cpu_time() - cpu_time_before) * LEAST_PAUSE_PER_SAMPLE_TIME;
         if sample.headroom() == 0 {
             sample.workers.iter_mut().for_each(|(id, bytes)| *bytes -= self.find_overcount(*id, &trees[id], *bytes));
-            (_, sample.available) = memory_limits::tightest_and_least_available();
+            (kept, (_, sample.available)) = look();
         }
         let pause = pause_after(&sample, self.cpus).max(least_pause).min(LONGEST_PAUSE);
         // The pages that are kept for reuse are given up as they are needed, so nothing is refused or spilled for them.
-        sample.available = sample.available.saturating_add(memory::freed_bytes() as u64);
+        sample.available = sample.available.saturating_add(kept);
         Input::MemorySampled { sample, pause }
     }
 
@@ -156,6 +152,12 @@ impl Meter {
         self.overcounts.insert(worker, Overcount { bytes, processes: processes.to_vec(), expires_at });
         bytes
     }
+}
+
+/// Returns the bytes of the node's kept pages, and the limit and what is available. The brake may be giving those pages back,
+/// so they are counted first, and none is missed.
+fn look() -> (u64, (u64, u64)) {
+    (memory::freed_bytes() as u64, memory_limits::tightest_and_least_available())
 }
 
 fn pause_after(sample: &MemorySample, cpus: u64) -> Duration {
