@@ -41,7 +41,7 @@ and reported them as damage.
 
 - In the chain, `fallocate` is 2.5% of all samples.
 - Lists of refs that a task gets itself still pin their records to the end of the stage. An index stays while any running stage wants it, of any record.
-- A file system without holes falls back on repacking, from the second trim on.
+- A file system without holes falls back on repacking.
 
 ## Measuring it again
 

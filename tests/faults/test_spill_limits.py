@@ -109,6 +109,24 @@ def test_a_full_disk_does_not_keep_results_that_share_their_blocks_with_others()
             assert treadle.get([row[-1] for row in kept.values()]) == [bytes([it % 256]) * (2 * KIB) for it in kept]
 
 
+def test_freed_pieces_leave_a_file_system_that_has_no_holes(tmp_path_factory):
+    need(disk=True)
+    mounted = tmp_path_factory.mktemp("ramfs")
+    split = treadle.remote(num_returns=20)(lambda: [bytes([column]) * MIB for column in range(20)])
+    with contextlib.ExitStack() as stack:
+        subprocess.run(["mount", "-t", "ramfs", "ramfs", mounted], check=True)
+        stack.callback(subprocess.run, ["umount", "--lazy", mounted], check=True)
+        [node] = stack.enter_context(Fleet(object_store_memory="8MiB")).start(dir=mounted / "node")
+        with treadle.init(node.address):
+            row = split.remote()
+            kept = row[7]
+            treadle.wait([kept], fetch_local=False)
+            assert disk_bytes(node.folder) >= 20 * MIB
+            row.clear()
+            eventually(lambda: disk_bytes(node.folder) < 2 * MIB)
+            assert treadle.get(kept) == bytes([7]) * MIB
+
+
 @pytest.mark.parametrize("is_ragged", [False, True])
 def test_the_pieces_that_have_been_read_leave_the_disks_while_their_stage_still_runs(tmp_path, is_ragged):
     size, gate = 32, tmp_path / "gate"

@@ -5,7 +5,6 @@
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use treadle_core::node::{Access, Extent, FileId, IoError, IoJob, IoResult, RunLayout, RunRow, StoredPieces};
@@ -14,7 +13,7 @@ use treadle_net::memory::Buffer;
 use super::band_cache::BandCache;
 use super::loader::{Loader, steps};
 use super::run_table::{Freed, RunTable};
-use super::spill_files::{SpillFiles, failed_write};
+use super::spill_files::{SpillFiles, failed_write, refuses_holes};
 use super::{Error, direct_io};
 
 const WRITE_TOGETHER_BYTES: usize = 32 << 10;
@@ -23,8 +22,8 @@ pub struct Disk {
     pub files: SpillFiles,
     runs: RunTable,
     pub bands: BandCache,
-    /// A file system has refused to free part of a file. The store then rewrites the files that are mostly waste.
-    cannot_punch: AtomicBool,
+    /// Some folder's file system cannot free part of a file. The store then rewrites the files that are mostly waste.
+    cannot_punch: bool,
 }
 
 impl Disk {
@@ -32,7 +31,7 @@ impl Disk {
         for folder in folders {
             wipe(folder).map_err(|cause| Error::File { path: folder.clone(), cause })?;
         }
-        let (runs, cannot_punch) = Default::default();
+        let (runs, cannot_punch) = (RunTable::default(), folders.iter().any(|folder| refuses_holes(folder)));
         Ok(Self { files: SpillFiles::new(folders, limit), runs, bands: BandCache::new(), cannot_punch })
     }
 
@@ -51,8 +50,8 @@ impl Disk {
                 written(self.write_run(file, &rows, &data, is_cached, on_progress))
             }
             IoJob::Trim { from, to, rows } => {
-                let (run, cannot_punch) = (runs.trim(from, to, &rows), self.cannot_punch.load(Ordering::Relaxed));
-                vec![IoJob::trimmed_to(if cannot_punch { run.layout.size() } else { run.size_without_holes() })]
+                let run = runs.trim(from, to, &rows);
+                vec![IoJob::trimmed_to(if self.cannot_punch { run.layout.size() } else { run.size_without_holes() })]
             }
             // Shared memory is always fresh pages, which cost more than the copy that they would save one reader.
             IoJob::Load(extents, access @ (Access::Passing | Access::Bulk)) => {
@@ -88,14 +87,8 @@ impl Disk {
                 self.files.delete(file);
             }
             Freed::Holes { file, holes, size } => {
-                // After any other error, the blocks are freed with the rest of the file.
-                if self
-                    .files
-                    .punch(file, holes.into_iter(), size)
-                    .is_err_and(|it| it.kind() == io::ErrorKind::Unsupported)
-                {
-                    self.cannot_punch.store(true, Ordering::Relaxed);
-                }
+                // After an error, the blocks are freed with the rest of the file.
+                let _ = self.files.punch(file, holes.into_iter(), size);
             }
             Freed::Nothing => {}
         }

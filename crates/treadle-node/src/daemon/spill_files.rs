@@ -128,12 +128,7 @@ impl SpillFiles {
     pub fn punch(&self, file: FileId, holes: impl Iterator<Item = Range<u64>>, size: u64) -> io::Result<()> {
         let open = File::options().write(true).open(self.path(file))?;
         for hole in holes {
-            fallocate(
-                &open,
-                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
-                hole.start,
-                hole.end - hole.start,
-            )?;
+            punch_hole(&open, hole)?;
         }
         self.quota.shrink(file, size);
         Ok(())
@@ -152,6 +147,18 @@ impl SpillFiles {
     pub fn path(&self, file: FileId) -> PathBuf {
         self.quota.folder_of(file).join(file.0.to_string())
     }
+}
+
+fn punch_hole(file: &File, hole: Range<u64>) -> io::Result<()> {
+    Ok(fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, hole.start, hole.end - hole.start)?)
+}
+
+/// This must be known beforehand, because a trim tells the store its file's new size before any hole is punched.
+pub fn refuses_holes(folder: &Path) -> bool {
+    let path = folder.join("hole");
+    let punched = File::create(&path).and_then(|file| punch_hole(&file, 0..1));
+    let _ = fs::remove_file(path);
+    punched.is_err_and(|error| error.kind() == io::ErrorKind::Unsupported)
 }
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
