@@ -214,3 +214,26 @@ def test_files_that_hang_do_not_take_the_files_that_are_read_with_them(fleet, co
             return treadle.get(sound, timeout=40)
 
     assert eventually(read, within_s=45) == [value(index, size) for index in range(count, 40)]
+
+
+def stored_bytes(fleet):
+    metrics = [node.metrics() for node in fleet.answering()]
+    return sum(it["store_memory_bytes"] + it["store_spilled_bytes"] for it in metrics)
+
+
+def test_all_that_was_on_one_dead_disk_of_two_is_copied_again_although_nobody_reads_it():
+    need(disk=True)
+    size = 100_000
+    with Fleet(object_store_memory="1MiB") as fleet:
+        good, bad = (fleet.add_disk(100 * MIB) for _ in range(2))
+        [home], [other] = fleet.start(dir=[good.path / "node", bad.path / "node"]), fleet.start()
+        with treadle.init(home.address):
+            refs = save([treadle.put(value(index, size)) for index in range(200)])
+            fleet.start()
+            on_bad_disk = sum(file.stat().st_size for file in (bad.path / "node/spill").iterdir())
+            assert on_bad_disk > 20 * size
+            before = stored_bytes(fleet)
+            bad.fail_reads()
+            eventually(lambda: stored_bytes(fleet) >= before + on_bad_disk, 45)
+            fleet.kill(other)
+            assert treadle.get(refs) == [value(index, size) for index in range(200)]

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::Map;
+use crate::Set;
 use crate::node::run_layout::{KeptRow, RunRow};
 use crate::protocol::frame::{Frame, Lane};
 use crate::protocol::ids::RecordId;
@@ -69,6 +70,8 @@ pub enum Event {
     IoDone { id: IoJobId, results: Vec<IoResult> },
     /// The spill files together may take this many bytes. The shell says so after writes, and now and then after reads.
     DiskMeasured(u64),
+    /// The shell has failed to read these spill files. It looks for such files if the node has several disks.
+    FilesFailing(Set<FileId>),
     /// The machine is short of memory, so the node should retire idle workers and shrink its cache.
     MemoryPressure,
     /// The shell has measured the workers' memory. It does so for as long as [`Node::is_busy`](super::Node::is_busy).

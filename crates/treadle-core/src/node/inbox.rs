@@ -54,6 +54,7 @@ impl Node {
                 reader.shrink_cache(ctx.now(), TICK);
             }
             Event::DiskMeasured(bytes) => store.on_disk_measured(ctx, bytes),
+            Event::FilesFailing(files) => store.doubt_files(ctx, &files),
             Event::MemorySampled(sample) => self.on_memory_sampled(&sample),
             Event::KilledForMemory(worker) => executor.on_killed_by_kernel(worker),
             Event::LastStarted(worker, fingerprint) => executor.on_last_started(worker, fingerprint),

@@ -166,6 +166,11 @@ impl RunLayout {
         u64::from(self.high_offsets.get(piece).copied().unwrap_or(0)) << u32::BITS | u64::from(self.low_offsets[piece])
     }
 
+    /// Returns where the first row's first piece is in the file.
+    pub fn first_offset(&self) -> Option<u64> {
+        (!self.low_offsets.is_empty()).then(|| self.offset(0))
+    }
+
     pub fn size(&self) -> u64 {
         self.size
     }

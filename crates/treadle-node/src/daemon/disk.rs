@@ -20,7 +20,7 @@ const WRITE_TOGETHER_BYTES: usize = 32 << 10;
 
 pub struct Disk {
     pub files: SpillFiles,
-    runs: RunTable,
+    pub runs: RunTable,
     pub bands: BandCache,
     /// Some folder's file system cannot free part of a file. The store then rewrites the files that are mostly waste.
     cannot_punch: bool,

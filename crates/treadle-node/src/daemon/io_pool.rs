@@ -11,9 +11,9 @@ use tokio::time::{sleep, timeout};
 use treadle_core::node::{Event, FileId, IoJob, IoJobId};
 use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
-use super::Error;
 use super::disk::Disk;
 use super::inbox::Inbox;
+use super::{Error, disk_watch};
 
 const MOST_DELETES_AT_ONCE: usize = 16;
 const EXPIRE_BANDS_EVERY: Duration = Duration::from_secs(1);
@@ -33,6 +33,11 @@ impl IoPool {
                 sleep(EXPIRE_BANDS_EVERY).await;
             }
         });
+        if folders.len() > 1 {
+            for folder in 0..folders.len() {
+                tokio::spawn(disk_watch::watch(Arc::downgrade(&disk), folder, inbox.clone()));
+            }
+        }
         Ok(Self { disk, deleting: Arc::new(Semaphore::new(MOST_DELETES_AT_ONCE)), inbox })
     }
 

@@ -66,6 +66,11 @@ impl RunTable {
         lock(&self.0).runs.get(&name).cloned()
     }
 
+    /// Lists the store's names for a file, oldest first.
+    pub fn names_of(&self, file: FileId) -> BTreeSet<FileId> {
+        lock(&self.0).trimmed_files.get(&file).map_or_else(|| [file].into(), |trimmed| trimmed.names.clone())
+    }
+
     /// Returns at how many places the readers of one index may be reading.
     pub fn streams_in(&self, section: Section) -> usize {
         let state = lock(&self.0);

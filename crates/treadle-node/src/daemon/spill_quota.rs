@@ -4,12 +4,12 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use treadle_core::Map;
 use treadle_core::node::{FileId, IoError};
+use treadle_core::{Map, Set};
 
 /// The reserve is this fraction of the disk, up to a size. A large disk that others have nearly filled is still usable.
 const RESERVE_ONE_IN: u64 = 10;
@@ -29,12 +29,14 @@ struct SpillDisk {
     most_free_bytes: AtomicU64,
     /// What is being written, which the file system may still count as free.
     unwritten: AtomicU64,
+    fails_reads: AtomicBool,
 }
 
 #[derive(Default)]
 struct Usage {
     /// The disk and the size of each file.
     files: Map<FileId, (usize, u64)>,
+    being_written: Set<FileId>,
     total: u64,
     turn: usize,
     measured_at: Option<Instant>,
@@ -46,16 +48,20 @@ impl SpillQuota {
             folder: folder.clone(),
             most_free_bytes: size_and_free_bytes(folder).map_or(0, |(_, free)| free).into(),
             unwritten: 0.into(),
+            fails_reads: false.into(),
         };
         Self { limit, disks: folders.iter().map(disk).collect(), usage: Mutex::default() }
     }
 
     /// Gives a file of this size a disk that has room for it, and calls `write`. If that fails it tries the other disks. They
-    /// take turns, but one that has more left to write comes later, so a slow disk gets fewer files.
+    /// take turns, but one that has more left to write comes later, so a slow disk gets fewer files. One that fails its reads
+    /// comes last.
     pub fn spend<T>(&self, (file, bytes): (FileId, u64), write: impl Fn() -> Result<T, IoError>) -> Result<T, IoError> {
         let mut order = Vec::from_iter(self.disks.iter().enumerate());
         order.rotate_left(self.next_turn());
-        order.sort_by_cached_key(|(_, disk)| disk.unwritten.load(Ordering::Relaxed));
+        order.sort_by_cached_key(|(_, disk)| {
+            (disk.fails_reads.load(Ordering::Relaxed), disk.unwritten.load(Ordering::Relaxed))
+        });
         let mut errors = Vec::new();
         for (nth, disk) in order {
             let (total, unwritten) =
@@ -65,7 +71,10 @@ impl SpillQuota {
             let result = if fits { write() } else { Err(IoError::Full) };
             disk.unwritten.fetch_sub(bytes, Ordering::Relaxed);
             match result {
-                Ok(written) => return Ok(written),
+                Ok(written) => {
+                    self.usage().being_written.remove(&file);
+                    return Ok(written);
+                }
                 Err(error) => errors.push(error),
             }
             self.release(file);
@@ -100,12 +109,24 @@ impl SpillQuota {
     fn charge(&self, file: FileId, disk: usize, bytes: u64) -> u64 {
         let mut usage = self.usage();
         usage.files.insert(file, (disk, bytes));
+        usage.being_written.insert(file);
         usage.total += bytes;
         usage.total
     }
 
     pub fn folder_of(&self, file: FileId) -> &Path {
         &self.disks[self.usage().files.get(&file).map_or(0, |&(disk, _)| disk)].folder
+    }
+
+    /// Lists the complete files in the folder at this position.
+    pub fn written_in(&self, folder: usize) -> Vec<FileId> {
+        let Usage { files, being_written, .. } = &*self.usage();
+        let in_folder = files.iter().filter(|(_, (disk, _))| *disk == folder).map(|(&file, _)| file);
+        in_folder.filter(|file| !being_written.contains(file)).collect()
+    }
+
+    pub fn set_fails_reads(&self, folder: usize, fails_reads: bool) {
+        self.disks[folder].fails_reads.store(fails_reads, Ordering::Relaxed);
     }
 
     pub fn shrink(&self, file: FileId, to_bytes: u64) {
@@ -117,6 +138,7 @@ impl SpillQuota {
 
     pub fn release(&self, file: FileId) {
         let mut usage = self.usage();
+        usage.being_written.remove(&file);
         usage.total -= usage.files.remove(&file).map_or(0, |(_, bytes)| bytes);
     }
 

@@ -277,13 +277,14 @@ impl World {
         if let Some(what) = disk.use_of_runs(&job) {
             self.trace.note(now, format_args!("{node:?} {what}"));
         }
-        let finds_damage = disk.finds_damage(&job);
+        let (finds_damage, failing) = (disk.finds_damage(&job), disk.failing_files(now));
         let (results, size) = (disk.perform(now, job), disk.size_if_full(now));
         // A store drops a damaged replica at once, so the oracle might otherwise never see why the replica has gone.
         if finds_damage {
             self.observe();
         }
         size.into_iter().for_each(|bytes| self.tell(node, Event::DiskMeasured(bytes)));
+        failing.into_iter().for_each(|files| self.tell(node, Event::FilesFailing(files)));
         self.tell(node, Event::IoDone { id, results });
     }
 

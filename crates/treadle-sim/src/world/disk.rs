@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use treadle_core::Set;
 use treadle_core::node::{Access, Event, Extent, FileId, IoError, IoJob, IoResult, RunLayout};
 use treadle_core::protocol::frame::{Frame, Packet};
 use treadle_core::protocol::ids::AttemptId;
@@ -137,6 +138,11 @@ impl Disk {
     /// A full disk has room for just what it holds. That is not said if the store would believe it beyond the fault's end.
     pub fn size_if_full(&self, now: Time) -> Option<u64> {
         (now + DISK_UNUSABLE_AFTER < self.full_until).then(|| self.files.values().map(|it| it.len() as u64).sum())
+    }
+
+    /// While reads fail, lists every other file, as the shell would list those of one disk of two.
+    pub fn failing_files(&self, now: Time) -> Option<Set<FileId>> {
+        (now < self.failing_until).then(|| self.files.keys().copied().filter(|file| file.0 % 2 == 0).collect())
     }
 
     pub fn files(&self) -> usize {

@@ -640,6 +640,12 @@ impl Store {
         parts.into_iter().for_each(|part| self.doubt_part(ctx, stripe.attempt_id, part));
     }
 
+    pub fn doubt_files(&mut self, ctx: &Context, files: &Set<FileId>) {
+        let in_files = self.parts.spilled().filter(|(_, part)| part.file().is_some_and(|file| files.contains(&file)));
+        in_files.for_each(|(attempt_id, part)| self.inspector.doubt(ctx.now(), attempt_id, part.id));
+        self.is_dirty = true;
+    }
+
     fn doubt_part(&mut self, ctx: &Context, attempt_id: AttemptId, part: PartId) {
         self.inspector.doubt(ctx.now(), attempt_id, part);
         self.is_dirty = true;
