@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
+use crate::Map;
 use crate::node::event::{IoError, IoJobId};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{DISK_PROBE_EVERY, DISK_SUSPECT_AFTER, DISK_UNUSABLE_AFTER, RETRY_SPILL_AFTER};
-use crate::{Map, Set};
+use crate::protocol::timing::{
+    DISK_PROBE_EVERY, DISK_SUSPECT_AFTER, DISK_UNUSABLE_AFTER, GIVE_UP_AFTER, RETRY_SPILL_AFTER,
+};
 
 #[derive(Debug, Default)]
 pub(super) struct DiskMonitor {
@@ -23,7 +25,8 @@ pub(super) struct DiskMonitor {
     read_took: Duration,
     /// A read has failed with a transient error, and none has made progress since.
     are_reads_failing: bool,
-    writes: Set<IoJobId>,
+    /// The writes that are running, each with the time of its start or its latest progress.
+    writes: Map<IoJobId, Time>,
     /// When a write last made progress, or was started while no other write was running.
     write_progress_at: Time,
     next_write_at: Time,
@@ -41,7 +44,7 @@ impl DiskMonitor {
         if self.writes.is_empty() {
             self.write_progress_at = now;
         }
-        self.writes.insert(id);
+        self.writes.insert(id, now);
     }
 
     /// Notes that an I/O job has moved some bytes. I/O jobs that do not touch the disk are ignored, here and in
@@ -50,15 +53,15 @@ impl DiskMonitor {
         if let Some(progress_at) = self.reads.get_mut(&id) {
             let since = std::mem::replace(progress_at, now);
             self.note_answer(now, now - since);
-        } else if self.writes.contains(&id) {
-            self.write_progress_at = now;
+        } else if let Some(progress_at) = self.writes.get_mut(&id) {
+            (*progress_at, self.write_progress_at) = (now, now);
         }
     }
 
     pub fn ended(&mut self, now: Time, id: IoJobId, error: Option<IoError>) {
         if let Some(since) = self.reads.remove(&id) {
             if error.is_some() { self.are_reads_failing = true } else { self.note_answer(now, now - since) }
-        } else if self.writes.remove(&id) {
+        } else if self.writes.remove(&id).is_some() {
             self.write_progress_at = now;
             // A write that was under way when another found no space does not show that there is any left.
             if error.is_some() || self.may_write(now) {
@@ -142,8 +145,10 @@ impl DiskMonitor {
         if self.writes.is_empty() { !self.may_write(now) } else { self.are_writes_stalled(now) }
     }
 
+    /// Writes to one disk may go well while those to another hang, and keep the memory that they were to free.
     pub fn are_writes_stalled(&self, now: Time) -> bool {
-        !self.writes.is_empty() && now - self.write_progress_at >= DISK_UNUSABLE_AFTER
+        let has_none_moved = now - self.write_progress_at >= DISK_UNUSABLE_AFTER;
+        self.writes.values().any(|&progress_at| has_none_moved || now - progress_at >= GIVE_UP_AFTER)
     }
 }
 
@@ -203,6 +208,19 @@ mod tests {
         disk.write_started(at(9), FIRST);
         disk.ended(at(9), FIRST, None);
         assert_eq!(disk.found_full_at(), None);
+    }
+
+    #[test]
+    fn writes_that_go_well_do_not_hide_one_that_hangs() {
+        let mut disk = DiskMonitor::default();
+        disk.write_started(at(0), FIRST);
+        for second in 1..=20 {
+            disk.write_started(at(second), SECOND);
+            disk.ended(at(second), SECOND, None);
+            assert_eq!(disk.are_writes_stalled(at(second)), second >= GIVE_UP_AFTER.as_secs());
+        }
+        disk.progressed(at(20), FIRST);
+        assert!(!disk.are_writes_stalled(at(20)));
     }
 
     #[test]
