@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 
 import psutil
 import pytest
@@ -192,6 +193,18 @@ def test_drain_returns_when_the_nodes_folder_is_free(tmp_path):
         fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
         os.close(folder)
         assert node.wait() == 0
+
+
+def test_a_caller_that_was_paused_while_its_node_left_still_learns_that_the_drain_succeeded():
+    address = up()
+    run("submit", "--no-wait", "--", "sleep", "600")
+    with running(COMMAND, "drain", address, "--timeout=3", stdout=subprocess.PIPE, text=True) as drain:
+        assert "Waiting" in drain.stdout.readline()
+        drain.send_signal(signal.SIGSTOP)
+        time.sleep(4)  # The drain's last two seconds, and longer than the node waits for its peers.
+        drain.send_signal(signal.SIGCONT)
+        assert "has left" in drain.stdout.read()
+        assert drain.wait() == 0
 
 
 def test_completions_know_the_options():

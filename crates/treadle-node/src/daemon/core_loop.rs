@@ -34,6 +34,8 @@ use crate::logs::Tail;
 /// Even an idle loop turns this often, because the heartbeat thread answers peers only while the loop keeps turning.
 const LONGEST_IDLE_WAIT: Duration = Duration::from_secs(1);
 const TIME_FOR_GOODBYES: Duration = Duration::from_secs(1);
+/// Unlike a peer, the caller of a drain has no other way to learn how it ended. One that has hung up is not waited for.
+const TIME_FOR_DRAIN_CALLERS: Duration = Duration::from_secs(10);
 
 pub struct CoreLoop {
     node: Node,
@@ -107,10 +109,10 @@ impl CoreLoop {
         self.context.departure.send_replace(self.node.report().drain);
         drop(idle_wait); // This closes the inbox, which releases the tasks that wait for room in it.
         // A peer that does not get its goodbye in time learns of the departure from its failure detector.
-        let goodbyes = timeout(TIME_FOR_GOODBYES, async {
-            tokio::join!(self.peers.close(), self.owners.close(), self.context.departure.closed())
-        });
-        let _ = tokio::join!(goodbyes, self.zygotes.stop(), jobs::leave(&self.context, self.node.membership()));
+        let goodbyes = timeout(TIME_FOR_GOODBYES, async { tokio::join!(self.peers.close(), self.owners.close()) });
+        let callers = timeout(TIME_FOR_DRAIN_CALLERS, self.context.departure.closed());
+        let _ =
+            tokio::join!(goodbyes, callers, self.zygotes.stop(), jobs::leave(&self.context, self.node.membership()));
         jobs::leave_losses(&self.context, self.node.membership()).await;
         if self.node.was_declared_dead() {
             tracing::error!("{}", Error::DeclaredDead);
