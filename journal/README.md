@@ -228,6 +228,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [against-ray](runs/against-ray.md) | Unusual programs that gave different answers on Treadle and on Ray. |
 | [trimmed-runs-and-several-disks](runs/trimmed-runs-and-several-disks.md) | Holes, early release, disk shares and one bad disk of several, under faults. |
 | [deposits-and-kept-memory](runs/deposits-and-kept-memory.md) | A tester's attempts on deposits, kept heaps and the warm store. |
+| [shares-and-stages](runs/shares-and-stages.md) | A tester's attempts to break shares by user, futures and stage maps. |
 | [store-baselines](runs/store-baselines.md) | Out-of-core shuffles, the main job and everyday operations against 0.1.0, on a quiet machine. |
 | [quarter-night](runs/quarter-night.md) | The quarter night, the equal night and single jobs on 100 real machines, with profiles. |
 

@@ -23,7 +23,8 @@ const MOST_CREDIT: f64 = 1.0;
 const MOST_LEAD: f64 = 600.0;
 /// A job is backlogged once it has run for this many CPU seconds more than it has been idle.
 const BACKLOGGED_FROM: f64 = 0.5;
-/// Beyond its share, a user's backlogged jobs get extra slots worth one part in this many of the node.
+/// Beyond its share, a user's backlogged jobs get extra slots worth one part in this many of the node. They get more
+/// where needed to keep the promise that a short task starts within `LONG_TASK`, counted from the end of the user's last one.
 const RATION: u64 = 16;
 const LEAST_RATIONED_RUN: Duration = Duration::from_millis(1);
 
@@ -193,6 +194,7 @@ impl Shares {
         self.users.charge(seconds_on_a_core);
         for user in &mut self.users.0 {
             user.of.jobs.charge(seconds_on_a_core);
+            let had_in_extra_slots = user.usage.cpu - user.counted_cpu;
             (user.usage, user.counted_cpu, user.is_competing) = (Usage::default(), 0, false);
             for job in &mut user.of.jobs.0 {
                 let rate = if job.usage.cpu > 0 || job.usage.is_waiting { cpus(job.usage.cpu) } else { -1.0 };
@@ -207,6 +209,9 @@ impl Shares {
                     user.usage.cpu += job.usage.cpu;
                     user.counted_cpu += job.usage.cpu.saturating_sub(extra);
                 }
+            }
+            if user.usage.cpu - user.counted_cpu < had_in_extra_slots {
+                user.of.rations_at = user.of.rations_at.map(|at| at.min(now + LONG_TASK));
             }
             user.of.jobs.put_in_turn();
         }

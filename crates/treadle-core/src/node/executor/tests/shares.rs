@@ -117,6 +117,31 @@ fn a_job_that_sends_one_task_at_a_time_gets_its_share_too() {
 }
 
 #[test]
+fn a_busy_job_beyond_its_share_still_starts_each_short_task_within_100_ms() {
+    for millis in [20, 50, 90] {
+        let loads = [(0, millis, 0), (0, 600_000, 1), (1, 600_000, 2)];
+        let loads = loads.map(|(user, millis, backlog)| Load { backlog, ..busy(user, millis) });
+        let mut machine = Machine::new(2, loads.into());
+        machine.run(1_000);
+        machine.loads[0].backlog = 1;
+        let mut waited = Duration::ZERO;
+        for _ in 0..2_000 {
+            waited = if machine.run(STEP.subsec_millis()) > 0.0 { Duration::ZERO } else { waited + STEP };
+            assert!(waited <= Duration::from_millis(100) + STEP, "with tasks of {millis} ms");
+        }
+    }
+}
+
+/// This is the worst case: on one CPU the regular slot evens things out, and on more an extra slot counts for less.
+#[test]
+fn the_longest_short_tasks_leave_another_user_its_share_of_two_cpus() {
+    let mut machine = Machine::new(2, [vec![busy(0, 500)], vec![busy(1, 90); 10]].concat());
+    machine.run(10_000);
+    let share = machine.run(20_000);
+    assert!((0.4..=0.6).contains(&share), "{share}");
+}
+
+#[test]
 fn a_priority_weights_a_job_within_its_users_share_and_no_further() {
     for (cpus, millis, others_user, due) in [(1, 200, 0, 0.75), (2, 200, 0, 0.75), (2, 20, 0, 0.75), (2, 200, 1, 0.5)] {
         let loads = vec![Load { priority: "3", ..busy(0, millis) }, busy(others_user, millis)];
