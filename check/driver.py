@@ -85,6 +85,7 @@ def _rows(via: str | None, basic: bool) -> Sequence[Sequence[_Workload]]:
     # These fill the disks and the history, so only one driver runs them.
     if not basic and recorder.host() == min(hosts):
         rows += [[ownership.cut_lineage], [sizes.wide_task], [sizes.spilled_shuffle], [sizes.bulk_inputs]]
+        rows += [[sizes.stage], [sizes.stepped_output]]
     # These workloads need large or many workers, so only the driver with no node of its own runs them.
     if not basic and recorder.host() not in hosts:
         rows += [[results.table, results.table_shuffle], [results.dask_files], [settings.children]]

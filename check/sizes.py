@@ -13,6 +13,10 @@ _KEPT_S = 60
 _WIDE = 3100
 # A task takes in over 32 MiB of inputs by a path of its own, so that it holds them only once.
 _BULK_INPUTS = 12
+# Sixteen tasks with as many returns as each other form a stage, whose owner decides where each index is stored.
+_STAGE_MAPS, _STAGE_RETURNS, _STAGE_PIECE_BYTES = 20, 16, 40_000
+# An output of over 8 MiB is handed to its node in steps, unless one of its values is large.
+_STEPPED_RETURNS = 60
 
 
 def wide_task(name: str, rng: Random) -> None:
@@ -42,6 +46,37 @@ def spilled_shuffle(name: str, rng: Random) -> None:
 
 def _reduce(name: str, columns: Sequence[Sequence[Named]]) -> None:
     client.get([client.submit([f"{name}/reduce{at}"], SMALL, pieces)[0] for at, pieces in enumerate(columns)])
+
+
+def stage(name: str, rng: Random) -> None:
+    """Runs a stage whose pieces only their readers keep, so that they may be freed and trimmed as those finish.
+
+    A few pieces are kept, and are read once holes have been punched around them.
+    """
+
+    def begin(turn: int) -> Callable[[], None]:
+        title, pure = f"{name}/{turn}", rng.random() < 0.5
+        rows = [[f"{title}/map{row}.{column}" for column in range(_STAGE_RETURNS)] for row in range(_STAGE_MAPS)]
+        maps = [client.submit(row, _STAGE_PIECE_BYTES, pure=pure, delay=0.2) for row in rows]
+        kept = [rng.choice(pieces) for pieces in rng.sample(maps, 4)]
+        reduces = [
+            client.submit([f"{title}/reduce{at}"], STORED, pieces, streams=at % 2 == 1)[0]
+            for at, pieces in enumerate(zip(*maps, strict=True))
+        ]
+        del maps
+        read_each(reduces)
+        return partial(read_each, kept)
+
+    revisit(begin, every_s=5, after_s=_KEPT_S / 2)
+
+
+def stepped_output(name: str, rng: Random) -> None:
+    """Reads results from all over one large output. Each run gives other bytes, and all readers must agree."""
+    results = client.submit([f"{name}/{index}" for index in range(_STEPPED_RETURNS)], STORED, pure=False)
+    chosen = [results[0], *rng.sample(results[1:-1], 4), results[-1]]
+    client.get(client.submit([f"{name}/reader"], SMALL, chosen))
+    client.get(chosen)
+    STOPPING.wait(5)
 
 
 def bulk_inputs(name: str, rng: Random) -> None:
