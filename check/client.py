@@ -82,14 +82,14 @@ def look(held: Mapping[str, Any]) -> None:
 def _produce(plan: dict[str, Any], size: int, delay: float, *inputs: Any, rest: Any, padding: bytes) -> Any:
     names, start = plan["names"], now()
     seen = dict(zip(plan["inputs"], map(digest, itertools.chain(inputs, rest)), strict=True))
+    streamed = {"streamed_until": now()} if rest != () else {}
     recorder.note("started", names=names, digests=seen)
     time.sleep(delay)
     if plan["fails"]:
         raise PlannedError(names[0])
     values = make(names, size, "".join(seen.values()) if plan["pure"] else recorder.unique(), array=plan["array"])
-    recorder.note(
-        "ran", name=names[0], start=start, cpus=plan["cpus"], node=treadle.get_runtime_context().get_node_id()
-    )
+    node = treadle.get_runtime_context().get_node_id()
+    recorder.note("ran", name=names[0], start=start, cpus=plan["cpus"], node=node, **streamed)
     return values if len(names) > 1 else values[0]
 
 

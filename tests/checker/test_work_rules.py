@@ -172,6 +172,21 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         [ran(9, 30, 2) | {"pid": 7}, fault("freeze", 10, 19, processes=[("n0", 7)]), ran(13, 24, 2)],
         [ran(25, 26, 1)],
     ),
+    "a job takes the CPUs of a task that has long since read its stream": (
+        work_rules.cpus_are_a_limit,
+        [ran(9, 20, 2) | {"streamed_until": 12}, fault("cut", 8, 12, "n1"), ran(10, 11, 2)],
+        [ran(15, 16, 1)],
+    ),
+    "a job takes the CPUs of a task whose stream meets no fault": (
+        work_rules.cpus_are_a_limit,
+        [ran(9, 20, 2) | {"streamed_until": 12}],
+        [ran(10, 11, 2)],
+    ),
+    "a task that streams starts with no CPU free": (
+        work_rules.cpus_are_a_limit,
+        [ran(9, 20, 2)],
+        [ran(10, 12, 1) | {"streamed_until": 12}],
+    ),
     "a submission blocks for too long": (
         work_rules.submissions_return,
         [FREEZE, event("blocked", 20, start=1)],
