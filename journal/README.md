@@ -211,6 +211,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [check-of-the-core](runs/check-of-the-core.md) | Both checkers at 836a6883 and later, the four bugs that they and directed cases showed, and the rows of the list that had been left out. |
 | [last-checks](runs/last-checks.md) | Both checkers, the soak and the storms before and after the last fix, and the leads that are left. |
 | [check-of-the-rules](runs/check-of-the-rules.md) | Both checkers and the simulator on the rules of 0.2.0, what the documents now promise, and what each flag came from. |
+| [check-of-the-shuffles](runs/check-of-the-shuffles.md) | The same after stage maps, streams and trimmed runs, with chains of shuffles under faults. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job is no slower after the fixes in `bugs`, but a shuffle of pandas frames is. |
 | [test-reviews](runs/test-reviews.md) | Independent reviews of the tests and rules that were changed after they failed. |
 | [simulator-searches](runs/simulator-searches.md) | The searches of the simulator, and the bugs that they found. |
