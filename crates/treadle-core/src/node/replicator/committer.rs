@@ -13,8 +13,9 @@ use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId};
 use crate::protocol::ids::{AttemptId, JobId};
-use crate::protocol::replica_locations::{Holders, ReplicaLocations, StripeRow};
+use crate::protocol::replica_locations::{Holders, ReplicaLocations};
 use crate::protocol::segment::Segment;
+use crate::protocol::striping::{StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::protocol::timing::RETRY_REPAIR_AFTER;
 use crate::{Map, Set};
@@ -110,7 +111,7 @@ impl Commit {
 
     /// Whether some stripe has no second replica, although the commit had nodes to push it to.
     fn lacks_a_second_replica(&self) -> bool {
-        !self.locations.row.is_empty() && (0..self.locations.stripes()).any(|it| self.other_holders(it).is_empty())
+        !self.locations.striping.is_empty() && (0..self.locations.stripes()).any(|it| self.other_holders(it).is_empty())
     }
 
     fn refused_segment(&self) -> &Segment {
@@ -159,17 +160,25 @@ impl Committer {
         store: &mut Store,
         pusher: &mut Pusher,
         CommitRequest { attempt_id, segment, second_copy, is_already_saved, job }: CommitRequest,
+        plan: StagePlan,
     ) -> Option<(StripeId, ReplicaSet)> {
         store.note_job_of(ctx, attempt_id, job);
+        // The owner may have died while the result waited for its stage's plan. Nothing would then remove the replicas.
+        if store.is_abandoned(ctx, attempt_id) {
+            self.ended.push_back((attempt_id, Err(NoRoom)));
+            return None;
+        }
         let (pieces, bytes, home) = (segment.contents.index_limit(), segment.contents.bytes(), ctx.me());
-        let row = if second_copy {
-            pusher.targets().row_for(ctx, peers, store.job_of(attempt_id), pieces)
-        } else {
-            StripeRow::default()
+        let striping = match plan {
+            _ if !second_copy => Striping::default(),
+            StagePlan::Direct(striping) if striping.nodes().any(|node| node != home) => striping,
+            _ => pusher.targets().striping_for(ctx, peers, store.job_of(attempt_id), pieces),
         };
-        let locations = ReplicaLocations { attempt: attempt_id.attempt, pieces, bytes, home, row, moved: Vec::new() };
+        let is_of_stage = striping.is_of_stage();
+        let locations =
+            ReplicaLocations { attempt: attempt_id.attempt, pieces, bytes, home, striping, moved: Vec::new() };
         let with_target = |stripe| Some((stripe, locations.indices_of(stripe), locations.second_holder(stripe)?));
-        let stripes: Vec<_> = (0..locations.stripes()).filter_map(with_target).collect();
+        let mut stripes: Vec<_> = (0..locations.stripes()).filter_map(with_target).collect();
         let role = if stripes.len() > 1 { Role::Backup } else { Role::Primary };
 
         let commit = Commit {
@@ -185,6 +194,9 @@ impl Committer {
         let whole = StripeId { attempt_id, indices: 0..pieces };
         store.insert(ctx, whole.clone(), segment.clone(), role, ReplyTo::Commit(attempt_id));
         let unstriped = stripes.is_empty().then(|| (whole, ReplicaSet::new([], second_copy)));
+        // If every node began with the first stripe, the last stripe's node would always seem to be late.
+        let first = if is_of_stage { ctx.rng.usize(..=stripes.len()) } else { 0 };
+        stripes.rotate_left(first);
         for (stripe, indices, target) in stripes {
             let replica = Replica::slice(attempt_id, &segment, indices);
             pusher.push_second_replica(ctx, peers, store, replica, (stripe, target), is_already_saved);
@@ -300,7 +312,8 @@ impl Committer {
         self.offer_again_at = ctx.now() + RETRY_REPAIR_AFTER;
         for attempt_id in std::mem::take(&mut self.stalled) {
             let commit = self.commit_mut(attempt_id);
-            let (refusal, wanted) = (commit.refusal_of_stalled(), if commit.locations.row.is_empty() { 1 } else { 2 });
+            let (refusal, wanted) =
+                (commit.refusal_of_stalled(), if commit.locations.striping.is_empty() { 1 } else { 2 });
             // A stripe that lacks both of its replicas gets one now, and the other the next time.
             if !commit.lacks_a_second_replica() {
                 commit.first_replica = FirstReplica::Pushed(refusal);

@@ -67,6 +67,7 @@ impl Pass {
     fn has_room(self, capacity: &NodeCapacity) -> bool {
         match self {
             Self::IdleAnywhere | Self::BusyAnywhere | Self::IdleSteal if capacity.is_outside_set => false,
+            Self::BusyAnywhere if capacity.is_lagging => false,
             Self::BusyPreferred | Self::BusyAnywhere => capacity.has_less_work_than(WINDOW),
             Self::IdlePreferred | Self::IdleAnywhere | Self::IdleSteal => capacity.would_start_at_once(),
         }
@@ -116,7 +117,10 @@ impl Placement {
         }
         self.unfinished_tasks = unfinished_tasks;
         if ctx.cluster().known_nodes().len() >= DIVIDE_FROM_NODES && unfinished_tasks >= DECLARE_FROM_TASKS {
-            self.demand.raise(ctx, self.cpu_demand(), objects.stored_bytes());
+            let cpu = self.cpu_demand();
+            if self.demand.is_less_than(cpu) {
+                self.demand.raise(ctx, cpu, self.data_demand(objects));
+            }
         }
         Some(Round { class: 0, passes_begun: 0, with_room: VecDeque::new(), offered: None, budget: 2 * BUDGET })
     }

@@ -1,0 +1,112 @@
+//! Applies what owners have said about their stages to the results that this node commits, and reports those results'
+//! shapes to the owners.
+//!
+//! A stage's first results wait here until their owner has seen a few of them, because a result that is striped unlike its
+//! siblings makes every reader fetch from another node. The wait is bounded, and a plan that is stale costs only time.
+
+use std::collections::VecDeque;
+
+use super::committer::CommitRequest;
+use crate::node::context::Context;
+use crate::protocol::ids::{AttemptId, NodeId, OwnerId};
+use crate::protocol::message::NodeToOwner;
+use crate::protocol::striping::{ResultShape, StagePlan};
+use crate::protocol::time::Time;
+use crate::protocol::timing::{STRIPE_IS_LATE_AFTER, WAIT_FOR_STAGE_PLAN};
+use crate::{Map, Set};
+
+/// A stage is named by its owner, and by the number of pieces in each of its results.
+type StageId = (OwnerId, u32);
+
+#[derive(Debug, Default)]
+pub(super) struct StagePlans {
+    plans: Map<StageId, StagePlan>,
+    /// The results whose plans are pending, each with the time at which it stops waiting.
+    held: Vec<(CommitRequest, Time)>,
+    released: VecDeque<CommitRequest>,
+    /// The results that are being committed. Each shape will share a packet with its result's report.
+    unreported: Map<AttemptId, Unreported>,
+}
+
+#[derive(Debug)]
+struct Unreported {
+    shape: ResultShape,
+    began_at: Time,
+    /// The nodes that have taken stripes, in order, each with when it did.
+    takers: Vec<(NodeId, Time)>,
+}
+
+impl Unreported {
+    fn late_takers(&self) -> Box<[NodeId]> {
+        let Some(&(_, median)) = self.takers.get(self.takers.len().saturating_sub(1) / 2) else {
+            return Box::default();
+        };
+        let late_from = median + ((median - self.began_at) / 2).max(STRIPE_IS_LATE_AFTER);
+        let late: Set<NodeId> = self.takers.iter().filter(|&&(_, at)| at > late_from).map(|&(node, _)| node).collect();
+        late.into_iter().collect()
+    }
+}
+
+fn stage_of(request: &CommitRequest) -> StageId {
+    (request.attempt_id.record.owner, request.segment.contents.index_limit())
+}
+
+impl StagePlans {
+    pub fn set(&mut self, stage: StageId, plan: StagePlan) {
+        if plan != StagePlan::Pending {
+            self.released.extend(self.held.extract_if(.., |(it, _)| stage_of(it) == stage).map(|(it, _)| it));
+        }
+        _ = if plan == StagePlan::None { self.plans.remove(&stage) } else { self.plans.insert(stage, plan) };
+    }
+
+    pub fn add(&mut self, ctx: &mut Context, request: CommitRequest) {
+        let (stage, shape) = (stage_of(&request), || ResultShape::of(&request.segment.contents));
+        match self.plans.get(&stage).filter(|_| request.second_copy) {
+            None => {}
+            Some(StagePlan::Pending) => {
+                ctx.send_to_owner(stage.0, NodeToOwner::StageResult { shape: shape(), late: Box::default() });
+                return self.held.push((request, ctx.now() + WAIT_FOR_STAGE_PLAN));
+            }
+            Some(_) => {
+                let unreported = Unreported { shape: shape(), began_at: ctx.now(), takers: Vec::new() };
+                self.unreported.insert(request.attempt_id, unreported);
+            }
+        }
+        self.released.push_back(request);
+    }
+
+    /// Returns a result whose commit may begin, with its plan.
+    pub fn next_released(&mut self) -> Option<(CommitRequest, StagePlan)> {
+        let request = self.released.pop_front()?;
+        let plan = self.plans.get(&stage_of(&request)).cloned().unwrap_or_default();
+        Some((request, plan))
+    }
+
+    pub fn note_taker(&mut self, now: Time, attempt_id: AttemptId, taker: Option<NodeId>) {
+        if let Some(unreported) = self.unreported.get_mut(&attempt_id) {
+            unreported.takers.extend(taker.map(|node| (node, now)));
+        }
+    }
+
+    pub fn report_shape(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
+        if let Some(unreported) = self.unreported.remove(&attempt_id) {
+            let (late, shape) = (unreported.late_takers(), unreported.shape);
+            ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::StageResult { shape, late });
+        }
+    }
+
+    /// Stops waiting for the owners that have not decided in time. Their later results do not wait either.
+    pub fn release_overdue(&mut self, now: Time) {
+        while let Some((request, _)) = self.held.first().filter(|&&(_, until)| until <= now) {
+            self.set(stage_of(request), StagePlan::Grid);
+        }
+    }
+
+    pub fn forget_dead_owners(&mut self, ctx: &Context) {
+        self.plans.retain(|&(owner, _), _| !ctx.is_dead(owner));
+    }
+
+    pub fn held(&self) -> impl Iterator<Item = AttemptId> {
+        self.held.iter().map(|(request, _)| request.attempt_id)
+    }
+}

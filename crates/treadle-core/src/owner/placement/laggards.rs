@@ -1,0 +1,77 @@
+//! Finds the nodes that take a stage's stripes more slowly than the others do.
+//!
+//! A result is saved only when its last stripe has been taken, so one such node sets the pace of every maker. The cause does
+//! not matter: a slow machine, a slow disk and another job's load all look the same, and have the same cure. First the node
+//! is given fewer tasks, which costs nothing. If it lags all the same, it is given fewer indices.
+
+use std::mem;
+
+use crate::protocol::ids::NodeId;
+use crate::{Map, Set};
+
+/// A node lags if it was late for most results of the latest sample. Chance makes a few nodes late for each result.
+const RESULTS_IN_A_SAMPLE: u32 = 16;
+/// The part of its capacity that a node loses by lagging in every sample between two judgements.
+const MOST_LOSS: f64 = 0.4;
+const LEAST_SPEED: f64 = 0.1;
+
+#[derive(Debug, Default)]
+pub(super) struct Laggards {
+    /// How many results the present sample has, and for how many of them each node was late.
+    results: u32,
+    late: Map<NodeId, u32>,
+    present: Set<NodeId>,
+    /// How many samples there have been since the last judgement, and in how many of them each node lagged.
+    samples: u32,
+    lagged: Map<NodeId, u32>,
+    speeds: Map<NodeId, f64>,
+}
+
+impl Laggards {
+    /// Takes in the nodes that were late for one result. Returns whether the laggards have changed.
+    pub fn add(&mut self, late: &[NodeId]) -> bool {
+        late.iter().for_each(|&node| *self.late.entry(node).or_default() += 1);
+        self.results = (self.results + 1) % RESULTS_IN_A_SAMPLE;
+        if self.results > 0 {
+            return false;
+        }
+        let found = self.late.drain().filter(|&(_, count)| 2 * count > RESULTS_IN_A_SAMPLE).map(|(node, _)| node);
+        let before = mem::replace(&mut self.present, found.collect());
+        self.samples += 1;
+        self.present.iter().for_each(|&node| *self.lagged.entry(node).or_default() += 1);
+        before != self.present
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.present.contains(&node)
+    }
+
+    /// It is 1 for a node that keeps up.
+    pub fn speed_of(&self, node: NodeId) -> f64 {
+        self.speeds.get(&node).copied().unwrap_or(1.0)
+    }
+
+    pub fn judge(&mut self) {
+        let samples = f64::from(mem::take(&mut self.samples));
+        for (node, lagged) in self.lagged.drain() {
+            let speed = self.speeds.entry(node).or_insert(1.0);
+            *speed = LEAST_SPEED.max(*speed * (1.0 - MOST_LOSS * f64::from(lagged) / samples));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_lags_only_while_it_is_late_for_most_results() {
+        let (mut laggards, nodes) = (Laggards::default(), [0, 1, 2, 3].map(NodeId::from_bits));
+        (0..32).for_each(|nth| _ = laggards.add(&[nodes[0], nodes[1 + nth % 3]]));
+        assert_eq!(nodes.map(|node| laggards.contains(node)), [true, false, false, false]);
+        (0..32).for_each(|_| _ = laggards.add(&[]));
+        laggards.judge();
+        assert!(!laggards.contains(nodes[0]));
+        assert_eq!(nodes.map(|node| laggards.speed_of(node)), [1.0 - MOST_LOSS / 2.0, 1.0, 1.0, 1.0]);
+    }
+}
