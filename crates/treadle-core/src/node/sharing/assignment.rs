@@ -81,6 +81,9 @@ fn fair_quotas(ring: &[&Member], requests: &[&Request]) -> Vec<usize> {
     let (mut capped, mut left): (Vec<usize>, _) = ((0..requests.len()).collect(), ring.len() as u64);
     loop {
         let weights = weights(&Vec::from_iter(capped.iter().map(|&job| requests[job].claim)));
+        let known: Vec<f64> = capped.iter().filter_map(|&j| requests[j].data.bytes_left).filter(|&b| b>0).map(|b| (b as f64).ln()).collect();
+        let mean = known.iter().sum::<f64>()/known.len() as f64; let bound=crate::knob!("BOUND",4);
+        let weights: Vec<u64> = capped.iter().zip(weights).map(|(&j,w)| (w as f64 * requests[j].data.bytes_left.filter(|&b|b>0).map_or(1.0,|b| ((mean-(b as f64).ln())*crate::knob!("SRPT",0)).exp().clamp(1.0/bound,bound))) as u64).collect();
         let total: u64 = weights.iter().sum();
         let jobs = capped.iter().copied().zip(weights);
         let (content, rest): (Vec<_>, Vec<_>) = jobs.partition(|&(job, it)| quotas[job] as u64 * total <= left * it);

@@ -71,7 +71,7 @@ impl Deal {
     }
 
     fn take_back_excess(&mut self, least_move: f64) {
-        let has_excess = |(due, lack): (&f64, &f64)| -lack > least_move.max(due * (TOLERANCE - 1.0));
+        let has_excess = |(due, lack): (&f64, &f64)| -lack > least_move.max(due * ((crate::knob!("TOLERANCE", TOLERANCE) as f64) - 1.0));
         let has_excess: Vec<bool> = self.due.iter().zip(&self.lack).map(has_excess).collect();
         for is_hot in [false, true] {
             for (sink, &size) in self.sink_of.iter_mut().zip(&self.sizes).rev() {
@@ -94,7 +94,7 @@ impl Deal {
                 (0..self.lack.len()).rev().max_by(|&one, &other| self.lack[one].total_cmp(&self.lack[other]));
             let neediest = neediest.expect("there is a sink");
             // One that is small beside a node's due hardly unbalances it, and need not cut its neighbours' stripe in two.
-            if self.sizes[index] > self.due[neediest] * (TOLERANCE - 1.0) {
+            if self.sizes[index] > self.due[neediest] * ((crate::knob!("TOLERANCE", TOLERANCE) as f64) - 1.0) {
                 self.give(index, neediest);
             }
         }
@@ -111,7 +111,7 @@ impl Deal {
         while let Some(&sink) = takers.get(count).filter(|&&it| count == 0 || self.lack[it] > 0.0)
             && (count < worthwhile || room < total)
         {
-            (count, room) = (count + 1, room + self.lack[sink] + self.due[sink] * (TOLERANCE - 1.0));
+            (count, room) = (count + 1, room + self.lack[sink] + self.due[sink] * ((crate::knob!("TOLERANCE", TOLERANCE) as f64) - 1.0));
         }
         takers.truncate(count);
         takers.sort_unstable();

@@ -256,7 +256,7 @@ impl Placement {
         }
         // The tasks that were sent before the set was known are no reason to give the set up.
         let has_use_for_set = self.confined_classes().any(|(_, class)| class.has_tasks_for_anywhere());
-        let works_elsewhere = !has_use_for_set && 3 * outside_set > ready && self.stages.values().any(Stage::is_read);
+        let works_elsewhere = !has_use_for_set && (3 * outside_set > ready || crate::knob!("ELSE",0)>0.0) && self.stages.values().any(Stage::is_read);
         DataDemand { stored_bytes: objects.stored_bytes(), bytes_left: self.bytes_left(), works_elsewhere }
     }
 

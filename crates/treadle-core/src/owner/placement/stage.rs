@@ -183,7 +183,7 @@ impl Stage {
             return;
         }
         self.avoided_until.retain(|_, until| ctx.now() < *until);
-        let (is_early, is_in_first_half) = (self.has_ended_less_than(EARLY_ONE_IN), self.has_ended_less_than(2));
+        let (is_early, is_in_first_half) = (self.has_ended_less_than((crate::knob!("EARLY_ONE_IN", EARLY_ONE_IN) as usize)), self.has_ended_less_than(2));
         let is_judgement_due = !is_early && is_in_first_half && 4 * self.finished >= 7 * self.judged_at;
         if is_judgement_due {
             self.judged_at = self.finished;
@@ -258,6 +258,7 @@ impl Stage {
         if plan == self.plan {
             return;
         }
+        if let (StagePlan::Direct(s),true)=(&plan,crate::knob!("TL",0)>0.0) { let mut c=std::collections::BTreeMap::new(); for (i,n) in (0..).zip(s.nodes()) {*c.entry(n.machine()).or_insert(0)+=s.indices_of(i,self.pieces).len();} eprintln!("   plan job {} at {} n={} stripes={} {:?}",ctx.id().home.machine(),self.finished,c.len(),s.stripes().len(),c.iter().take(14).map(|(k,v)|format!("{k}:{v}")).collect::<Vec<_>>().join(" ")); }
         let is_urgent = [&plan, &self.plan].iter().any(|it| matches!(it, StagePlan::None | StagePlan::Pending));
         for (&node, knows_plan) in &mut self.makers {
             *knows_plan = is_urgent;

@@ -638,5 +638,5 @@ fn bring_forward(review_at: &mut Option<Time>, to: Time) {
 
 fn has_too_much_uncommitted(ctx: &Context, job: &JobQueues) -> bool {
     let cpus = (ctx.member().resources.cpu / UNIT).max(1);
-    job.uncommitted_bytes() > (UNCOMMITTED_BYTES_PER_CPU * cpus).min(ctx.member().store_bytes / 2)
+    job.uncommitted_bytes() > ((crate::knob!("UNCOMMITTED_BYTES_PER_CPU", UNCOMMITTED_BYTES_PER_CPU) as u64) * cpus).min(ctx.member().store_bytes / 2)
 }
