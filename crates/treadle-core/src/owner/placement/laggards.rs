@@ -55,7 +55,7 @@ impl Laggards {
         let samples = f64::from(mem::take(&mut self.samples));
         for (node, lagged) in self.lagged.drain() {
             let speed = self.speeds.entry(node).or_insert(1.0);
-            *speed = LEAST_SPEED.max(*speed * (1.0 - MOST_LOSS * f64::from(lagged) / samples));
+            *speed = LEAST_SPEED.max(*speed * (1.0 - (crate::knob!("MOST_LOSS", MOST_LOSS) as f64) * f64::from(lagged) / samples));
         }
     }
 }
@@ -72,6 +72,6 @@ mod tests {
         (0..32).for_each(|_| _ = laggards.add(&[]));
         laggards.judge();
         assert!(!laggards.contains(nodes[0]));
-        assert_eq!(nodes.map(|node| laggards.speed_of(node)), [1.0 - MOST_LOSS / 2.0, 1.0, 1.0, 1.0]);
+        assert_eq!(nodes.map(|node| laggards.speed_of(node)), [1.0 - (crate::knob!("MOST_LOSS", MOST_LOSS) as f64) / 2.0, 1.0, 1.0, 1.0]);
     }
 }

@@ -67,7 +67,8 @@ impl Pass {
     fn has_room(self, capacity: &NodeCapacity) -> bool {
         match self {
             Self::IdleAnywhere | Self::BusyAnywhere | Self::IdleSteal if capacity.is_outside_set => false,
-            Self::BusyAnywhere if capacity.is_lagging => false,
+            Self::BusyAnywhere if capacity.is_lagging && crate::knob!("LAG",1)>0.0 => false,
+Self::IdleAnywhere if capacity.is_lagging && crate::knob!("LAG",1)>1.0 => false,
             Self::BusyPreferred | Self::BusyAnywhere => capacity.has_less_work_than(WINDOW),
             Self::IdlePreferred | Self::IdleAnywhere | Self::IdleSteal => capacity.would_start_at_once(),
         }
@@ -185,7 +186,7 @@ impl Placement {
         // A task that cannot be tried again is not left waiting on a node, because that node might die.
         let fills_window = !task.may_retry || task.template.kind == Kind::Actor;
         let expected = estimate.unwrap_or(MOST_WORK).max(WORK_PER_KIB * (bytes >> 10));
-        let work = if fills_window { WINDOW } else { expected.clamp(LEAST_WORK, MOST_WORK) };
+        let work = if fills_window { WINDOW } else { expected.clamp(LEAST_WORK, if task.template.returns.pieces()>=4 {WINDOW/(crate::knob!("WIN",4) as u32)} else {MOST_WORK}) };
         let has_choice = round.pass() == Pass::IdleAnywhere && class.nodes.len() > 1;
         let is_long = |usual| usual >= SPILL_BACK_FROM && self.estimates.if_short(function).is_none();
         let may_spill_back = has_choice && task.spillbacks < MOST_SPILLBACKS && estimate.is_none_or(is_long);

@@ -645,5 +645,5 @@ fn has_too_much_uncommitted(ctx: &Context, job: &JobQueues) -> bool {
     let cpus = (ctx.member().resources.cpu / UNIT).max(1);
     // Spilling does not free a result until its commit has ended, so a machine that is short of memory can afford few.
     let divisor = if ctx.memory.shortfall() > 0 { 8 } else { 1 };
-    job.uncommitted_bytes() > (UNCOMMITTED_BYTES_PER_CPU * cpus).min(ctx.member().store_bytes / 2) / divisor
+    job.uncommitted_bytes() > ((crate::knob!("UNCOMMITTED_BYTES_PER_CPU", UNCOMMITTED_BYTES_PER_CPU) as u64) * cpus).min(ctx.member().store_bytes / 2) / divisor
 }
