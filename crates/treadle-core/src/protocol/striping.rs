@@ -126,6 +126,14 @@ impl ResultShape {
     }
 }
 
+/// The nodes that took their stripes of one result much later than most did.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateTakers {
+    pub all: Box<[NodeId]>,
+    /// The last few of them, if they were so late that the result's maker may have run out of work.
+    pub stragglers: Box<[NodeId]>,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

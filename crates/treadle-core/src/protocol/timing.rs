@@ -395,6 +395,10 @@ pub const WAIT_FOR_STAGE_PLAN: Duration = Duration::from_millis(1500);
 const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, WAIT_FOR_MORE_SHAPES, TICK], WAIT_FOR_STAGE_PLAN));
 /// A node that takes a stripe within this time of most others is not late.
 pub const STRIPE_IS_LATE_AFTER: Duration = Duration::from_millis(20);
+/// A node that is this late with a stripe holds up the stripe's maker.
+pub const STRIPE_STRAGGLES_AFTER: Duration = Duration::from_millis(500);
+/// A straggler that has had no new tasks for this long, and has not caught up, loses some of its indices.
+pub const RELIEVE_STRAGGLER_AFTER: Duration = Duration::from_secs(6);
 /// How long a node that does not take its stripes is left out of a stage's map.
 pub const AVOID_SINK_FOR: Duration = Duration::from_secs(5);
 

@@ -4,6 +4,7 @@
 //! comparing rules of placement, and not for predicting seconds. There is no limit on memory, and a disk costs only CPU time.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use treadle_core::protocol::frame::{Frame, Lane};
 use treadle_core::protocol::ids::{NodeId, OwnerId};
@@ -35,7 +36,9 @@ pub struct Parcel {
 
 #[derive(Default)]
 pub struct Machine {
-    pub speed: f64,
+    speed: f64,
+    /// While other guests of its host take most of its core.
+    pub slow_spell: Range<Time>,
     pub arrived: Vec<Parcel>,
     pub sent: Vec<Parcel>,
     pub received: Vec<Parcel>,
@@ -68,13 +71,14 @@ impl Machine {
     /// Spends one step of the core. Returns the part of it that is for a driver which is still submitting tasks.
     pub fn step(&mut self, now: Time, host: &mut Host, jobs: &[NightJob], is_submitting: bool) -> f64 {
         self.take_in_frames(host);
-        let whole = STEP.as_secs_f64() * self.speed;
+        let speed = if self.slow_spell.contains(&now) { self.speed / 3.0 } else { self.speed };
+        let whole = STEP.as_secs_f64() * speed;
         let for_driver = if is_submitting { whole / 2.0 } else { 0.0 };
         let for_workers = (whole - for_driver) * (1.0 - NODES_PART_OF_A_BUSY_CORE);
         let left = self.run_node(whole - for_driver - for_workers) + for_workers;
         let left = self.run_workers(now, host, jobs, left);
         let left = self.run_node(left);
-        self.busy_s += (whole - if is_submitting { 0.0 } else { left }) / self.speed;
+        self.busy_s += (whole - if is_submitting { 0.0 } else { left }) / speed;
         if is_submitting { for_driver + left } else { 0.0 }
     }
 

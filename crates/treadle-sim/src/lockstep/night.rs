@@ -69,6 +69,11 @@ fn run(jobs: &[NightJob], speeds: &[f64]) -> NightReport {
     let mut drivers: Vec<NightDriver> = jobs.iter().map(|_| NightDriver::default()).collect();
     let (started, mut ends) = (cluster.now, vec![None; jobs.len()]);
     (0..jobs.len()).for_each(|nth| _ = cluster.hosts[nth].driver(started));
+    // From the twentieth second, two machines of a hundred have a third of their speed, each for forty seconds.
+    for (nth, machine) in (0..).zip(machines.iter_mut().skip(13).step_by(20)) {
+        let from = started + Duration::from_secs(20) * (1 + nth % 5);
+        machine.slow_spell = from..from + Duration::from_secs(40);
+    }
     while ends.contains(&None) {
         let elapsed = cluster.now - started;
         assert!(elapsed < LONGEST_NIGHT, "the night has not ended");

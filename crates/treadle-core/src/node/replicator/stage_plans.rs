@@ -5,15 +5,19 @@
 //! siblings makes every reader fetch from another node. The wait is bounded, and a plan that is stale costs only time.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::committer::CommitRequest;
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, NodeId, OwnerId};
 use crate::protocol::message::NodeToOwner;
-use crate::protocol::striping::{ResultShape, StagePlan};
+use crate::protocol::striping::{LateTakers, ResultShape, StagePlan};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{STRIPE_IS_LATE_AFTER, WAIT_FOR_STAGE_PLAN};
+use crate::protocol::timing::{STRIPE_IS_LATE_AFTER, STRIPE_STRAGGLES_AFTER, WAIT_FOR_STAGE_PLAN};
 use crate::{Map, Set};
+
+/// Only the last of so many stripes can have a straggler.
+const STRAGGLERS_ONE_IN: usize = 10;
 
 /// A stage is named by its owner, and by the number of pieces in each of its results.
 type StageId = (OwnerId, u32);
@@ -37,13 +41,19 @@ struct Unreported {
 }
 
 impl Unreported {
-    fn late_takers(&self) -> Box<[NodeId]> {
+    fn late_takers(&self) -> LateTakers {
         let Some(&(_, median)) = self.takers.get(self.takers.len().saturating_sub(1) / 2) else {
-            return Box::default();
+            return LateTakers::default();
         };
-        let late_from = median + ((median - self.began_at) / 2).max(STRIPE_IS_LATE_AFTER);
-        let late: Set<NodeId> = self.takers.iter().filter(|&&(_, at)| at > late_from).map(|&(node, _)| node).collect();
-        late.into_iter().collect()
+        let later_by = |least: Duration, most: usize| {
+            let from = median + ((median - self.began_at) / 2).max(least);
+            let late = self.takers.iter().rev().take(most).filter(|&&(_, at)| at > from);
+            Set::from_iter(late.map(|&(node, _)| node)).into_iter().collect()
+        };
+        LateTakers {
+            all: later_by(STRIPE_IS_LATE_AFTER, usize::MAX),
+            stragglers: later_by(STRIPE_STRAGGLES_AFTER, self.takers.len().div_ceil(STRAGGLERS_ONE_IN)),
+        }
     }
 }
 
@@ -64,7 +74,7 @@ impl StagePlans {
         match self.plans.get(&stage).filter(|_| request.second_copy) {
             None => {}
             Some(StagePlan::Pending) => {
-                ctx.send_to_owner(stage.0, NodeToOwner::StageResult { shape: shape(), late: Box::default() });
+                ctx.send_to_owner(stage.0, NodeToOwner::StageResult { shape: shape(), late: LateTakers::default() });
                 return self.held.push((request, ctx.now() + WAIT_FOR_STAGE_PLAN));
             }
             Some(_) => {

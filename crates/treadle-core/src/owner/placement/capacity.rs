@@ -54,6 +54,8 @@ pub(super) struct NodeCapacity {
     pub is_outside_set: bool,
     /// The node is behind with the stripes that it is sent, so it is given no backlog of tasks that could run elsewhere.
     pub is_lagging: bool,
+    /// The node is so far behind that until this time it is given no such task at all.
+    pub rests_until: Option<Time>,
     /// The serials of the queued tasks that prefer this node. The class counts them.
     pub preferred: VecDeque<u64>,
     /// The number of attempts that take up room on the node, and their expected run time.
@@ -125,7 +127,7 @@ impl NodeCapacity {
     }
 
     pub fn idle_slots(&self) -> u32 {
-        if self.is_full || self.is_outside_set || self.is_excluded() {
+        if self.is_full || self.is_outside_set || self.rests_until.is_some() || self.is_excluded() {
             0
         } else {
             self.slots.saturating_sub(self.placed)
@@ -155,7 +157,7 @@ impl NodeCapacity {
     /// ended.
     pub fn tick(&mut self, now: Time, is_class_busy: bool) -> bool {
         self.column.take_if(|_| !is_class_busy);
-        let periods = [&mut self.keeps_until, &mut self.bound_until, &mut self.excluded_until];
+        let periods = [&mut self.keeps_until, &mut self.bound_until, &mut self.excluded_until, &mut self.rests_until];
         periods.into_iter().filter_map(|until| until.take_if(|until| *until <= now)).count() > 0
     }
 }

@@ -2,11 +2,15 @@
 //!
 //! A result is saved only when its last stripe has been taken, so one such node sets the pace of every maker. The cause does
 //! not matter: a slow machine, a slow disk and another job's load all look the same, and have the same cure. First the node
-//! is given fewer tasks, which costs nothing. If it lags all the same, it is given fewer indices.
+//! is given fewer tasks, or none if it is a *straggler*, which is seconds behind. That costs nothing.
+//! If it lags all the same, it is given fewer indices.
 
 use std::mem;
 
 use crate::protocol::ids::NodeId;
+use crate::protocol::striping::LateTakers;
+use crate::protocol::time::Time;
+use crate::protocol::timing::RELIEVE_STRAGGLER_AFTER;
 use crate::{Map, Set};
 
 /// A node lags if it was late for most results of the latest sample. Chance makes a few nodes late for each result.
@@ -20,7 +24,11 @@ pub(super) struct Laggards {
     /// How many results the present sample has, and for how many of them each node was late.
     results: u32,
     late: Map<NodeId, u32>,
+    straggled: Map<NodeId, u32>,
     present: Set<NodeId>,
+    /// When each of the present stragglers became one, or last lost indices.
+    stragglers: Map<NodeId, Time>,
+    sampled_at: Time,
     /// How many samples there have been since the last judgement, and in how many of them each node lagged.
     samples: u32,
     lagged: Map<NodeId, u32>,
@@ -28,18 +36,39 @@ pub(super) struct Laggards {
 }
 
 impl Laggards {
-    /// Takes in the nodes that were late for one result. Returns whether the laggards have changed.
-    pub fn add(&mut self, late: &[NodeId]) -> bool {
-        late.iter().for_each(|&node| *self.late.entry(node).or_default() += 1);
+    /// Takes in the nodes that were late for one result. Returns whether that completes a sample.
+    pub fn add(&mut self, now: Time, late: &LateTakers) -> bool {
+        late.stragglers.iter().for_each(|&node| *self.straggled.entry(node).or_default() += 1);
+        late.all.iter().for_each(|&node| *self.late.entry(node).or_default() += 1);
         self.results = (self.results + 1) % RESULTS_IN_A_SAMPLE;
         if self.results > 0 {
             return false;
         }
-        let found = self.late.drain().filter(|&(_, count)| 2 * count > RESULTS_IN_A_SAMPLE).map(|(node, _)| node);
-        let before = mem::replace(&mut self.present, found.collect());
-        self.samples += 1;
+        let usual = |counts: &mut Map<NodeId, u32>| {
+            Set::from_iter(counts.drain().filter(|&(_, count)| 2 * count > RESULTS_IN_A_SAMPLE).map(|(node, _)| node))
+        };
+        self.present = usual(&mut self.late);
+        (self.samples, self.sampled_at) = (self.samples + 1, now);
         self.present.iter().for_each(|&node| *self.lagged.entry(node).or_default() += 1);
-        before != self.present
+        let since = |node| (node, self.stragglers.get(&node).copied().unwrap_or(now));
+        self.stragglers = usual(&mut self.straggled).into_iter().map(since).collect();
+        true
+    }
+
+    pub fn is_straggler(&self, node: NodeId) -> bool {
+        self.stragglers.contains_key(&node)
+    }
+
+    /// Lowers the speeds of the stragglers that have not caught up in time. Returns whether there were any.
+    pub fn relieve_stragglers(&mut self) -> bool {
+        let mut has_any = false;
+        for (&node, since) in
+            self.stragglers.iter_mut().filter(|(_, since)| self.sampled_at - **since >= RELIEVE_STRAGGLER_AFTER)
+        {
+            lower(self.speeds.entry(node).or_insert(1.0), 1.0);
+            (*since, has_any) = (self.sampled_at, true);
+        }
+        has_any
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
@@ -54,10 +83,13 @@ impl Laggards {
     pub fn judge(&mut self) {
         let samples = f64::from(mem::take(&mut self.samples));
         for (node, lagged) in self.lagged.drain() {
-            let speed = self.speeds.entry(node).or_insert(1.0);
-            *speed = LEAST_SPEED.max(*speed * (1.0 - MOST_LOSS * f64::from(lagged) / samples));
+            lower(self.speeds.entry(node).or_insert(1.0), f64::from(lagged) / samples);
         }
     }
+}
+
+fn lower(speed: &mut f64, part_of_the_time: f64) {
+    *speed = LEAST_SPEED.max(*speed * (1.0 - MOST_LOSS * part_of_the_time));
 }
 
 #[cfg(test)]
@@ -67,11 +99,25 @@ mod tests {
     #[test]
     fn a_node_lags_only_while_it_is_late_for_most_results() {
         let (mut laggards, nodes) = (Laggards::default(), [0, 1, 2, 3].map(NodeId::from_bits));
-        (0..32).for_each(|nth| _ = laggards.add(&[nodes[0], nodes[1 + nth % 3]]));
+        (0..32).for_each(|nth| {
+            _ = laggards.add(Time(0), &LateTakers { all: [nodes[0], nodes[1 + nth % 3]].into(), stragglers: [].into() })
+        });
         assert_eq!(nodes.map(|node| laggards.contains(node)), [true, false, false, false]);
-        (0..32).for_each(|_| _ = laggards.add(&[]));
+        (0..32).for_each(|_| _ = laggards.add(Time(0), &LateTakers::default()));
         laggards.judge();
         assert!(!laggards.contains(nodes[0]));
         assert_eq!(nodes.map(|node| laggards.speed_of(node)), [1.0 - MOST_LOSS / 2.0, 1.0, 1.0, 1.0]);
+    }
+
+    #[test]
+    fn a_straggler_loses_indices_only_if_it_does_not_catch_up() {
+        let (mut laggards, node) = (Laggards::default(), NodeId::from_bits(0));
+        let late = LateTakers { all: [node].into(), stragglers: [node].into() };
+        let is_relieved = [Time(0), Time(0) + RELIEVE_STRAGGLER_AFTER].map(|now| {
+            (0..RESULTS_IN_A_SAMPLE).for_each(|_| _ = laggards.add(now, &late));
+            laggards.relieve_stragglers()
+        });
+        assert!(laggards.is_straggler(node));
+        assert_eq!((is_relieved, laggards.speed_of(node)), ([false, true], 1.0 - MOST_LOSS));
     }
 }

@@ -70,7 +70,11 @@ const PASSES: [Pass; 5] =
 impl Pass {
     fn has_room(self, capacity: &NodeCapacity) -> bool {
         match self {
-            Self::IdleAnywhere | Self::BusyAnywhere | Self::IdleSteal if capacity.is_outside_set => false,
+            Self::IdleAnywhere | Self::BusyAnywhere | Self::IdleSteal
+                if capacity.is_outside_set || capacity.rests_until.is_some() =>
+            {
+                false
+            }
             Self::BusyAnywhere if capacity.is_lagging => false,
             Self::BusyPreferred | Self::BusyAnywhere => capacity.has_less_work_than(WINDOW),
             Self::IdlePreferred | Self::IdleAnywhere | Self::IdleSteal => capacity.would_start_at_once(),

@@ -1,8 +1,8 @@
 //! One stage: when its indices are mapped to nodes, and when they are mapped again. See journal/stage-maps.md.
 //!
 //! The first map is made from the shapes of the first few results, which wait for it. It is balanced again at a sixteenth, an eighth, a
-//! quarter and half of the stage, by what has been learnt of sizes, speeds and room. After that a move would cost more than it
-//! saves. At any time, the indices of a node that takes no stripes are lent to others until it does.
+//! quarter and half of the stage, by what has been learnt of sizes, speeds and room. After that only a straggler is worth
+//! a move. At any time, the indices of a node that takes no stripes are lent to others until it does.
 
 use std::mem;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use crate::protocol::message::{NodeSet, OwnerToNode};
 use crate::protocol::replica_locations::{ONE_ROW_UP_TO, ReplicaLocations};
 use crate::protocol::resources::UNIT;
 use crate::protocol::ring::Stretch;
-use crate::protocol::striping::{ResultShape, StagePlan, Striping};
+use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, WAIT_FOR_MORE_SHAPES};
 use crate::{Map, Set};
@@ -114,15 +114,15 @@ impl Stage {
         }
     }
 
-    /// Returns whether the laggards have changed.
-    pub fn add_result(&mut self, now: Time, shape: &ResultShape, late: &[NodeId]) -> bool {
+    /// Returns whether the laggards have been found afresh.
+    pub fn add_result(&mut self, now: Time, shape: &ResultShape, late: &LateTakers) -> bool {
         self.first_shape_at.get_or_insert(now);
         self.sizes.add(shape);
-        self.laggards.add(late)
+        self.laggards.add(now, late)
     }
 
-    pub fn is_held_up_by(&self, node: NodeId) -> bool {
-        self.has_tasks() && self.laggards.contains(node)
+    pub fn laggards(&self) -> Option<&Laggards> {
+        self.has_tasks().then_some(&self.laggards)
     }
 
     /// Notes which nodes did not take their stripes. A result that followed the plan then shares the plan's memory.
@@ -223,7 +223,8 @@ impl Stage {
             self.ask_for_room(ctx);
         }
         let has_moved = is_in_first_half && *set != NodeSet::Undecided && self.follow_share(ctx, set, is_early);
-        if mem::take(&mut self.has_news_of_room) || is_judgement_due || has_moved {
+        let has_relieved = self.laggards.relieve_stragglers();
+        if mem::take(&mut self.has_news_of_room) || has_relieved || is_judgement_due || has_moved {
             self.remap(ctx);
         } else if self.absent_sinks(ctx) != self.absent {
             self.publish(ctx);
@@ -348,7 +349,11 @@ mod tests {
         (0..100).for_each(|serial| stage.add_task(&mut ctx, serial));
         (0..25).for_each(|serial| stage.before_sending(&mut ctx, serial, sample_node(1)));
         for serial in 0..25 {
-            stage.add_result(ctx.now(), &ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() }, &[]);
+            stage.add_result(
+                ctx.now(),
+                &ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() },
+                &LateTakers::default(),
+            );
             assert_eq!(stage.plan_if_due(&mut ctx, &NodeSet::All), serial + 1 == SHAPES_TO_PLAN_BY as u64);
             stage.remove_task(ctx.now(), serial);
         }

@@ -2,16 +2,16 @@
 //!
 //! A stage is known by its tasks' number of returns, and not by their function, so that both sides of a join meet.
 
-use std::mem;
-
 use super::Placement;
 use super::stage::Stage;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
 use crate::protocol::replica_locations::{ONE_ROW_UP_TO, ReplicaLocations};
-use crate::protocol::striping::{ResultShape, STRIPE_FROM_PIECES};
+use crate::protocol::striping::{LateTakers, ResultShape, STRIPE_FROM_PIECES};
 use crate::protocol::task::Template;
+use crate::protocol::time::Time;
+use crate::protocol::timing::RELIEVE_STRAGGLER_AFTER;
 
 fn stage_of(template: &Template) -> Option<u32> {
     Some(template.returns.pieces()).filter(|&pieces| pieces >= STRIPE_FROM_PIECES && template.second_copy)
@@ -45,29 +45,33 @@ impl Placement {
         stage.remove_task(ctx.now(), serial);
         match (stage.has_tasks(), stage.is_announced()) {
             (true, _) => {}
-            (false, true) => self.mark_laggards(),
+            (false, true) => self.mark_laggards(ctx.now()),
             (false, false) => _ = self.stages.remove(&pieces),
         }
     }
 
-    pub fn on_result_shape(&mut self, ctx: &mut Context, objects: &Objects, shape: &ResultShape, late: &[NodeId]) {
+    pub fn on_result_shape(&mut self, ctx: &mut Context, objects: &Objects, shape: &ResultShape, late: &LateTakers) {
         let Some(stage) = self.stages.get_mut(&shape.pieces) else { return };
-        let have_laggards_changed = stage.add_result(ctx.now(), shape, late);
+        let is_sample_complete = stage.add_result(ctx.now(), shape, late);
         if stage.plan_if_due(ctx, self.demand.node_set()) {
             self.declare_again(ctx, objects);
         }
-        if have_laggards_changed {
-            self.mark_laggards();
+        if is_sample_complete {
+            self.mark_laggards(ctx.now());
         }
     }
 
-    fn mark_laggards(&mut self) {
+    fn mark_laggards(&mut self, now: Time) {
+        let laggards = || self.stages.values().filter_map(Stage::laggards);
         for class in self.classes.values_mut() {
+            let is_straggler = |node| laggards().any(|it| it.is_straggler(node));
+            let in_set = || class.nodes.iter().filter(|(_, it)| it.slots > 0 && !it.is_outside_set);
+            let has_enough_others = 3 * in_set().filter(|(node, _)| is_straggler(**node)).count() <= in_set().count();
             for (&node, capacity) in &mut class.nodes {
-                let is_lagging = self.stages.values().any(|stage| stage.is_held_up_by(node));
-                class.is_dirty |= mem::replace(&mut capacity.is_lagging, is_lagging) && !is_lagging;
+                capacity.is_lagging = laggards().any(|it| it.contains(node));
+                capacity.rests_until = (has_enough_others && is_straggler(node)).then(|| now + RELIEVE_STRAGGLER_AFTER);
             }
-            self.is_dirty |= class.is_dirty;
+            (class.is_dirty, self.is_dirty) = (true, true);
         }
     }
 

@@ -124,9 +124,8 @@ pub enum NodeToOwner {
     NodeSet(super::NodeSet),
     /// Answers `AskForRoom`, with the bytes that the store and its disk could still take.
     Room(u64),
-    /// To the owner of a stage that has a plan, for each result of that stage. `late` lists the nodes that took their
-    /// stripes of it much later than the others did.
-    StageResult { shape: crate::protocol::striping::ResultShape, late: Box<[NodeId]> },
+    /// To the owner of a stage that has a plan, for each result of that stage.
+    StageResult { shape: crate::protocol::striping::ResultShape, late: crate::protocol::striping::LateTakers },
     /// To a process that subscribes to the membership: lists all the nodes that this node reaches only through relays,
     /// because of a partial partition.
     PartitionedNodes(Vec<NodeId>),

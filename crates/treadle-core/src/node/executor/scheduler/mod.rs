@@ -52,6 +52,8 @@ const REVIEW_RESERVATION_AFTER: Duration = Duration::from_millis(20);
 const LOOK_FURTHER_AFTER: Duration = Duration::from_millis(1);
 /// A job's tasks wait while this much of their output, for each CPU of the node, has not been committed.
 const UNCOMMITTED_BYTES_PER_CPU: u64 = 64 << 20;
+/// A commit waits for the slowest of many nodes, so even one CPU may run a few seconds ahead, if its store is large enough.
+const LEAST_UNCOMMITTED_BYTES: u64 = 256 << 20;
 /// Brief tasks are sent to a worker in batches of about this much work, and of at most this many tasks.
 const DISPATCH_BATCH_TIME: Duration = Duration::from_millis(1);
 const DISPATCH_BATCH_TASKS: usize = 128;
@@ -645,5 +647,6 @@ fn has_too_much_uncommitted(ctx: &Context, job: &JobQueues) -> bool {
     let cpus = (ctx.member().resources.cpu / UNIT).max(1);
     // Spilling does not free a result until its commit has ended, so a machine that is short of memory can afford few.
     let divisor = if ctx.memory.shortfall() > 0 { 8 } else { 1 };
-    job.uncommitted_bytes() > (UNCOMMITTED_BYTES_PER_CPU * cpus).min(ctx.member().store_bytes / 2) / divisor
+    let (store, least) = (ctx.member().store_bytes, LEAST_UNCOMMITTED_BYTES.min(ctx.member().store_bytes / 6));
+    job.uncommitted_bytes() > (UNCOMMITTED_BYTES_PER_CPU * cpus).clamp(least, store / 2) / divisor
 }
