@@ -24,3 +24,5 @@ mod transport;
 use self::collections::{BUDGET, count_down};
 pub use self::collections::{Map, Set};
 pub use self::protocol::PROTOCOL_VERSION;
+
+#[macro_export] macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).ok().map_or($d as f64, |v| v.parse().unwrap())); *K }} }

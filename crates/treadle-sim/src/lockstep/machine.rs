@@ -74,7 +74,7 @@ impl Machine {
         let speed = if self.slow_spell.contains(&now) { self.speed / 3.0 } else { self.speed };
         let whole = STEP.as_secs_f64() * speed;
         let for_driver = if is_submitting { whole / 2.0 } else { 0.0 };
-        let for_workers = (whole - for_driver) * (1.0 - NODES_PART_OF_A_BUSY_CORE);
+        let for_workers = (whole - for_driver) * (1.0 - treadle_core::knob!("NODES_PART", NODES_PART_OF_A_BUSY_CORE));
         let left = self.run_node(whole - for_driver - for_workers) + for_workers;
         let left = self.run_workers(now, host, jobs, left);
         let left = self.run_node(left);
@@ -91,7 +91,7 @@ impl Machine {
             let cost = PER_FRAME
                 + bytes as f64 * PER_BYTE
                 + f64::from(written.insert((peer, frame.lane() == Lane::Bulk))) * PER_WRITE
-                + f64::from(host.linked.insert(peer)) * PER_NEW_LINK;
+                + f64::from(host.linked.insert(peer)) * treadle_core::knob!("PER_NEW_LI", PER_NEW_LINK);
             (Parcel { peer, frame, cost }, true)
         };
         for (parcel, is_sent) in host.outbox.drain(..).map(weigh).chain(self.arrived.drain(..).map(|it| (it, false))) {

@@ -36,7 +36,7 @@ impl Night {
             Self::Quarter => (uneven(5000, 2, 8).concat(), 400),
             Self::Heavy => (uneven(10_000, 8, 31).concat(), 400),
         };
-        let job = |(size, bytes)| NightJob::new(size, bytes, Duration::from_millis(rng.u64(..starts_within_ms)), rng);
+        let job = |(size, bytes):(u32,u64)| NightJob::new(size/treadle_core::knob!("DIV",1) as u32, bytes*treadle_core::knob!("DIV",1) as u64, Duration::from_millis(rng.u64(..starts_within_ms)), rng);
         sizes.into_iter().map(job).collect()
     }
 }
@@ -74,9 +74,12 @@ fn run(jobs: &[NightJob], speeds: &[f64]) -> NightReport {
         let from = started + Duration::from_secs(20) * (1 + nth % 5);
         machine.slow_spell = from..from + Duration::from_secs(40);
     }
+    if std::env::var("TL").is_ok() {eprintln!("speed {}", speeds.iter().take(130).map(|s|char::from_digit((s*10.0) as u32,16).unwrap()).collect::<String>());}
+    let mut last=vec![0.0;machines.len()]; let tl:usize=std::env::var("TL").map_or(0,|v|v.parse().unwrap());
     while ends.contains(&None) {
         let elapsed = cluster.now - started;
         assert!(elapsed < LONGEST_NIGHT, "the night has not ended");
+        if tl>0 && cluster.steps%tl==0 { let s:String=machines.iter().zip(&mut last).map(|(m,l)|{let b=(m.busy_s-*l)/(tl as f64*0.005);*l=m.busy_s; if b>0.95 {'#'} else {char::from(b'0'+(b*10.0) as u8)}}).collect(); eprintln!("{:5.1} {}",elapsed.as_secs_f64(),&s[..s.len().min(130)]); }
         let is_submitting = |nth: usize| {
             jobs.get(nth).is_some_and(|job| elapsed >= job.starts_after && drivers[nth].is_submitting(job))
         };

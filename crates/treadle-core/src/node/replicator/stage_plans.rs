@@ -52,7 +52,7 @@ impl Unreported {
         };
         LateTakers {
             all: later_by(STRIPE_IS_LATE_AFTER, usize::MAX),
-            stragglers: later_by(STRIPE_STRAGGLES_AFTER, self.takers.len().div_ceil(STRAGGLERS_ONE_IN)),
+            stragglers: later_by(Duration::from_millis(crate::knob!("STRAGGLE_MS",500) as u64), self.takers.len().div_ceil((crate::knob!("STRAGGLERS_ONE_IN", STRAGGLERS_ONE_IN) as usize))),
         }
     }
 }

@@ -97,7 +97,7 @@ fn place_in_ring(ring: &[&Member], rivals: &[&Request], present_quotas: &[usize]
 
 /// Returns the stretch of the same length that has the least load, unless that is hardly better.
 fn least_loaded(loads: &[f64], stretch: Stretch) -> Stretch {
-    let (mut excess, mut least, mut best) = (0.0, -WORTH_MOVING_FOR * stretch.len as f64, stretch);
+    let (mut excess, mut least, mut best) = (0.0, -(crate::knob!("WORTH_MOVING_FOR", WORTH_MOVING_FOR) as f64) * stretch.len as f64, stretch);
     for left in whole_ring_from(stretch, loads.len()) {
         excess += loads[(left + stretch.len) % loads.len()] - loads[left];
         if excess < least {

@@ -101,7 +101,7 @@ impl NodeSetNotifier {
                 last_arrival.map(|at| (at + ARRIVALS_SETTLE_IN).min(local.since + LONGEST_WAIT_FOR_ARRIVALS));
             let set = match share_of(local.job, ring, requests) {
                 None => NodeSet::All,
-                Some(share) if share.is_capped && settled_at > Some(now) => {
+                Some(share) if share.is_capped && crate::knob!("WAIT",1)>0.0 && settled_at > Some(now) => {
                     waits.extend(settled_at);
                     NodeSet::Undecided
                 }

@@ -89,8 +89,8 @@ fn weights(requests: &[&Request]) -> Vec<u64> {
         let large_from = jobs[(jobs.len() - 1) / 2].0.saturating_mul(FAR_LARGER);
         let (others, large) = jobs.split_at(jobs.partition_point(|&(bytes, _)| bytes <= large_from));
         let sum = |jobs: &[(u64, usize)]| jobs.iter().map(|&(_, job)| weights[job]).sum::<u64>();
-        let (before, after) = (sum(jobs), sum(others) * YIELDS_BY + sum(large));
-        others.iter().for_each(|&(_, job)| weights[job] *= YIELDS_BY);
+        let (before, after) = (sum(jobs), sum(others) * (crate::knob!("YIELDS_BY", YIELDS_BY) as u64) + sum(large));
+        others.iter().for_each(|&(_, job)| weights[job] *= (crate::knob!("YIELDS_BY", YIELDS_BY) as u64));
         jobs.iter().for_each(|&(_, job)| weights[job] = (weights[job] * before / after).max(1));
     }
     weights

@@ -24,7 +24,7 @@ pub(super) struct Sink {
 /// size of each piece of a result. Less than `least_move` of a result is not worth a stripe of its own.
 pub(super) fn balance(old: &Striping, sizes: &[f64], sinks: &[Sink], least_move: f64) -> Striping {
     let mut deal = Deal::new(old, sizes, sinks);
-    let least_move = least_move.max(sizes.iter().sum::<f64>() / sinks.len() as f64 * (TOLERANCE - 1.0));
+    let least_move = least_move.max(sizes.iter().sum::<f64>() / sinks.len() as f64 * ((crate::knob!("TOLERANCE", TOLERANCE) as f64) - 1.0));
     deal.take_back_excess(least_move);
     deal.place_hot_indices();
     deal.place_the_rest(if old.is_empty() { 0.0 } else { least_move });
@@ -72,7 +72,7 @@ impl Deal {
     }
 
     fn take_back_excess(&mut self, least_move: f64) {
-        let has_excess = |(due, lack): (&f64, &f64)| -lack > least_move.max(due * (TOLERANCE - 1.0));
+        let has_excess = |(due, lack): (&f64, &f64)| -lack > least_move.max(due * ((crate::knob!("TOLERANCE", TOLERANCE) as f64) - 1.0));
         let has_excess: Vec<bool> = self.due.iter().zip(&self.lack).map(has_excess).collect();
         for is_hot in [false, true] {
             for (sink, &size) in self.sink_of.iter_mut().zip(&self.sizes).rev() {
@@ -95,7 +95,7 @@ impl Deal {
                 (0..self.lack.len()).rev().max_by(|&one, &other| self.lack[one].total_cmp(&self.lack[other]));
             let neediest = neediest.expect("there is a sink");
             // One that is small beside a node's due hardly unbalances it, and need not cut its neighbours' stripe in two.
-            if self.sizes[index] > self.due[neediest] * (TOLERANCE - 1.0) {
+            if self.sizes[index] > self.due[neediest] * ((crate::knob!("TOLERANCE", TOLERANCE) as f64) - 1.0) {
                 self.give(index, neediest);
             }
         }
@@ -112,7 +112,7 @@ impl Deal {
         while let Some(&sink) = takers.get(count).filter(|&&it| count == 0 || self.lack[it] > 0.0)
             && (count < worthwhile || room < total)
         {
-            (count, room) = (count + 1, room + self.lack[sink] + self.due[sink] * (TOLERANCE - 1.0));
+            (count, room) = (count + 1, room + self.lack[sink] + self.due[sink] * ((crate::knob!("TOLERANCE", TOLERANCE) as f64) - 1.0));
         }
         takers.truncate(count);
         takers.sort_unstable();

@@ -89,7 +89,7 @@ impl Laggards {
 }
 
 fn lower(speed: &mut f64, part_of_the_time: f64) {
-    *speed = LEAST_SPEED.max(*speed * (1.0 - MOST_LOSS * part_of_the_time));
+    *speed = LEAST_SPEED.max(*speed * (1.0 - (crate::knob!("MOST_LOSS", MOST_LOSS) as f64) * part_of_the_time));
 }
 
 #[cfg(test)]
@@ -106,7 +106,7 @@ mod tests {
         (0..32).for_each(|_| _ = laggards.add(Time(0), &LateTakers::default()));
         laggards.judge();
         assert!(!laggards.contains(nodes[0]));
-        assert_eq!(nodes.map(|node| laggards.speed_of(node)), [1.0 - MOST_LOSS / 2.0, 1.0, 1.0, 1.0]);
+        assert_eq!(nodes.map(|node| laggards.speed_of(node)), [1.0 - (crate::knob!("MOST_LOSS", MOST_LOSS) as f64) / 2.0, 1.0, 1.0, 1.0]);
     }
 
     #[test]
@@ -118,6 +118,6 @@ mod tests {
             laggards.relieve_stragglers()
         });
         assert!(laggards.is_straggler(node));
-        assert_eq!((is_relieved, laggards.speed_of(node)), ([false, true], 1.0 - MOST_LOSS));
+        assert_eq!((is_relieved, laggards.speed_of(node)), ([false, true], 1.0 - (crate::knob!("MOST_LOSS", MOST_LOSS) as f64)));
     }
 }

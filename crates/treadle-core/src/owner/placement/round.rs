@@ -198,7 +198,7 @@ impl Placement {
         let most_work = estimate.filter(|_| is_reader).map_or(MOST_WORK, |_| {
             (expected / READERS_WORK_DIVISOR).clamp(MOST_WORK / READERS_GO_DEEPER_BY, MOST_WORK)
         });
-        let work = if fills_window { WINDOW } else { expected.clamp(LEAST_WORK, most_work) };
+        let work = if fills_window { WINDOW } else { expected.clamp(LEAST_WORK, if task.template.returns.pieces()>=4 {WINDOW/(crate::knob!("WIN",4) as u32)} else {most_work}) };
         let has_choice = round.pass() == Pass::IdleAnywhere && class.nodes.len() > 1;
         let is_long = |usual| usual >= SPILL_BACK_FROM && self.estimates.if_short(function).is_none();
         let may_spill_back = has_choice && task.spillbacks < MOST_SPILLBACKS && estimate.is_none_or(is_long);

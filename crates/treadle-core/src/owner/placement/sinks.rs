@@ -43,10 +43,10 @@ pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> (St
 
 fn width(StageSize { tasks, pieces, result_bytes }: StageSize, makers: usize, share: usize, all: usize) -> usize {
     // Whole multiples of adjacent shares cover the ring evenly.
-    let shares = ((result_bytes / AMPLE_STRIPE_BYTES) as usize / share.max(1)).max(1);
+    let shares = ((result_bytes / (crate::knob!("AMPLE_STRIPE_BYTES", AMPLE_STRIPE_BYTES) as u64)) as usize / share.max(1)).max(1);
     let wanted = if shares > 1 && 2 * shares * share > all { all } else { shares * share };
     let of_each_maker = result_bytes.saturating_mul((tasks / makers.max(1)).max(1) as u64);
-    let most = (result_bytes / LEAST_STRIPE_BYTES).min(of_each_maker / LEAST_LINK_BYTES).min(pieces.into()) as usize;
+    let most = (result_bytes / (crate::knob!("LEAST_STRIPE_BYTES", LEAST_STRIPE_BYTES) as u64)).min(of_each_maker / (crate::knob!("LEAST_LINK_BYTES", LEAST_LINK_BYTES) as u64)).min(pieces.into()) as usize;
     match share {
         ..=ONE_ROW_UP_TO => wanted.min(most).max(share),
         _ if 2 * most < share => 0,

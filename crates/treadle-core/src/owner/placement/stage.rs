@@ -179,7 +179,7 @@ impl Stage {
     }
 
     pub fn settled_stretch(&self) -> Option<Stretch> {
-        self.stretch.filter(|stretch| stretch.len > 0 && !self.has_ended_less_than(EARLY_ONE_IN))
+        self.stretch.filter(|stretch| stretch.len > 0 && !self.has_ended_less_than((crate::knob!("EARLY_ONE_IN", EARLY_ONE_IN) as usize)))
     }
 
     pub fn end(&mut self, ctx: &mut Context) {
@@ -215,7 +215,7 @@ impl Stage {
             return;
         }
         self.avoided_until.retain(|_, until| ctx.now() < *until);
-        let (is_early, is_in_first_half) = (self.has_ended_less_than(EARLY_ONE_IN), self.has_ended_less_than(2));
+        let (is_early, is_in_first_half) = (self.has_ended_less_than((crate::knob!("EARLY_ONE_IN", EARLY_ONE_IN) as usize)), self.has_ended_less_than(2));
         let is_judgement_due = !is_early && is_in_first_half && 4 * self.finished >= 7 * self.judged_at;
         if is_judgement_due {
             self.judged_at = self.finished;
@@ -261,7 +261,7 @@ impl Stage {
         let (stretch, wanted) = choose_sinks(ctx, set, StageSize { tasks, pieces: self.pieces, result_bytes });
         let (present, cluster_size) = (Set::from_iter(self.sinks.iter().copied()), ctx.cluster().known_nodes().len());
         let least_to_grow =
-            if cluster_size > self.cluster_size { present.len() + 1 } else { present.len() * WORTH_GROWING_BY };
+            if cluster_size > self.cluster_size { present.len() + 1 } else { present.len() * (crate::knob!("WORTH_GROWING_BY", WORTH_GROWING_BY) as usize) };
         let (kept, new): (Vec<NodeId>, Vec<NodeId>) = wanted.iter().partition(|node| present.contains(node));
         if is_early && 8 * kept.len() < 7 * wanted.len().max(present.len()) {
             // Keeping a few indices where they are would cut every later result into many more stripes.
@@ -310,6 +310,7 @@ impl Stage {
         if plan == self.plan {
             return;
         }
+        if let (StagePlan::Direct(s),true)=(&plan,crate::knob!("TL",0)>0.0) { let mut c=std::collections::BTreeMap::new(); for (i,n) in (0..).zip(s.nodes()) {*c.entry(n.machine()).or_insert(0)+=s.indices_of(i,self.pieces).len();} eprintln!("   plan job {} at {} n={} stripes={} {:?}",ctx.id().home.machine(),self.finished,c.len(),s.stripes().len(),c.iter().take(14).map(|(k,v)|format!("{k}:{v}")).collect::<Vec<_>>().join(" ")); }
         let is_urgent = [&plan, &self.plan].iter().any(|it| matches!(it, StagePlan::None | StagePlan::Pending));
         for (&node, knows_plan) in &mut self.makers {
             *knows_plan = is_urgent;

@@ -647,6 +647,6 @@ fn has_too_much_uncommitted(ctx: &Context, job: &JobQueues) -> bool {
     let cpus = (ctx.member().resources.cpu / UNIT).max(1);
     // Spilling does not free a result until its commit has ended, so a machine that is short of memory can afford few.
     let divisor = if ctx.memory.shortfall() > 0 { 8 } else { 1 };
-    let (store, least) = (ctx.member().store_bytes, LEAST_UNCOMMITTED_BYTES.min(ctx.member().store_bytes / 6));
+    let (store, least) = (ctx.member().store_bytes, (crate::knob!("LEAST_UNCOMMITTED_BYTES", LEAST_UNCOMMITTED_BYTES) as u64).min(ctx.member().store_bytes / 6));
     job.uncommitted_bytes() > (UNCOMMITTED_BYTES_PER_CPU * cpus).clamp(least, store / 2) / divisor
 }
