@@ -58,6 +58,7 @@ impl Node {
     fn on_replicator_event(&mut self, event: ReplicatorEvent) {
         match event {
             ReplicatorEvent::CommitEnded(attempt_id, result) => {
+                self.replicator.report_shape(&mut self.ctx, attempt_id);
                 self.executor.on_commit_ended(&mut self.ctx, attempt_id, result);
             }
         }
@@ -154,6 +155,7 @@ impl Node {
         subscriptions.remove_owner(owner);
         executor.on_process_died(ctx, owner);
         sharing.withdraw_demand(ctx, cluster, owner);
+        replicator.forget_dead_owners(ctx);
         if owner.is_driver() {
             let job = JobId { driver: owner };
             if executor.end_job(ctx, job) && !executor.has_jobs() {

@@ -244,8 +244,11 @@ impl Node {
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
             OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),
             OwnerToNode::DependsOnAbsentNodes { id, answer } => replicator.on_owner_answered(ctx, owner, id, answer),
-            OwnerToNode::SetStripeRow(row) => {
-                executor.job_of(owner).into_iter().for_each(|job| replicator.set_stripe_row(job, row.clone()));
+            OwnerToNode::KeepReplicasOn(nodes) => {
+                executor.job_of(owner).into_iter().for_each(|job| replicator.set_node_set(job, nodes.clone()));
+            }
+            OwnerToNode::PlanStage { pieces, plan } => {
+                replicator.plan_stage(ctx, cluster.peers_mut(), store, (owner, pieces), plan)
             }
 
             // This read was sent before its driver moved, and has been repeated at the new node.

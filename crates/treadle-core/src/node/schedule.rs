@@ -258,6 +258,7 @@ impl Node {
             Periodic::Drain => drain.tick(ctx, cluster, replicator, executor),
             Periodic::Pruning if ticker.ticks.is_multiple_of(TICKS_PER_MINUTE) => {
                 router.prune(ctx);
+                replicator.forget_dead_owners(ctx);
                 cluster.prune(ctx);
                 subscriptions.prune(ctx, cluster.peers());
             }

@@ -95,7 +95,7 @@ impl Owner {
         let left = ctx.node().id;
         session.on_reattached(ctx, node);
         progress_reporter.on_reattached();
-        placement.on_reattached(ctx, objects);
+        placement.declare_again(ctx, objects);
         reads.on_reattached(ctx, objects);
         objects.on_reattached(ctx);
         // `on_death` had to put this off, and the new node may never have heard of the old one.
@@ -161,6 +161,7 @@ impl Owner {
             // Only the node that a driver is attached to now speaks for the cluster.
             NodeSet(_) | PartitionedNodes(_) if node != ctx.node().id => {}
             NodeSet(set) => placement.on_node_set(ctx, set),
+            ResultShape(shape) => placement.on_result_shape(ctx, objects, node, &shape),
             PartitionedNodes(nodes) => session.set_partitioned(ctx, nodes),
             Membership(states) => self.on_membership(node, states),
 
@@ -248,8 +249,10 @@ impl Owner {
         if inheritance.is_storing(report.attempt_id) {
             return inheritance.on_stored(ctx, objects, report.attempt_id, report.result);
         }
-        if matches!(report.result, AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(_), .. })) {
-            placement.note_stored_result();
+        if let AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), .. }) = &mut report.result
+            && locations.striping.is_of_stage()
+        {
+            placement.on_stored_result(ctx, Arc::make_mut(locations));
         }
         if objects.is_storing_put(report.attempt_id) {
             objects.on_put_ended(ctx, report.attempt_id, report.result);

@@ -12,6 +12,7 @@ use crate::protocol::message::{AttemptResult, OutputBody, TaskOutput};
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
+use crate::protocol::striping::Striping;
 use crate::protocol::task::{Function, Job, Kind, Returns, Strategy, Template};
 use crate::protocol::time::Time;
 
@@ -87,8 +88,8 @@ pub fn sample_submission(template: Arc<Template>, inputs: Vec<ObjectId>) -> Subm
 
 /// The locations of one piece of 1 MiB, whose replicas are on these two nodes.
 pub fn stored_on(attempt: u32, [home, second]: [u32; 2]) -> Arc<ReplicaLocations> {
-    let (attempt, home, row) = (Attempt(attempt), sample_node(home), [sample_node(second)].into());
-    Arc::new(ReplicaLocations { attempt, pieces: 1, bytes: 1 << 20, home, row, moved: Vec::new() })
+    let (attempt, home, striping) = (Attempt(attempt), sample_node(home), Striping::even(&[sample_node(second)], 1));
+    Arc::new(ReplicaLocations { attempt, pieces: 1, bytes: 1 << 20, home, striping, moved: Vec::new() })
 }
 
 pub fn inline_result(value: &'static str) -> AttemptResult {

@@ -375,7 +375,7 @@ impl Owner {
             Periodic::Trimming => objects.trim_records(ctx),
             Periodic::ReplicaDeletions => objects.make_deletions_due(),
             Periodic::SchedulingClasses => placement.tick_classes(ctx),
-            Periodic::Demand => placement.tick_demand(ctx, objects, tasks.unfinished_count()),
+            Periodic::Demand => placement.tick_sharing(ctx, objects, tasks.unfinished_count()),
             Periodic::Functions => tasks.forget_unused_functions(ctx),
             Periodic::Lineage => {
                 tasks.review_stand_ins(ctx, objects, placement);
@@ -409,7 +409,7 @@ impl Owner {
             Periodic::Borrows => objects.has_unconfirmed_requests(),
             Periodic::InTransitPins => !objects.in_transit().is_empty(),
             Periodic::ReplicaDeletions => objects.has_deletions_for_next_tick(),
-            Periodic::Demand => placement.has_declared_demand(),
+            Periodic::Demand => placement.has_demand_or_stages(),
             Periodic::UnreadErrors => !objects.unread_errors().is_empty(),
             Periodic::Endings => self.actors.endings().needs_ticks() || worker.last_calls().is_in_its_turn(),
             Periodic::Printing => self.printing.needs_ticks(),

@@ -1,23 +1,20 @@
 //! Says which nodes hold the replicas of a stored record.
 //!
 //! The first replica stays whole on the node that made the record. The second replica is divided by index into stripes,
-//! one for each node of a row. The tasks of one stage use the same rows, so a reader that wants the same index from
-//! each of them finds those pieces gathered on a few nodes. If the node that made the record had no room, every stripe
-//! is listed as moved, and that node holds none.
+//! as its `Striping` says. If the node that made the record had no room, every stripe is listed as moved, and that node
+//! holds none.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
+use crate::protocol::striping::Striping;
 
 /// In a cluster of up to this many nodes the grid is a single row, so every node talks directly to every other.
 pub const ONE_ROW_UP_TO: usize = 64;
 
-/// The nodes that take the second replica, one for each stripe. The row is empty if there is to be only one replica.
-pub type StripeRow = Arc<[NodeId]>;
 /// The nodes that hold a replica of one stripe.
 pub type Holders = SmallVec<[NodeId; 2]>;
 
@@ -30,8 +27,8 @@ pub struct ReplicaLocations {
     pub bytes: u64,
     /// The node that made the record, which holds the first replica of every stripe that is not in `moved`.
     pub home: NodeId,
-    pub row: StripeRow,
-    /// The stripes whose holders are not the ones that `home` and `row` imply.
+    pub striping: Striping,
+    /// The stripes whose holders are not the ones that `home` and `striping` imply.
     pub moved: Vec<(u32, Holders)>,
 }
 
@@ -41,16 +38,15 @@ impl ReplicaLocations {
     }
 
     pub fn stripes(&self) -> u32 {
-        (self.row.len() as u32).min(self.pieces).max(1)
+        (self.striping.stripes().len() as u32).max(1)
     }
 
     pub fn stripe_of(&self, index: u32) -> u32 {
-        (u64::from(index) * u64::from(self.stripes()) / u64::from(self.pieces.max(1))) as u32
+        self.striping.stripe_of(index)
     }
 
     pub fn indices_of(&self, stripe: u32) -> Range<u32> {
-        let start = |stripe: u32| (u64::from(stripe) * u64::from(self.pieces)).div_ceil(self.stripes().into()) as u32;
-        start(stripe)..start(stripe + 1)
+        self.striping.indices_of(stripe, self.pieces)
     }
 
     /// Returns the stripes that have any of these pieces.
@@ -65,17 +61,17 @@ impl ReplicaLocations {
             return holders.clone();
         }
         match self.second_holder(stripe) {
-            Some(second) if Some(&second) == self.row.get(stripe as usize) => smallvec![second, self.home],
+            Some(second) if Some(second) == self.striping.node_of(stripe) => smallvec![second, self.home],
             Some(second) => smallvec![self.home, second],
             None => smallvec![self.home],
         }
     }
 
-    /// Returns the node for a stripe's second replica. That is the stripe's node in the row, unless it would fail
-    /// together with `home` and another node of the row would not.
+    /// Returns the node for a stripe's second replica. That is the stripe's own node, unless it would fail
+    /// together with `home` and another stripe's node would not.
     pub fn second_holder(&self, stripe: u32) -> Option<NodeId> {
-        let (before, from) = self.row.split_at_checked(stripe as usize)?;
-        let candidates = || from.iter().chain(before).copied();
+        let (before, from) = self.striping.stripes().split_at_checked(stripe as usize)?;
+        let candidates = || from.iter().chain(before).map(|stripe| stripe.node);
         let on_another_machine = candidates().find(|node| node.machine() != self.home.machine());
         on_another_machine.or_else(|| candidates().find(|&node| node != self.home))
     }

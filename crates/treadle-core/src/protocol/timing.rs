@@ -384,10 +384,15 @@ const _: () = assert!(fit_within(&[RENEW_DEMAND_EVERY, TICK, RENEW_DEMAND_EVERY,
 pub const REASSIGN_AT_MOST_EVERY: Duration = Duration::from_millis(40);
 /// Jobs are taken to have stopped arriving when none has for this long.
 pub const ARRIVALS_SETTLE_IN: Duration = Duration::from_millis(200);
-/// Jobs that arrive at least this often on average are taken to have been started together.
-pub const MEAN_GAP_IN_A_BATCH: Duration = Duration::from_millis(250);
 /// The longest that a new job waits for other jobs to stop arriving.
 pub const LONGEST_WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(1);
+/// After a stage's first result, its owner waits this long for a few more before it maps the stage.
+pub const WAIT_FOR_MORE_SHAPES: Duration = Duration::from_millis(100);
+/// The longest that a node holds a result back for its stage to be mapped.
+pub const WAIT_FOR_STAGE_PLAN: Duration = Duration::from_millis(1500);
+const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, WAIT_FOR_MORE_SHAPES, TICK], WAIT_FOR_STAGE_PLAN));
+/// How long a node that does not take its stripes is left out of a stage's map.
+pub const AVOID_SINK_FOR: Duration = Duration::from_secs(5);
 
 // Sharing a node's CPUs between jobs.
 

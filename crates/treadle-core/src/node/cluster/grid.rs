@@ -1,7 +1,7 @@
 //! Lays the members out in a grid. Every node computes the same grid from the same membership, so no agreement is
 //! needed.
 //!
-//! The replicator stripes results along a row, and the router relays through the nodes where rows and columns meet.
+//! The replicator sends small stripes along a row, and the router relays through the nodes where rows and columns meet.
 //! Both use the same grid, so they share their links.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::membership::Membership;
 use crate::node::context::Context;
 use crate::protocol::ids::NodeId;
-use crate::protocol::replica_locations::{ONE_ROW_UP_TO, StripeRow};
+use crate::protocol::replica_locations::ONE_ROW_UP_TO;
 use crate::protocol::time::Time;
 
 /// Keeps the latest grid, because sorting the members at every change would cost too much.
@@ -69,7 +69,7 @@ impl Grid {
     }
 
     /// Returns this node's row, in which each unusable node is replaced by another node of its column.
-    pub fn row(&self, is_usable: impl Fn(NodeId) -> bool) -> StripeRow {
+    pub fn row(&self, is_usable: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
         let pick = |column: &[NodeId]| {
             let ours = column[self.my_place % self.rows % column.len()];
             if is_usable(ours) { Some(ours) } else { self.fallback_in_column(ours, &is_usable) }
@@ -119,7 +119,7 @@ mod tests {
     #[test]
     fn each_stripe_lands_on_few_nodes_and_every_node_takes_one() {
         for (nodes, grids) in [2, 64, 65, 400, 1000].map(grids) {
-            let rows: Vec<StripeRow> = grids.iter().map(|grid| grid.row(|_| true)).collect();
+            let rows: Vec<Vec<NodeId>> = grids.iter().map(|grid| grid.row(|_| true)).collect();
             let column = |stripe: usize| rows.iter().map(|row| row[stripe]).collect::<Set<_>>().len();
             assert!((0..rows[0].len()).all(|stripe| column(stripe) <= nodes.len().isqrt()));
             assert_eq!((0..rows[0].len()).map(column).sum::<usize>(), nodes.len());

@@ -14,7 +14,6 @@ use crate::protocol::job::JobOrigin;
 use crate::protocol::member::Health;
 use crate::protocol::message::{ActorCall, Batch, ChildPolicy, OutputBody, TaskOutput, TaskSpec};
 use crate::protocol::outcome::Outcome;
-use crate::protocol::replica_locations::StripeRow;
 use crate::protocol::task::{Environment, Job, Kind};
 use crate::protocol::wire;
 use crate::protocol::wire::Blob;
@@ -66,7 +65,7 @@ fn locations(bytes: u64) -> ReplicaLocations {
         pieces: 1,
         bytes,
         home: node(0),
-        row: StripeRow::default(),
+        striping: Default::default(),
         moved: Vec::new(),
     }
 }

@@ -13,8 +13,9 @@ use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId};
 use crate::protocol::ids::{AttemptId, JobId};
-use crate::protocol::replica_locations::{Holders, ReplicaLocations, StripeRow};
+use crate::protocol::replica_locations::{Holders, ReplicaLocations};
 use crate::protocol::segment::Segment;
+use crate::protocol::striping::{StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::protocol::timing::RETRY_REPAIR_AFTER;
 use crate::{Map, Set};
@@ -110,7 +111,7 @@ impl Commit {
 
     /// Whether some stripe has no second replica, although the commit had nodes to push it to.
     fn lacks_a_second_replica(&self) -> bool {
-        !self.locations.row.is_empty() && (0..self.locations.stripes()).any(|it| self.other_holders(it).is_empty())
+        !self.locations.striping.is_empty() && (0..self.locations.stripes()).any(|it| self.other_holders(it).is_empty())
     }
 
     fn refused_segment(&self) -> &Segment {
@@ -159,15 +160,17 @@ impl Committer {
         store: &mut Store,
         pusher: &mut Pusher,
         CommitRequest { attempt_id, segment, second_copy, is_already_saved, job }: CommitRequest,
+        plan: StagePlan,
     ) -> Option<(StripeId, ReplicaSet)> {
         store.note_job_of(ctx, attempt_id, job);
         let (pieces, bytes, home) = (segment.contents.index_limit(), segment.contents.bytes(), ctx.me());
-        let row = if second_copy {
-            pusher.targets().row_for(ctx, peers, store.job_of(attempt_id), pieces)
-        } else {
-            StripeRow::default()
+        let striping = match plan {
+            _ if !second_copy => Striping::default(),
+            StagePlan::Direct(striping) if striping.nodes().any(|node| node != home) => striping,
+            _ => pusher.targets().striping_for(ctx, peers, store.job_of(attempt_id), pieces),
         };
-        let locations = ReplicaLocations { attempt: attempt_id.attempt, pieces, bytes, home, row, moved: Vec::new() };
+        let locations =
+            ReplicaLocations { attempt: attempt_id.attempt, pieces, bytes, home, striping, moved: Vec::new() };
         let with_target = |stripe| Some((stripe, locations.indices_of(stripe), locations.second_holder(stripe)?));
         let stripes: Vec<_> = (0..locations.stripes()).filter_map(with_target).collect();
         let role = if stripes.len() > 1 { Role::Backup } else { Role::Primary };
@@ -300,7 +303,8 @@ impl Committer {
         self.offer_again_at = ctx.now() + RETRY_REPAIR_AFTER;
         for attempt_id in std::mem::take(&mut self.stalled) {
             let commit = self.commit_mut(attempt_id);
-            let (refusal, wanted) = (commit.refusal_of_stalled(), if commit.locations.row.is_empty() { 1 } else { 2 });
+            let (refusal, wanted) =
+                (commit.refusal_of_stalled(), if commit.locations.striping.is_empty() { 1 } else { 2 });
             // A stripe that lacks both of its replicas gets one now, and the other the next time.
             if !commit.lacks_a_second_replica() {
                 commit.first_replica = FirstReplica::Pushed(refusal);

@@ -12,8 +12,8 @@
 //! It removes no replica but a spare one. It leaves holding the bytes to the store, and reporting a result to the
 //! executor.
 //!
-//! - `committer` makes the first two replicas of a result.
-//! - `targets` chooses the nodes that get replicas. A new placement rule belongs there.
+//! - `committer` makes the first two replicas of a result, once `stage_plans` has said how its owner wants it striped.
+//! - `targets` chooses the nodes for every replica that no owner has placed. A new rule for those belongs there.
 //! - `pusher` sends one replica until some node keeps it, and `receiver` takes in the replicas that other nodes send.
 //! - `replica_table` lists the other holders of each stripe, and `repair_planner` decides from that list what to copy.
 //!   A new reason to copy a stripe belongs in the planner. `repairer` carries the plan out.
@@ -41,11 +41,13 @@ mod scrub_planner;
 mod scrubber;
 mod spare_requests;
 mod spares;
+mod stage_plans;
 mod targets;
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use self::catch_up::{CatchUp, Question};
@@ -64,6 +66,7 @@ use self::replica_table::{ReplicaSet, ReplicaTable};
 use self::scrubber::Scrubber;
 use self::spare_requests::SpareRequests;
 use self::spares::Spares;
+use self::stage_plans::StagePlans;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::event::{IoResult, JobRecordCopies};
@@ -72,8 +75,9 @@ use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId, StripeSet};
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RequestId};
-use crate::protocol::replica_locations::{ReplicaLocations, StripeRow};
+use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::report::Obstacle;
+use crate::protocol::striping::StagePlan;
 use crate::protocol::time::Time;
 
 #[derive(Debug, Default)]
@@ -83,6 +87,7 @@ pub(crate) struct Replicator {
     pusher: Pusher,
     receiver: Receiver,
     committer: Committer,
+    stage_plans: StagePlans,
     repairer: Repairer,
     scrubber: Scrubber,
     spares: Spares,
@@ -107,27 +112,55 @@ impl Replicator {
 
     /// Stores a result here and pushes its stripes to other nodes. [`ReplicatorEvent::CommitEnded`] gives the outcome.
     pub fn commit(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store, request: CommitRequest) {
-        if let Some((stripe, set)) = self.committer.start(ctx, peers, store, &mut self.pusher, request) {
-            self.track(ctx, peers, store, stripe, set);
+        self.stage_plans.add(ctx, request);
+        self.start_commits(ctx, peers, store);
+    }
+
+    pub fn plan_stage(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        store: &mut Store,
+        stage: (OwnerId, u32),
+        plan: StagePlan,
+    ) {
+        self.stage_plans.set(stage, plan);
+        self.start_commits(ctx, peers, store);
+    }
+
+    fn start_commits(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store) {
+        while let Some((request, plan)) = self.stage_plans.next_released() {
+            if let Some((stripe, set)) = self.committer.start(ctx, peers, store, &mut self.pusher, request, plan) {
+                self.track(ctx, peers, store, stripe, set);
+            }
         }
         self.handle_ended_pushes(ctx, peers, store);
     }
 
+    /// Call this when a commit has ended, before its result is reported.
+    pub fn report_shape(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
+        self.stage_plans.report_shape(ctx, attempt_id);
+    }
+
     pub fn has_commits(&self) -> bool {
-        !self.committer.is_empty()
+        !self.committer.is_empty() || self.stage_plans.held().next().is_some()
     }
 
     pub fn is_committing(&self, attempt_id: AttemptId) -> bool {
-        self.committer.contains(attempt_id)
+        self.committer.contains(attempt_id) || self.stage_plans.held().any(|held| held == attempt_id)
     }
 
-    /// From now on the job's second replicas go to the nodes of `row`. If `row` is empty, they follow the grid.
-    pub fn set_stripe_row(&mut self, job: JobId, row: StripeRow) {
-        self.pusher.targets().set_row_of_job(job, row);
+    /// From now on the job's second replicas stay on these nodes. If there are none, they follow the grid.
+    pub fn set_node_set(&mut self, job: JobId, nodes: Arc<[NodeId]>) {
+        self.pusher.targets().set_node_set(job, nodes);
+    }
+
+    pub fn forget_dead_owners(&mut self, ctx: &Context) {
+        self.stage_plans.forget_dead_owners(ctx);
     }
 
     pub fn end_job(&mut self, job: JobId) {
-        self.set_stripe_row(job, StripeRow::default());
+        self.set_node_set(job, Arc::default());
     }
 
     pub fn on_admission_decided(
@@ -215,12 +248,14 @@ impl Replicator {
     }
 
     /// Gives the store the first replicas that it refused while its disk was stalled, and that no other node took.
+    /// Begins the commits that have waited too long for their stages' plans.
     pub fn resume_stalled_commits(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store) {
         for (stripe, set) in self.committer.resume_stalled(ctx, store) {
             self.track(ctx, peers, store, stripe, set);
         }
         self.committer.offer_stalled_again(ctx, peers, store, &mut self.pusher);
-        self.handle_ended_pushes(ctx, peers, store);
+        self.stage_plans.release_overdue(ctx.now());
+        self.start_commits(ctx, peers, store);
     }
 
     pub fn longest_promising_push(&self, now: Time) -> Duration {

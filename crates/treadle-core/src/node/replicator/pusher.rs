@@ -51,7 +51,7 @@ impl Replica {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum PushReason {
-    /// The second replica of a stripe of a new result, with the node of the stripe row that it is meant for.
+    /// The second replica of a stripe of a new result, with the node that it is meant for.
     SecondReplica {
         stripe: u32,
         intended: NodeId,
@@ -276,7 +276,7 @@ impl Pusher {
         let preferred = match push.reason {
             PushReason::SecondReplica { intended, .. } => self
                 .targets
-                .choose_in_row_of_job(ctx, peers, job, is_promising)
+                .choose_in_node_set(ctx, peers, job, is_promising)
                 .or_else(|| self.targets.fallback_for(ctx, peers, intended).filter(|&node| is_promising(node))),
             PushReason::FirstReplica { .. } | PushReason::Repair(_) => {
                 push.lacking.iter().copied().find(|&node| is_allowed(node) && can_take_replicas(ctx, peers, node))

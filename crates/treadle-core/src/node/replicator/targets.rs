@@ -3,10 +3,9 @@
 //! A replica goes to another machine than the one that has the other replica. The `pusher` says which nodes a replica
 //! may go to, and this module ranks them.
 //!
-//! Every node stripes its results along its own row of the grid. Stripe `s` of every task therefore lands in column
-//! `s`, and a reader of that stripe needs only that column. Each node then has about 2 sqrt(N) peers and not N. A small
-//! cluster is a single row, in which each stripe lands on the node that will read it. A job that is confined to a node
-//! set has a row of its own, and so works like a small cluster inside the large one.
+//! A result whose owner has not mapped it is striped evenly along this node's row of the grid. Stripe `s` of every task
+//! therefore lands in column `s`, and a reader of that stripe needs only that column. Each node then has about 2 sqrt(N)
+//! peers and not N. A small cluster is a single row, and so is a job's node set, if it is small enough.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,12 +14,10 @@ use crate::node::cluster::{Grid, LocalHealth, Peers};
 use crate::node::context::Context;
 use crate::protocol::ids::{Endpoint, JobId, NodeId};
 use crate::protocol::member::MemberStatus;
-use crate::protocol::replica_locations::StripeRow;
+use crate::protocol::striping::{STRIPE_FROM_PIECES, Striping};
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
-/// A result with fewer pieces than this is not worth striping, and goes whole to one node.
-const STRIPE_FROM_PIECES: u32 = 4;
 /// A row that changed in the middle of a job would scatter stripes that belong together. So a change waits until no
 /// result has been stored for `IDLE_BEFORE_CHANGE`, but for no longer than `STALE_AT_MOST`.
 const IDLE_BEFORE_CHANGE: Duration = Duration::from_millis(500);
@@ -31,12 +28,12 @@ pub(super) struct TargetSelector {
     /// The grid from which `row` was taken. A node that has died since is still in it, so that node's column can be
     /// found.
     grid: Arc<Grid>,
-    row: StripeRow,
+    row: Vec<NodeId>,
     /// When the membership first changed after `row` was computed.
     stale_since: Option<Time>,
     used_at: Time,
-    /// The rows of the jobs that are confined to node sets. No row here is empty.
-    rows_of_jobs: Map<JobId, StripeRow>,
+    /// The nodes of each job that is confined to some. None of these lists is empty.
+    node_sets: Map<JobId, Arc<[NodeId]>>,
     /// When each node last refused a replica, unless it has stored one since.
     refused_at: Map<NodeId, Time>,
 }
@@ -46,8 +43,8 @@ impl TargetSelector {
         self.stale_since.get_or_insert(now);
     }
 
-    pub fn set_row_of_job(&mut self, job: JobId, row: StripeRow) {
-        _ = if row.is_empty() { self.rows_of_jobs.remove(&job) } else { self.rows_of_jobs.insert(job, row) };
+    pub fn set_node_set(&mut self, job: JobId, nodes: Arc<[NodeId]>) {
+        _ = if nodes.is_empty() { self.node_sets.remove(&job) } else { self.node_sets.insert(job, nodes) };
     }
 
     pub fn note_refusal(&mut self, now: Time, node: NodeId) {
@@ -74,30 +71,27 @@ impl TargetSelector {
         }
     }
 
-    /// Returns the nodes that should get the stripes of a result with this many pieces. The row is empty only if the
-    /// cluster has no other node.
-    pub fn row_for(&mut self, ctx: &mut Context, peers: &mut Peers, job: Option<JobId>, pieces: u32) -> StripeRow {
+    /// Stripes a result with this many pieces. There are no stripes only if the cluster has no other node.
+    pub fn striping_for(&mut self, ctx: &mut Context, peers: &mut Peers, job: Option<JobId>, pieces: u32) -> Striping {
         self.refresh_row(ctx, peers);
         self.used_at = ctx.now();
-        let row = self.row_of_job(job).cloned().unwrap_or_else(|| self.grid_row_without_driver(peers, job));
-        let (me, pieces) = (ctx.me(), pieces as usize);
-        if row.len() < 2 || pieces < STRIPE_FROM_PIECES as usize {
-            let is_alone = peers.membership().other_machines() == 0;
-            let is_allowed = |node: NodeId| node != me && (is_alone || node.machine() != me.machine());
-            let in_row = self.choose_in_row_of_job(ctx, peers, job, is_allowed);
-            let target = in_row.or_else(|| self.choose(ctx, peers, is_allowed, &[]));
-            target.or_else(|| peers.membership().others().next()).into_iter().collect()
-        } else if pieces < row.len() {
-            (0..pieces).map(|stripe| row[stripe * row.len() / pieces]).collect()
-        } else {
-            row
+        if pieces >= STRIPE_FROM_PIECES {
+            let row = self.node_set(job).map_or_else(|| self.grid_row_without_driver(peers, job), <[_]>::to_vec);
+            if row.len() >= 2 {
+                return Striping::even(&row, pieces);
+            }
         }
+        let (me, is_alone) = (ctx.me(), peers.membership().other_machines() == 0);
+        let is_allowed = |node: NodeId| node != me && (is_alone || node.machine() != me.machine());
+        let in_set = self.choose_in_node_set(ctx, peers, job, is_allowed);
+        let target = in_set.or_else(|| self.choose(ctx, peers, is_allowed, &[]));
+        Striping::even(target.or_else(|| peers.membership().others().next()).as_slice(), pieces)
     }
 
     /// Returns this node's row of the grid, in which the node of the job's driver is replaced by another node of its
     /// column. A job that uses the whole grid waits for its driver's machine more than for any other machine. Readers
     /// are placed on the nodes that rows name, so they avoid the driver's node too.
-    fn grid_row_without_driver(&self, peers: &Peers, job: Option<JobId>) -> StripeRow {
+    fn grid_row_without_driver(&self, peers: &Peers, job: Option<JobId>) -> Vec<NodeId> {
         let drivers_node = job.map(|job| peers.node_of(job.driver));
         let is_usable = |node| Some(node) != drivers_node && peers.status(node) == MemberStatus::Alive;
         match drivers_node
@@ -109,19 +103,19 @@ impl TargetSelector {
         }
     }
 
-    fn row_of_job(&self, job: Option<JobId>) -> Option<&StripeRow> {
-        self.rows_of_jobs.get(&job?)
+    fn node_set(&self, job: Option<JobId>) -> Option<&[NodeId]> {
+        self.node_sets.get(&job?).map(|nodes| &**nodes)
     }
 
-    /// Chooses a node of the job's own row that can take a replica.
-    pub fn choose_in_row_of_job(
+    /// Chooses a node of the job's own set that can take a replica.
+    pub fn choose_in_node_set(
         &self,
         ctx: &mut Context,
         peers: &Peers,
         job: Option<JobId>,
         is_allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        choose_in_row(ctx, peers, self.row_of_job(job)?, is_allowed)
+        choose_in_row(ctx, peers, self.node_set(job)?, is_allowed)
     }
 
     /// Returns the node that takes a stripe which was meant for `intended`. That node is in the same column and on a

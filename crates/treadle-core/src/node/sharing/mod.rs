@@ -6,19 +6,19 @@
 //!
 //! There is no coordinator, and the nodes need not agree. While their lists differ, sets overlap or leave nodes idle,
 //! which costs only time. What an owner does with its set is left to the owner. A new rule for the size or the shape of
-//! a set belongs in `assignment`, and a new rule for when a job is confined to its set belongs in `notifier`.
+//! a set belongs in `assignment`, and a new rule for when a job waits for its set belongs in `notifier`.
 
 mod assignment;
 mod notifier;
 
-use self::assignment::{Capacity, Request};
+use self::assignment::Request;
 use self::notifier::NodeSetNotifier;
 use crate::Map;
 use crate::node::cluster::{Cluster, Peers};
 use crate::node::context::Context;
 use crate::protocol::ids::{JobId, OwnerId};
-use crate::protocol::member::{MemberState, MemberStatus};
 use crate::protocol::message::{Demand, GossipUpdate, NodeToOwner};
+use crate::protocol::ring::ring;
 use crate::protocol::time::Time;
 use crate::protocol::timing::DEMAND_LASTS;
 
@@ -64,17 +64,20 @@ impl Sharing {
         if !self.notifier.is_due(ctx.now()) {
             return;
         }
-        let can_run_tasks =
-            |state: &&MemberState| state.status == MemberStatus::Alive && state.member.resources.cpu > 0;
-        let nodes =
-            peers.membership().member_states().filter(can_run_tasks).map(|it| Capacity::of(&it.member)).collect();
         let mut requests = Map::<JobId, Request>::default();
         for demand in peers.membership().demands_since(ctx.now().earlier_by(DEMAND_LASTS)).filter(|it| it.cpu > 0) {
-            let request = requests.entry(demand.job).or_insert(Request { job: demand.job, cpu: 0, stored_bytes: 0 });
-            request.cpu += demand.cpu;
-            request.stored_bytes += demand.stored_bytes;
+            let &Demand { job, claim, cpu, data, .. } = demand;
+            let add_owner = |request: &mut Request| {
+                request.cpu += cpu;
+                request.data.stored_bytes += data.stored_bytes;
+                request.data.bytes_left =
+                    request.data.bytes_left.into_iter().chain(data.bytes_left).reduce(u64::saturating_add);
+                request.data.works_elsewhere &= data.works_elsewhere;
+            };
+            requests.entry(job).and_modify(add_owner).or_insert(Request { job, claim, cpu, data });
         }
-        for (owner, set) in self.notifier.reassign(ctx.now(), nodes, requests.into_values().collect()) {
+        let (ring, requests) = (ring(peers.membership().member_states()), Vec::from_iter(requests.into_values()));
+        for (owner, set) in self.notifier.reassign(ctx.now(), &ring, &requests) {
             ctx.send_to_owner(owner, NodeToOwner::NodeSet(set));
         }
     }

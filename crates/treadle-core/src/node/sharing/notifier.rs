@@ -1,23 +1,16 @@
 //! Keeps this node's owners informed of their node sets.
 //!
-//! A set pays only if it stays much the same while the job runs. A few jobs that come and go are faster if each uses every
-//! node (journal/node-sets.md). So a job is confined only once its share is expected to be stable (`is_share_stable`).
-//!
 //! Jobs that start together would at first scatter their results over nodes that they are about to lose. So a job that
 //! has only just declared its demand, and that wants more than its share, is told to wait while other jobs are still
 //! arriving. That wait is bounded, and a job that is alone or small never waits.
 
-use super::assignment::{Capacity, Request, assign};
+use super::assignment::{Request, share_of};
 use crate::Map;
 use crate::protocol::ids::{JobId, OwnerId};
+use crate::protocol::member::Member;
 use crate::protocol::message::{Demand, NodeSet};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{
-    ARRIVALS_SETTLE_IN, DEMAND_LASTS, LONGEST_WAIT_FOR_ARRIVALS, MEAN_GAP_IN_A_BATCH, REASSIGN_AT_MOST_EVERY,
-};
-
-/// A share counts as stable if it is expected to change by no more than one part in this many.
-const STABLE_TO_ONE_PART_IN: usize = 4;
+use crate::protocol::timing::{ARRIVALS_SETTLE_IN, DEMAND_LASTS, LONGEST_WAIT_FOR_ARRIVALS, REASSIGN_AT_MOST_EVERY};
 
 #[derive(Debug, Default)]
 pub(super) struct NodeSetNotifier {
@@ -37,30 +30,10 @@ struct Arrival {
     renewed_at: Time,
 }
 
-/// Whether the shares of the jobs that arrived at these times can be expected to last.
-///
-/// Jobs that start together form a batch, and batches come and go independently. So the number of jobs varies by about the
-/// square root of the number of batches. Four jobs that start together have stable shares, as do sixteen that start apart.
-///
-/// The first jobs of a batch load the machines on which the later ones are starting, which opens gaps within the batch. So
-/// jobs that have all arrived at a high rate count as one batch, whatever their gaps.
-fn is_share_stable(mut arrivals: Vec<Time>) -> bool {
-    arrivals.sort_unstable();
-    let (Some(&first), Some(&last)) = (arrivals.first(), arrivals.last()) else { return false };
-    let batches = match last - first <= MEAN_GAP_IN_A_BATCH * arrivals.len() as u32 {
-        true => 1,
-        false => arrivals.chunk_by(|&earlier, &later| later - earlier <= ARRIVALS_SETTLE_IN).count(),
-    };
-    arrivals.len().pow(2) >= STABLE_TO_ONE_PART_IN.pow(2) * batches
-}
-
 #[derive(Debug)]
 struct LocalOwner {
     job: JobId,
     since: Time,
-    /// Once this is true it stays true until another job arrives, so that the owner's set grows gradually as other jobs
-    /// end. Every job decides afresh at an arrival, because a confined job would starve beside jobs that are not.
-    is_confined: bool,
     /// The set that the owner was last sent. It is `None` while the owner waits for its first answer.
     told: Option<NodeSet>,
 }
@@ -82,8 +55,7 @@ impl NodeSetNotifier {
         if demand.cpu == 0 {
             self.owners.remove(&demand.owner);
         } else if !self.has_owner(demand.owner) {
-            self.owners
-                .insert(demand.owner, LocalOwner { job: demand.job, since: now, is_confined: false, told: None });
+            self.owners.insert(demand.owner, LocalOwner { job: demand.job, since: now, told: None });
             self.due_at = Some(now);
         }
     }
@@ -94,7 +66,6 @@ impl NodeSetNotifier {
         if demand.cpu > 0 && !had_demand {
             self.arrivals.retain(|_, arrival| now - arrival.renewed_at <= DEMAND_LASTS);
             self.arrivals.insert(demand.job, Arrival { at: now, renewed_at: now });
-            self.owners.values_mut().for_each(|local| local.is_confined = false);
         } else if demand.cpu > 0 {
             self.arrivals.entry(demand.job).or_insert(Arrival { at: now, renewed_at: now }).renewed_at = now;
         }
@@ -120,29 +91,20 @@ impl NodeSetNotifier {
     }
 
     /// Divides the cluster afresh, and returns the owners whose sets have changed.
-    pub(super) fn reassign(
-        &mut self,
-        now: Time,
-        nodes: Vec<Capacity>,
-        requests: Vec<Request>,
-    ) -> Vec<(OwnerId, NodeSet)> {
+    pub(super) fn reassign(&mut self, now: Time, ring: &[&Member], requests: &[Request]) -> Vec<(OwnerId, NodeSet)> {
         (self.due_at, self.reassigned_at) = (None, now);
-        let shares = assign(nodes, requests);
-        let is_stable = is_share_stable(shares.iter().filter_map(|it| Some(self.arrivals.get(&it.job)?.at)).collect());
         let (mut changed, mut waits) = (Vec::new(), Vec::new());
         for (&owner, local) in &mut self.owners {
             let last_arrival = self.arrivals.iter().filter(|(job, _)| **job != local.job).map(|(_, it)| it.at).max();
             let settled_at =
                 last_arrival.map(|at| (at + ARRIVALS_SETTLE_IN).min(local.since + LONGEST_WAIT_FOR_ARRIVALS));
-            local.is_confined |= is_stable;
-            let set = match shares.iter().find(|share| share.job == local.job) {
+            let set = match share_of(local.job, ring, requests) {
                 None => NodeSet::All,
                 Some(share) if share.is_capped && settled_at > Some(now) => {
                     waits.extend(settled_at);
                     NodeSet::Undecided
                 }
-                Some(share) if local.is_confined => NodeSet::Only(share.nodes[..].into()),
-                Some(_) => NodeSet::All,
+                Some(share) => NodeSet::Only { nodes: share.nodes.into(), when_read: share.when_read },
             };
             if local.told.as_ref() != Some(&set) {
                 local.told = Some(set.clone());
@@ -166,7 +128,9 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::node::sharing::assignment::tests::{cluster, jobs as requests};
     use crate::protocol::ids::NodeId;
+    use crate::protocol::ring::ring;
 
     fn demand(nth: u32) -> Demand {
         let owner = OwnerId::driver(NodeId::new(0, 0), nth);
@@ -176,7 +140,7 @@ mod tests {
             claim: Default::default(),
             sequence: 1,
             cpu: 100,
-            stored_bytes: 0,
+            data: Default::default(),
         }
     }
 
@@ -194,14 +158,12 @@ mod tests {
 
     /// Returns what job 0 has been told once the cluster of 96 nodes is divided between this many jobs.
     fn reassign(notifier: &mut NodeSetNotifier, now: Time, jobs: u32) -> NodeSet {
-        let nodes = (0..96).map(|nth| Capacity { node: NodeId::new(nth, 0), cpu: 1, store_bytes: 1 });
-        let requests = (0..jobs).map(|nth| Request { job: demand(nth).job, cpu: 100, stored_bytes: 0 });
-        notifier.reassign(now, nodes.collect(), requests.collect());
+        notifier.reassign(now, &ring(cluster(96, 1).iter()), &requests(&vec![100; jobs as usize]));
         notifier.owners[&demand(0).owner].told.clone().expect("every owner is answered")
     }
 
     fn has_nodes(set: NodeSet, count: usize) -> bool {
-        matches!(set, NodeSet::Only(nodes) if nodes.len() == count)
+        matches!(set, NodeSet::Only { nodes, .. } if nodes.len() == count)
     }
 
     #[test]
@@ -215,34 +177,8 @@ mod tests {
     }
 
     #[test]
-    fn five_jobs_whose_drivers_start_unevenly_within_a_second_are_one_batch() {
-        assert!(is_share_stable([0, 30, 300, 600, 900].map(|millis| Time(0) + Duration::from_millis(millis)).into()));
-    }
-
-    #[test]
-    fn a_newcomer_that_is_not_confined_frees_the_jobs_that_were() {
-        let (mut notifier, now) = after_arrivals(4, Duration::from_millis(10));
-        let later = now + 2 * LONGEST_WAIT_FOR_ARRIVALS;
-        assert!(has_nodes(reassign(&mut notifier, later, 4), 24));
-        notifier.on_demand_changed(later, &demand(4), false);
-        assert_eq!(reassign(&mut notifier, later, 5), NodeSet::All);
-    }
-
-    #[test]
-    fn jobs_that_arrive_one_by_one_are_confined_only_when_they_are_very_many() {
-        let (mut notifier, now) = after_arrivals(15, LONGEST_WAIT_FOR_ARRIVALS / 2);
-        assert_eq!(reassign(&mut notifier, now, 15), NodeSet::All);
-        let (mut notifier, now) = after_arrivals(16, LONGEST_WAIT_FOR_ARRIVALS / 2);
-        assert!(has_nodes(reassign(&mut notifier, now, 16), 6));
-    }
-
-    #[test]
-    fn the_more_batches_the_jobs_came_in_the_more_jobs_it_takes_to_make_shares_stable() {
-        let is_stable = |batches: &[usize]| {
-            let times = (0..).zip(batches).flat_map(|(nth, &jobs)| vec![Time(0) + Duration::from_secs(2) * nth; jobs]);
-            is_share_stable(times.collect())
-        };
-        assert!(is_stable(&[4]) && is_stable(&[5, 1]) && is_stable(&[2; 4]) && is_stable(&[1; 16]));
-        assert!(!is_stable(&[]) && !is_stable(&[3]) && !is_stable(&[1, 2, 1, 1, 3, 1, 1, 1]));
+    fn jobs_that_arrive_one_by_one_divide_the_cluster_too() {
+        let (mut notifier, now) = after_arrivals(3, 2 * LONGEST_WAIT_FOR_ARRIVALS);
+        assert!(has_nodes(reassign(&mut notifier, now, 3), 32));
     }
 }

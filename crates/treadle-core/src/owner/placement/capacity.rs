@@ -33,7 +33,7 @@ const LEAST_WORKER_START: Duration = Duration::from_millis(100);
 pub(super) enum Affinity {
     /// Another node would have to start a worker for the task.
     WarmWorker,
-    /// The node would be busy for this long sending the task's inputs to another node.
+    /// The node would be busy for this long sending the task's inputs to another node. A node remembers the longest.
     Inputs(Duration),
 }
 
@@ -199,10 +199,20 @@ impl NodeCapacity {
 
     /// Keeps the node's tasks from other nodes for a while, unless they are being kept already.
     pub fn keep(&mut self, now: Time, affinity: Affinity) {
-        self.affinity = Some(affinity);
-        let patience =
-            if let Affinity::Inputs(_) = affinity { KEEP_TASKS_ON_NODE_FOR } else { self.time_to_start_worker() };
-        self.keeps_until.get_or_insert(now + patience);
+        match (self.affinity, affinity) {
+            (Some(Affinity::Inputs(longest)), Affinity::Inputs(time_to_send)) if time_to_send <= longest => {
+                self.keeps_until.get_or_insert(now + KEEP_TASKS_ON_NODE_FOR);
+            }
+            // A hot reader may take as long as sending its inputs would, and no other reader ends meanwhile.
+            (_, Affinity::Inputs(time_to_send)) => {
+                self.affinity = Some(affinity);
+                self.keeps_until = self.keeps_until.max(Some(now + KEEP_TASKS_ON_NODE_FOR.max(time_to_send)));
+            }
+            (_, Affinity::WarmWorker) => {
+                self.affinity = Some(affinity);
+                self.keeps_until = self.keeps_until.or(Some(now + self.time_to_start_worker()));
+            }
+        }
     }
 
     pub fn stop_keeping_for_warm_worker(&mut self) {
@@ -234,7 +244,7 @@ impl NodeCapacity {
             }
             // How slowly the node gets through brief readers does not matter, because a slow machine is as slow to send.
             (None, Some(Affinity::Inputs(time_to_send))) if took < time_to_send => {
-                self.keeps_until = Some(now + KEEP_TASKS_ON_NODE_FOR)
+                self.keeps_until = Some(now + KEEP_TASKS_ON_NODE_FOR + time_to_send)
             }
             // One long reader among brief ones is no reason to give the brief ones away.
             (None, Some(Affinity::Inputs(_))) => self.keeps_until = keeps_until.filter(|&until| until > now),

@@ -136,14 +136,13 @@ impl SchedulingClass {
         self.preferred > 0
     }
 
-    /// A task that has been sent before goes to the front of its queue.
     pub fn enqueue(
         &mut self,
         now: Time,
         serial: u64,
         function: FunctionId,
         preference: Option<Preference>,
-        has_been_sent: bool,
+        goes_first: bool,
     ) {
         (self.used_at, self.is_dirty) = (now, true);
         if self.functions.len() <= MOST_FUNCTIONS && !self.functions.contains(&function) {
@@ -156,7 +155,7 @@ impl SchedulingClass {
             }
             None => &mut self.anywhere,
         };
-        if has_been_sent { queue.push_front(serial) } else { queue.push_back(serial) }
+        if goes_first { queue.push_front(serial) } else { queue.push_back(serial) }
     }
 
     pub fn take_for_anywhere(&mut self) -> Option<u64> {

@@ -6,11 +6,10 @@ use smallvec::SmallVec;
 
 use super::capacity::Column;
 use super::class::{Preference, SchedulingClass};
-use super::demand::ClusterDemand;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
 use crate::protocol::ids::{NodeId, ObjectId};
-use crate::protocol::replica_locations::{ReplicaLocations, StripeRow};
+use crate::protocol::replica_locations::ReplicaLocations;
 
 /// It is not worth going to a node for less input than this.
 const LOCAL_FROM_BYTES: u64 = 64 << 10;
@@ -27,25 +26,29 @@ pub(super) struct Sample<'a> {
     /// The node on which this stripe of every result in the task's inputs is gathered, if the task has enough inputs
     /// for that to matter.
     gathered_on: Option<NodeId>,
+    /// Whether the task gathers an index whose pieces are much larger than their siblings.
+    pub is_hot: bool,
 }
 
 /// The largest of a few of a task's stored inputs. Tasks with the same inputs sample different positions, and so share
-/// out a column.
+/// out a column. `hot_piece_bytes` is given the number of pieces in the record of a gathered input, and its index.
 pub(super) fn sample_inputs(
     objects: &Objects,
     serial: u64,
     inputs: usize,
     input_at: impl Fn(usize) -> ObjectId,
+    mut hot_piece_bytes: impl FnMut(u32, u32) -> Option<u64>,
 ) -> SmallVec<[Sample<'_>; INPUTS_SAMPLED]> {
     let count = inputs.min(INPUTS_SAMPLED);
     let offset = (serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
     let sample = |nth: usize| {
         let input = input_at((offset + nth * inputs / count) % inputs);
         let locations = objects.get(input.record)?.locations()?;
-        let all_bytes = locations.mean_piece_bytes() * inputs as u64;
+        let hot = (inputs > count).then(|| hot_piece_bytes(locations.pieces, input.index)).flatten();
+        let all_bytes = hot.unwrap_or(locations.mean_piece_bytes()).saturating_mul(inputs as u64);
         let stripe = (all_bytes >= LOCAL_FROM_BYTES).then(|| locations.stripe_of(input.index))?;
-        let gathered_on = locations.row.get(stripe as usize).copied().filter(|_| inputs > count);
-        Some(Sample { locations, stripe, all_bytes, gathered_on })
+        let gathered_on = locations.striping.node_of(stripe).filter(|_| inputs > count);
+        Some(Sample { locations, stripe, all_bytes, gathered_on, is_hot: hot.is_some() })
     };
     let mut samples: SmallVec<[Sample; INPUTS_SAMPLED]> = (0..count).filter_map(sample).collect();
     let size = |sample: &Sample| sample.locations.mean_piece_bytes().checked_ilog(4);
@@ -56,7 +59,6 @@ pub(super) fn sample_inputs(
 
 pub(super) fn preference_by_inputs(
     ctx: &Context,
-    demand: &ClusterDemand,
     class: &SchedulingClass,
     samples: &[Sample],
     was_handed_back: bool,
@@ -70,30 +72,23 @@ pub(super) fn preference_by_inputs(
     let least_loaded_in_column = || {
         let column = column?;
         let nodes = samples.iter().filter(|it| it.stripe == column.0).filter_map(|it| it.gathered_on);
-        let allowed = nodes.filter(|&node| ctx.is_usable_or_suspect(node) && demand.may_read_on(node));
+        let allowed = nodes.filter(|&node| ctx.is_usable_or_suspect(node));
         Some(Preference::InColumn(allowed.min_by_key(|node| (!ctx.is_usable(*node), load(node)))?, column))
     };
     let holder_of = |sample: &Sample| {
-        // A task with few inputs goes to them wherever they are. A task with many would find most of them elsewhere.
-        let is_allowed = |node| sample.gathered_on.is_none() || demand.may_read_on(node);
         let mut holders = sample.gathered_on.into_iter().chain(sample.locations.holders(sample.stripe));
-        holders.find(|&node| ctx.is_usable(node) && is_allowed(node))
+        holders.find(|&node| ctx.is_usable(node))
     };
-    where_most_are_gathered(ctx, demand, samples, column)
+    where_most_are_gathered(ctx, samples, column)
         .or_else(least_loaded_in_column)
         .or_else(|| samples.iter().filter_map(holder_of).min_by_key(load).map(Preference::Holder))
 }
 
-/// A job's first results may be striped over another row than the rest. The nodes of that row have few readers, so a choice
-/// by load would send every reader to where only a small part of its inputs is.
-fn where_most_are_gathered(
-    ctx: &Context,
-    demand: &ClusterDemand,
-    samples: &[Sample],
-    column: Option<Column>,
-) -> Option<Preference> {
-    let best = most_gathered(samples, |row| demand.is_present_row(row))?;
-    let node = best.gathered_on.filter(|&node| ctx.is_usable(node))?;
+/// An index may have moved in mid-stage. A node that it has left has few readers, so a choice by load would send every
+/// reader to where only a small part of its inputs is.
+fn where_most_are_gathered(ctx: &Context, samples: &[Sample], column: Option<Column>) -> Option<Preference> {
+    let best = most_gathered(samples, |node| ctx.is_usable(node))?;
+    let node = best.gathered_on?;
     Some(match column {
         Some(column) if column.0 == best.stripe => Preference::InColumn(node, column),
         _ if samples.iter().all(|it| it.locations.home.machine() == node.machine()) => Preference::Holder(node),
@@ -101,18 +96,18 @@ fn where_most_are_gathered(
     })
 }
 
-/// A sample from the node on which most of the inputs are gathered. The job's present row needs only a plurality.
-fn most_gathered<'s, 'a>(
-    samples: &'s [Sample<'a>],
-    is_present_row: impl Fn(&StripeRow) -> bool,
-) -> Option<&'s Sample<'a>> {
+/// A sample from the node on which most of the inputs are gathered. Under a stage's map a plurality is enough.
+fn most_gathered<'s, 'a>(samples: &'s [Sample<'a>], is_usable: impl Fn(NodeId) -> bool) -> Option<&'s Sample<'a>> {
     let count = |sample: &Sample| samples.iter().filter(|other| other.gathered_on == sample.gathered_on).count();
-    let striped = samples.iter().filter(|it| it.gathered_on.is_some() && it.locations.stripes() > 1);
-    striped.max_by_key(|it| count(it)).filter(|it| 2 * count(it) > samples.len() || is_present_row(&it.locations.row))
+    let striped = samples.iter().filter(|it| it.gathered_on.is_some_and(&is_usable) && it.locations.stripes() > 1);
+    striped.max_by_key(|it| count(it)).filter(|it| 2 * count(it) > samples.len() || it.locations.striping.is_of_stage())
 }
 
-/// A cluster of one row has no columns, because each stripe is then all on one node, which every node has a link to.
+/// Only stripes that went through the grid are in columns. A cluster of one row has none, and nor has a mapped stage.
 fn column_of(samples: &[Sample]) -> Option<Column> {
+    if samples.iter().any(|sample| sample.locations.striping.is_of_stage()) {
+        return None;
+    }
     let first = samples.iter().find(|sample| sample.gathered_on.is_some() && sample.locations.stripes() > 1)?;
     let is_elsewhere_in_column = |other: &Sample| {
         other.stripe == first.stripe && other.gathered_on.is_some() && other.gathered_on != first.gathered_on
@@ -124,20 +119,23 @@ fn column_of(samples: &[Sample]) -> Option<Column> {
 mod tests {
     use super::*;
     use crate::protocol::ids::Attempt;
+    use crate::protocol::striping::Striping;
 
-    /// Where a reader goes whose samples were striped over rows that begin at these nodes. The present row begins at 0.
+    /// Where a reader goes whose samples were striped from these nodes on. Only the striping from 0 is a stage's.
     fn chosen_node(first_nodes: [u64; INPUTS_SAMPLED]) -> Option<u64> {
         let locations = first_nodes.map(|first| {
-            let (home, row) = (NodeId::from_bits(first), (first..first + 4).map(NodeId::from_bits).collect());
-            ReplicaLocations { attempt: Attempt(0), pieces: 4, bytes: 0, home, row, moved: Vec::new() }
+            let (home, nodes) = (NodeId::from_bits(first), Vec::from_iter((first..first + 4).map(NodeId::from_bits)));
+            let striping = if first == 0 { Striping::of_stage(nodes) } else { Striping::even(&nodes, 4) };
+            ReplicaLocations { attempt: Attempt(0), pieces: 4, bytes: 0, home, striping, moved: Vec::new() }
         });
         let samples = locations.each_ref().map(|it| Sample {
             locations: it,
             stripe: 0,
             all_bytes: 0,
             gathered_on: Some(it.home),
+            is_hot: false,
         });
-        most_gathered(&samples, |row| row[0].bits() == 0)?.gathered_on.map(NodeId::bits)
+        most_gathered(&samples, |_| true)?.gathered_on.map(NodeId::bits)
     }
 
     #[test]

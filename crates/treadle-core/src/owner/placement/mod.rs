@@ -1,4 +1,4 @@
-//! Choosing a node for each task that is ready to run.
+//! Choosing a node for each task that is ready to run, and for the stripes of each stage's results.
 //!
 //! Tasks that need the same resources and have the same strategy form a scheduling class, which has its own queues. A node
 //! is sent only enough of a class to cover the round trip, measured in expected run time: a few long tasks for each slot,
@@ -29,7 +29,9 @@
 //! - `class` and `capacity`: work stealing, the fan-out limit, and how long a node keeps the tasks that prefer it.
 //! - `quarantine`: how fast the tasks that were lost with a node spread to others.
 //! - `demand`: this process's share of a busy cluster.
+//! - `sinks`: which nodes take a stage's stripes. `balance` gives each its indices, and `stage` says when that is done.
 
+mod balance;
 mod candidates;
 mod capacity;
 mod class;
@@ -38,6 +40,10 @@ mod estimates;
 mod locality;
 mod quarantine;
 mod round;
+mod sinks;
+mod stage;
+mod stage_sizes;
+mod stages;
 #[cfg(test)]
 mod tests;
 
@@ -57,12 +63,13 @@ use self::locality::{preference_by_inputs, sample_inputs};
 use self::quarantine::Quarantine;
 pub use self::quarantine::{quarantine, release_from_quarantine};
 pub use self::round::{DispatchOptions, Room};
+use self::stage::Stage;
 use super::objects::Objects;
 use super::session::Context;
 use crate::Map;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{FunctionId, NodeId, ObjectId};
-use crate::protocol::message::{NodeSet, OwnerToNode};
+use crate::protocol::message::{DataDemand, NodeSet};
 use crate::protocol::resources::Resources;
 use crate::protocol::task::{Constraint, Strategy, Template};
 use crate::protocol::time::Time;
@@ -92,6 +99,8 @@ pub struct Placement {
     unschedulable: Vec<(VecDeque<u64>, Arc<Failure>)>,
     estimates: Estimates,
     demand: ClusterDemand,
+    /// The stages, by the number of returns that their tasks have.
+    stages: Map<u32, Stage>,
     quarantine: Quarantine,
     /// How many unfinished tasks this process had at the latest round or tick.
     unfinished_tasks: usize,
@@ -113,15 +122,19 @@ impl Placement {
         let may_choose = key.strategy == Strategy::Default && !key.label_selector.has_fallbacks();
         let index = self.classes.get_index_of(&key).unwrap_or_else(|| self.add_class(ctx, key));
         let class = &mut self.classes[index];
+        let mut is_hot = false;
         let preference = may_choose.then(|| {
-            let samples = sample_inputs(objects, task.serial, input_count, input_at);
-            preference_by_inputs(ctx, &self.demand, class, &samples, task.spillbacks > 0).or_else(|| {
+            let hot_piece_bytes = |pieces, index| self.stages.get_mut(&pieces)?.add_reader(ctx.now(), index);
+            let samples = sample_inputs(objects, task.serial, input_count, input_at, hot_piece_bytes);
+            is_hot = samples.iter().any(|sample| sample.is_hot);
+            preference_by_inputs(ctx, class, &samples, task.spillbacks > 0).or_else(|| {
                 // A worker knows only where its own tasks have run, although its job may have warm workers on every node.
                 let run_time = self.estimates.if_short(function).filter(|_| ctx.is_driver() && !task.has_been_sent)?;
                 class.warm_node_for_sparse_task(ctx.now(), function, run_time)
             })
         });
-        class.enqueue(ctx.now(), task.serial, function, preference.flatten(), task.has_been_sent);
+        // A hot index's reader takes longest, so a stage would end with it if it did not start first.
+        class.enqueue(ctx.now(), task.serial, function, preference.flatten(), task.has_been_sent || is_hot);
         self.is_dirty = true;
     }
 
@@ -210,6 +223,7 @@ impl Placement {
 
     pub fn check_invariants(&self) {
         self.classes.values().for_each(SchedulingClass::check_invariants);
+        self.stages.values().for_each(Stage::check_invariants);
         assert!(self.is_dirty || self.classes.values().all(|class| !class.is_dirty), "a dirty class would be missed");
     }
 }
@@ -231,38 +245,41 @@ impl Placement {
         if tasks < DECLARE_FROM_TASKS { 0 } else { cpu }
     }
 
-    pub fn has_declared_demand(&self) -> bool {
-        self.demand.is_declared()
+    fn data_demand(&self, objects: &Objects) -> DataDemand {
+        let (mut ready, mut outside_set) = (0, 0);
+        for (_, class) in self.confined_classes() {
+            ready += class.ready_tasks();
+            outside_set +=
+                class.nodes.values().filter(|it| it.is_outside_set).map(NodeCapacity::backlog).sum::<usize>();
+        }
+        // The tasks that were sent before the set was known are no reason to give the set up.
+        let has_use_for_set = self.confined_classes().any(|(_, class)| class.has_tasks_for_anywhere());
+        let works_elsewhere = !has_use_for_set && 3 * outside_set > ready && self.stages.values().any(Stage::is_read);
+        DataDemand { stored_bytes: objects.stored_bytes(), bytes_left: self.bytes_left(), works_elsewhere }
     }
 
-    pub fn tick_demand(&mut self, ctx: &mut Context, objects: &Objects, unfinished_tasks: usize) {
+    pub fn has_demand_or_stages(&self) -> bool {
+        self.demand.is_declared() || !self.stages.is_empty()
+    }
+
+    pub fn tick_sharing(&mut self, ctx: &mut Context, objects: &Objects, unfinished_tasks: usize) {
         self.unfinished_tasks = unfinished_tasks;
-        if self.demand.is_declared() && self.demand.tick(ctx, self.cpu_demand(), objects.stored_bytes()) {
+        self.tick_stages(ctx);
+        if self.demand.is_declared() && self.demand.tick(ctx, self.cpu_demand(), self.data_demand(objects)) {
             self.update_candidates(ctx);
         }
     }
 
-    /// A driver's demand was known only to its old node.
-    pub fn on_reattached(&mut self, ctx: &mut Context, objects: &Objects) {
-        self.demand.declare_again(ctx, objects.stored_bytes());
+    /// Call this when a driver has moved, because its demand was known only to its old node.
+    pub fn declare_again(&mut self, ctx: &mut Context, objects: &Objects) {
+        self.demand.declare_again(ctx, self.data_demand(objects));
     }
 
     pub fn on_node_set(&mut self, ctx: &mut Context, set: NodeSet) {
         if self.demand.is_declared() {
-            let ready_tasks = self.confined_classes().map(|(_, class)| class.ready_tasks()).sum();
-            self.demand.adopt(set, ready_tasks, ctx.cluster().known_nodes().len());
+            self.demand.adopt(set);
             self.update_candidates(ctx);
-        }
-    }
-
-    pub fn note_stored_result(&mut self) {
-        self.demand.note_stored_result();
-    }
-
-    /// Tells a node where to stripe this process's results, unless it knows. Call this before a task is sent to the node.
-    pub fn send_stripe_row(&mut self, ctx: &mut Context, node: NodeId) {
-        if let Some(row) = self.demand.row_to_send(node) {
-            ctx.send_to_node(node, OwnerToNode::SetStripeRow(row));
+            self.plan_stages(ctx);
         }
     }
 }

@@ -116,7 +116,10 @@ impl Placement {
         }
         self.unfinished_tasks = unfinished_tasks;
         if ctx.cluster().known_nodes().len() >= DIVIDE_FROM_NODES && unfinished_tasks >= DECLARE_FROM_TASKS {
-            self.demand.raise(ctx, self.cpu_demand(), objects.stored_bytes());
+            let cpu = self.cpu_demand();
+            if self.demand.is_less_than(cpu) {
+                self.demand.raise(ctx, cpu, self.data_demand(objects));
+            }
         }
         Some(Round { class: 0, passes_begun: 0, with_room: VecDeque::new(), offered: None, budget: 2 * BUDGET })
     }

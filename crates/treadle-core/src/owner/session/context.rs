@@ -17,6 +17,7 @@ use crate::protocol::failure::Loss;
 use crate::protocol::ids::{AttemptId, Endpoint, JobId, NodeId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::{Health, Member, MemberStatus};
 use crate::protocol::message::{Inheritance, Message, OwnerToNode, OwnerToOwner, RequestId};
+use crate::protocol::scale::Scale;
 use crate::protocol::share::Claim;
 use crate::protocol::task::Job;
 use crate::protocol::time::{RunningClock, Time};
@@ -80,6 +81,10 @@ impl Context {
     /// The size that the stored objects may have which only finished tasks keep alive. Each has two replicas.
     pub fn lineage_store_budget(&self) -> u64 {
         self.cluster.most_store_bytes().max(self.node().store_bytes) / 2
+    }
+
+    pub fn scale(&self) -> Scale {
+        self.outbox.transport().scale
     }
 
     pub fn is_driver(&self) -> bool {

@@ -62,7 +62,8 @@ fn may_overtake_tasks(message: &OwnerToNode) -> bool {
         OwnerToNode::DefineJob(_)
             | OwnerToNode::DefineFunction(..)
             | OwnerToNode::DefineInputList { .. }
-            | OwnerToNode::SetStripeRow(_)
+            | OwnerToNode::KeepReplicasOn(_)
+            | OwnerToNode::PlanStage { .. }
     )
 }
 

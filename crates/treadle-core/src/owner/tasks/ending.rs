@@ -156,6 +156,7 @@ impl Tasks {
         while let Some(attempt_id) = self.in_flight.oldest_of(id) {
             self.abandon(ctx, objects, placement, attempt_id);
         }
+        placement.on_finished(ctx, id.serial, &self.table[id].template);
         self.former_workers.forget(id);
         self.forget_leftovers(ctx, id);
         if let Some(rerun) = self.table[id].template.serves_rerun {

@@ -122,7 +122,7 @@ impl Tasks {
         }
         let task = &mut self.table[id];
         ctx.send_job(node);
-        placement.send_stripe_row(ctx, node);
+        placement.before_sending(ctx, id.serial, &task.template, node);
         if let Target::Function(function) = &task.target {
             self.functions.send(ctx, function, node);
         }

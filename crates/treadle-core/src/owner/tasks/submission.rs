@@ -65,6 +65,7 @@ impl Tasks {
         let Submission { template, target, arguments, inputs, put_bytes, nested, .. } = submission;
         ctx.subscribe_to_membership();
         self.counter.on_submitted(&template.name);
+        placement.on_submitted(ctx, id.serial, &template);
         let dependencies = if nested.is_empty() && put_bytes == 0 && self.may_keep_inputs_inline(id, &inputs) {
             (None, inputs.into())
         } else {

@@ -29,7 +29,7 @@ pub use self::owners::{ActorQuestion, EndingNews, IdleProcess, NamedActor, Owner
 pub use self::pieces::{InputPieces, StreamId};
 pub use self::requests::OwnerToNode;
 pub use self::runs::IdRuns;
-pub use self::sharing::{Demand, NodeSet};
+pub use self::sharing::{DataDemand, Demand, NodeSet};
 pub use self::sources::{InputIndices, Sources};
 pub use self::work::{
     ActorCall, ActorState, AttemptReport, AttemptResult, Batch, ChildPolicy, ErrorItem, Execution, NestedRefs,

@@ -124,6 +124,8 @@ pub enum NodeToOwner {
     Membership(Vec<MemberState>),
     /// Answers `Demand`, with the nodes that the process's job is to work on.
     NodeSet(super::NodeSet),
+    /// To the owner of a stage that has a plan, for each result of that stage.
+    ResultShape(crate::protocol::striping::ResultShape),
     /// To a process that subscribes to the membership: lists all the nodes that this node reaches only through relays,
     /// because of a partial partition.
     PartitionedNodes(Vec<NodeId>),

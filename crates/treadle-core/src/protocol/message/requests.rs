@@ -32,9 +32,11 @@ pub enum OwnerToNode {
     DefineInputList { id: InputListId, sources: DeduplicatedBlob },
     /// To a node that was sent the input list: says that the owner will not name the list again.
     ForgetInputList(InputListId),
-    /// To a node that runs the job's tasks: tells it to put the second replicas of the job's results on these nodes
-    /// from now on. An empty row means the node's own row of the grid.
-    SetStripeRow(crate::protocol::replica_locations::StripeRow),
+    /// To a node that runs the job's tasks: tells it to keep the second replicas of the job's results on these nodes, unless
+    /// their stage has a plan. With no nodes, they go to the node's own row of the grid.
+    KeepReplicasOn(Arc<[crate::protocol::ids::NodeId]>),
+    /// To a node that runs a stage's tasks: says how to stripe the owner's results of this many pieces from now on.
+    PlanStage { pieces: u32, plan: crate::protocol::striping::StagePlan },
     /// To the node on which the owner has placed these tasks. Each task is answered by `AttemptEnded`.
     RunTasks { batch: Arc<Batch>, specs: Vec<TaskSpec> },
     /// To an attempt's node, when one of its inputs has become unreachable: asks for the attempt back, unless it has

@@ -11,7 +11,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, NodeId, OwnerId, RecordId};
 use crate::protocol::outcome::Outcome;
-use crate::protocol::replica_locations::{Holders, ReplicaLocations, StripeRow};
+use crate::protocol::replica_locations::{Holders, ReplicaLocations};
+use crate::protocol::striping::{Stripe, Striping};
 use crate::protocol::wire::Blobs;
 use crate::{Map, Set};
 
@@ -36,7 +37,7 @@ impl InputIndices {
     }
 }
 
-/// A list of ready records, each with the outcome that says where to read it. The encoding spells out each owner, row
+/// A list of ready records, each with the outcome that says where to read it. The encoding spells out each owner, striping
 /// and failure only once, which leaves about 20 bytes for each record.
 #[derive(Clone, Debug, Default)]
 pub struct Sources(pub Vec<(RecordId, Outcome)>);
@@ -74,7 +75,7 @@ impl Sources {
 #[derive(Serialize, Deserialize)]
 struct Compact<'a> {
     owners: Vec<OwnerId>,
-    rows: Vec<StripeRow>,
+    stripings: Vec<Striping>,
     failures: Vec<Arc<Failure>>,
     values: Vec<Arc<Blobs>>,
     entries: Vec<Entry<'a>>,
@@ -90,7 +91,14 @@ struct Entry<'a> {
 
 #[derive(Serialize, Deserialize)]
 enum Place<'a> {
-    Stored { attempt: Attempt, pieces: u32, bytes: u64, home: NodeId, row: usize, moved: Cow<'a, [(u32, Holders)]> },
+    Stored {
+        attempt: Attempt,
+        pieces: u32,
+        bytes: u64,
+        home: NodeId,
+        striping: usize,
+        moved: Cow<'a, [(u32, Holders)]>,
+    },
     Failed(usize),
     Values(usize),
     Other(Cow<'a, Outcome>),
@@ -99,10 +107,10 @@ enum Place<'a> {
 impl Serialize for Sources {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut owners = IndexSet::<OwnerId, FxBuildHasher>::default();
-        let mut rows = IndexSet::<&StripeRow, FxBuildHasher>::default();
-        // Records that arrived in one list share their rows in memory, and an address is far quicker to hash than a
-        // row.
-        let mut rows_by_address = Map::<*const NodeId, usize>::default();
+        let mut stripings = IndexSet::<&Striping, FxBuildHasher>::default();
+        // Records that arrived in one list share their stripings in memory, and an address is far quicker to hash than a
+        // striping.
+        let mut stripings_by_address = Map::<*const Stripe, usize>::default();
         // Failures are deduplicated too, because one exception of any size can be the outcome of a million dependent
         // tasks.
         let mut failures = IndexMap::<*const Failure, &Arc<Failure>, FxBuildHasher>::default();
@@ -112,10 +120,10 @@ impl Serialize for Sources {
             let place = match outcome {
                 Outcome::Stored(locations) => {
                     let ReplicaLocations { attempt, pieces, bytes, home, .. } = **locations;
-                    let row = *rows_by_address
-                        .entry(locations.row.as_ptr())
-                        .or_insert_with(|| rows.insert_full(&locations.row).0);
-                    Place::Stored { attempt, pieces, bytes, home, row, moved: Cow::Borrowed(&locations.moved) }
+                    let striping = *stripings_by_address
+                        .entry(locations.striping.stripes().as_ptr())
+                        .or_insert_with(|| stripings.insert_full(&locations.striping).0);
+                    Place::Stored { attempt, pieces, bytes, home, striping, moved: Cow::Borrowed(&locations.moved) }
                 }
                 Outcome::Failed(failure) => Place::Failed(failures.insert_full(Arc::as_ptr(failure), failure).0),
                 Outcome::Values(pieces) => Place::Values(values.insert_full(Arc::as_ptr(pieces), pieces).0),
@@ -124,25 +132,25 @@ impl Serialize for Sources {
             let owner = owners.insert_full(record.owner).0;
             entries.push(Entry { owner, serial: record.serial, item: record.item, place });
         }
-        let (owners, rows) = (owners.into_iter().collect(), rows.into_iter().cloned().collect());
+        let (owners, stripings) = (owners.into_iter().collect(), stripings.into_iter().cloned().collect());
         let (failures, values) = (failures.into_values().cloned().collect(), values.into_values().cloned().collect());
-        Compact { owners, rows, failures, values, entries }.serialize(serializer)
+        Compact { owners, stripings, failures, values, entries }.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sources {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Compact { owners, rows, failures, values, entries } = Compact::deserialize(deserializer)?;
+        let Compact { owners, stripings, failures, values, entries } = Compact::deserialize(deserializer)?;
         let expand = |Entry { owner, serial, item, place }| {
             let outcome = match place {
-                Place::Stored { attempt, pieces, bytes, home, row, moved } => {
-                    let row = rows.get(row)?.clone();
+                Place::Stored { attempt, pieces, bytes, home, striping, moved } => {
+                    let striping = stripings.get(striping)?.clone();
                     Outcome::Stored(Arc::new(ReplicaLocations {
                         attempt,
                         pieces,
                         bytes,
                         home,
-                        row,
+                        striping,
                         moved: moved.into_owned(),
                     }))
                 }
@@ -155,6 +163,6 @@ impl<'de> Deserialize<'de> for Sources {
         let sources: Option<_> = entries.into_iter().map(expand).collect();
         sources
             .map(Sources)
-            .ok_or_else(|| D::Error::custom("an entry names an owner, row, failure or value that is not listed"))
+            .ok_or_else(|| D::Error::custom("an entry names an owner, striping, failure or value that is not listed"))
     }
 }

@@ -62,7 +62,7 @@ impl OwnedReplicas {
 
     pub(super) fn watch_holders_of(&mut self, locations: &ReplicaLocations) {
         let moved = locations.moved.iter().flat_map(|(_, holders)| holders);
-        self.watch(locations.row.iter().chain(moved).chain([&locations.home]).copied());
+        self.watch(locations.striping.nodes().chain(moved.copied()).chain([locations.home]));
     }
 
     pub(super) fn watch(&mut self, nodes: impl Iterator<Item = NodeId>) {

@@ -1,0 +1,71 @@
+//! Tells each stage of its tasks, its results and its readers.
+//!
+//! A stage is known by its tasks' number of returns, and not by their function, so that both sides of a join meet.
+
+use super::Placement;
+use super::stage::Stage;
+use crate::owner::objects::Objects;
+use crate::owner::session::Context;
+use crate::protocol::ids::NodeId;
+use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::striping::{ResultShape, STRIPE_FROM_PIECES};
+use crate::protocol::task::Template;
+
+fn stage_of(template: &Template) -> Option<u32> {
+    Some(template.returns.pieces()).filter(|&pieces| pieces >= STRIPE_FROM_PIECES && template.second_copy)
+}
+
+impl Placement {
+    pub fn on_submitted(&mut self, ctx: &mut Context, serial: u64, template: &Template) {
+        if let Some(pieces) = stage_of(template) {
+            self.stages.entry(pieces).or_insert_with(|| Stage::new(pieces)).add_task(ctx, serial);
+        }
+    }
+
+    /// Tells a node how to stripe this task's result, unless it knows.
+    pub fn before_sending(&mut self, ctx: &mut Context, serial: u64, template: &Template, node: NodeId) {
+        self.demand.send_node_set(ctx, node);
+        if let Some(stage) = stage_of(template).and_then(|pieces| self.stages.get_mut(&pieces)) {
+            stage.before_sending(ctx, serial, node);
+        }
+    }
+
+    pub fn on_finished(&mut self, ctx: &Context, serial: u64, template: &Template) {
+        let Some(pieces) = stage_of(template) else { return };
+        let Some(stage) = self.stages.get_mut(&pieces) else { return };
+        stage.remove_task(ctx.now(), serial);
+        if !stage.is_announced() && stage.is_over(ctx.now()) {
+            self.stages.remove(&pieces);
+        }
+    }
+
+    pub fn on_result_shape(&mut self, ctx: &mut Context, objects: &Objects, maker: NodeId, shape: &ResultShape) {
+        let Some(stage) = self.stages.get_mut(&shape.pieces) else { return };
+        stage.add_shape(ctx.now(), maker, shape);
+        if stage.plan_if_due(ctx, self.demand.node_set()) {
+            self.declare_again(ctx, objects);
+        }
+    }
+
+    pub fn on_stored_result(&mut self, ctx: &Context, locations: &mut ReplicaLocations) {
+        if let Some(stage) = self.stages.get_mut(&locations.pieces) {
+            stage.add_locations(ctx.now(), locations);
+        }
+    }
+
+    pub(super) fn plan_stages(&mut self, ctx: &mut Context) {
+        self.stages.values_mut().for_each(|stage| _ = stage.plan_if_due(ctx, self.demand.node_set()));
+    }
+
+    pub(super) fn tick_stages(&mut self, ctx: &mut Context) {
+        let now = ctx.now();
+        self.stages.extract_if(|_, stage| stage.is_over(now)).for_each(|(_, mut stage)| stage.end(ctx));
+        self.stages.values_mut().for_each(|stage| stage.tick(ctx, self.demand.node_set()));
+        self.plan_stages(ctx);
+    }
+
+    /// The size of the results that this process's stages have yet to make, if it has any stage whose sizes are known.
+    pub(super) fn bytes_left(&self) -> Option<u64> {
+        self.stages.values().filter_map(Stage::bytes_left).reduce(u64::saturating_add)
+    }
+}

@@ -1,0 +1,33 @@
+//! The ring in which jobs' shares of the cluster are laid end to end. Nodes and owners compute it from the membership.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::member::{Member, MemberState, MemberStatus};
+
+/// Consecutive nodes of the ring. It may wrap round the ring's end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    pub start: usize,
+    pub len: usize,
+}
+
+impl Stretch {
+    pub fn of<T>(self, ring: &[T]) -> impl Iterator<Item = &T> {
+        let (before, from) = ring.split_at(self.start % ring.len().max(1));
+        from.iter().chain(before).take(self.len)
+    }
+}
+
+/// Returns the nodes that can run tasks. Each machine's nodes are evenly spaced, so that any stretch of the ring spans as
+/// many machines as it can.
+pub fn ring<'a>(states: impl Iterator<Item = &'a MemberState>) -> Vec<&'a Member> {
+    let can_run_tasks = |state: &&MemberState| state.status == MemberStatus::Alive && state.member.resources.cpu > 0;
+    let mut members: Vec<&Member> = states.filter(can_run_tasks).map(|state| &*state.member).collect();
+    members.sort_unstable_by_key(|member| member.id);
+    let mut ring = Vec::with_capacity(members.len());
+    for machine in members.chunk_by(|one, next| one.id.machine() == next.id.machine()) {
+        ring.extend(machine.iter().enumerate().map(|(nth, &it)| (nth * members.len() / machine.len(), it)));
+    }
+    ring.sort_by_key(|&(place, _)| place);
+    ring.into_iter().map(|(_, member)| member).collect()
+}
