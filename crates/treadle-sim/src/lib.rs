@@ -44,7 +44,7 @@ mod world;
 
 use std::panic::{self, AssertUnwindSafe};
 
-pub use lockstep::{Growth, Shuffled, grow, shuffle};
+pub use lockstep::{Growth, Night, NightReport, Shuffled, grow, night, shuffle};
 pub use oracle::{AllowedError, AllowedErrorCounts, RunStats};
 pub use plan::{Fault, FaultProfile};
 use trace::Trace;

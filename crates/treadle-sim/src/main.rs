@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use rayon::prelude::*;
-use treadle_sim::{Fault, FaultProfile, Run, RunStats};
+use treadle_sim::{Fault, FaultProfile, Night, Run, RunStats};
 
 /// Runs Treadle's state machines under a seeded, faulty network and clock, and checks every promise.
 #[derive(Parser)]
@@ -37,6 +37,13 @@ enum Command {
         #[arg(long, default_value_t = 2000)]
         size: u32,
     },
+    /// Runs a night of shuffles on this many modelled one-core machines, and reports its times and balance, as JSON.
+    Night {
+        night: Night,
+        nodes: usize,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -48,6 +55,10 @@ fn main() -> ExitCode {
         }
         Command::Shuffle { nodes, size } => {
             println!("{}", serde_json::json!(treadle_sim::shuffle(nodes, size)));
+            true
+        }
+        Command::Night { night, nodes, seed } => {
+            println!("{}", serde_json::json!(treadle_sim::night(night, nodes, seed)));
             true
         }
         Command::Search { count, from, fault_profile, first } => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use treadle_core::node::{Effect, Event, IoJob, Node};
-use treadle_core::owner::{self, Assignment, Owner};
+use treadle_core::owner::{self, Assignment, Ending, Owner};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::Member;
@@ -83,6 +83,22 @@ impl Host {
             self.attach(Owner::worker(id, self.member.clone(), 0, now));
         }
         &mut self.processes.get_mut(&id).expect("it has been started").owner
+    }
+
+    pub fn running_workers(&self) -> Vec<OwnerId> {
+        self.processes.iter().filter(|(_, process)| process.running.is_some()).map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the task that a worker is running, or can start at once. That task then runs until `finish` is called.
+    pub fn task_of(&mut self, now: Time, worker: OwnerId) -> Option<&Assignment> {
+        let Process { owner, running } = self.processes.get_mut(&worker)?;
+        let task = running.take().map(|(_, task)| task).or_else(|| owner.next_task(now))?;
+        Some(&running.insert((Time(u64::MAX), task)).1)
+    }
+
+    pub fn finish(&mut self, now: Time, worker: OwnerId, ending: Ending, took: Duration) {
+        let Process { owner, running } = self.processes.get_mut(&worker).expect("no process ends here");
+        owner.finish(now, running.take().expect("the worker is running a task").1.task, ending, took);
     }
 
     fn attach(&mut self, owner: Owner) {

@@ -4,7 +4,8 @@
 //! the messages and links of a large cluster, and runs hand-written scenarios that make their own assertions.
 //!
 //! - `host` is one node with its processes.
-//! - `growth` and `shuffle` are the measurements behind the `grow` and `shuffle` commands.
+//! - `growth`, `shuffle` and `night` are the measurements behind the commands `grow`, `shuffle` and `night`. The last is
+//!   made of `machine` and `night_job`.
 //! - The other modules contain only scenarios.
 
 #[cfg(test)]
@@ -15,6 +16,9 @@ mod borrowing;
 mod flood;
 mod growth;
 mod host;
+mod machine;
+mod night;
+mod night_job;
 #[cfg(test)]
 mod partial_partitions;
 mod shuffle;
@@ -34,6 +38,7 @@ use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
 pub use self::growth::{Growth, grow};
 use self::host::Host;
+pub use self::night::{Night, NightReport, night};
 #[cfg(test)]
 pub use self::shuffle::template;
 pub use self::shuffle::{Shuffled, shuffle};
@@ -49,6 +54,7 @@ const TIME_LIMIT: Duration = Duration::from_secs(120);
 #[derive(Default)]
 struct LockstepCluster {
     nodes_per_machine: usize,
+    store_bytes: u64,
     members: Vec<Arc<Member>>,
     hosts: Vec<Host>,
     /// The frames that wait for their sender or receiver to be reachable again, each after its sender and receiver.
@@ -75,9 +81,16 @@ impl LockstepCluster {
         Self::start_on_machines_of(1, nodes)
     }
 
-    /// Starts nodes at a thousand a second, all joining through the first. Returns when every node knows every other.
     fn start_on_machines_of(nodes_per_machine: usize, nodes: usize) -> Self {
-        let mut cluster = Self { nodes_per_machine, ..Self::default() };
+        Self::grow(Self { nodes_per_machine, store_bytes: 1 << 30, ..Self::default() }, nodes)
+    }
+
+    fn start_with_stores_of(store_bytes: u64, nodes: usize) -> Self {
+        Self::grow(Self { nodes_per_machine: 1, store_bytes, ..Self::default() }, nodes)
+    }
+
+    /// Starts nodes at a thousand a second, all joining through the first. Returns when every node knows every other.
+    fn grow(mut cluster: Self, nodes: usize) -> Self {
         while cluster.hosts.len() < nodes
             || !cluster.steps.is_multiple_of(STEPS_PER_MEMBERSHIP_CHECK)
             || !cluster.membership_is_complete()
@@ -101,7 +114,7 @@ impl LockstepCluster {
             pid: number,
             resources: Resources::from_amounts([(CPU, 1.0)]),
             labels: Default::default(),
-            store_bytes: 1 << 30,
+            store_bytes: self.store_bytes,
             python: Some((3, 11)),
             hash_seed: 0,
             loopback: None,

@@ -17,7 +17,7 @@ use super::{LockstepCluster, STEP, TIME_LIMIT};
 /// Pieces are small to save memory, but large enough that a reducer is placed by where its inputs are.
 const PIECE_BYTES: usize = 128;
 /// For nearly this long, the driver's node uses direct links to the nodes that joined through it, instead of relays.
-const SETTLE_FOR: Duration = Duration::from_secs(31);
+pub const SETTLE_FOR: Duration = Duration::from_secs(31);
 
 #[derive(Debug, Serialize)]
 pub struct Shuffled {

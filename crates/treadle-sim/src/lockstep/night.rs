@@ -1,0 +1,138 @@
+//! Runs many shuffles at once on a lockstep cluster of one-core machines that differ in speed, and measures how well the
+//! owners and nodes place the work and the data. `machine` has the costs.
+
+use std::mem;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use serde::Serialize;
+use treadle_core::node::Event;
+
+use super::machine::{Machine, Parcel};
+use super::night_job::{NightDriver, NightJob};
+use super::shuffle::SETTLE_FOR;
+use super::{LockstepCluster, STEPS_PER_HEARTBEAT, place};
+
+const LONGEST_NIGHT: Duration = Duration::from_secs(600);
+
+/// The nights of bench/night.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Night {
+    Alone,
+    Equal,
+    Mixed,
+    Quarter,
+    Heavy,
+}
+
+impl Night {
+    fn jobs(self, nodes: usize, rng: &mut fastrand::Rng) -> Vec<NightJob> {
+        let uneven =
+            |size, middling, small| [vec![(size, 10_240)], vec![(2000, 32_768); middling], vec![(2000, 2048); small]];
+        let (sizes, starts_within_ms) = match self {
+            Self::Alone => (vec![(2000, 2048)], 1),
+            Self::Equal => (vec![(2000, 2048); nodes / 10], 400),
+            Self::Mixed => ([2000, 1400, 1000, 700, 400].map(|size| (size, 2048)).repeat(nodes / 25), 12_000),
+            Self::Quarter => (uneven(5000, 2, 8).concat(), 400),
+            Self::Heavy => (uneven(10_000, 8, 31).concat(), 400),
+        };
+        let job = |(size, bytes)| NightJob::new(size, bytes, Duration::from_millis(rng.u64(..starts_within_ms)), rng);
+        sizes.into_iter().map(job).collect()
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct NightReport {
+    pub last_end_s: f64,
+    pub mean_job_s: f64,
+    pub jobs_s: Vec<f64>,
+    pub mean_busy_s: f64,
+    pub bytes_sent_over_data: f64,
+    pub fullest_over_mean: f64,
+    pub mean_peers: f64,
+    pub mean_workers: f64,
+}
+
+pub fn night(night: Night, nodes: usize, seed: u64) -> NightReport {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    // One machine in ten is slow, by up to a factor of two.
+    let speed = |_| if rng.u8(..10) == 0 { 0.55 + 0.25 * rng.f64() } else { 0.9 + 0.25 * rng.f64() };
+    let speeds: Vec<f64> = (0..nodes).map(speed).collect();
+    run(&night.jobs(nodes, &mut rng), &speeds)
+}
+
+/// The driver of each job is on the machine that has the job's number.
+fn run(jobs: &[NightJob], speeds: &[f64]) -> NightReport {
+    let mut cluster = LockstepCluster::start_with_stores_of(1 << 40, speeds.len());
+    cluster.run_for(SETTLE_FOR);
+    let mut machines: Vec<Machine> = speeds.iter().copied().map(Machine::new).collect();
+    let mut drivers: Vec<NightDriver> = jobs.iter().map(|_| NightDriver::default()).collect();
+    let (started, mut ends) = (cluster.now, vec![None; jobs.len()]);
+    (0..jobs.len()).for_each(|nth| _ = cluster.hosts[nth].driver(started));
+    while ends.contains(&None) {
+        let elapsed = cluster.now - started;
+        assert!(elapsed < LONGEST_NIGHT, "the night has not ended");
+        let is_submitting = |nth: usize| {
+            jobs.get(nth).is_some_and(|job| elapsed >= job.starts_after && drivers[nth].is_submitting(job))
+        };
+        let for_drivers = cluster.step_with_costs(&mut machines, jobs, is_submitting);
+        for (nth, job) in jobs.iter().enumerate() {
+            if drivers[nth].run(cluster.hosts[nth].driver(cluster.now), job, for_drivers[nth]) {
+                ends[nth].get_or_insert(elapsed);
+            }
+        }
+    }
+    let ends: Vec<Duration> = ends.into_iter().flatten().collect();
+    let jobs_s: Vec<f64> = ends.iter().zip(jobs).map(|(&end, job)| (end - job.starts_after).as_secs_f64()).collect();
+    let reports = Vec::from_iter(cluster.hosts.iter().map(|host| host.node.report()));
+    let data: u64 = jobs.iter().map(|job| u64::from(job.size).pow(2) * job.mean_bytes).sum();
+    let sent: u64 = reports.iter().map(|it| it.counters.bytes_pushed + it.counters.bytes_fetched).sum();
+    let stored = || reports.iter().map(|report| report.memory_bytes as f64);
+    NightReport {
+        last_end_s: ends.iter().max().map_or(0.0, Duration::as_secs_f64),
+        mean_job_s: mean(jobs_s.iter().copied()),
+        jobs_s,
+        mean_busy_s: mean(machines.iter().map(|machine| machine.busy_s)),
+        bytes_sent_over_data: sent as f64 / data as f64,
+        fullest_over_mean: stored().fold(0.0, f64::max) / mean(stored()),
+        mean_peers: cluster.mean(|host| host.linked.len()),
+        mean_workers: mean(machines.iter().map(|machine| machine.workers_used() as f64)),
+    }
+}
+
+fn mean(values: impl ExactSizeIterator<Item = f64>) -> f64 {
+    let count = values.len();
+    values.sum::<f64>() / count as f64
+}
+
+impl LockstepCluster {
+    /// Takes a step in which frames and tasks wait for their machines' cores. Returns the time that each driver gets.
+    fn step_with_costs(
+        &mut self,
+        machines: &mut [Machine],
+        jobs: &[NightJob],
+        is_submitting: impl Fn(usize) -> bool + Sync,
+    ) -> Vec<f64> {
+        (self.now, self.steps) = (self.now + super::STEP, self.steps + 1);
+        let hosts = self.hosts.par_iter_mut().zip(&mut *machines).enumerate();
+        let for_drivers = hosts.map(|(nth, (host, machine))| {
+            if (self.steps + nth).is_multiple_of(STEPS_PER_HEARTBEAT) {
+                machine.charge_heartbeats(host.watched.len());
+                host.inbox.push(Event::Heartbeats(host.watched.iter().map(|&node| (node, Duration::ZERO)).collect()));
+            }
+            host.turn(self.now, false);
+            machine.step(self.now, host, jobs, is_submitting(nth))
+        });
+        let for_drivers = for_drivers.collect();
+        for nth in 0..machines.len() {
+            let me = self.members[nth].id;
+            for parcel in mem::take(&mut machines[nth].sent) {
+                machines[place(parcel.peer, 1)].arrived.push(Parcel { peer: me, ..parcel });
+            }
+            for Parcel { peer, frame, .. } in mem::take(&mut machines[nth].received) {
+                self.deliver(place(peer, 1), me, frame);
+            }
+        }
+        for_drivers
+    }
+}
