@@ -5,16 +5,19 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::member::{Member, MemberState, MemberStatus};
 
 /// Consecutive nodes of the ring. It may wrap round the ring's end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stretch {
     pub start: usize,
     pub len: usize,
 }
 
 impl Stretch {
+    pub fn positions(self, ring_len: usize) -> impl Iterator<Item = usize> {
+        (0..self.len.min(ring_len)).map(move |nth| (self.start % ring_len + nth) % ring_len)
+    }
+
     pub fn of<T>(self, ring: &[T]) -> impl Iterator<Item = &T> {
-        let (before, from) = ring.split_at(self.start % ring.len().max(1));
-        from.iter().chain(before).take(self.len)
+        self.positions(ring.len()).map(|position| &ring[position])
     }
 }
 

@@ -1,101 +1,127 @@
 //! Divides the nodes among the jobs. The division is a pure function of the list of nodes and the list of requests,
 //! whatever their order, so all nodes that have the same lists compute the same division.
 //!
-//! Shares are max-min fair: no job is given more than it asks for, and the rest is divided by the jobs' weights. The shares
-//! are laid end to end around the ring of nodes, and each job's set is its share.
+//! Each job has a *home*, which is the stretch of the ring that takes its stages' stripes. Jobs that start together lay their
+//! homes end to end. A home that is settled stays where it is, because moving data is dear, and later jobs take the stretches
+//! that have least to do. Then each job takes its quota of nodes for its tasks, from its own home as far as it can. So a job
+//! keeps its workers and its links while others come and go, and no other job's tasks hold up the nodes that it waits for.
 
+use super::quotas::{FAR_LARGER, Request, nodes_wanted, quotas};
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::member::Member;
-use crate::protocol::message::DataDemand;
 use crate::protocol::ring::Stretch;
-use crate::protocol::share::{Claim, weights};
 
-/// A job needs two nodes, on two machines if there are two, to keep its replicas within its set.
-const LEAST_NODES: usize = 2;
-
-/// What all of one job's owners ask for together.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Request {
-    pub job: JobId,
-    pub claim: Claim,
-    pub cpu: u64,
-    pub data: DataDemand,
-}
+/// A job leaves its place in the ring only for nodes that take this much less, in what one node's tasks make.
+const WORTH_MOVING_FOR: f64 = 0.25;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Share {
     /// The job's nodes, in ascending order.
     pub nodes: Vec<NodeId>,
-    pub when_read: Stretch,
+    pub home: Stretch,
     /// The job asked for more than it is given, so its share depends on how many other jobs there are.
     pub is_capped: bool,
 }
 
 /// Returns nothing if the job competes with no other, in which case it may use every node.
 pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Option<Share> {
-    let own = requests.iter().find(|request| request.job == job)?;
     let mut rivals: Vec<&Request> = requests.iter().filter(|it| it.job == job || !it.data.is_reading).collect();
     rivals.sort_unstable_by_key(|request| request.job);
-    let fair = stretch_among(job, ring, &rivals)?;
-    let present = Stretch { len: fair.len.max(nodes_for_stored_bytes(own, ring, requests)), ..fair };
+    let (own, quotas) = (rivals.iter().position(|request| request.job == job)?, quotas(ring, &rivals)?);
+    let homes = choose_homes(ring, &rivals, &quotas);
+    let mut positions = deal_nodes(ring.len(), &homes, &quotas).swap_remove(own);
 
-    let left = |request: &Request| request.data.bytes_left;
-    rivals.retain(|rival| left(rival).zip(left(own)).is_none_or(|(its, ours)| its >= ours / 2));
-    let when_read = stretch_among(job, ring, &rivals).unwrap_or(Stretch { len: ring.len(), ..fair });
-    let when_read = Stretch { len: when_read.len.max(nodes_for_bytes_left(own, ring, requests)), ..when_read };
-
-    let mut nodes: Vec<NodeId> = on_two_machines(present, ring).of(ring).map(|member| member.id).collect();
+    let (least, mut others) =
+        (nodes_for_stored_bytes(rivals[own], ring, requests), whole_ring_from(homes[own], ring.len()));
+    while (positions.len() < least || is_in_one_failure_domain(positions.iter().copied(), ring))
+        && let Some(other) = others.find(|other| !positions.contains(other))
+    {
+        positions.push(other);
+    }
+    let mut home = homes[own];
+    while is_in_one_failure_domain(home.positions(ring.len()), ring) {
+        home.len += 1;
+    }
+    let mut nodes: Vec<NodeId> = positions.into_iter().map(|position| ring[position].id).collect();
     nodes.sort_unstable();
-    Some(Share { nodes, when_read: on_two_machines(when_read, ring), is_capped: nodes_wanted(own, ring) > fair.len })
+    Some(Share { nodes, home, is_capped: nodes_wanted(ring, &rivals)[own] > quotas[own] })
 }
 
-/// The job's stretch when the ring is divided among these jobs, in their order, unless there is enough for all of them.
-fn stretch_among(job: JobId, ring: &[&Member], rivals: &[&Request]) -> Option<Stretch> {
-    if rivals.len() < 2 || ring.len() <= LEAST_NODES || rivals.iter().map(|it| it.cpu).sum::<u64>() <= all_cpu(ring) {
-        return None;
+/// Whether these nodes could not keep two replicas apart, although the ring could. The only failure domain is the machine.
+fn is_in_one_failure_domain(mut positions: impl Iterator<Item = usize>, ring: &[&Member]) -> bool {
+    let first = positions.next().map(|position| ring[position].id.machine());
+    let is_with_first = |member: &&Member| Some(member.id.machine()) == first;
+    positions.all(|position| is_with_first(&ring[position])) && !ring.iter().all(is_with_first)
+}
+
+fn whole_ring_from(home: Stretch, ring_len: usize) -> impl Iterator<Item = usize> {
+    Stretch { len: ring_len, ..home }.positions(ring_len)
+}
+
+fn choose_homes(ring: &[&Member], rivals: &[&Request], quotas: &[usize]) -> Vec<Stretch> {
+    let home = |job: usize| rivals[job].data.sinks.unwrap_or_else(|| place_in_ring(ring, rivals, quotas, job));
+    let (mut homes, mut loads) = (Vec::from_iter((0..rivals.len()).map(home)), vec![0.0; ring.len()]);
+    let add = |loads: &mut [f64], home: Stretch, makers: f64| {
+        home.positions(ring.len()).for_each(|position| loads[position] += makers / home.len as f64)
+    };
+    homes.iter().zip(quotas).for_each(|(&home, &quota)| add(&mut loads, home, quota as f64));
+    for (job, home) in homes.iter_mut().enumerate().filter(|(job, _)| rivals[*job].data.sinks.is_none()) {
+        add(&mut loads, *home, -(quotas[job] as f64));
+        *home = least_loaded(&loads, *home);
+        add(&mut loads, *home, quotas[job] as f64);
     }
-    let (quotas, nth) = (fair_quotas(ring, rivals), rivals.iter().position(|request| request.job == job)?);
-    Some(Stretch { start: quotas[..nth].iter().sum::<usize>() % ring.len(), len: quotas[nth] })
+    homes
 }
 
-/// Lengthens a stretch until it spans two failure domains, if the ring does. The only failure domain is the machine.
-fn on_two_machines(stretch: Stretch, ring: &[&Member]) -> Stretch {
-    let mut machines = Stretch { len: ring.len(), ..stretch }.of(ring).map(|member| member.id.machine());
-    let first = machines.next();
-    let least = machines.position(|machine| Some(machine) != first).map_or(0, |between| between + 2);
-    Stretch { len: stretch.len.max(least), ..stretch }
+/// The stretch that a job would have if the shares were laid end to end, once the far smaller jobs have ended.
+fn place_in_ring(ring: &[&Member], rivals: &[&Request], present_quotas: &[usize], job: usize) -> Stretch {
+    let own = rivals[job];
+    let lasts = |it: &&Request| {
+        it.data.stage_bytes.zip(own.data.stage_bytes).is_none_or(|(its, ours)| its >= ours / FAR_LARGER)
+    };
+    let laid =
+        |quotas: &[usize], nth| Stretch { start: quotas[..nth].iter().sum::<usize>() % ring.len(), len: quotas[nth] };
+    let (lasting, present) = (Vec::from_iter(rivals.iter().copied().filter(lasts)), laid(present_quotas, job));
+    let place = match lasting.len() < rivals.len() {
+        true => quotas(ring, &lasting).map_or(Stretch { len: ring.len(), ..present }, |quotas| {
+            laid(&quotas, lasting.partition_point(|other| other.job < own.job))
+        }),
+        false => present,
+    };
+    Stretch { len: place.len.max(nodes_for_stage_bytes(own, ring, rivals)), ..place }
 }
 
-fn all_cpu(ring: &[&Member]) -> u64 {
-    ring.iter().map(|member| member.resources.cpu).sum()
-}
-
-fn nodes_wanted(request: &Request, ring: &[&Member]) -> usize {
-    let all_cpu = all_cpu(ring);
-    (request.cpu.min(all_cpu) * ring.len() as u64).div_ceil(all_cpu) as usize
-}
-
-/// Returns how many nodes each job gets.
-fn fair_quotas(ring: &[&Member], requests: &[&Request]) -> Vec<usize> {
-    let mut quotas: Vec<usize> = requests.iter().map(|request| nodes_wanted(request, ring)).collect();
-    let (mut capped, mut left): (Vec<usize>, _) = ((0..requests.len()).collect(), ring.len() as u64);
-    loop {
-        let weights = weights(&Vec::from_iter(capped.iter().map(|&job| requests[job].claim)));
-        let total: u64 = weights.iter().sum();
-        let jobs = capped.iter().copied().zip(weights);
-        let (content, rest): (Vec<_>, Vec<_>) = jobs.partition(|&(job, it)| quotas[job] as u64 * total <= left * it);
-        if content.is_empty() {
-            // Rounding the ends of the shares, and not their sizes, leaves no node over.
-            let mut before = 0;
-            for (job, weight) in rest {
-                quotas[job] = (left * (before + weight) / total - left * before / total) as usize;
-                before += weight;
-            }
-            return quotas.into_iter().map(|quota| quota.max(LEAST_NODES)).collect();
+/// Returns the stretch of the same length that has the least load, unless that is hardly better.
+fn least_loaded(loads: &[f64], stretch: Stretch) -> Stretch {
+    let (mut excess, mut least, mut best) = (0.0, -WORTH_MOVING_FOR * stretch.len as f64, stretch);
+    for left in whole_ring_from(stretch, loads.len()) {
+        excess += loads[(left + stretch.len) % loads.len()] - loads[left];
+        if excess < least {
+            (least, best.start) = (excess, (left + 1) % loads.len());
         }
-        left -= content.iter().map(|&(job, _)| quotas[job] as u64).sum::<u64>();
-        capped = rest.into_iter().map(|(job, _)| job).collect();
     }
+    best
+}
+
+/// Returns the positions of the nodes on which each job runs its tasks. The jobs with the narrowest homes choose first. Nodes
+/// are shared only if the quotas add up to more than the ring.
+fn deal_nodes(ring_len: usize, homes: &[Stretch], quotas: &[usize]) -> Vec<Vec<usize>> {
+    let (mut sets, mut users) = (vec![Vec::new(); homes.len()], vec![0; ring_len]);
+    let mut order = Vec::from_iter(0..homes.len());
+    order.sort_by_key(|&job| homes[job].len);
+    let anywhere = (0..=quotas.iter().sum::<usize>().div_ceil(ring_len)).map(|others| (ring_len, others));
+    for (reach, other_users) in [(0, 0)].into_iter().chain(anywhere) {
+        for &job in &order {
+            let mut candidates = Stretch { len: homes[job].len.max(reach), ..homes[job] }.positions(ring_len);
+            while sets[job].len() < quotas[job]
+                && let Some(position) = candidates.find(|it| users[*it] <= other_users && !sets[job].contains(it))
+            {
+                users[position] += 1;
+                sets[job].push(position);
+            }
+        }
+    }
+    sets
 }
 
 fn nodes_to_store(bytes: u64, ring: &[&Member]) -> usize {
@@ -103,17 +129,19 @@ fn nodes_to_store(bytes: u64, ring: &[&Member]) -> usize {
     (bytes.div_ceil(mean_store.max(1)) as usize).min(ring.len())
 }
 
-/// A job whose objects would overflow its set's stores gets more nodes, if the cluster's stores are mostly empty.
+/// A job whose objects would overflow its set's stores gets more nodes, if the cluster's stores are mostly empty. A stage's
+/// stripes do not depend on the set.
 fn nodes_for_stored_bytes(own: &Request, ring: &[&Member], requests: &[Request]) -> usize {
     let all_stored = requests.iter().map(|request| request.data.stored_bytes).sum();
-    if 2 * nodes_to_store(all_stored, ring) <= ring.len() { nodes_to_store(own.data.stored_bytes, ring) } else { 0 }
+    let may_grow = own.data.stage_bytes.is_none() && 2 * nodes_to_store(all_stored, ring) <= ring.len();
+    if may_grow { nodes_to_store(own.data.stored_bytes, ring) } else { 0 }
 }
 
-/// A stage that would overflow its share's stores gets more nodes, up to its part of all the bytes that jobs have yet to make.
-fn nodes_for_bytes_left(own: &Request, ring: &[&Member], requests: &[Request]) -> usize {
-    let all: f64 = requests.iter().filter_map(|request| request.data.bytes_left).map(|bytes| bytes as f64).sum();
-    let left = own.data.bytes_left.unwrap_or(0);
-    nodes_to_store(left, ring).min((ring.len() as f64 * left as f64 / all) as usize)
+/// A stage that would overflow its home's stores gets more nodes, up to its part of the bytes of all stages.
+fn nodes_for_stage_bytes(own: &Request, ring: &[&Member], rivals: &[&Request]) -> usize {
+    let Some(bytes) = own.data.stage_bytes else { return 0 };
+    let all: f64 = rivals.iter().filter_map(|request| request.data.stage_bytes).map(|bytes| bytes as f64).sum();
+    nodes_to_store(bytes, ring).min((ring.len() as f64 * bytes as f64 / all) as usize)
 }
 
 #[cfg(test)]
@@ -168,10 +196,30 @@ pub(super) mod tests {
     fn a_stage_is_read_on_the_share_that_its_job_has_once_much_smaller_jobs_have_ended() {
         let mut requests = jobs(&[2000; 40]);
         for (nth, request) in requests.iter_mut().enumerate() {
-            request.data.bytes_left = Some(STORE / 2 * [1000, 131, 8][usize::from(nth > 0) + usize::from(nth > 8)]);
+            request.data.stage_bytes = Some(STORE / 2 * [1000, 131, 8][usize::from(nth > 0) + usize::from(nth > 8)]);
         }
         let shares = shares(cluster(400, 1), requests);
-        assert_eq!([0, 1, 39].map(|job| shares[job].when_read.len), [400, 44, 10]);
+        assert_eq!([0, 1, 39].map(|job| shares[job].home.len), [400, 48, 13]);
+    }
+
+    #[test]
+    fn a_far_larger_job_yields_to_its_own_users_jobs_but_does_not_starve() {
+        let mut requests = jobs(&[2000; 4]);
+        requests.iter_mut().zip([100, 100, 1, 1]).for_each(|(it, bytes)| it.data.stage_bytes = Some(bytes));
+        requests[0].claim.user = UserId::of("ann");
+        assert!(
+            sizes(cluster(180, 1), requests).iter().zip([90, 10, 40, 40]).all(|(size, due)| size.abs_diff(due) <= 1)
+        );
+    }
+
+    #[test]
+    fn a_job_keeps_its_settled_home_and_a_newcomer_takes_the_nodes_that_have_least_to_do() {
+        let (nodes, mut requests) = (cluster(90, 1), jobs(&[2000; 3]));
+        requests[0].data.sinks = Some(Stretch { start: 60, len: 30 });
+        requests[1].data.sinks = Some(Stretch { start: 0, len: 30 });
+        let shares = shares(nodes.clone(), requests);
+        assert_eq!([0, 1, 2].map(|job| shares[job].home.start), [60, 0, 30]);
+        assert!(shares.iter().all(|it| it.home.of(&nodes).map(|state| state.member.id).eq(it.nodes.iter().copied())));
     }
 
     #[test]

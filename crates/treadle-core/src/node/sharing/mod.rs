@@ -5,14 +5,15 @@
 //! own owners their sets (`notifier`).
 //!
 //! There is no coordinator, and the nodes need not agree. While their lists differ, sets overlap or leave nodes idle,
-//! which costs only time. What an owner does with its set is left to the owner. A new rule for the size or the shape of
-//! a set belongs in `assignment`, and a new rule for when a job waits for its set belongs in `notifier`.
+//! which costs only time. What an owner does with its set is left to the owner. A new rule for the size of a set
+//! belongs in `quotas`, one for its place in `assignment`, and one for when a job waits for its set in `notifier`.
 
 mod assignment;
 mod notifier;
+mod quotas;
 
-use self::assignment::Request;
 use self::notifier::NodeSetNotifier;
+use self::quotas::Request;
 use crate::Map;
 use crate::node::cluster::{Cluster, Peers};
 use crate::node::context::Context;
@@ -70,8 +71,9 @@ impl Sharing {
             let add_owner = |request: &mut Request| {
                 request.cpu += cpu;
                 request.data.stored_bytes += data.stored_bytes;
-                request.data.bytes_left =
-                    request.data.bytes_left.into_iter().chain(data.bytes_left).reduce(u64::saturating_add);
+                request.data.stage_bytes =
+                    request.data.stage_bytes.into_iter().chain(data.stage_bytes).reduce(u64::saturating_add);
+                request.data.sinks = request.data.sinks.max(data.sinks);
                 request.data.is_reading &= data.is_reading;
             };
             requests.entry(job).and_modify(add_owner).or_insert(Request { job, claim, cpu, data });

@@ -4,7 +4,8 @@
 //! has only just declared its demand, and that wants more than its share, is told to wait while other jobs are still
 //! arriving. That wait is bounded, and a job that is alone or small never waits.
 
-use super::assignment::{Request, share_of};
+use super::assignment::share_of;
+use super::quotas::Request;
 use crate::Map;
 use crate::protocol::ids::{JobId, OwnerId};
 use crate::protocol::member::Member;
@@ -104,7 +105,7 @@ impl NodeSetNotifier {
                     waits.extend(settled_at);
                     NodeSet::Undecided
                 }
-                Some(share) => NodeSet::Only { nodes: share.nodes.into(), when_read: share.when_read },
+                Some(share) => NodeSet::Only { nodes: share.nodes.into(), home: share.home },
             };
             if local.told.as_ref() != Some(&set) {
                 local.told = Some(set.clone());

@@ -117,7 +117,7 @@ impl ClusterDemand {
 
 /// Every declaration is gossiped to the whole cluster, so smaller changes wait for the next renewal.
 fn has_changed_much(old: DataDemand, new: DataDemand) -> bool {
-    let has_size_changed = match (old.bytes_left, new.bytes_left) {
+    let has_size_changed = match (old.stage_bytes, new.stage_bytes) {
         (Some(old), Some(new)) => old.max(new) / 2 > old.min(new),
         (old, new) => old != new,
     };
@@ -166,7 +166,7 @@ mod tests {
     #[test]
     fn each_node_is_told_once_of_each_change_of_the_set() {
         let nodes = |numbers: Range<u64>| numbers.map(NodeId::from_bits).collect::<Arc<[_]>>();
-        let only = |numbers| NodeSet::Only { nodes: nodes(numbers), when_read: Stretch { start: 0, len: 1 } };
+        let only = |numbers| NodeSet::Only { nodes: nodes(numbers), home: Stretch { start: 0, len: 1 } };
         let (mut demand, mut ctx) = (ClusterDemand::default(), Context::sample_driver());
         let mut told_after = |set: NodeSet| {
             demand.adopt(set);

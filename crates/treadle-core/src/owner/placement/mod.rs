@@ -247,10 +247,12 @@ impl Placement {
         if tasks < DECLARE_FROM_TASKS { 0 } else { cpu }
     }
 
-    fn data_demand(&self, objects: &Objects) -> DataDemand {
+    fn data_demand(&self, now: Time, objects: &Objects) -> DataDemand {
         let is_reading = self.stages.values().any(Stage::is_read)
             && !self.confined_classes().any(|(_, class)| class.has_tasks_for_anywhere());
-        DataDemand { stored_bytes: objects.stored_bytes(), bytes_left: self.bytes_left(), is_reading }
+        let stage_bytes = self.stages.values().filter_map(|it| it.expected_bytes(now)).reduce(u64::saturating_add);
+        let sinks = self.stages.values().max_by_key(|it| it.expected_bytes(now)).and_then(Stage::settled_stretch);
+        DataDemand { stored_bytes: objects.stored_bytes(), stage_bytes, sinks, is_reading }
     }
 
     pub fn has_demand_or_stages(&self) -> bool {
@@ -260,14 +262,14 @@ impl Placement {
     pub fn tick_sharing(&mut self, ctx: &mut Context, objects: &Objects, unfinished_tasks: usize) {
         self.unfinished_tasks = unfinished_tasks;
         self.tick_stages(ctx);
-        if self.demand.is_declared() && self.demand.tick(ctx, self.cpu_demand(), self.data_demand(objects)) {
+        if self.demand.is_declared() && self.demand.tick(ctx, self.cpu_demand(), self.data_demand(ctx.now(), objects)) {
             self.update_candidates(ctx);
         }
     }
 
     /// Call this when a driver has moved, because its demand was known only to its old node.
     pub fn declare_again(&mut self, ctx: &mut Context, objects: &Objects) {
-        self.demand.declare_again(ctx, self.data_demand(objects));
+        self.demand.declare_again(ctx, self.data_demand(ctx.now(), objects));
     }
 
     pub fn on_node_set(&mut self, ctx: &mut Context, set: NodeSet) {

@@ -1,20 +1,20 @@
 //! Which nodes take the stripes of a stage. See journal/stage-maps.md.
 //!
-//! They are a stretch of the ring. It begins as the share that the job will have when the stage is read. A wider stretch
+//! They are a stretch of the ring. It begins as the job's home, which `node/sharing` chooses. A wider stretch
 //! evens out the load of jobs that end at different times, but costs more messages and links, so only large results get one.
 
 use crate::owner::session::Context;
-use crate::protocol::member::Member;
+use crate::protocol::ids::NodeId;
 use crate::protocol::message::NodeSet;
 use crate::protocol::replica_locations::ONE_ROW_UP_TO;
 use crate::protocol::ring::{Stretch, ring};
 
-/// A smaller stripe costs more in messages than a second hop costs in bytes.
-pub(super) const LEAST_STRIPE_BYTES: u64 = 32 << 10;
+/// A smaller stripe costs more in packets and links than a second hop costs in bytes.
+const LEAST_STRIPE_BYTES: u64 = 96 << 10;
 /// The messages of a stripe of this size cost little beside its bytes.
 const AMPLE_STRIPE_BYTES: u64 = 256 << 10;
 /// A link beyond the grid's is not worth making for less of a stage than this.
-const LEAST_LINK_BYTES: u64 = 128 << 10;
+const LEAST_LINK_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct StageSize {
@@ -24,10 +24,10 @@ pub(super) struct StageSize {
 }
 
 /// Returns no nodes if the stripes should go through the grid.
-pub(super) fn choose_sinks<'a>(ctx: &'a Context, set: &NodeSet, size: StageSize) -> Vec<&'a Member> {
+pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> (Stretch, Vec<NodeId>) {
     let ring = ring(ctx.cluster().member_states());
     let (makers, share) = match set {
-        NodeSet::Only { nodes, when_read } => (nodes.len(), *when_read),
+        NodeSet::Only { nodes, home } => (nodes.len(), *home),
         NodeSet::All | NodeSet::Undecided => {
             let start = ring.iter().position(|it| it.id == ctx.driver_id().home).map_or(0, |own| own + 1);
             (ring.len(), Stretch { start, len: ring.len() })
@@ -36,8 +36,9 @@ pub(super) fn choose_sinks<'a>(ctx: &'a Context, set: &NodeSet, size: StageSize)
     let size = StageSize { result_bytes: ctx.scale().weigh(size.result_bytes), ..size };
     let len = width(size, makers, share.len, ring.len());
     // A driver that feeds so many nodes keeps its own machine busy enough.
-    let is_spared = |member: &Member| len > ONE_ROW_UP_TO && ctx.is_driver() && member.id == ctx.node().id;
-    Stretch { len, ..share }.of(&ring).copied().filter(|member| !is_spared(member)).collect()
+    let is_spared = |node: &NodeId| len > ONE_ROW_UP_TO && ctx.is_driver() && *node == ctx.node().id;
+    let stretch = Stretch { len, ..share };
+    (stretch, stretch.of(&ring).map(|member| member.id).filter(|node| !is_spared(node)).collect())
 }
 
 fn width(StageSize { tasks, pieces, result_bytes }: StageSize, makers: usize, share: usize, all: usize) -> usize {
@@ -68,8 +69,8 @@ mod tests {
 
     #[test]
     fn the_grid_is_for_small_stripes_and_for_stages_that_would_hardly_use_their_links() {
-        assert_eq!([64, 2048].map(|bytes| width_of(2000, bytes, 100, 100)), [0, 100]);
-        assert_eq!([2048, 32768].map(|bytes| width_of(2000, bytes, 400, 400)), [0, 400]);
-        assert_eq!([20, 20_000].map(|tasks| width_of(tasks, 20_000, 1000, 1000)), [0, 1000]);
+        assert_eq!([2048, 8192].map(|bytes| width_of(2000, bytes, 100, 100)), [0, 100]);
+        assert_eq!([2048, 32768].map(|bytes| width_of(2000, bytes, 400, 400)), [0, 312]);
+        assert_eq!([20, 20_000].map(|tasks| width_of(tasks, 50_000, 1000, 1000)), [0, 1000]);
     }
 }

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use super::balance::{Sink, balance};
 use super::laggards::Laggards;
-use super::sinks::{LEAST_STRIPE_BYTES, StageSize, choose_sinks};
+use super::sinks::{StageSize, choose_sinks};
 use super::stage_sizes::StageSizes;
 use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::{NodeSet, OwnerToNode};
 use crate::protocol::replica_locations::{ONE_ROW_UP_TO, ReplicaLocations};
 use crate::protocol::resources::UNIT;
+use crate::protocol::ring::Stretch;
 use crate::protocol::striping::{ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, WAIT_FOR_MORE_SHAPES};
@@ -27,8 +28,12 @@ const PLAN_FROM_TASKS: usize = 16;
 const SHAPES_TO_PLAN_BY: usize = 8;
 /// Until one task in this many has ended, the map follows the job's share wherever that goes.
 const EARLY_ONE_IN: usize = 16;
+/// After that it follows only a share that has grown to this many times the size, or a cluster that has grown.
+const WORTH_GROWING_BY: usize = 3;
 /// A node is avoided once this many results in a row have had to put its stripe elsewhere.
 const MISSES_TO_AVOID: u32 = 8;
+/// Less of each result than this is not worth taking from a node.
+const LEAST_MOVE_BYTES: u64 = 32 << 10;
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
@@ -49,6 +54,9 @@ pub(super) struct Stage {
     /// The nodes that should take stripes, and the map over all of them, whether they take stripes just now or not.
     sinks: Vec<NodeId>,
     map: Striping,
+    /// Where the sinks were in the ring when they were chosen, and how many nodes the cluster had.
+    stretch: Option<Stretch>,
+    cluster_size: usize,
     /// How many tasks had ended when the speeds were last judged.
     judged_at: usize,
     /// For each node that the latest results have passed over, how many of them have.
@@ -152,9 +160,24 @@ impl Stage {
         !self.has_tasks() && now - self.used_at >= FORGET_AFTER
     }
 
-    /// The size of the results that are still to be made, if it is known.
-    pub fn bytes_left(&self) -> Option<u64> {
-        Some(self.sizes.mean_result_bytes()?.saturating_mul(self.unfinished.len() as u64))
+    /// The first results come while tasks are still being submitted. Most shuffles have as many writers as readers.
+    fn expected_tasks(&self, now: Time) -> usize {
+        let at_least = if now - self.grown_at < WAIT_FOR_MORE_SHAPES { self.pieces as usize } else { 0 };
+        at_least.max(self.finished + self.unfinished.len())
+    }
+
+    /// The size of all the results, if that is known and some are still to be made.
+    pub fn expected_bytes(&self, now: Time) -> Option<u64> {
+        Some(
+            self.sizes
+                .mean_result_bytes()
+                .filter(|_| self.has_tasks())?
+                .saturating_mul(self.expected_tasks(now) as u64),
+        )
+    }
+
+    pub fn settled_stretch(&self) -> Option<Stretch> {
+        self.stretch.filter(|stretch| stretch.len > 0 && self.has_tasks() && !self.has_ended_less_than(EARLY_ONE_IN))
     }
 
     pub fn end(&mut self, ctx: &mut Context) {
@@ -179,7 +202,7 @@ impl Stage {
         let is_due =
             self.plan == StagePlan::Pending && is_share_known && self.first_shape_at.is_some_and(has_seen_enough);
         if is_due {
-            self.sinks = self.wanted_sinks(ctx, set);
+            self.follow_share(ctx, set, true);
             self.remap(ctx);
         }
         is_due
@@ -208,17 +231,13 @@ impl Stage {
         self.finished * one_in < self.finished + self.unfinished.len()
     }
 
-    fn wanted_sinks(&self, ctx: &Context, set: &NodeSet) -> Vec<NodeId> {
-        // The first results come while tasks are still being submitted. Most shuffles have as many writers as readers.
-        let at_least = if ctx.now() - self.grown_at < WAIT_FOR_MORE_SHAPES { self.pieces as usize } else { 0 };
-        let tasks = at_least.max(self.finished + self.unfinished.len());
-        let result_bytes = self.sizes.mean_result_bytes().unwrap_or(0);
-        choose_sinks(ctx, set, StageSize { tasks, pieces: self.pieces, result_bytes }).iter().map(|it| it.id).collect()
-    }
-
     /// Adopts the sinks that would be chosen now, if that gains more than the move costs. Returns whether it did.
     fn follow_share(&mut self, ctx: &Context, set: &NodeSet, is_early: bool) -> bool {
-        let (wanted, present) = (self.wanted_sinks(ctx, set), Set::from_iter(self.sinks.iter().copied()));
+        let (tasks, result_bytes) = (self.expected_tasks(ctx.now()), self.sizes.mean_result_bytes().unwrap_or(0));
+        let (stretch, wanted) = choose_sinks(ctx, set, StageSize { tasks, pieces: self.pieces, result_bytes });
+        let (present, cluster_size) = (Set::from_iter(self.sinks.iter().copied()), ctx.cluster().known_nodes().len());
+        let least_to_grow =
+            if cluster_size > self.cluster_size { present.len() + 1 } else { present.len() * WORTH_GROWING_BY };
         let (kept, new): (Vec<NodeId>, Vec<NodeId>) = wanted.iter().partition(|node| present.contains(node));
         if is_early && 8 * kept.len() < 7 * wanted.len().max(present.len()) {
             // Keeping a few indices where they are would cut every later result into many more stripes.
@@ -226,11 +245,12 @@ impl Stage {
                 self.map = Striping::default();
             }
             self.sinks = wanted;
-        } else if !present.is_empty() && 2 * wanted.len() >= 3 * present.len() {
+        } else if !present.is_empty() && wanted.len() >= least_to_grow {
             self.sinks.extend(&new[..wanted.len() - present.len()]);
         } else {
             return false;
         }
+        (self.stretch, self.cluster_size) = (Some(stretch), cluster_size);
         true
     }
 
@@ -246,7 +266,7 @@ impl Stage {
         if sinks.len() < 2 {
             return Striping::default();
         }
-        balance(&self.map, &self.sizes.expected_pieces(self.pieces), &sinks, ctx.scale().of(LEAST_STRIPE_BYTES) as f64)
+        balance(&self.map, &self.sizes.expected_pieces(self.pieces), &sinks, ctx.scale().of(LEAST_MOVE_BYTES) as f64)
     }
 
     fn remap(&mut self, ctx: &mut Context) {

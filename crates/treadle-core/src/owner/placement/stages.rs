@@ -80,9 +80,4 @@ impl Placement {
         self.stages.values_mut().for_each(|stage| stage.tick(ctx, self.demand.node_set()));
         self.plan_stages(ctx);
     }
-
-    /// The size of the results that this process's stages have yet to make, if it has any stage whose sizes are known.
-    pub(super) fn bytes_left(&self) -> Option<u64> {
-        self.stages.values().filter_map(Stage::bytes_left).reduce(u64::saturating_add)
-    }
 }

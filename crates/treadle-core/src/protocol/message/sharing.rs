@@ -25,8 +25,10 @@ pub struct Demand {
 pub struct DataDemand {
     /// The bytes that the owner's objects take up in the nodes' stores, including replicas.
     pub stored_bytes: u64,
-    /// The size of the results that the owner's stages have yet to make, if it knows of any stage's sizes.
-    pub bytes_left: Option<u64>,
+    /// The expected size of all the results of the owner's unfinished stages, if it knows of any stage's sizes.
+    pub stage_bytes: Option<u64>,
+    /// Where the largest of those stages puts its stripes, once that is settled.
+    pub sinks: Option<Stretch>,
     /// The owner's queued tasks all go to where a stage's data is, so it has no use for a set of its own.
     pub is_reading: bool,
 }
@@ -39,8 +41,8 @@ pub enum NodeSet {
     Only {
         /// The tasks that could run anywhere run only on these nodes, which are in ascending order.
         nodes: Arc<[NodeId]>,
-        /// The share that the job can expect when its present stages are read, since much smaller jobs will have ended.
-        when_read: Stretch,
+        /// Where a new stage should put its stripes. It is as wide as the share that the job can expect when they are read.
+        home: Stretch,
     },
     /// The owner is to place no task that the set would confine until it is sent another set.
     Undecided,

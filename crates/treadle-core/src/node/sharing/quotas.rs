@@ -1,0 +1,82 @@
+//! How many nodes each job gets.
+//!
+//! Quotas are max-min fair: no job is given more than it asks for, and the rest is divided by the jobs' weights. A job that is
+//! far larger than most of its user's jobs lets those go first, since they gain much and it loses little. It keeps a part of
+//! its weight, so it cannot starve. journal/sharing-by-size.md compares this with least remaining work first.
+
+use crate::Map;
+use crate::protocol::ids::JobId;
+use crate::protocol::member::Member;
+use crate::protocol::message::DataDemand;
+use crate::protocol::share::{self, Claim, UserId};
+
+/// A job needs two nodes, on two machines if there are two, to keep its replicas within its set.
+const LEAST_NODES: usize = 2;
+/// One stage is far larger than another if it has this many times the bytes.
+pub(super) const FAR_LARGER: u64 = 5;
+/// A far larger job's weight is divided by this.
+const YIELDS_BY: u64 = 4;
+
+/// What all of one job's owners ask for together.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Request {
+    pub job: JobId,
+    pub claim: Claim,
+    pub cpu: u64,
+    pub data: DataDemand,
+}
+
+fn all_cpu(ring: &[&Member]) -> u64 {
+    ring.iter().map(|member| member.resources.cpu).sum()
+}
+
+pub(super) fn nodes_wanted(ring: &[&Member], requests: &[&Request]) -> Vec<usize> {
+    let all_cpu = all_cpu(ring);
+    requests.iter().map(|it| (it.cpu.min(all_cpu) * ring.len() as u64).div_ceil(all_cpu) as usize).collect()
+}
+
+/// Returns nothing if the jobs do not compete.
+pub(super) fn quotas(ring: &[&Member], requests: &[&Request]) -> Option<Vec<usize>> {
+    if requests.len() < 2 || ring.len() <= LEAST_NODES || requests.iter().map(|it| it.cpu).sum::<u64>() <= all_cpu(ring)
+    {
+        return None;
+    }
+    let mut quotas = nodes_wanted(ring, requests);
+    let (mut capped, mut left): (Vec<usize>, _) = ((0..requests.len()).collect(), ring.len() as u64);
+    loop {
+        let weights = weights(&Vec::from_iter(capped.iter().map(|&job| requests[job])));
+        let total: u64 = weights.iter().sum();
+        let jobs = capped.iter().copied().zip(weights);
+        let (content, rest): (Vec<_>, Vec<_>) = jobs.partition(|&(job, it)| quotas[job] as u64 * total <= left * it);
+        if content.is_empty() {
+            // Rounding the ends of the shares, and not their sizes, leaves no node over.
+            let mut before = 0;
+            for (job, weight) in rest {
+                quotas[job] = (left * (before + weight) / total - left * before / total) as usize;
+                before += weight;
+            }
+            return Some(quotas.into_iter().map(|quota| quota.max(LEAST_NODES)).collect());
+        }
+        left -= content.iter().map(|&(job, _)| quotas[job] as u64).sum::<u64>();
+        capped = rest.into_iter().map(|(job, _)| job).collect();
+    }
+}
+
+/// What a job yields goes to its own user's other jobs.
+fn weights(requests: &[&Request]) -> Vec<u64> {
+    let mut weights = share::weights(&Vec::from_iter(requests.iter().map(|request| request.claim)));
+    let mut with_stages = Map::<UserId, Vec<(u64, usize)>>::default();
+    for (job, request) in requests.iter().enumerate() {
+        with_stages.entry(request.claim.user).or_default().extend(request.data.stage_bytes.map(|bytes| (bytes, job)));
+    }
+    for jobs in with_stages.values_mut().filter(|jobs| jobs.len() > 1) {
+        jobs.sort_unstable();
+        let large_from = jobs[(jobs.len() - 1) / 2].0.saturating_mul(FAR_LARGER);
+        let (others, large) = jobs.split_at(jobs.partition_point(|&(bytes, _)| bytes <= large_from));
+        let sum = |jobs: &[(u64, usize)]| jobs.iter().map(|&(_, job)| weights[job]).sum::<u64>();
+        let (before, after) = (sum(jobs), sum(others) * YIELDS_BY + sum(large));
+        others.iter().for_each(|&(_, job)| weights[job] *= YIELDS_BY);
+        jobs.iter().for_each(|&(_, job)| weights[job] = (weights[job] * before / after).max(1));
+    }
+    weights
+}
