@@ -136,3 +136,25 @@ impl LockstepCluster {
         for_drivers
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn job(size: u32, mean_bytes: u64) -> NightJob {
+        NightJob::new(size, mean_bytes, Duration::ZERO, &mut fastrand::Rng::with_seed(0))
+    }
+
+    #[test]
+    fn large_stripes_make_one_hop_on_a_large_cluster_and_hot_indices_have_nodes_of_their_own() {
+        let report = run(&[job(400, 64 << 10)], &[1.0; 70]);
+        // A hot index has over three times a node's due. Half of what a node stores is first replicas.
+        assert!(report.bytes_sent_over_data < 1.1 && report.fullest_over_mean < 2.2, "{report:?}");
+    }
+
+    #[test]
+    fn a_slow_machine_does_not_set_the_pace_of_a_shuffle() {
+        let report = run(&[job(600, 8 << 10)], &[1.0, 1.0, 1.0, 1.0, 1.0, 0.25]);
+        assert!(report.last_end_s < 1.5 * report.mean_busy_s && report.bytes_sent_over_data < 1.1, "{report:?}");
+    }
+}

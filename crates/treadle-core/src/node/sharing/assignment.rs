@@ -25,7 +25,11 @@ pub(super) struct Share {
 
 /// Returns nothing if the job competes with no other, in which case it may use every node.
 pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Option<Share> {
-    let mut rivals: Vec<&Request> = requests.iter().filter(|it| it.job == job || !it.data.is_reading).collect();
+    // A job that only reads lends its nodes to the others, unless they include one that should let it go first.
+    let largest = requests.iter().filter(|it| !it.data.is_reading).filter_map(|it| it.data.stage_bytes).max();
+    let goes_first = |it: &Request| it.data.stage_bytes.zip(largest).is_some_and(|(its, most)| its < most / FAR_LARGER);
+    let mut rivals =
+        Vec::from_iter(requests.iter().filter(|it| it.job == job || !it.data.is_reading || goes_first(it)));
     rivals.sort_unstable_by_key(|request| request.job);
     let (own, quotas) = (rivals.iter().position(|request| request.job == job)?, quotas(ring, &rivals)?);
     let homes = choose_homes(ring, &rivals, &quotas);
@@ -223,10 +227,12 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn a_job_that_has_only_readers_left_leaves_its_set_to_the_others() {
+    fn a_job_that_has_only_readers_left_leaves_its_set_to_others_that_are_not_far_larger() {
         let mut requests = jobs(&[2000; 3]);
         requests[0].data.is_reading = true;
-        assert_eq!(sizes(cluster(90, 1), requests), [30, 45, 45]);
+        assert_eq!(sizes(cluster(90, 1), requests.clone()), [30, 45, 45]);
+        requests.iter_mut().zip([1, 100, 100]).for_each(|(it, bytes)| it.data.stage_bytes = Some(bytes));
+        assert_eq!(sizes(cluster(90, 1), requests), [30, 30, 30]);
     }
 
     #[test]

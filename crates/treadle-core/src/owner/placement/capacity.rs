@@ -218,6 +218,10 @@ impl NodeCapacity {
         self.keeps_until = Some(until.max(since + self.patience_with_readers()));
     }
 
+    pub fn keeps_readers(&self) -> bool {
+        matches!(self.affinity, Some(Affinity::Inputs(_))) && self.keeps_until.is_some()
+    }
+
     fn patience_with_readers(&self) -> Duration {
         self.time_to_send_all.clamp(KEEP_TASKS_ON_NODE_FOR, KEEP_TASKS_IN_COLUMN_FOR)
     }

@@ -250,8 +250,9 @@ impl Placement {
     fn data_demand(&self, now: Time, objects: &Objects) -> DataDemand {
         let is_reading = self.stages.values().any(Stage::is_read)
             && !self.confined_classes().any(|(_, class)| class.has_tasks_for_anywhere());
-        let stage_bytes = self.stages.values().filter_map(|it| it.expected_bytes(now)).reduce(u64::saturating_add);
-        let sinks = self.stages.values().max_by_key(|it| it.expected_bytes(now)).and_then(Stage::settled_stretch);
+        let stages = || self.stages.values().filter(|stage| stage.has_tasks() || (is_reading && stage.is_read()));
+        let stage_bytes = stages().filter_map(|it| it.expected_bytes(now)).reduce(u64::saturating_add);
+        let sinks = stages().max_by_key(|it| it.expected_bytes(now)).and_then(Stage::settled_stretch);
         DataDemand { stored_bytes: objects.stored_bytes(), stage_bytes, sinks, is_reading }
     }
 

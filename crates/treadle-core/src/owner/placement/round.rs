@@ -26,6 +26,10 @@ const LEAST_WORK: Duration = Duration::from_micros(20);
 const MOST_WORK: Duration = Duration::from_millis(2);
 /// A node keeps the arguments and the small inputs of queued tasks in memory, so each KiB counts for at least this much.
 const WORK_PER_KIB: Duration = Duration::from_micros(4);
+/// Readers that would not be given to another node count for this many times less, down to `MOST_WORK / READERS_GO_DEEPER_BY`.
+/// Otherwise a node runs a few, and gives its slot to another job's long task while the next few are on their way.
+const READERS_WORK_DIVISOR: u32 = 64;
+const READERS_GO_DEEPER_BY: u32 = 8;
 /// A task this long is worth an idle node, even at the price of starting a worker there.
 const SPILL_BACK_FROM: Duration = Duration::from_millis(20);
 /// The most spillbacks of one task. In a spillback, a node hands a task back unstarted because another node might be
@@ -179,13 +183,18 @@ impl Placement {
 
     /// Counts the task of the latest offer against its node's room. `bytes` is what the node must keep in memory for it.
     pub fn accept_offer(&mut self, ctx: &Context, round: &Round, task: ReadyTask, bytes: u32) -> DispatchOptions {
+        let is_first_of_stage = self.is_first_of_stage(ctx, task.template);
         let (key, class) = self.classes.get_index_mut(round.class).expect("the index is in range");
         let (position, function) = (round.offered.expect("an offer was made"), task.template.function);
         let estimate = self.estimates.usual(function);
         // A task that cannot be tried again is not left waiting on a node, because that node might die.
-        let fills_window = !task.may_retry || task.template.kind == Kind::Actor;
+        let fills_window = !task.may_retry || task.template.kind == Kind::Actor || is_first_of_stage;
         let expected = estimate.unwrap_or(MOST_WORK).max(WORK_PER_KIB * (bytes >> 10));
-        let work = if fills_window { WINDOW } else { expected.clamp(LEAST_WORK, MOST_WORK) };
+        let is_reader = !round.pass().is_for_anywhere() && class.nodes[position].keeps_readers();
+        let most_work = estimate.filter(|_| is_reader).map_or(MOST_WORK, |_| {
+            (expected / READERS_WORK_DIVISOR).clamp(MOST_WORK / READERS_GO_DEEPER_BY, MOST_WORK)
+        });
+        let work = if fills_window { WINDOW } else { expected.clamp(LEAST_WORK, most_work) };
         let has_choice = round.pass() == Pass::IdleAnywhere && class.nodes.len() > 1;
         let is_long = |usual| usual >= SPILL_BACK_FROM && self.estimates.if_short(function).is_none();
         let may_spill_back = has_choice && task.spillbacks < MOST_SPILLBACKS && estimate.is_none_or(is_long);

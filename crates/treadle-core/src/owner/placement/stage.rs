@@ -152,6 +152,10 @@ impl Stage {
         self.is_read
     }
 
+    pub fn is_starting(&self) -> bool {
+        self.plan == StagePlan::Pending && self.finished == 0
+    }
+
     pub fn is_announced(&self) -> bool {
         self.plan != StagePlan::None
     }
@@ -166,18 +170,13 @@ impl Stage {
         at_least.max(self.finished + self.unfinished.len())
     }
 
-    /// The size of all the results, if that is known and some are still to be made.
+    /// The size of all the results, if that is known.
     pub fn expected_bytes(&self, now: Time) -> Option<u64> {
-        Some(
-            self.sizes
-                .mean_result_bytes()
-                .filter(|_| self.has_tasks())?
-                .saturating_mul(self.expected_tasks(now) as u64),
-        )
+        Some(self.sizes.mean_result_bytes()?.saturating_mul(self.expected_tasks(now) as u64))
     }
 
     pub fn settled_stretch(&self) -> Option<Stretch> {
-        self.stretch.filter(|stretch| stretch.len > 0 && self.has_tasks() && !self.has_ended_less_than(EARLY_ONE_IN))
+        self.stretch.filter(|stretch| stretch.len > 0 && !self.has_ended_less_than(EARLY_ONE_IN))
     }
 
     pub fn end(&mut self, ctx: &mut Context) {

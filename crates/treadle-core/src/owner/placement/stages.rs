@@ -9,7 +9,7 @@ use super::stage::Stage;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
-use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::replica_locations::{ONE_ROW_UP_TO, ReplicaLocations};
 use crate::protocol::striping::{ResultShape, STRIPE_FROM_PIECES};
 use crate::protocol::task::Template;
 
@@ -30,6 +30,13 @@ impl Placement {
         if let Some(stage) = stage_of(template).and_then(|pieces| self.stages.get_mut(&pieces)) {
             stage.before_sending(ctx, serial, node);
         }
+    }
+
+    /// Whether this is one of the first tasks of a stage on a large cluster. Its job may be about to lose most of the nodes to
+    /// jobs that started with it, and its result may be huge, so no such task is left waiting on a node.
+    pub(super) fn is_first_of_stage(&self, ctx: &Context, template: &Template) -> bool {
+        stage_of(template).and_then(|pieces| self.stages.get(&pieces)).is_some_and(Stage::is_starting)
+            && ctx.cluster().known_nodes().len() > ONE_ROW_UP_TO
     }
 
     pub fn on_finished(&mut self, ctx: &Context, serial: u64, template: &Template) {

@@ -25,7 +25,7 @@ pub struct Demand {
 pub struct DataDemand {
     /// The bytes that the owner's objects take up in the nodes' stores, including replicas.
     pub stored_bytes: u64,
-    /// The expected size of all the results of the owner's unfinished stages, if it knows of any stage's sizes.
+    /// The expected size of all the results of the owner's present stages, if it knows of any stage's sizes.
     pub stage_bytes: Option<u64>,
     /// Where the largest of those stages puts its stripes, once that is settled.
     pub sinks: Option<Stretch>,
