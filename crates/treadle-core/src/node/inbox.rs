@@ -234,7 +234,10 @@ impl Node {
                 ctx.emit(Effect::Job { job: JobId { driver: owner }, event: JobEvent::Reported(report) });
             }
 
-            OwnerToNode::DeleteReplicas(attempt_id) => store.remove(attempt_id),
+            OwnerToNode::AskForRoom => {
+                store.room(ctx).into_iter().for_each(|bytes| ctx.send_to_owner(owner, NodeToOwner::Room(bytes)))
+            }
+            OwnerToNode::DeleteReplicas(attempt_ids) => attempt_ids.iter().for_each(|&it| store.remove(it)),
             OwnerToNode::CompactReplicas { attempt_ids, live, must_delete } => {
                 store.compact(&attempt_ids, LivePieces { indices: live, must_delete });
             }

@@ -161,6 +161,7 @@ impl Owner {
             // Only the node that a driver is attached to now speaks for the cluster.
             NodeSet(_) | PartitionedNodes(_) if node != ctx.node().id => {}
             NodeSet(set) => placement.on_node_set(ctx, set),
+            Room(bytes) => placement.on_room(node, bytes),
             StageResult { shape, late } => placement.on_result_shape(ctx, objects, &shape, &late),
             PartitionedNodes(nodes) => session.set_partitioned(ctx, nodes),
             Membership(states) => self.on_membership(node, states),

@@ -110,3 +110,30 @@ impl StagePlans {
         self.held.iter().map(|(request, _)| request.attempt_id)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::testing::{cluster_with, driver, node};
+    use crate::protocol::ids::{Attempt, RecordId};
+    use crate::protocol::segment::Segment;
+
+    #[test]
+    fn a_result_waits_for_its_plan_but_not_for_a_silent_owner() {
+        let ((mut ctx, _), mut plans) = (cluster_with([node(1)]), StagePlans::default());
+        let request = |serial| CommitRequest {
+            attempt_id: AttemptId { record: RecordId { owner: driver(), serial, item: 0 }, attempt: Attempt(0) },
+            segment: Segment::new(1..=4, vec![0; 4].into()),
+            second_copy: true,
+            is_already_saved: false,
+            job: None,
+        };
+        plans.set((driver(), 4), StagePlan::Pending);
+        plans.add(&mut ctx, request(1));
+        plans.release_overdue(ctx.now());
+        assert!(plans.next_released().is_none());
+        plans.release_overdue(ctx.now() + WAIT_FOR_STAGE_PLAN);
+        plans.add(&mut ctx, request(2));
+        assert_eq!(std::iter::from_fn(|| plans.next_released()).count(), 2);
+    }
+}

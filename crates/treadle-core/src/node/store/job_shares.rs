@@ -22,6 +22,10 @@ impl JobShares {
         self.disk_size = Some((bytes, now));
     }
 
+    pub fn disk_bytes(&self) -> Option<u64> {
+        self.disk_size.map(|(bytes, _)| bytes)
+    }
+
     /// Returns the processes whose jobs hold more than they may, with the parts that wait for room.
     pub fn owners_beyond(&self, now: Time, capacity: u64, parts: &PartTable, jobs: &WorkerJobs) -> Set<OwnerId> {
         let disk_size = self.disk_size.filter(|&(_, measured_at)| now - measured_at < DISK_UNUSABLE_AFTER);

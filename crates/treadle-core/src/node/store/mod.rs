@@ -270,6 +270,12 @@ impl Store {
         self.job_shares.on_disk_measured(ctx.now(), bytes);
     }
 
+    /// How much more the store and its disk could take. It is unknown until something has been spilled.
+    pub fn room(&self, ctx: &Context) -> Option<u64> {
+        let size = self.job_shares.disk_bytes()?.saturating_add(spill_manager::capacity(ctx, &self.parts));
+        Some(size.saturating_sub(self.parts.memory_bytes() + self.parts.spilled_bytes()))
+    }
+
     fn owners_beyond_their_share(&self, ctx: &Context) -> Set<OwnerId> {
         let capacity = spill_manager::capacity(ctx, &self.parts);
         self.job_shares.owners_beyond(ctx.now(), capacity, &self.parts, &self.worker_jobs)

@@ -1,7 +1,7 @@
 //! One stage: when its indices are mapped to nodes, and when they are mapped again. See journal/stage-maps.md.
 //!
 //! The first map is made from the shapes of the first few results, which wait for it. It is balanced again at a sixteenth, an eighth, a
-//! quarter and half of the stage, by what has been learnt of sizes and speeds. After that a move would cost more than it
+//! quarter and half of the stage, by what has been learnt of sizes, speeds and room. After that a move would cost more than it
 //! saves. At any time, the indices of a node that takes no stripes are lent to others until it does.
 
 use std::mem;
@@ -62,6 +62,9 @@ pub(super) struct Stage {
     /// For each node that the latest results have passed over, how many of them have.
     misses: Map<NodeId, u32>,
     avoided_until: Map<NodeId, Time>,
+    /// The sinks that have room for only a part of an even share of the rest of the stage, each with that part.
+    short_of_room: Map<NodeId, f64>,
+    has_news_of_room: bool,
     /// The sinks whose indices `plan` has lent to others.
     absent: Vec<NodeId>,
     plan: StagePlan,
@@ -217,13 +220,34 @@ impl Stage {
         if is_judgement_due {
             self.judged_at = self.finished;
             self.laggards.judge();
+            self.ask_for_room(ctx);
         }
         let has_moved = is_in_first_half && *set != NodeSet::Undecided && self.follow_share(ctx, set, is_early);
-        if is_judgement_due || has_moved {
+        if mem::take(&mut self.has_news_of_room) || is_judgement_due || has_moved {
             self.remap(ctx);
         } else if self.absent_sinks(ctx) != self.absent {
             self.publish(ctx);
         }
+    }
+
+    /// What a sink needs for an even share of both replicas of the results that are still to be made.
+    fn room_needed(&self) -> u64 {
+        self.sizes.mean_result_bytes().unwrap_or(0).saturating_mul(2 * self.unfinished.len() as u64)
+            / self.sinks.len().max(1) as u64
+    }
+
+    fn ask_for_room(&self, ctx: &mut Context) {
+        for &node in &self.sinks {
+            if ctx.cluster().member_state(node).is_some_and(|it| it.member.store_bytes < self.room_needed()) {
+                ctx.send_to_node(node, OwnerToNode::AskForRoom);
+            }
+        }
+    }
+
+    pub fn on_room(&mut self, node: NodeId, bytes: u64) {
+        let part = (bytes < self.room_needed()).then(|| bytes.max(1) as f64 / self.room_needed() as f64);
+        self.has_news_of_room |= self.short_of_room.remove(&node) != part;
+        self.short_of_room.extend(part.map(|part| (node, part)));
     }
 
     fn has_ended_less_than(&self, one_in: usize) -> bool {
@@ -260,7 +284,8 @@ impl Stage {
 
     /// The map, balanced over the sinks other than these. It is empty if that leaves fewer than two.
     fn balanced_without(&self, ctx: &Context, absent: &[NodeId]) -> Striping {
-        let sink = |&node: &NodeId| Sink { node, capacity: cpus_of(ctx, node) * self.laggards.speed_of(node) };
+        let part = |node| self.laggards.speed_of(node).min(self.short_of_room.get(&node).copied().unwrap_or(1.0));
+        let sink = |&node: &NodeId| Sink { node, capacity: cpus_of(ctx, node) * part(node) };
         let sinks: Vec<Sink> = self.sinks.iter().filter(|node| !absent.contains(node)).map(sink).collect();
         if sinks.len() < 2 {
             return Striping::default();
@@ -306,4 +331,68 @@ impl Stage {
 
 fn cpus_of(ctx: &Context, node: NodeId) -> f64 {
     ctx.cluster().member_state(node).map_or(UNIT, |state| state.member.resources.cpu.max(1)) as f64 / UNIT as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::owner::samples::sample_node;
+    use crate::protocol::ids::Attempt;
+    use crate::protocol::member::{Health, MemberStatus};
+
+    const PIECES: u32 = 120;
+
+    /// A stage of 100 tasks on four nodes, of which a quarter have ended.
+    fn under_way() -> (Context, Stage) {
+        let (mut ctx, mut stage) = (Context::sample_driver(), Stage::new(PIECES));
+        (0..100).for_each(|serial| stage.add_task(&mut ctx, serial));
+        (0..25).for_each(|serial| stage.before_sending(&mut ctx, serial, sample_node(1)));
+        for serial in 0..25 {
+            stage.add_result(ctx.now(), &ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() }, &[]);
+            assert_eq!(stage.plan_if_due(&mut ctx, &NodeSet::All), serial + 1 == SHAPES_TO_PLAN_BY as u64);
+            stage.remove_task(ctx.now(), serial);
+        }
+        (ctx, stage)
+    }
+
+    fn indices_after_tick(ctx: &mut Context, stage: &mut Stage) -> [usize; 5] {
+        stage.tick(ctx, &NodeSet::All);
+        stage.check_invariants();
+        let StagePlan::Direct(striping) = &stage.plan else { panic!("the stage has no map") };
+        let nodes = || (0..PIECES).map(|index| striping.node_of(striping.stripe_of(index)));
+        [1, 2, 3, 4, 5].map(|number| nodes().filter(|&node| node == Some(sample_node(number))).count())
+    }
+
+    #[test]
+    fn the_indices_of_a_lost_node_are_lent_to_the_others_until_it_is_back() {
+        let (mut ctx, mut stage) = under_way();
+        let plan = stage.plan.clone();
+        ctx.set_health(&[sample_node(2).into()], Health::GivenUp);
+        assert_eq!(indices_after_tick(&mut ctx, &mut stage), [40, 0, 40, 40, 0]);
+        ctx.set_health(&[sample_node(2).into()], Health::Healthy);
+        stage.tick(&mut ctx, &NodeSet::All);
+        assert_eq!(stage.plan, plan);
+    }
+
+    #[test]
+    fn a_node_that_keeps_refusing_its_stripes_is_left_out_for_a_while() {
+        let (mut ctx, mut stage) = under_way();
+        let (striping, home) = (stage.map.clone(), sample_node(1));
+        let stripe = striping.nodes().position(|node| node == sample_node(3)).unwrap() as u32;
+        let moved = vec![(stripe, [sample_node(4), home].into())];
+        let mut locations = ReplicaLocations { attempt: Attempt(0), pieces: PIECES, bytes: 1, home, striping, moved };
+        (0..MISSES_TO_AVOID).for_each(|_| stage.add_locations(ctx.now(), &mut locations));
+        assert_eq!(indices_after_tick(&mut ctx, &mut stage), [40, 40, 0, 40, 0]);
+        ctx.pass_time(AVOID_SINK_FOR);
+        assert_eq!(indices_after_tick(&mut ctx, &mut stage), [30, 30, 30, 30, 0]);
+    }
+
+    #[test]
+    fn a_new_node_gets_its_share_and_one_with_little_room_gets_less() {
+        let (mut ctx, mut stage) = under_way();
+        ctx.set_member(5, MemberStatus::Alive);
+        assert_eq!(indices_after_tick(&mut ctx, &mut stage), [24; 5]);
+        stage.on_room(sample_node(1), stage.room_needed() / 4);
+        assert_eq!(indices_after_tick(&mut ctx, &mut stage)[0], 7);
+    }
 }

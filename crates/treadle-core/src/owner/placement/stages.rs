@@ -71,6 +71,10 @@ impl Placement {
         }
     }
 
+    pub fn on_room(&mut self, node: NodeId, bytes: u64) {
+        self.stages.values_mut().for_each(|stage| stage.on_room(node, bytes));
+    }
+
     pub fn on_stored_result(&mut self, ctx: &Context, locations: &mut ReplicaLocations) {
         if let Some(stage) = self.stages.get_mut(&locations.pieces) {
             stage.add_locations(ctx.now(), locations);

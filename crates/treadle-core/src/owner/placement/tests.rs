@@ -11,7 +11,9 @@ use crate::protocol::ids::{NodeId, ObjectId};
 use crate::protocol::labels::{LabelRequirement, NODE_ID_LABEL};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::OwnerToNode;
-use crate::protocol::task::{Kind, Strategy, Template};
+use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::striping::{ResultShape, Striping};
+use crate::protocol::task::{Kind, Returns, Strategy, Template};
 
 fn room(work: Duration) -> Room {
     Room { work, strategy: Strategy::Default }
@@ -201,4 +203,33 @@ fn lost_tasks_of_different_classes_share_one_quarantine_and_a_class_with_no_expo
         first_uses.extend(new.map(|node| (second, node == sample_node(4))));
     }
     assert_eq!(first_uses, [(1, false), (6, true), (11, false)]);
+}
+
+#[test]
+fn the_reader_of_a_hot_index_starts_before_the_readers_that_were_submitted_earlier() {
+    let Scheduler { mut ctx, mut objects, mut placement, template } = Scheduler::new(Strategy::Default);
+    let (map, records) = (Template { returns: Returns::Fixed(40), ..Template::clone(&template) }, 1..=20);
+    let striping = Striping::even(&[2, 3].map(sample_node), 40);
+    let locations =
+        Arc::new(ReplicaLocations { pieces: 40, striping, ..ReplicaLocations::clone(&stored_on(0, [1, 2])) });
+    let records = Vec::from_iter(records.map(|serial| ctx.own_record(serial)));
+    for &record in &records {
+        placement.on_submitted(&mut ctx, record.serial, &map);
+        objects.create(record, 40);
+        objects.resolve(&mut ctx, record, RecordState::Stored(locations.clone()));
+        let shape = ResultShape { pieces: 40, bytes: 1 << 20, large_pieces: [(15, 1 << 19)].into() };
+        placement.on_result_shape(&mut ctx, &objects, &shape, &[]);
+    }
+    for index in 0..20 {
+        let task = ReadyTask {
+            serial: index.into(),
+            template: &template,
+            has_been_sent: false,
+            may_retry: true,
+            spillbacks: 0,
+        };
+        placement.enqueue(&mut ctx, &objects, task, records.len(), |at| records[at].object(index));
+    }
+    let mut round = placement.begin_round(&mut ctx, &objects, 0).expect("tasks have been queued");
+    assert_eq!(placement.next_offer(&mut ctx, &mut round), Some((15, sample_node(2))));
 }

@@ -65,6 +65,7 @@ impl Message {
             Self::OwnerToNode(
                 OwnerToNode::DefineFunction(_, payload) | OwnerToNode::DefineInputList { sources: payload, .. },
             ) => payload.0.len(),
+            Self::OwnerToNode(OwnerToNode::DeleteReplicas(attempt_ids)) => attempt_ids.len().saturating_sub(1) * ENTRY,
             Self::OwnerToNode(OwnerToNode::DriverReport(report)) => report.output.text.len(),
             Self::NodeToNode(NodeToNode::JobHistory(message)) => message.len(),
             Self::NodeToOwner(NodeToOwner::DefineFunction(function)) => function.code.len(),

@@ -122,6 +122,8 @@ pub enum NodeToOwner {
     Membership(Vec<MemberState>),
     /// Answers `Demand`, with the nodes that the process's job is to work on.
     NodeSet(super::NodeSet),
+    /// Answers `AskForRoom`, with the bytes that the store and its disk could still take.
+    Room(u64),
     /// To the owner of a stage that has a plan, for each result of that stage. `late` lists the nodes that took their
     /// stripes of it much later than the others did.
     StageResult { shape: crate::protocol::striping::ResultShape, late: Box<[NodeId]> },

@@ -37,6 +37,8 @@ pub enum OwnerToNode {
     KeepReplicasOn(Arc<[crate::protocol::ids::NodeId]>),
     /// To a node that runs a stage's tasks: says how to stripe the owner's results of this many pieces from now on.
     PlanStage { pieces: u32, plan: crate::protocol::striping::StagePlan },
+    /// To a node that takes a large stage's stripes. Answered by `Room`, if the node has measured its disk.
+    AskForRoom,
     /// To the node on which the owner has placed these tasks. Each task is answered by `AttemptEnded`.
     RunTasks { batch: Arc<Batch>, specs: Vec<TaskSpec> },
     /// To an attempt's node, when one of its inputs has become unreachable: asks for the attempt back, unless it has
@@ -65,8 +67,8 @@ pub enum OwnerToNode {
     /// From the owner of actors to their node, in answer to `RenewLease`. The lease runs from `asked`.
     GrantLease { asked: Time },
 
-    /// From an owner to a holder: deletes everything that the holder stores of this attempt.
-    DeleteReplicas(AttemptId),
+    /// From an owner to a holder: deletes everything that the holder stores of these attempts.
+    DeleteReplicas(Arc<[AttemptId]>),
     /// From an owner to a holder: says that in each of these outputs only the pieces in `live` are still referenced, so
     /// the holder may delete the others.
     CompactReplicas {

@@ -12,6 +12,9 @@ use crate::protocol::replica_locations::ReplicaLocations;
 /// node a packet or two, instead of one for every record.
 const BATCH_DELETIONS_FROM_STRIPES: u32 = 8;
 
+/// The results of a stage have the same holders, of which there may be a thousand, so this many share their messages.
+const MOST_DELETED_TOGETHER: usize = 256;
+
 type Deletion = (AttemptId, Arc<ReplicaLocations>);
 
 #[derive(Debug, Default)]
@@ -74,7 +77,7 @@ impl OwnedReplicas {
     pub(super) fn delete(&mut self, ctx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
         let deletion = (locations.attempt_id(id), locations);
         if deletion.1.stripes() < BATCH_DELETIONS_FROM_STRIPES {
-            send_deletion(ctx, deletion);
+            send_deletions(ctx, &[deletion]);
         } else {
             self.deletions_for_next_tick.push(deletion);
         }
@@ -89,9 +92,10 @@ impl OwnedReplicas {
     }
 
     pub(super) fn send_one_deletion(&mut self, ctx: &mut Context) {
-        if let Some(deletion) = self.due_deletions.pop() {
-            send_deletion(ctx, deletion);
-        }
+        let Some((_, last)) = self.due_deletions.last() else { return };
+        let is_sibling = |(_, it): &&Deletion| it.striping.is_of_stage() && it.striping == last.striping;
+        let count = self.due_deletions.iter().rev().take(MOST_DELETED_TOGETHER).take_while(is_sibling).count().max(1);
+        send_deletions(ctx, &self.due_deletions.split_off(self.due_deletions.len() - count));
     }
 
     pub(super) fn check_invariants<'a>(&self, stored: impl Iterator<Item = &'a ReplicaLocations>) {
@@ -105,9 +109,15 @@ impl OwnedReplicas {
     }
 }
 
-fn send_deletion(ctx: &mut Context, (attempt_id, locations): Deletion) {
-    locations
-        .all_holders()
-        .into_iter()
-        .for_each(|node| ctx.send_to_node(node, OwnerToNode::DeleteReplicas(attempt_id)));
+/// The records must have the same striping.
+fn send_deletions(ctx: &mut Context, deletions: &[Deletion]) {
+    let mut holders = deletions[0].1.all_holders();
+    for (_, locations) in &deletions[1..] {
+        holders.extend(locations.moved.iter().flat_map(|(_, holders)| holders).chain([&locations.home]));
+    }
+    holders.extend(deletions.get(1).into_iter().flat_map(|(_, locations)| locations.striping.nodes()));
+    holders.sort_unstable();
+    holders.dedup();
+    let attempt_ids: Arc<[AttemptId]> = deletions.iter().map(|&(attempt_id, _)| attempt_id).collect();
+    holders.into_iter().for_each(|node| ctx.send_to_node(node, OwnerToNode::DeleteReplicas(attempt_ids.clone())));
 }
