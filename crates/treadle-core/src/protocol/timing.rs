@@ -21,6 +21,8 @@ const fn fit_within(durations: &[Duration], limit: Duration) -> bool {
 pub const TICK: Duration = Duration::from_millis(250);
 /// How often heartbeats, watch requests and channels' probes are sent.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// How long the acknowledgement of a reply to bulk data may wait for more bulk data to carry it.
+pub const ACKNOWLEDGE_REPLIES_WITHIN: Duration = Duration::from_secs(2);
 
 // The failure detector.
 

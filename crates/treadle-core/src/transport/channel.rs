@@ -16,7 +16,7 @@ use crate::protocol::message::Message;
 use crate::protocol::portion::{Joined, LARGEST_WHOLE_BYTES, PartialValue, Portion};
 use crate::protocol::scale::Scale;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{HEARTBEAT_INTERVAL, LONGEST_PROBE_BACKOFF};
+use crate::protocol::timing::{ACKNOWLEDGE_REPLIES_WITHIN, HEARTBEAT_INTERVAL, LONGEST_PROBE_BACKOFF};
 use crate::protocol::wire::ON_THE_HEAP;
 
 /// The flow-control window. No new packet is sent while this many bytes are unacknowledged.
@@ -33,6 +33,7 @@ const ACKNOWLEDGE_BYTES: usize = 2 << 20;
 pub(crate) struct Channel {
     scale: Scale,
     is_to_own_worker: bool,
+    is_bulk: bool,
     /// The messages that have not been put in a packet yet, each with its weight. A withdrawn one leaves its weight.
     waiting: VecDeque<(Option<Message>, usize)>,
     waiting_bytes: usize,
@@ -59,6 +60,8 @@ pub(crate) struct Channel {
     received: u64,
     /// The weight of the packets that have arrived since the last acknowledgement was sent, including duplicates.
     bytes_to_acknowledge: usize,
+    /// No tick acknowledges them before this time. It is in the future only while they are all replies.
+    acknowledge_at: Time,
     /// The sequence number of the missing packet that this end has already asked for.
     gap_reported: Option<u64>,
     /// The large message whose portions are arriving.
@@ -86,9 +89,9 @@ struct InFlight {
 }
 
 impl Channel {
-    pub fn new(scale: Scale, from: Endpoint, to: Endpoint) -> Self {
+    pub fn new(scale: Scale, (from, to, lane): (Endpoint, Endpoint, Lane)) -> Self {
         let is_to_own_worker = matches!(to, Endpoint::Owner(it) if !it.is_driver() && from == it.home.into());
-        Self { scale, is_to_own_worker, ..Self::default() }
+        Self { scale, is_to_own_worker, is_bulk: lane == Lane::Bulk, ..Self::default() }
     }
 
     fn window(&self) -> usize {
@@ -138,6 +141,28 @@ impl Channel {
         }
     }
 
+    pub fn could_carry_reply(&self) -> bool {
+        self.bytes_to_acknowledge > 0 && self.are_all_replies(self.undelivered_messages())
+    }
+
+    fn are_all_replies<'m>(&self, messages: impl IntoIterator<Item = &'m Message>) -> bool {
+        self.is_bulk && messages.into_iter().all(Message::is_reply_to_bulk_data)
+    }
+
+    /// Whether a packet with these messages may be acknowledged late. One whose messages were all withdrawn still takes credit.
+    fn is_in_no_hurry(&self, messages: &[Message]) -> bool {
+        !messages.is_empty() && self.are_all_replies(messages)
+    }
+
+    /// Lists those of the first `count` unacknowledged packets that the peer acknowledges promptly.
+    fn awaited(&self, count: usize) -> impl Iterator<Item = &InFlight> {
+        self.in_flight.iter().take(count).filter(|packet| !self.is_in_no_hurry(&packet.messages))
+    }
+
+    fn awaits_only_late_acknowledgements(&self) -> bool {
+        !self.in_flight.is_empty() && self.unacknowledged_since().is_none()
+    }
+
     pub fn has_credit(&self) -> bool {
         self.waiting_bytes + self.in_flight_bytes < self.window()
     }
@@ -162,7 +187,7 @@ impl Channel {
     }
 
     pub fn unacknowledged_since(&self) -> Option<Time> {
-        self.in_flight.front().map(|packet| packet.sent_at)
+        self.awaited(usize::MAX).next().map(|packet| packet.sent_at)
     }
 
     pub fn undelivered_messages(&self) -> impl Iterator<Item = &Message> {
@@ -183,8 +208,9 @@ impl Channel {
     }
 
     pub fn tick(&mut self, now: Time) {
-        self.acknowledge_due |= self.bytes_to_acknowledge > 0;
-        if !self.in_flight.is_empty() && now - self.quiet_since >= HEARTBEAT_INTERVAL {
+        self.acknowledge_due |= self.bytes_to_acknowledge > 0 && now >= self.acknowledge_at;
+        let leeway = if self.awaits_only_late_acknowledgements() { ACKNOWLEDGE_REPLIES_WITHIN } else { Duration::ZERO };
+        if !self.in_flight.is_empty() && now - self.quiet_since >= HEARTBEAT_INTERVAL + leeway {
             self.quiet_since = now;
             self.probe(now);
         }
@@ -192,6 +218,8 @@ impl Channel {
 
     pub fn receive(&mut self, now: Time, packet: Packet) -> Delivery {
         let newly_acknowledged = packet.acknowledged.saturating_sub(self.acknowledged).min(self.in_flight.len() as u64);
+        // A late acknowledgement does not show that the peer still hears this end.
+        let round_trip = self.awaited(newly_acknowledged as usize).next().is_some() || packet.flags.answer;
         if newly_acknowledged > 0 {
             let done = self.in_flight.drain(..newly_acknowledged as usize);
             self.in_flight_bytes -= done.map(|packet| packet.weight).sum::<usize>();
@@ -205,14 +233,21 @@ impl Channel {
             self.resend_due = true;
         }
         self.flags.answer |= packet.flags.probe;
+        // The peer may be asking because a reply was lost, and on the bulk lane only a probe shows it the gap.
+        self.flags.probe |= packet.flags.probe && !packet.flags.answer && self.awaits_only_late_acknowledgements();
         if packet.sequence > self.received && (packet.flags.probe || self.gap_reported != Some(self.received)) {
             self.gap_reported = Some(self.received);
             self.flags.resend = true;
         }
 
-        let mut delivery = Delivery { messages: Vec::new(), round_trip: newly_acknowledged > 0 || packet.flags.answer };
+        let mut delivery = Delivery { messages: Vec::new(), round_trip };
         if delivery.round_trip {
             self.forget_probes();
+        }
+        match &packet.messages {
+            Some(messages) if !self.is_in_no_hurry(messages) => self.acknowledge_at = now,
+            Some(_) if self.bytes_to_acknowledge == 0 => self.acknowledge_at = now + ACKNOWLEDGE_REPLIES_WITHIN,
+            _ => {}
         }
         // A packet whose messages were all withdrawn must be acknowledged too.
         self.bytes_to_acknowledge += packet.weight().max(usize::from(packet.messages.is_some()));
@@ -295,7 +330,7 @@ impl Channel {
             messages.extend(message);
             bytes += weight;
         }
-        if self.in_flight.is_empty() {
+        if self.in_flight.is_empty() || (self.unacknowledged_since().is_none() && !self.is_in_no_hurry(&messages)) {
             self.quiet_since = now;
         }
         self.waiting_bytes -= bytes;

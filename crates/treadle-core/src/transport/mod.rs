@@ -60,7 +60,7 @@ impl Transport {
         if self.dirty.last() != Some(&(peer, lane)) {
             self.dirty.push((peer, lane));
         }
-        Some(self.channels.entry((peer, lane)).or_insert_with(|| Channel::new(self.scale, self.me, peer)))
+        Some(self.channels.entry((peer, lane)).or_insert_with(|| Channel::new(self.scale, (self.me, peer, lane))))
     }
 
     /// Queues a message, which leaves with the next `flush` for which the channel has credit.
@@ -79,6 +79,17 @@ impl Transport {
     pub fn send_in_bulk(&mut self, to: Endpoint, message: Message) {
         let weight = message.weight();
         self.send_on(to, Lane::Bulk, message, weight);
+    }
+
+    /// Queues the reply to a message that may have been bulk. The reply must mean the same whatever overtakes it.
+    ///
+    /// It takes the bulk lane if that owes an acknowledgement and has no data for it to wait behind, so that one packet carries both.
+    /// Nobody then waits for the reply's own acknowledgement: if the packet is lost, the peer's probe shows that.
+    pub fn send_reply(&mut self, to: Endpoint, message: Message) {
+        debug_assert!(message.is_reply_to_bulk_data());
+        let is_free_ride = self.channels.get(&(to, Lane::Bulk)).is_some_and(Channel::could_carry_reply);
+        let weight = message.weight();
+        self.send_on(to, if is_free_ride { Lane::Bulk } else { Lane::Main }, message, weight);
     }
 
     fn send_on(&mut self, to: Endpoint, lane: Lane, message: Message, weight: usize) {

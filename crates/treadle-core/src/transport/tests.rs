@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::protocol::frame::Frame;
 use crate::protocol::ids::{NodeId, OwnerId};
-use crate::protocol::message::{FetchStatus, NodeToNode, RequestId};
+use crate::protocol::message::{FetchStatus, NodeToNode, PushResult, RequestId};
 use crate::protocol::timing::TICK;
 use crate::protocol::wire::Blobs;
 
@@ -188,4 +188,58 @@ fn an_acknowledgement_that_overtakes_bulk_data_makes_nobody_send_that_data_again
     assert_eq!(Frame::Packet(acknowledgement.clone()).ordered_within(), None);
     far.receive(now, acknowledgement);
     assert!(far.is_delivered(receipt) && far.flush(now).is_empty());
+}
+
+/// Has `near` send bulk data and `far` reply to it, and returns the one packet that `far` sends.
+fn push_and_reply([near, far]: &mut [Transport; 2], now: Time) -> Packet {
+    near.send(far.me, numbered(0, Lane::Bulk));
+    near.flush(now).into_iter().for_each(|packet| _ = far.receive(now, packet));
+    far.send_reply(
+        near.me,
+        Message::NodeToNode(NodeToNode::Pushed { id: RequestId(0), push_result: PushResult::Stored }),
+    );
+    let [reply] = far.flush(now).try_into().unwrap();
+    reply
+}
+
+/// Runs both ends for some ticks, and returns how many packets and messages they exchanged.
+fn run_for(ticks: u32, ends: &mut [Transport; 2], now: &mut Time) -> (usize, usize) {
+    let mut counts = (0, 0);
+    for _ in 0..ticks {
+        *now = *now + TICK;
+        ends.iter_mut().for_each(|end| end.tick(*now));
+        for from in [0, 1, 0, 1] {
+            for packet in ends[from].flush(*now) {
+                counts = (counts.0 + 1, counts.1 + ends[1 - from].receive(*now, packet).messages.len());
+            }
+        }
+    }
+    counts
+}
+
+#[test]
+fn bulk_data_once_a_second_costs_one_packet_in_return_and_the_last_reply_is_acknowledged_too() {
+    let (mut ends, mut now) = ([0, 1].map(|number| Transport::new(node(number))), Time(0));
+    for _ in 0..10 {
+        let reply = push_and_reply(&mut ends, now);
+        assert!(ends[0].receive(now, reply).round_trip);
+        assert_eq!(run_for(4, &mut ends, &mut now), (0, 0));
+    }
+    assert_eq!(run_for(20, &mut ends, &mut now), (1, 0));
+    assert!(!ends.iter().any(Transport::needs_ticks));
+}
+
+#[test]
+fn a_lost_reply_is_sent_again_as_soon_as_any_other_message() {
+    let (mut ends, mut now) = ([0, 1].map(|number| Transport::new(node(number))), Time(0));
+    let _lost = push_and_reply(&mut ends, now);
+    assert_eq!(run_for(2, &mut ends, &mut now).1, 1);
+}
+
+#[test]
+fn a_reply_never_waits_behind_bulk_data() {
+    let mut ends = [0, 1].map(|number| Transport::new(node(number)));
+    ends[1].send(node(0), numbered(0, Lane::Bulk));
+    let _held_up = ends[1].flush(Time(0));
+    assert_eq!(push_and_reply(&mut ends, Time(0)).lane, Lane::Main);
 }

@@ -10,7 +10,7 @@ use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::store::{Admission, Store, StripeId};
 use crate::protocol::ids::NodeId;
-use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RequestId};
+use crate::protocol::message::{Message, NodeToNode, PushOrigin, PushResult, RequestId};
 use crate::protocol::timing::DISK_UNUSABLE_AFTER;
 
 #[derive(Debug, Default)]
@@ -104,7 +104,13 @@ impl Receiver {
                 store.report_added(ctx, stripe.clone());
             }
         }
-        ctx.send_to_node(from, NodeToNode::Pushed { id, push_result });
+        let reply = NodeToNode::Pushed { id, push_result };
+        match (origin, push_result) {
+            (PushOrigin::Commit, PushResult::Stored) => {
+                ctx.transport.send_reply(from.into(), Message::NodeToNode(reply))
+            }
+            _ => ctx.send_to_node(from, reply),
+        }
         stripe
     }
 }

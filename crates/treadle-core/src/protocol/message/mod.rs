@@ -135,6 +135,11 @@ impl Message {
         matches!(self, Self::NodeToOwner(ReadResult { result: Ok(_), .. } | Streamed { .. } | ReadChecked { .. }))
     }
 
+    /// Whether this message answers bulk data. See [`crate::transport::Transport::send_reply`].
+    pub(crate) fn is_reply_to_bulk_data(&self) -> bool {
+        matches!(self, Self::NodeToNode(NodeToNode::Pushed { .. }))
+    }
+
     /// Whether later messages may overtake this message, which lets it take the bulk lane.
     pub(crate) fn may_be_overtaken(&self) -> bool {
         matches!(self, Self::NodeToNode(NodeToNode::Push { .. } | NodeToNode::Fetched { .. }))
