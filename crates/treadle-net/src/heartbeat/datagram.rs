@@ -13,6 +13,8 @@ pub(super) const BYTES: usize = BODY_BYTES + size_of::<Proof>();
 pub(super) enum Kind {
     Ping,
     Answer,
+    /// A ping that also says what an answer would: its sender's core loop works, and the receiver answered the ping before.
+    VouchingPing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +55,7 @@ impl Datagram {
         let (body, proof) = bytes.split_at_checked(BODY_BYTES)?;
         let [kind, from, to, stamp, notice] =
             <[[u8; 8]; 5]>::try_from(body.as_chunks().0).ok()?.map(u64::from_le_bytes);
-        let kind = if kind == Kind::Ping as u64 { Kind::Ping } else { Kind::Answer };
+        let kind = [Kind::Ping, Kind::Answer, Kind::VouchingPing].into_iter().find(|&it| it as u64 == kind)?;
         let datagram = Self {
             kind,
             from: NodeId::from_bits(from),

@@ -149,7 +149,9 @@ impl HeartbeatThread {
         let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
         while !self.shared.stopped.load(Ordering::Acquire) {
             for (to, address, stamp) in self.ping_table.take_due(now()) {
-                self.send(Kind::Ping, to, stamp, address);
+                // Only one node of a pair vouches, or each would leave the pinging to the other.
+                let vouches = self.node < to && self.ping_table.answered_last_round(to) && !self.core_is_stuck();
+                self.send(if vouches { Kind::VouchingPing } else { Kind::Ping }, to, stamp, address);
             }
             self.wait();
             self.receive(&mut report);
@@ -182,9 +184,13 @@ impl HeartbeatThread {
             };
             let is_fresh = match datagram.kind {
                 // Even a ping that has been seen is answered, since the first copy may have come from an eavesdropper.
-                Kind::Ping => {
+                Kind::Ping | Kind::VouchingPing => {
                     self.answer(&datagram, &received);
-                    self.ping_table.pinged_by(datagram.from, datagram.stamp)
+                    let is_fresh = self.ping_table.pinged_by(datagram.from, datagram.stamp);
+                    if is_fresh && datagram.kind == Kind::VouchingPing {
+                        self.ping_table.vouched(datagram.from, now());
+                    }
+                    is_fresh
                 }
                 Kind::Answer => self.ping_table.answered(datagram.from, datagram.stamp, now()),
             };

@@ -1,4 +1,7 @@
 //! Tracks which nodes are due a ping and which have answered. It does no I/O, and takes the time as an argument.
+//!
+//! Two nodes that watch each other need not both ask. So a node that watches many takes a ping that *vouches* for the round trip
+//! before it as an answer, and leaves out its own next ping (`journal/packets-for-each-stripe.md`).
 
 use std::mem;
 use std::net::SocketAddr;
@@ -17,6 +20,11 @@ const GATHER_FOR: Duration = Duration::from_millis(50);
 const STALE_AFTER: Duration = Duration::from_secs(5);
 /// The latest pings of this many nodes are remembered, which is far more than ever watch one node at a time.
 const MOST_PINGERS: usize = 1 << 16;
+/// A node that watches no more than this many pings them all, since answers that come together wake its core loop only once.
+const FEW_NODES: usize = 16;
+/// Pings vouch for a node only if it has answered one that was sent this recently. So an eavesdropper who hands over old pings one
+/// by one cannot keep a dead node alive, and round trips are still measured.
+const VOUCHES_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct PingTable {
@@ -40,6 +48,10 @@ struct Watched {
     last_pinged: Time,
     /// The stamp of the latest answer. Only answers with later stamps count.
     last_answered: Time,
+    round_trip: Option<Duration>,
+    /// Whether the node answered the ping of the round before the latest.
+    answered_last_round: bool,
+    vouched_at: Option<Time>,
 }
 
 impl PingTable {
@@ -66,7 +78,14 @@ impl PingTable {
         for (node, address) in nodes {
             let watched = before.remove(&node).unwrap_or_else(|| {
                 self.newcomers.push((node, now));
-                Watched { address, last_pinged: now, last_answered: Time(now.0 - 1) }
+                Watched {
+                    address,
+                    last_pinged: now,
+                    last_answered: Time(now.0 - 1),
+                    round_trip: None,
+                    answered_last_round: false,
+                    vouched_at: None,
+                }
             });
             self.watched.insert(node, Watched { address, ..watched });
         }
@@ -89,6 +108,13 @@ impl PingTable {
         let due = if now - self.next_round < HEARTBEAT_INTERVAL { self.next_round } else { now };
         self.next_round = due + HEARTBEAT_INTERVAL;
         for (&node, watched) in self.watched.iter_mut().filter(|(_, watched)| watched.last_pinged < due) {
+            // If the node stops pinging, the next round's answer must still come before the node seems late.
+            let is_vouched_for = watched.vouched_at.is_some_and(|at| now - at < HEARTBEAT_INTERVAL - 2 * GATHER_FOR);
+            if is_vouched_for && self.next_round - watched.last_answered < VOUCHES_FOR {
+                continue;
+            }
+            watched.answered_last_round =
+                watched.round_trip.is_some() && due - watched.last_answered <= HEARTBEAT_INTERVAL;
             if watched.last_answered == watched.last_pinged {
                 self.awaited += 1;
             } else if due - watched.last_pinged >= HEARTBEAT_INTERVAL {
@@ -114,24 +140,40 @@ impl PingTable {
         true
     }
 
+    pub fn answered_last_round(&self, node: NodeId) -> bool {
+        self.watched.get(&node).is_some_and(|watched| watched.answered_last_round)
+    }
+
+    /// Records a fresh ping that vouches for its sender.
+    pub fn vouched(&mut self, node: NodeId, now: Time) {
+        if self.watched.len() > FEW_NODES
+            && let Some(watched) = self.watched.get_mut(&node).filter(|it| now - it.last_answered < VOUCHES_FOR)
+            && let Some(round_trip) = watched.round_trip
+        {
+            watched.vouched_at = Some(now);
+            self.answered.push((node, round_trip));
+            self.report_by.get_or_insert(now + GATHER_FOR);
+        }
+    }
+
     /// Records an answer, and returns whether it is the first one to a recent ping.
     pub fn answered(&mut self, node: NodeId, stamp: Time, now: Time) -> bool {
         let is_news = |watched: &&mut Watched| watched.last_answered < stamp && stamp <= watched.last_pinged;
         let Some(watched) = self.watched.get_mut(&node).filter(is_news) else { return false };
-        watched.last_answered = stamp;
+        (watched.last_answered, watched.round_trip) = (stamp, Some(now - stamp));
         self.awaited -= usize::from(stamp == watched.last_pinged);
         self.metrics.round_trips.observe((now - stamp).as_secs_f64());
         self.metrics.slowest.observe(now, now - stamp);
         let is_recent = now - stamp < STALE_AFTER;
         if is_recent {
             self.answered.push((node, now - stamp));
-            self.report_by.get_or_insert(now + GATHER_FOR);
+            self.report_by = Some(if self.awaited == 0 { now } else { self.report_by.unwrap_or(now + GATHER_FOR) });
         }
         is_recent
     }
 
     pub fn take_answered(&mut self, now: Time) -> Option<Vec<(NodeId, Duration)>> {
-        self.report_by.take_if(|by| self.awaited == 0 || *by <= now).map(|_| mem::take(&mut self.answered))
+        self.report_by.take_if(|by| *by <= now).map(|_| mem::take(&mut self.answered))
     }
 }
 
@@ -175,6 +217,38 @@ mod tests {
         assert_eq!(ping_table.take_answered(START + GATHER_FOR), Some(vec![(prompt, Duration::ZERO)]));
         assert_eq!(ping_table.take_due(START + HEARTBEAT_INTERVAL).len(), 2);
         assert_eq!(ping_table.metrics.missed.get(), 1);
+    }
+
+    #[test]
+    fn pings_that_vouch_replace_most_of_our_own_but_only_while_those_are_answered() {
+        for (answers, expected) in [(true, (4, 20)), (false, (16, 6))] {
+            let (mut ping_table, [node, ..]) = watching::<{ FEW_NODES + 1 }>();
+            ping_table.answered(node, START, START);
+            ping_table.take_answered(START + GATHER_FOR);
+            let (mut pings, mut signs_of_life) = (0, 0);
+            for round in (1..=20).map(|nth| START + HEARTBEAT_INTERVAL * nth) {
+                ping_table.vouched(node, round.earlier_by(HEARTBEAT_INTERVAL / 2));
+                signs_of_life += usize::from(ping_table.take_answered(round).is_some());
+                if ping_table.take_due(round).iter().any(|&(to, ..)| to == node) {
+                    pings += 1;
+                    if answers {
+                        ping_table.answered(node, round, round);
+                        ping_table.take_answered(round + GATHER_FOR);
+                    }
+                }
+            }
+            assert_eq!((pings, signs_of_life), expected);
+        }
+    }
+
+    #[test]
+    fn a_ping_vouches_only_if_the_one_before_it_was_answered() {
+        let (mut ping_table, [node]) = watching();
+        ping_table.answered(node, START, START);
+        for (nth, vouches) in [(1, true), (2, false)] {
+            ping_table.take_due(START + HEARTBEAT_INTERVAL * nth);
+            assert_eq!(ping_table.answered_last_round(node), vouches);
+        }
     }
 
     #[test]
