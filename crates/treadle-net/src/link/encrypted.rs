@@ -4,6 +4,7 @@
 use std::io::{self, BufRead, IoSlice, Write};
 use std::task::{Context, Poll, ready};
 
+use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use rustls::Connection;
 use serde::de::DeserializeOwned;
 use tokio::io::Interest;
@@ -38,7 +39,7 @@ impl Encrypted {
         if !self.has_unsent() {
             writer.write_with(|slices, _| self.session.writer().write_vectored(slices))?;
         }
-        self.session.write_tls(&mut NonBlocking(&self.socket))
+        self.session.write_tls(&mut NonBlocking { socket: &self.socket, has_more: writer.bytes_ahead() > 0 })
     }
 
     pub fn poll_receive<T: DeserializeOwned>(
@@ -99,15 +100,21 @@ fn take_plaintext<T: DeserializeOwned>(
     }
 }
 
-struct NonBlocking<'a>(&'a TcpStream);
+struct NonBlocking<'a> {
+    socket: &'a TcpStream,
+    /// The next write follows at once, and can fill this one's last packet.
+    has_more: bool,
+}
 
 impl Write for NonBlocking<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.try_write(bytes)
+        self.write_vectored(&[IoSlice::new(bytes)])
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        self.0.try_write_vectored(slices)
+        let flags = SendFlags::NOSIGNAL | if self.has_more { SendFlags::MORE } else { SendFlags::empty() };
+        let send = || Ok(sendmsg(self.socket, slices, &mut SendAncillaryBuffer::default(), flags)?);
+        self.socket.try_io(Interest::WRITABLE, send)
     }
 
     fn flush(&mut self) -> io::Result<()> {
