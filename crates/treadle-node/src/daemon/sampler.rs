@@ -50,6 +50,9 @@ impl LinkSampler {
             ready!(self.timer.as_mut().poll(cx));
             self.is_running = false;
             let Some(mut sample) = self.meter.sample(link.as_fd(), LINK_SAMPLE_PERIOD) else { break };
+            if self.peer.is_some() {
+                let _ = rustix::net::sockopt::set_tcp_quickack(link, false);
+            }
             sample.has_backlog |= !link.is_flushed();
             let is_wanted = self.is_under_test || sample.is_bad();
             self.is_under_test &= sample.has_backlog;
