@@ -56,8 +56,13 @@ class _PyArrow(Library):
         if not len(rows) or not table.num_columns:
             return table
         flat = [at for at, kind in enumerate(table.schema.types) if _is_flat(kind)]
-        taken = pa.table(_native.take_rows(_bare_table(table.select(flat).columns), rows.data)).columns if flat else []
-        ready = dict(zip(flat, taken, strict=True))
+        ready: dict[int, Any] = {}
+        if flat:
+            # `pa.table` would import pandas into every worker.
+            taken = pa.RecordBatchReader.from_stream(
+                _native.take_rows(_bare_table(table.select(flat).columns), rows.data)
+            )
+            ready = dict(zip(flat, taken.read_next_batch().columns, strict=True))
         columns = [ready[at] if at in ready else _take(table.column(at), rows) for at in range(table.num_columns)]
         return pa.Table.from_arrays(columns, schema=table.schema)
 
@@ -83,7 +88,7 @@ def _bare_table(columns: list[Any]) -> Any:
     """Leaves out names and metadata, which arrow-rs accepts only as text."""
     import pyarrow as pa
 
-    return pa.table(columns, [""] * len(columns))
+    return pa.Table.from_arrays(columns, [""] * len(columns))
 
 
 def _is_flat(kind: Any) -> bool:

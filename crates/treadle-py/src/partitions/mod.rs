@@ -3,10 +3,12 @@
 //! It knows nothing of objects. [`crate::values::partitioned`] cuts the sorted table into pieces.
 
 mod hash;
+mod strings;
 
+use arrow_array::cast::AsArray;
 use arrow_array::ffi_stream::{FFI_ArrowArrayStream, RecordBatchStreamReader};
 use arrow_array::{Array, ArrayRef, RecordBatch, RecordBatchIterator, RecordBatchReader, UInt32Array};
-use arrow_schema::{ArrowError, SchemaRef};
+use arrow_schema::{ArrowError, DataType, SchemaRef};
 use arrow_select::{concat::concat, take::take};
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
@@ -64,14 +66,19 @@ pub fn sort_rows(
     Ok((to_python(py, &order)?, bounds))
 }
 
-/// Returns these rows of a table that has at least one batch.
+/// Returns a table, which has at least one batch, with its rows in this order.
 #[pyfunction]
 pub fn take_rows(table: &Bound<'_, PyAny>, rows: PyBuffer<u32>) -> PyResult<TakenRows> {
     let ((schema, batches), rows) = (import(table)?, UInt32Array::from(rows.to_vec(table.py())?));
     // A column is joined just before its rows are taken, so that it is still in the CPU's cache.
     let take_column = |column: usize| -> Result<ArrayRef, ArrowError> {
         let chunks: Vec<&dyn Array> = batches.iter().map(|batch| batch.column(column).as_ref()).collect();
-        take(&concat(&chunks)?, &rows, None)
+        let whole = concat(&chunks)?;
+        match whole.data_type() {
+            DataType::Utf8 => Ok(strings::take(whole.as_string::<i32>(), rows.values())),
+            DataType::LargeUtf8 => Ok(strings::take(whole.as_string::<i64>(), rows.values())),
+            _ => take(&whole, &rows, None),
+        }
     };
     let columns = table.py().detach(|| (0..schema.fields().len()).map(take_column).collect::<Result<_, _>>());
     columns.and_then(|columns| RecordBatch::try_new(schema, columns)).map(TakenRows).map_err(invalid)
