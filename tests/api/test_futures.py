@@ -6,6 +6,7 @@ import gc
 import queue
 import subprocess
 import sys
+import threading
 import weakref
 
 import pytest
@@ -188,3 +189,19 @@ def test_a_pending_future_gives_the_collector_few_objects_to_visit(gate):
         futures[0].result(0.01)
     gate.open()
     assert [future.result(30) for future in futures] == [1] * len(futures)
+
+
+@pytest.mark.treadle_only("Ray settles futures in one queue")
+def test_a_new_future_does_not_wait_behind_thousands_of_old_ones(gate):
+    ref, settled = after.remote(gate, 1), []
+    old = [ref.future() for _ in range(5000)]
+    for _ in range(5000):
+        ref.future().cancel()
+    has_ended = threading.Event()
+    for future in old:
+        future.add_done_callback(lambda _: settled.append(has_ended.wait(0.005)))
+    gate.open()
+    eventually(lambda: settled)
+    assert echo.remote(2).future().result(60) == 2
+    assert len(settled) < len(old) // 2
+    has_ended.set()

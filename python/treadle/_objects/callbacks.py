@@ -1,7 +1,8 @@
 """Runs a callback when a ref is ready. `ref.future()` and `await ref` are built on this.
 
 The callbacks run on a pool of threads, which grows whenever all of its threads are stuck. So a callback that blocks,
-even on another future, delays the others only briefly.
+even on another future, delays the others only briefly. Results can arrive faster than Python runs callbacks, so the
+few thousand that were added last have a pool of their own, and do not wait behind a million older ones.
 
 Two dispatching threads read a completion queue and feed the pool. They call no user code, but Python's collector may
 run a finalizer on any thread, and the finalizer may wait for a future. Only one collection runs at a time, so the other
@@ -33,6 +34,7 @@ Callback = Callable[[Exception | None], object]
 Stop = Callable[[], None]
 
 _BATCH = 1024
+_RECENT = 4096
 _STUCK_SECONDS = 0.02
 _IDLE_SECONDS = 2.0
 _MOST_THREADS = 4096
@@ -102,13 +104,14 @@ class _Dispatcher:
         self._tokens = itertools.count()
         self._waiting: dict[int, tuple[ObjectRef[Any], Callback]] = {}
         self._ready: deque[int] = deque()
-        self._pool = _ElasticThreadPool(self._call)
+        self._pool, self._pool_for_recent = _ElasticThreadPool(self._call), _ElasticThreadPool(self._call)
+        self._latest_token = 0
         self._ended: RaySystemError | None = None
         self._unstarted = [self._dispatch] * 2
 
     def watch(self, ref: ObjectRef[Any], callback: Callback) -> Stop:
         self._start_threads()
-        token = next(self._tokens)
+        self._latest_token = token = next(self._tokens)
         self._waiting[token] = (ref, callback)
         try:
             self._completions.watch(ref, token)
@@ -137,17 +140,20 @@ class _Dispatcher:
             self._ended = session_ended
             for token in list(self._waiting):
                 self._pool.add(token)
-        while self._pool.grow_if_stuck():
+        while self._grow_if_stuck():
             time.sleep(_STUCK_SECONDS)
 
     def _dispatch_batch(self) -> None:
         try:
-            timeout = _STUCK_SECONDS if self._pool.grow_if_stuck() else _TAKE_OVER_SECONDS
+            timeout = _STUCK_SECONDS if self._grow_if_stuck() else _TAKE_OVER_SECONDS
             self._ready.extend(self._completions.take(_BATCH, timeout))
             for token in _drain(self._ready.popleft):
-                self._pool.add(token)
+                (self._pool_for_recent if token > self._latest_token - _RECENT else self._pool).add(token)
         except MemoryError:
             time.sleep(_STUCK_SECONDS)
+
+    def _grow_if_stuck(self) -> bool:
+        return self._pool.grow_if_stuck() | self._pool_for_recent.grow_if_stuck()
 
     def _call(self, token: int) -> None:
         if waiting := self._waiting.pop(token, None):
