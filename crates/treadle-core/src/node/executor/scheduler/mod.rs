@@ -32,7 +32,7 @@ use self::admission::Admission;
 use self::extra_slots::{ExtraSlotRequest, ExtraSlots};
 use self::queues::JobQueues;
 use self::reservation::Reservation;
-use self::shares::{Position, Shares, Turn, Usage};
+use self::shares::{Position, Shares, Turn};
 use self::slots::{SlotGrant, Slots};
 use self::solo_retries::SoloRetries;
 use super::tasks::{Task, TaskState, TaskTable};
@@ -246,7 +246,7 @@ impl Scheduler {
 
     /// Returns the task that should start next, if any can start now. The task stays queued until `grant_slot`.
     pub fn choose_next(&mut self, ctx: &Context, tasks: &TaskTable, workers: &WorkerPool) -> Option<AttemptId> {
-        self.put_jobs_in_turn(ctx.now());
+        self.put_jobs_in_turn(ctx.now(), tasks);
         let heads = self.jobs.values().flat_map(JobQueues::heads).map(|attempt_id| &tasks[attempt_id]);
         let input_memory = self.admission.review(ctx, tasks, workers, heads);
         let reservations = Reservations { resources: self.reserve_resources(ctx, tasks, workers), input_memory };
@@ -279,10 +279,9 @@ impl Scheduler {
 
     /// A job that is using all the CPUs that it may cannot take another slot. So when its turn comes it moves from an extra slot
     /// to the regular one, which would otherwise go to a job that is beyond its share.
-    fn put_jobs_in_turn(&mut self, now: Time) {
+    fn put_jobs_in_turn(&mut self, now: Time, tasks: &TaskTable) {
         loop {
-            let usage_of = |id| Usage { cpu: self.jobs[&id].cpu_used(), is_waiting: self.jobs[&id].count() > 0 };
-            self.shares.observe(now, usage_of, self.extra_slots.cpus_by_job());
+            self.shares.observe(now, |id| self.jobs[&id].usage(tasks), self.extra_slots.cpus_by_job());
             let is_full =
                 |job: &JobId| self.slots.has_idle_cpu() && self.jobs[job].cpu_used() >= self.slots.total().cpu;
             let Some(job) = self.shares.in_turn().next().map(|(job, _)| job).filter(is_full) else { return };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{iter, mem};
 
 use super::extra_slots::ExpectedRunTime;
+use super::shares::Usage;
 use super::waiting_tasks::WaitingTasks;
 use crate::Map;
 use crate::node::executor::tasks::{Rank, Task, TaskTable};
@@ -48,6 +49,15 @@ struct Queue {
 }
 
 impl JobQueues {
+    pub fn usage(&self, tasks: &TaskTable) -> Usage {
+        let next = self.heads.values().next().map(|&attempt_id| self.expected_run_time(&tasks[attempt_id].batch));
+        Usage {
+            cpu: self.cpu_used,
+            is_waiting: next.is_some(),
+            is_next_short: next.is_some_and(|it| !it.may_be_long()),
+        }
+    }
+
     pub fn cpu_used(&self) -> u64 {
         self.cpu_used
     }

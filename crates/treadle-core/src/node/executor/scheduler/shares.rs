@@ -7,7 +7,7 @@
 //!    divided, whatever the lengths of the tasks.
 //!
 //! CPU time counts only while somebody else is waiting. One who has used less than its share is owed at most `MOST_CREDIT`,
-//! which lets a burst of short tasks through at once, and is too little to starve anybody.
+//! and counts as short of its share while it spends that on short tasks. This lets a burst through, and starves nobody.
 
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub(super) struct Usage {
     /// The CPUs that it is using, in regular and extra slots together.
     pub cpu: u64,
     pub is_waiting: bool,
+    /// Whether the task that it would start next is known to be short.
+    pub is_next_short: bool,
 }
 
 /// A job's place in the order in which jobs get slots. The lowest is next.
@@ -125,7 +127,9 @@ impl<T> Accounts<T> {
         let (cpu, weight) = waiting.fold((UNIT, 0), |(cpu, weight), it| (cpu + it.counted_cpu, weight + it.weight));
         for it in self.0.iter_mut().filter(|it| it.usage.is_waiting) {
             let share = (cpu * it.weight).div_ceil(weight);
-            it.excess = (it.counted_cpu as i64 - share as i64).div_euclid(UNIT as i64);
+            let spends_credit = it.lead < 0.0 && it.usage.is_next_short;
+            let excess = (it.counted_cpu as i64 - share as i64).div_euclid(UNIT as i64);
+            it.excess = if spends_credit { excess.min(-1) } else { excess };
         }
         self.0.sort_by_key(|it| it.usage.is_waiting.then(|| (it.excess, it.seniority())).ok_or(()));
     }
@@ -189,6 +193,7 @@ impl Shares {
                 }
             }
             user.of.jobs.put_in_turn();
+            user.usage.is_next_short = user.of.jobs.waiting().next().is_some_and(|job| job.usage.is_next_short);
         }
         self.users.put_in_turn();
     }

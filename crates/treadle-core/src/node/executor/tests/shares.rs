@@ -114,7 +114,7 @@ fn a_burst_of_short_tasks_does_not_take_turns_with_forty_busy_jobs() {
     let mut machine = Machine::new(2, [vec![Load { backlog: 0, ..busy(0, 10) }], vec![busy(0, 60); 40]].concat());
     machine.run(20_000);
     machine.loads[0].backlog = 8;
-    assert!(machine.run(500) > 0.15, "it should have one of the five slots throughout");
+    assert!(machine.run(500) > 0.3, "it should soon have two of the five slots");
 }
 
 #[test]
