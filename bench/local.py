@@ -24,15 +24,15 @@ def output_of(*command: object) -> list[str]:
 
 
 @contextlib.contextmanager
-def cluster(nodes: int, *options: str) -> Iterator[str | None]:
-    """Starts nodes of one CPU in a state folder of their own, so that `init()` finds these and no others.
+def cluster(nodes: int, *options: str, cpus: int = 1) -> Iterator[str | None]:
+    """Starts nodes in a state folder of their own, so that `init()` finds these and no others.
 
     It yields the first node's address. If `nodes` is 0, each `init()` starts a node for itself.
     """
     with tempfile.TemporaryDirectory(prefix="treadle-") as home, patch.dict(os.environ, TREADLE_HOME=home):
         os.environ.pop("TREADLE_ADDRESS", None)
         try:
-            yield output_of(TREADLE, "up", "--nodes", nodes, "--cpus", 1, *options)[-1] if nodes else None
+            yield output_of(TREADLE, "up", "--nodes", nodes, "--cpus", cpus, *options)[-1] if nodes else None
         finally:
             output_of(TREADLE, "down")
 

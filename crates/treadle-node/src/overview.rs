@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use treadle_core::Map;
 use treadle_core::node::Incident;
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::{JobOrigin, JobStats};
@@ -13,6 +12,8 @@ use treadle_core::protocol::member::MemberState;
 use treadle_core::protocol::progress::{Progress, TaskCounts};
 use treadle_core::protocol::report::Counters;
 use treadle_core::protocol::resources::{Resources, UNIT};
+use treadle_core::protocol::share::{self, Claim, TOTAL_WEIGHT};
+use treadle_core::{Map, Set};
 
 use crate::daemon::admin::NodeStatus;
 
@@ -88,12 +89,18 @@ pub struct JobRow {
     pub cpus: f64,
     /// The job's fraction, from 0 to 1, of the CPUs of the nodes that answered.
     pub share: f64,
+    /// The fraction that is the job's due while every job with unfinished tasks wants all that it can get. It is `None` for
+    /// a job that has no such task.
+    pub fair_share: Option<f64>,
+    /// What the job's tasks are waiting for, starting with what holds up the most.
+    pub waiting_for: Vec<String>,
 }
 
 #[derive(Debug, Serialize)]
 pub struct DriverRow {
     pub name: String,
     pub user: String,
+    pub priority: f64,
     pub host: String,
     pub pid: u32,
     /// The time at which the job started, in seconds since 1970.
@@ -101,8 +108,8 @@ pub struct DriverRow {
 }
 
 impl From<JobOrigin> for DriverRow {
-    fn from(JobOrigin { name, user, host, pid, started, .. }: JobOrigin) -> Self {
-        Self { name, user, host, pid, started }
+    fn from(JobOrigin { name, user, host, pid, started, priority, .. }: JobOrigin) -> Self {
+        Self { name, user, priority: priority.as_f64(), host, pid, started }
     }
 }
 
@@ -181,10 +188,13 @@ fn jobs(node_statuses: &Map<NodeId, NodeStatus>, submissions: &Map<JobId, JobId>
     for stats in node_statuses.values().flat_map(|node_status| &node_status.job_stats) {
         per_node.entry(*submissions.get(&stats.job).unwrap_or(&stats.job)).or_default().push(stats);
     }
-    let mut rows = Vec::new();
+    let (mut rows, fair_shares) = (Vec::new(), fair_shares(node_statuses));
     for (id, per_node) in per_node {
         let origin = commands.get(&id).or_else(|| per_node.iter().find_map(|stats| stats.origin.as_ref()));
-        let driver = origin.cloned().map(DriverRow::from);
+        let mut driver = origin.cloned().map(DriverRow::from);
+        // A submitted program may have given `init` another priority than its command had.
+        let priority = per_node.iter().filter_map(|it| Some(it.origin.as_ref()?.priority.as_f64())).reduce(f64::max);
+        driver.iter_mut().zip(priority).for_each(|(driver, priority)| driver.priority = priority);
         let cpu: u64 = per_node.iter().map(|stats| stats.cpu).sum();
         let mut progress = Progress::default();
         per_node.iter().for_each(|stats| progress.merge(&stats.progress));
@@ -195,6 +205,8 @@ fn jobs(node_statuses: &Map<NodeId, NodeStatus>, submissions: &Map<JobId, JobId>
             age_s: driver.as_ref().map(|driver| now.saturating_sub(driver.started)),
             driver,
             driver_is_silent: per_node.iter().any(|stats| stats.driver_is_silent),
+            fair_share: fair_shares.get(&id).copied(),
+            waiting_for: waiting_for(&per_node, progress.total()),
             tasks: progress.total(),
             progress,
             tasks_running: per_node.iter().map(|stats| stats.tasks_running).sum(),
@@ -206,6 +218,35 @@ fn jobs(node_statuses: &Map<NodeId, NodeStatus>, submissions: &Map<JobId, JobId>
     }
     rows.sort_by_key(|row| (std::cmp::Reverse(row.age_s), row.id));
     rows
+}
+
+/// Returns each busy job's due, under the id by which the job is listed.
+fn fair_shares(node_statuses: &Map<NodeId, NodeStatus>) -> Map<JobId, f64> {
+    let job_stats = node_statuses.values().flat_map(|node_status| &node_status.job_stats);
+    let is_busy = |it: &&JobStats| it.cpu > 0 || it.progress.total().ended() < it.progress.total().submitted;
+    let busy: Set<JobId> = job_stats.clone().filter(is_busy).map(|stats| stats.job).collect();
+    let origins = job_stats.filter(|it| busy.contains(&it.job)).filter_map(|it| Some((it.job, it.origin.as_ref()?)));
+    let origins: Map<JobId, &JobOrigin> = origins.collect();
+    let claims: Vec<Claim> = origins.values().map(|origin| origin.claim()).collect();
+    let mut shares = Map::default();
+    for ((&job, origin), weight) in origins.iter().zip(share::weights(&claims)) {
+        *shares.entry(origin.submission.unwrap_or(job)).or_default() += weight as f64 / TOTAL_WEIGHT as f64;
+    }
+    shares
+}
+
+fn waiting_for(per_node: &[&JobStats], tasks: TaskCounts) -> Vec<String> {
+    let mut counts = BTreeMap::<&str, usize>::new();
+    for (what, count) in per_node.iter().flat_map(|stats| &stats.waiting_for) {
+        *counts.entry(what).or_default() += count;
+    }
+    // Only its owner knows why a task has not been sent to any node.
+    if counts.is_empty() && tasks.ended() < tasks.submitted && per_node.iter().all(|it| it.tasks_running == 0) {
+        return vec!["inputs or a suitable node".to_owned()];
+    }
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+    counts.into_iter().map(|(what, _)| what.to_owned()).collect()
 }
 
 fn failures(node_statuses: &Map<NodeId, NodeStatus>, submissions: &Map<JobId, JobId>) -> Vec<FailureRow> {

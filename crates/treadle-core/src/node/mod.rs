@@ -210,7 +210,7 @@ impl Node {
     pub fn job_stats(&self) -> Vec<JobStats> {
         // A job whose driver has lost its node may have nothing left but its objects.
         let silent = self.store.jobs().filter(|&job| self.cluster.is_driver_silent(job));
-        self.executor.job_stats(self.cluster.peers(), silent.collect())
+        self.executor.job_stats(&self.ctx, self.cluster.peers(), silent.collect())
     }
 
     pub fn jobs_with_replicas(&self) -> Vec<JobId> {

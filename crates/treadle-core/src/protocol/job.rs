@@ -1,5 +1,6 @@
 //! The facts about a job that are shown to people.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -103,4 +104,6 @@ pub struct JobStats {
     /// What the job's workers used at the node's latest sample.
     pub memory_bytes: u64,
     pub tasks_running: usize,
+    /// How many of the job's tasks on this node are waiting for each thing, which is named for people.
+    pub waiting_for: BTreeMap<String, usize>,
 }

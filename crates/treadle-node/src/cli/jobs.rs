@@ -14,7 +14,7 @@ use super::cluster::{ClusterOptions, TIMEOUT};
 use super::history::{self, History};
 use super::{Error, say, text};
 
-const HEADINGS: [&str; 12] = [
+const HEADINGS: [&str; 15] = [
     "JOB",
     "NAME",
     "DRIVER",
@@ -27,6 +27,9 @@ const HEADINGS: [&str; 12] = [
     "MEMORY",
     "CPUS",
     "SHARE",
+    "DUE",
+    "PRIORITY",
+    "WAITING FOR",
 ];
 const HISTORY_HEADINGS: [&str; 10] =
     ["JOB", "NAME", "USER", "STARTED", "ENDED", "TOOK", "OUTCOME", "TASKS FAILED", "REPEATED", "ERROR"];
@@ -105,6 +108,9 @@ fn cells(job: &JobRow) -> [String; HEADINGS.len()] {
         ByteSize(job.memory_bytes).to_string(),
         text::amount(job.cpus),
         format!("{:.0}%", job.share * 100.0),
+        job.fair_share.map_or_else(unknown, |share| format!("{:.0}%", share * 100.0)),
+        job.driver.as_ref().map_or_else(unknown, |driver| driver.priority.to_string()),
+        if job.waiting_for.is_empty() { unknown() } else { job.waiting_for.join(", ") },
     ]
 }
 

@@ -10,6 +10,7 @@ use treadle_core::owner::{Effect, Owner, Permit, Status};
 use treadle_core::protocol::failure::{Failure, Loss};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
+use treadle_core::protocol::job::JobOrigin;
 use treadle_core::protocol::link_quality::{DriverLinkSample, Segments};
 use treadle_core::protocol::member::{Isolation, Member};
 use treadle_core::protocol::task::Job;
@@ -51,7 +52,11 @@ impl World {
         let id = OwnerId::driver(member.id, nth);
         let remote = !self.plan.loopback && self.rng.one_in(self.plan.remote_one_in);
         let site = if remote { self.topology.add_site() } else { self.daemons[&member.id].site };
-        let job = Job { id: JobId { driver: id }, origin: Default::default(), setup: Default::default() };
+        // These follow from the node that was drawn, so that they use up no random number.
+        let variety = members.iter().position(|it| it.id == member.id).unwrap_or(0) + nth as usize;
+        let priority = ["1", "0.01", "100"][variety % 3].parse().expect("the priority is in range");
+        let origin = JobOrigin { user: (variety % 2).to_string(), priority, ..Default::default() };
+        let job = Job { id: JobId { driver: id }, origin, setup: Default::default() };
         let mut owner = Owner::driver(job, member, self.rng.bits(), self.now() + self.topology.uptime(site));
         owner.set_remote(remote);
         let python = Interpreter::driver(self.rng.of([1, 1, 2, 3]), self.plan.steps, self.now() + INIT_TAKES);

@@ -75,7 +75,8 @@ impl Executor {
 
     fn start_worker_for(&mut self, ctx: &mut Context, attempt_id: AttemptId) -> OwnerId {
         let task = &self.tasks[attempt_id];
-        let worker = self.workers.start(ctx, task.job, &task.batch.template);
+        let worker =
+            self.workers.start(ctx, task.job, &task.batch.template, |job| self.scheduler.queued_count(job) > 0);
         self.events.push_back(ExecutorEvent::WorkerStarted(worker));
         worker
     }
@@ -94,7 +95,7 @@ impl Executor {
         }
         // Each such task may leave behind a worker that the next one cannot use.
         if idle.is_none() && batch.template.is_stopped_by_a_kill() {
-            self.workers.retire_surplus(ctx);
+            self.workers.retire_surplus(ctx, |job| self.scheduler.queued_count(job) > 0);
         }
         let worker = idle.unwrap_or_else(|| self.start_worker_for(ctx, first));
         let assigned = self.scheduler.grant_slot(ctx, &self.tasks, first, worker);

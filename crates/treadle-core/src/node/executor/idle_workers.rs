@@ -2,6 +2,9 @@
 //!
 //! The node has room for one idle worker for each of the jobs that ran most recently, so that each of those jobs' next
 //! task starts at once. It has room for one more idle worker for each CPU, which all the jobs share.
+//!
+//! A job that has queued tasks keeps a worker beyond that room. Jobs take turns, so the worker that has been idle longest
+//! is then the one that is needed next.
 
 use std::cmp::Reverse;
 
@@ -47,10 +50,10 @@ impl IdleWorkers {
     }
 
     /// Returns the idle workers for which a node with this many CPUs has no room.
-    pub fn surplus(&self, cpus: usize) -> Vec<(OwnerId, Time)> {
+    pub fn surplus(&self, cpus: usize, is_waiting: impl Fn(JobId) -> bool) -> Vec<(OwnerId, Time)> {
         let (mut latest, mut spare) = (Vec::new(), Vec::new());
-        for (last, others) in self.0.values().filter_map(|workers| workers.split_last()) {
-            latest.push(*last);
+        for (job, (&last, others)) in self.0.iter().filter_map(|(&job, workers)| Some((job, workers.split_last()?))) {
+            latest.extend((!is_waiting(job)).then_some(last));
             spare.extend(others);
         }
         let beyond = |mut workers: Vec<(OwnerId, Time)>, room: usize| {
@@ -74,7 +77,19 @@ mod tests {
             idle.add_job(job);
             idle.push(Time(nth.into()), job, worker(nth));
         }
-        assert_eq!(idle.surplus(2), [(worker(1), Time(1)), (worker(0), Time(0))]);
-        assert_eq!(idle.surplus(4), []);
+        assert_eq!(idle.surplus(2, |_| false), [(worker(1), Time(1)), (worker(0), Time(0))]);
+        assert_eq!(idle.surplus(4, |_| false), []);
+    }
+
+    #[test]
+    fn any_number_of_jobs_keep_a_worker_while_they_wait_for_their_turns() {
+        let mut idle = IdleWorkers::default();
+        for nth in 0..200 {
+            let job = JobId { driver: OwnerId::driver(node(0), nth) };
+            idle.add_job(job);
+            idle.push(Time(nth.into()), job, OwnerId::worker(node(0), nth));
+        }
+        let surplus = [true, false].map(|is_waiting| idle.surplus(2, |_| is_waiting).len());
+        assert_eq!(surplus, [0, 200 - JOBS_WITH_IDLE_WORKER]);
     }
 }

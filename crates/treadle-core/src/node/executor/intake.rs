@@ -34,7 +34,7 @@ impl Executor {
         self.client(owner).set_job(job.id);
         if !ctx.is_dead(job.id.driver) {
             ctx.request_death_notice(job.id.driver);
-            self.scheduler.add_job(job.id);
+            self.scheduler.add_job(job.id, job.origin.claim());
             self.workers.add_job(job.id);
             self.jobs.define(job);
         }

@@ -75,7 +75,7 @@ use crate::protocol::message::{
     PendingReason, ReadMiss, RequestId, RetirePolicy, Sources,
 };
 use crate::protocol::replica_locations::ReplicaLocations;
-use crate::protocol::resources::Resources;
+use crate::protocol::resources::{CPU, Resources};
 use crate::protocol::task::{Strategy, Template};
 use crate::protocol::timing::DISK_UNUSABLE_AFTER;
 use crate::{Map, Set};
@@ -436,7 +436,7 @@ impl Executor {
     }
 
     /// Describes the jobs that are known here, and these other jobs, whose drivers are silent.
-    pub fn job_stats(&self, peers: &Peers, silent: Set<JobId>) -> Vec<JobStats> {
+    pub fn job_stats(&self, ctx: &Context, peers: &Peers, silent: Set<JobId>) -> Vec<JobStats> {
         let mut stats = Map::default();
         for job in self.jobs.ids().chain(silent.iter().copied()) {
             let driver_is_silent = self.scheduler.is_driver_silent(job) || silent.contains(&job);
@@ -456,6 +456,7 @@ impl Executor {
                     workers: 0,
                     memory_bytes: 0,
                     tasks_running: 0,
+                    waiting_for: Default::default(),
                 },
             );
         }
@@ -465,8 +466,21 @@ impl Executor {
                 stats.memory_bytes += self.memory.used_by(id);
             });
         }
-        for (_, task) in self.tasks.iter().filter(|(_, task)| task.worker().is_some()) {
-            stats.entry(task.job).and_modify(|stats| stats.tasks_running += 1);
+        let (of_queued, mut waiting) = (self.scheduler.describe_waits(ctx, &self.tasks, &self.workers), Map::default());
+        for (_, task) in self.tasks.iter() {
+            stats.entry(task.job).and_modify(|stats| stats.tasks_running += usize::from(task.worker().is_some()));
+            let waits_for = match task.state {
+                TaskState::Sent(_) => continue,
+                TaskState::Queued if task.batch.call.is_some() => "actors",
+                TaskState::Queued => of_queued.get(&task.job).map_or(CPU, String::as_str),
+                TaskState::AwaitingPackages(_) => "packages",
+                TaskState::Assigned(_) if task.has_inputs() => "workers",
+                TaskState::Assigned(_) => "inputs",
+            };
+            *waiting.entry((task.job, waits_for)).or_default() += 1;
+        }
+        for ((job, what), count) in waiting {
+            stats.entry(job).and_modify(|stats| _ = stats.waiting_for.insert(what.to_owned(), count));
         }
         stats.into_values().collect()
     }

@@ -1,4 +1,5 @@
 mod memory;
+mod shares;
 
 use std::iter;
 use std::ops::Range;
@@ -87,7 +88,11 @@ impl Fixture {
     }
 
     fn define_job(&mut self, driver: OwnerId) {
-        let job = Job { id: JobId { driver }, origin: JobOrigin::default(), setup: Blob::default() };
+        self.define_job_of(driver, JobOrigin::default());
+    }
+
+    fn define_job_of(&mut self, driver: OwnerId, origin: JobOrigin) {
+        let job = Job { id: JobId { driver }, origin, setup: Blob::default() };
         self.executor.define_job(&mut self.ctx, driver, job.into());
         self.executor.client(driver).define_function(template("").function, Blob::default());
     }
@@ -391,7 +396,7 @@ fn a_worker_is_reused_only_in_its_own_environment_even_for_brief_tasks() {
 fn a_worker_is_reused_only_with_the_gpus_that_it_has_seen() {
     let mut fixture = Fixture::new();
     fixture.executor.scheduler = Scheduler::new(&Resources::from_amounts([("CPU", 2.0), ("GPU", 2.0)]));
-    fixture.executor.scheduler.add_job(JobId { driver: driver() });
+    fixture.executor.scheduler.add_job(JobId { driver: driver() }, Default::default());
     for (serial, gpus) in (0..).zip([0.0, 1.0, 2.0, 0.0, 1.0, 2.0]) {
         let resources = Resources::from_amounts([("GPU", gpus)]);
         fixture.submit(batch(Template { resources, ..template("task") }), serial..serial + 1);

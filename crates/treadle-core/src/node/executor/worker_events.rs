@@ -351,7 +351,7 @@ impl Executor {
 
     /// Retires the workers that have been idle for long, and hands back the tasks whose workers are failing to start.
     pub fn review_workers(&mut self, ctx: &mut Context, reader: &Reader) {
-        self.workers.retire_long_idle(ctx);
+        self.workers.retire_long_idle(ctx, |job| self.scheduler.queued_count(job) > 0);
         self.results.announce_stalls(ctx);
         if !self.workers.are_starts_stalled(ctx.now()) {
             return;

@@ -253,11 +253,17 @@ impl WorkerPool {
         self.starting < ctx.cpus() + EXTRA_STARTS && self.count() < MOST_WORKERS
     }
 
-    pub fn start(&mut self, ctx: &mut Context, job: JobId, template: &Template) -> OwnerId {
+    pub fn start(
+        &mut self,
+        ctx: &mut Context,
+        job: JobId,
+        template: &Template,
+        is_waiting: impl Fn(JobId) -> bool,
+    ) -> OwnerId {
         let environment = template.environment.settings.clone();
         // A surplus worker is kept for a moment in case it is needed again, but not while another job or another
         // environment needs a new one.
-        let mut surplus = self.idle.surplus(ctx.cpus());
+        let mut surplus = self.idle.surplus(ctx.cpus(), is_waiting);
         surplus.retain(|(id, _)| self.workers[id].job != job || self.workers[id].environment != environment);
         self.retire_if_idle_for(ctx, surplus, Duration::ZERO);
         if self.starting == 0 {
@@ -458,14 +464,14 @@ impl WorkerPool {
         self.retire_if_idle_for(ctx, self.idle.all(), Duration::ZERO);
     }
 
-    pub fn retire_long_idle(&mut self, ctx: &mut Context) {
+    pub fn retire_long_idle(&mut self, ctx: &mut Context, is_waiting: impl Fn(JobId) -> bool) {
         self.retire_if_idle_for(ctx, self.idle.all(), KEEP_IDLE_WORKER);
-        self.retire_if_idle_for(ctx, self.idle.surplus(ctx.cpus()), KEEP_SURPLUS_WORKER);
+        self.retire_if_idle_for(ctx, self.idle.surplus(ctx.cpus(), is_waiting), KEEP_SURPLUS_WORKER);
     }
 
     /// Retires at once the idle workers for which the node has no room.
-    pub fn retire_surplus(&mut self, ctx: &mut Context) {
-        self.retire_if_idle_for(ctx, self.idle.surplus(ctx.cpus()), Duration::ZERO);
+    pub fn retire_surplus(&mut self, ctx: &mut Context, is_waiting: impl Fn(JobId) -> bool) {
+        self.retire_if_idle_for(ctx, self.idle.surplus(ctx.cpus(), is_waiting), Duration::ZERO);
     }
 
     fn retire_if_idle_for(&mut self, ctx: &mut Context, idle: Vec<(OwnerId, Time)>, least: Duration) {

@@ -80,8 +80,11 @@ impl Admission {
         };
         let lasting = self.admitted.iter().filter(|(_, since)| ctx.now() - **since >= running_for);
         let mut counted = Set::default();
-        let used: u64 =
-            lasting.map(|(&id, _)| &tasks[id]).filter(is_active).map(|other| added_bytes(other, &mut counted)).sum();
+        let used: u64 = lasting
+            .filter_map(|(&id, _)| tasks.get(id))
+            .filter(is_active)
+            .map(|other| added_bytes(other, &mut counted))
+            .sum();
         let added = added_bytes(task, &mut counted);
         used == 0 || added < SHARE_FROM_BYTES as u64 || used + added <= ctx.member().store_bytes
     }

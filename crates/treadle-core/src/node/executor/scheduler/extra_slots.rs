@@ -35,7 +35,7 @@ pub(super) enum ExpectedRunTime {
 }
 
 impl ExpectedRunTime {
-    fn may_be_long(self) -> bool {
+    pub fn may_be_long(self) -> bool {
         match self {
             Self::VeryShort => false,
             Self::Estimated(estimate) => estimate >= LONG_TASK,
@@ -142,6 +142,10 @@ impl ExtraSlots {
 
     pub fn occupants(&self) -> impl Iterator<Item = OwnerId> {
         self.occupants.iter().map(|occupant| occupant.worker)
+    }
+
+    pub fn cpus_by_job(&self) -> impl Iterator<Item = (JobId, u64)> + Clone {
+        self.occupants.iter().map(|occupant| (occupant.job, occupant.template.resources.cpu))
     }
 
     pub fn note_regular_grant(&mut self, now: Time) {

@@ -1,19 +1,18 @@
 //! Decides which queued task gets the next slot, and keeps account of the slots that workers hold.
 //!
-//! Jobs take turns: the job that uses the fewest CPUs goes first, and among equals the one that has waited longest. The
-//! scheduler guarantees that no job alone is granted more CPUs than the node has, and that a task which needs much is
-//! not passed over for ever by tasks that need little.
+//! Jobs take turns by their shares. The scheduler guarantees that no job alone is granted more CPUs than the node has, and
+//! that a task which needs much is not passed over for ever by tasks that need little.
 //!
 //! It only reads the tasks and the workers. Starting a worker and sending it a task are left to the executor.
 //!
-//! - `queues` holds one job's queued tasks and its usage.
+//! - `queues` holds one job's queued tasks and its usage, and `shares` puts the jobs in turn.
 //! - `slots` counts the node's resources, and `extra_slots` grants a few slots beyond the node's CPUs.
 //! - `reservation` holds resources back for a large task, and `admission` limits tasks by the size of their inputs.
 //! - `solo_retries` makes room for a task that was killed for lack of memory.
 //! - `waiting_tasks` limits the workers that a job starts while its earlier tasks wait.
 //!
-//! A new rule about whether a task may start belongs in `Scheduler::best_task_of`. A new rule about which job goes
-//! first belongs in `JobQueues::turn`, and one about the order within a job belongs in `Rank`, in `executor/tasks.rs`.
+//! A new rule about whether a task may start belongs in `Scheduler::obstacle_to`. A new rule about which job goes
+//! first belongs in `shares`, and one about the order within a job belongs in `Rank`, in `executor/tasks.rs`.
 //! A task's rank must not change while the task is queued. `reservation` follows the rank, but `admission` reserves
 //! memory by arrival alone. A rule can use only what the owner sends in a `Batch` and a `TaskSpec`.
 
@@ -21,6 +20,7 @@ mod admission;
 mod extra_slots;
 mod queues;
 mod reservation;
+mod shares;
 mod slots;
 mod solo_retries;
 mod waiting_tasks;
@@ -32,13 +32,15 @@ use self::admission::Admission;
 use self::extra_slots::{ExtraSlotRequest, ExtraSlots};
 use self::queues::JobQueues;
 use self::reservation::Reservation;
+use self::shares::{Position, Shares, Turn, Usage};
 use self::slots::{SlotGrant, Slots};
 use self::solo_retries::SoloRetries;
 use super::tasks::{Task, TaskState, TaskTable};
 use super::worker_pool::{Worker, WorkerPool};
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
-use crate::protocol::resources::{Resources, UNIT};
+use crate::protocol::resources::{MEMORY, Resources, UNIT};
+use crate::protocol::share::Claim;
 use crate::protocol::task::{Constraint, Kind};
 use crate::protocol::time::Time;
 use crate::protocol::timing::EXTRA_SLOT_DELAY;
@@ -58,6 +60,7 @@ const DISPATCH_BATCH_TASKS: usize = 128;
 pub(super) struct Scheduler {
     /// The jobs that have not ended.
     jobs: Map<JobId, JobQueues>,
+    shares: Shares,
     slots: Slots,
     extra_slots: ExtraSlots,
     /// The slot that each worker holds, with the worker's job.
@@ -72,11 +75,20 @@ pub(super) struct Scheduler {
 }
 
 /// What the present round holds back for tasks that have waited long.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Reservations<'t> {
     resources: Option<Reservation<'t>>,
     /// The arrival of the task for which memory for inputs is reserved.
     input_memory: Option<u64>,
+}
+
+/// Why a queued task cannot start. A time says when that may end although nothing else happens.
+#[derive(Clone, Copy, Debug)]
+enum Obstacle {
+    Slot(Option<Time>),
+    Worker(Option<Time>),
+    Memory,
+    Commits,
 }
 
 /// These methods create the scheduler, and add jobs and tasks to its queues or remove them.
@@ -84,6 +96,7 @@ impl Scheduler {
     pub fn new(resources: &Resources) -> Self {
         Self {
             jobs: Map::default(),
+            shares: Shares::new(resources.cpu),
             slots: Slots::new(resources.clone()),
             extra_slots: ExtraSlots::new((resources.cpu / UNIT) as usize),
             grants: Map::default(),
@@ -94,12 +107,17 @@ impl Scheduler {
         }
     }
 
-    pub fn add_job(&mut self, job: JobId) {
-        self.jobs.entry(job).or_default();
+    pub fn add_job(&mut self, job: JobId, claim: Claim) {
+        self.jobs.entry(job).or_insert_with(|| {
+            self.shares.add_job(job, claim);
+            JobQueues::default()
+        });
     }
 
     pub fn remove_job(&mut self, job: JobId) {
         self.jobs.remove(&job);
+        self.shares.remove_job(job);
+        self.is_dirty = true;
     }
 
     /// Returns false, and queues nothing, if the task's job has ended.
@@ -134,6 +152,8 @@ impl Scheduler {
         self.is_dirty |= self.solo_retries.on_task_removed(attempt_id) || task.has_bulk_inputs();
         if task.state == TaskState::Queued && task.batch.call.is_none() {
             self.jobs.get_mut(&task.job).into_iter().for_each(|job| job.remove(attempt_id, task));
+            // Others may have been held to their shares only because this job was waiting.
+            self.is_dirty |= self.queued_count(task.job) == 0;
         }
     }
 
@@ -228,21 +248,50 @@ impl Scheduler {
 
     /// Returns the task that should start next, if any can start now. The task stays queued until `grant_slot`.
     pub fn choose_next(&mut self, ctx: &Context, tasks: &TaskTable, workers: &WorkerPool) -> Option<AttemptId> {
+        self.put_jobs_in_turn(ctx.now());
         let heads = self.jobs.values().flat_map(JobQueues::heads).map(|attempt_id| &tasks[attempt_id]);
         let input_memory = self.admission.review(ctx, tasks, workers, heads);
         let reservations = Reservations { resources: self.reserve_resources(ctx, tasks, workers), input_memory };
         let has_reservation = reservations.resources.is_some() || input_memory.is_some();
         let mut review_at = has_reservation.then(|| ctx.now() + REVIEW_RESERVATION_AFTER);
-        let candidates = self.jobs.iter().filter_map(|(&id, job)| {
-            let attempt_id = self.best_task_of(ctx, tasks, workers, job, &reservations, &mut review_at)?;
-            Some((!self.solo_retries.contains(attempt_id), job.is_driver_silent(), job.turn(), id, attempt_id))
-        });
-        let next = candidates.min();
+        let mut next = None;
+        for (id, turn) in self.shares.in_turn() {
+            let job = &self.jobs[&id];
+            let can_start = |&attempt_id: &AttemptId| {
+                let obstacle = self.obstacle_to(ctx, tasks, workers, attempt_id, turn, &reservations);
+                if let Some(Obstacle::Slot(Some(due)) | Obstacle::Worker(Some(due))) = obstacle {
+                    bring_forward(&mut review_at, due);
+                }
+                obstacle.is_none()
+            };
+            let Some(best) = job.heads().filter(can_start).min_by_key(|&it| tasks[it].rank) else { continue };
+            // A solo retry goes before its turn, and a job whose driver is silent goes last.
+            let candidate = (!self.solo_retries.contains(best), job.is_driver_silent(), turn.place, best);
+            next = next.into_iter().chain([candidate]).min();
+            if self.solo_retries.is_empty() && !job.is_driver_silent() {
+                break;
+            }
+        }
         if next.is_none() && self.jobs.values_mut().fold(false, |has_more, job| job.look_further() | has_more) {
             bring_forward(&mut review_at, ctx.now() + LOOK_FURTHER_AFTER);
         }
         self.review_at = review_at;
         next.map(|(.., attempt_id)| attempt_id)
+    }
+
+    /// A job that is using all the CPUs that it may cannot take another slot. So when its turn comes it moves from an extra slot
+    /// to the regular one, which would otherwise go to a job that is beyond its share.
+    fn put_jobs_in_turn(&mut self, now: Time) {
+        loop {
+            let usage_of = |id| Usage { cpu: self.jobs[&id].cpu_used(), is_waiting: self.jobs[&id].count() > 0 };
+            self.shares.observe(now, usage_of, self.extra_slots.cpus_by_job());
+            let is_full =
+                |job: &JobId| self.slots.has_idle_cpu() && self.jobs[job].cpu_used() >= self.slots.total().cpu;
+            let Some(job) = self.shares.in_turn().next().map(|(job, _)| job).filter(is_full) else { return };
+            let Some(worker) = self.extra_slots.occupants().find(|worker| self.grants[worker].0 == job) else { return };
+            self.shares.note_grant(job, true);
+            self.move_to_regular_slot(worker);
+        }
     }
 
     fn reserve_resources<'t>(
@@ -251,8 +300,9 @@ impl Scheduler {
         tasks: &'t TaskTable,
         workers: &WorkerPool,
     ) -> Option<Reservation<'t>> {
-        let jobs = self.jobs.values().filter(|job| !has_too_much_uncommitted(ctx, job));
-        let heads = jobs.flat_map(|job| job.heads().map(|attempt_id| (job.turn(), &tasks[attempt_id])));
+        let jobs = self.shares.in_turn().map(|(id, turn)| (&self.jobs[&id], turn));
+        let jobs = jobs.filter(|(job, _)| !has_too_much_uncommitted(ctx, job));
+        let heads = jobs.flat_map(|(job, turn)| job.heads().map(move |attempt_id| (turn, &tasks[attempt_id])));
         let is_actor = |worker| workers.get(worker).is_some_and(|worker| worker.actor.is_some());
         Reservation::choose(
             ctx,
@@ -262,61 +312,69 @@ impl Scheduler {
         )
     }
 
-    /// Returns the job's first task that could start now. It brings `review_at` forward for any task that could take an
-    /// extra slot or a new worker later.
-    fn best_task_of(
+    /// Returns what keeps the head of a queue from starting now, if anything does.
+    fn obstacle_to(
         &self,
         ctx: &Context,
         tasks: &TaskTable,
         workers: &WorkerPool,
-        job: &JobQueues,
+        attempt_id: AttemptId,
+        turn: Turn,
         reservations: &Reservations,
-        review_at: &mut Option<Time>,
-    ) -> Option<AttemptId> {
+    ) -> Option<Obstacle> {
+        let task = &tasks[attempt_id];
+        let job = &self.jobs[&task.job];
         if has_too_much_uncommitted(ctx, job) {
-            return None;
+            return Some(Obstacle::Commits);
         }
-        let mut can_start = |attempt_id, task: &Task| {
-            let has_idle_worker =
-                !self.needs_new_worker(attempt_id) && workers.has_idle(ctx, task.job, &task.batch.template);
-            let has_worker = has_idle_worker || workers.may_start(ctx);
-            // The job's extra slots count too, so a free regular slot does not show that the job is within the node's
-            // CPUs.
-            let is_within_cpus =
-                task.resources().cpu == 0 || job.cpu_used() + task.resources().cpu <= ctx.member().resources.cpu;
-            if !has_worker
-                || !is_within_cpus
-                || self.solo_retries.holds_back(tasks, workers, attempt_id, task.job)
-                || !self.admission.admits(ctx, tasks, workers, task, reservations.input_memory)
-            {
-                return false;
+        // The job's extra slots count too, so a free regular slot does not show that the job is within the node's CPUs.
+        if task.resources().cpu > 0 && job.cpu_used() + task.resources().cpu > ctx.member().resources.cpu {
+            return Some(Obstacle::Slot(None));
+        }
+        if self.solo_retries.holds_back(tasks, workers, attempt_id, task.job)
+            || !self.admission.admits(ctx, tasks, workers, task, reservations.input_memory)
+        {
+            return Some(Obstacle::Memory);
+        }
+        if self.needs_new_worker(attempt_id) || !workers.has_idle(ctx, task.job, &task.batch.template) {
+            let is_function = task.batch.template.kind == Kind::Function;
+            let due = job.waiting_tasks.holds_back_until(task.rank.depth.0).filter(|&at| is_function && at > ctx.now());
+            if due.is_some() || !workers.may_start(ctx) {
+                return Some(Obstacle::Worker(due));
             }
-            if !has_idle_worker
-                && task.batch.template.kind == Kind::Function
-                && let Some(due) = job.waiting_tasks.holds_back_until(task.rank.depth.0).filter(|&due| due > ctx.now())
-            {
-                bring_forward(review_at, due);
-                return false;
-            }
-            if self.slots.fits(task.resources()) {
-                return reservations
-                    .resources
-                    .as_ref()
-                    .is_none_or(|reservation| !reservation.holds_back(job.turn(), task));
-            }
-            let Some(due) = self.extra_slot_due(ctx, workers, job, task) else { return false };
-            if due > ctx.now() {
-                bring_forward(review_at, due);
-            }
-            due <= ctx.now()
+        }
+        if self.slots.fits(task.resources()) {
+            let is_reserved = reservations.resources.as_ref().is_some_and(|it| it.holds_back(turn, task));
+            return is_reserved.then_some(Obstacle::Slot(None));
+        }
+        let due = self.extra_slot_due(ctx, workers, job, turn.position, task);
+        due.is_none_or(|due| due > ctx.now()).then_some(Obstacle::Slot(due))
+    }
+
+    /// Says, in words for people, what each job's first queued task is waiting for.
+    pub fn describe_waits(&self, ctx: &Context, tasks: &TaskTable, workers: &WorkerPool) -> Map<JobId, String> {
+        let describe = |(id, turn)| {
+            let head = self.jobs[&id].heads().next()?;
+            let words = match self.obstacle_to(ctx, tasks, workers, head, turn, &Reservations::default()) {
+                None | Some(Obstacle::Slot(_)) => self.slots.lacking(tasks[head].resources()),
+                Some(Obstacle::Worker(_)) => "workers",
+                Some(Obstacle::Memory) => MEMORY,
+                Some(Obstacle::Commits) => "results to be saved",
+            };
+            Some((id, words.to_owned()))
         };
-        let startable =
-            job.heads().map(|attempt_id| (&tasks[attempt_id], attempt_id)).filter(|&(task, id)| can_start(id, task));
-        startable.min_by_key(|(task, _)| task.rank).map(|(_, attempt_id)| attempt_id)
+        self.shares.in_turn().filter_map(describe).collect()
     }
 
     /// Returns when a task that does not fit in the regular slots may take an extra slot.
-    fn extra_slot_due(&self, ctx: &Context, workers: &WorkerPool, job: &JobQueues, task: &Task) -> Option<Time> {
+    fn extra_slot_due(
+        &self,
+        ctx: &Context,
+        workers: &WorkerPool,
+        job: &JobQueues,
+        position: Position,
+        task: &Task,
+    ) -> Option<Time> {
         if job.cpu_used() + task.resources().cpu > ctx.member().resources.cpu
             || !self.slots.fits_but_for_cpus(task.resources())
         {
@@ -330,12 +388,14 @@ impl Scheduler {
             has_idle_worker: workers.has_idle(ctx, task.job, &task.batch.template),
             job_is_running: job.cpu_used() > 0,
         };
-        self.extra_slots.available_from(&request, self.slots.overcommitted_cpus())
+        let available_from = self.extra_slots.available_from(&request, self.slots.overcommitted_cpus())?;
+        Some(available_from.max(self.shares.extra_slot_from(position, request.length)?))
     }
 
     pub fn is_about_to_get_extra_slot(&self, ctx: &Context, task: &Task, workers: &WorkerPool) -> bool {
         let is_imminent = |due| ctx.now() < due && due <= ctx.now() + EXTRA_SLOT_DELAY;
-        self.extra_slot_due(ctx, workers, &self.jobs[&task.job], task).is_some_and(is_imminent)
+        self.extra_slot_due(ctx, workers, &self.jobs[&task.job], self.shares.find(task.job), task)
+            .is_some_and(is_imminent)
     }
 
     pub fn has_regular_slot_for(&self, resources: &Resources) -> bool {
@@ -415,16 +475,14 @@ impl Scheduler {
     ) -> Vec<AttemptId> {
         let (now, task, batch) = (ctx.now(), &tasks[first], self.take_dispatch_batch(tasks, first));
         let job = self.jobs.get_mut(&task.job).expect("a job with a queued task has not ended");
-        job.take_turn(ctx.new_id(), task.resources().cpu);
+        job.count_cpus(task.resources().cpu as i64);
         let is_extra = !self.slots.fits(task.resources());
+        self.shares.note_grant(task.job, !is_extra && task.resources().cpu > 0);
         if is_extra {
-            self.extra_slots.take(
-                now,
-                worker,
-                task.job,
-                task.batch.template.clone(),
-                job.expected_run_time(&task.batch),
-            );
+            let length = job.expected_run_time(&task.batch);
+            let estimate = job.estimate(&task.batch).unwrap_or_default();
+            self.shares.note_extra_slot(task.job, length, estimate);
+            self.extra_slots.take(now, worker, task.job, task.batch.template.clone(), length);
         } else if task.resources().cpu > 0 {
             self.extra_slots.note_regular_grant(now);
         }

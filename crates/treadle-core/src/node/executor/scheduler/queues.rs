@@ -19,9 +19,6 @@ const MOST_FIRST_RUNS: usize = 256;
 /// One decision looks at no more than twice this many of a job's queues, however many kinds of task the job has.
 const HEADS_AT_ONCE: usize = 64;
 
-/// A job's place in the order in which jobs get slots. The job with the lowest turn is next.
-pub(super) type Turn = (u64, u64);
-
 #[derive(Debug, Default)]
 pub(super) struct JobQueues {
     /// There is one queue for each set of resources that tasks need. No queue is empty.
@@ -35,8 +32,6 @@ pub(super) struct JobQueues {
     pub waiting_tasks: WaitingTasks,
     /// The CPUs that the job's workers are using, in regular and extra slots together.
     cpu_used: u64,
-    /// Orders the jobs by when each last got a slot.
-    last_granted: u64,
     /// The size of the job's results that are being committed.
     uncommitted_bytes: u64,
     is_driver_silent: bool,
@@ -53,15 +48,6 @@ struct Queue {
 }
 
 impl JobQueues {
-    pub fn turn(&self) -> Turn {
-        (self.cpu_used, self.last_granted)
-    }
-
-    pub fn take_turn(&mut self, order: u64, cpu: u64) {
-        self.last_granted = order;
-        self.cpu_used += cpu;
-    }
-
     pub fn cpu_used(&self) -> u64 {
         self.cpu_used
     }
@@ -94,12 +80,15 @@ impl JobQueues {
         self.first_runs.insert(function, took);
     }
 
+    pub fn estimate(&self, batch: &Batch) -> Option<Duration> {
+        batch.estimate.or_else(|| self.first_runs.get(&batch.template.function).copied())
+    }
+
     pub fn expected_run_time(&self, batch: &Batch) -> ExpectedRunTime {
-        let first_run = || self.first_runs.get(&batch.template.function).copied();
         match batch.template.kind {
             Kind::Actor => ExpectedRunTime::Unlimited,
             _ if batch.short => ExpectedRunTime::VeryShort,
-            _ => batch.estimate.or_else(first_run).map_or(ExpectedRunTime::Unknown, ExpectedRunTime::Estimated),
+            _ => self.estimate(batch).map_or(ExpectedRunTime::Unknown, ExpectedRunTime::Estimated),
         }
     }
 

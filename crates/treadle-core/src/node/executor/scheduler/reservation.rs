@@ -6,7 +6,7 @@
 //! among tasks of a given length, the large task waits about three times that length. A reservation never leaves slots
 //! idle for longer than its task had already waited.
 
-use super::queues::Turn;
+use super::shares::Turn;
 use super::slots::{SlotGrant, Slots};
 use crate::node::context::Context;
 use crate::node::executor::tasks::Task;
@@ -40,13 +40,14 @@ impl<'t> Reservation<'t> {
             expected.fits(task.resources()) > 0
         };
         let candidates = heads.filter(|(_, task)| !slots.fits(task.resources()) && would_fit_soon(task));
-        let (turn, task) = candidates.min_by_key(|(turn, task)| (*turn, task.rank))?;
+        let (turn, task) = candidates.min_by_key(|(turn, task)| (turn.place, task.rank))?;
         Some(Self { task, turn, available: slots.available() })
     }
 
     /// Returns whether `other` comes after the reserving task, and would take something that the reserving task needs.
     pub fn holds_back(&self, turn: Turn, other: &Task) -> bool {
-        let is_later = if other.job == self.task.job { other.rank > self.task.rank } else { turn > self.turn };
+        let is_later =
+            if other.job == self.task.job { other.rank > self.task.rank } else { turn.stays_behind(&self.turn) };
         let spare = |name| self.available.get(name).saturating_sub(self.task.resources().get(name));
         is_later && other.resources().iter().any(|(name, amount)| amount > spare(name))
     }

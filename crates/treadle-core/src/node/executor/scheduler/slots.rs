@@ -123,6 +123,15 @@ impl Slots {
             && self.choose_gpus(resources).is_some()
     }
 
+    /// Names a resource that keeps such a task waiting. That is the CPUs unless something else is short.
+    pub fn lacking<'r>(&self, resources: &'r Resources) -> &'r str {
+        let is_short = |&(name, amount): &(&str, u64)| match name {
+            GPU => self.choose_gpus(resources).is_none(),
+            _ => self.used.get(name) + amount > self.total.get(name),
+        };
+        resources.named().find(is_short).map_or(CPU, |(name, _)| name)
+    }
+
     /// Returns whether two grants both need something, other than CPUs, of which there is too little while `lender` has what
     /// it was granted.
     pub fn are_in_conflict(&self, lender: &SlotGrant, other: &SlotGrant) -> bool {

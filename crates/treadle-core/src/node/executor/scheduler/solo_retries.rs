@@ -39,6 +39,10 @@ impl SoloRetry {
 }
 
 impl SoloRetries {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Makes a task wait for its competitors. Returns false if the task has been retried too often.
     pub fn add(
         &mut self,
