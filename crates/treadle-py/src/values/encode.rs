@@ -239,6 +239,10 @@ impl Encoded {
         Ok(Self { tag, parts: [head].into_iter().chain(parts).collect(), nested })
     }
 
+    pub fn is_table(&self) -> bool {
+        matches!(self.tag, Tag::Table | Tag::PackedTable | Tag::Frame)
+    }
+
     /// Copies any memory that this shares with the original value, after which the value may be changed.
     pub fn copy_shared_memory(&mut self) {
         for part in self.parts.iter_mut().filter(|part| matches!(part, Part::Buffer(_) | Part::Shared(_))) {

@@ -184,9 +184,21 @@ fn split_returns(template: &Template, record: RecordId, value: &Bound<'_, PyAny>
             values.push(encoded);
         }
     } else {
-        let items = items.by_ref().take(count).collect::<PyResult<Vec<_>>>()?;
-        while values.len() < items.len() {
-            values.extend(Encoded::of_leading(&items[values.len()..], &mut cache)?);
+        let mut items = items.by_ref().take(count).collect::<PyResult<Vec<_>>>()?.into_iter();
+        // If nothing else has the list, each table is freed once it is encoded, while it is still in the CPU's cache.
+        // SAFETY: the object is alive.
+        let is_only_ours = unsafe { pyo3::ffi::Py_REFCNT(value.as_ptr()) } == 2; // The iterator has it too.
+        if let Some(list) = value.cast_exact::<PyList>().ok().filter(|list| is_only_ours && list.len() == count) {
+            list.del_slice(0, count)?;
+        }
+        // Other values may have finalizers, which must not run before the last value has been encoded.
+        let mut others = Vec::new();
+        while items.len() > 0 {
+            let encoded = Encoded::of_leading(items.as_slice(), &mut cache)?;
+            others.extend(
+                items.by_ref().take(encoded.len()).zip(&encoded).filter(|(_, it)| !it.is_table()).map(|(item, _)| item),
+            );
+            values.extend(encoded);
         }
     }
     if values.len() < count {
