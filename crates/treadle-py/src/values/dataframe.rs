@@ -35,7 +35,7 @@ pub(super) fn split<'py>(frames: &[Bound<'py, PyAny>]) -> PyResult<Vec<Option<Bo
 /// Pauses Python's collector. A frame is dozens of containers, and each few hundred new ones would start a collection.
 fn without_collection<T>(_attached: Python<'_>, work: impl FnOnce() -> T) -> T {
     // SAFETY: this thread is attached to the interpreter.
-    let was_enabled = unsafe { pyo3::ffi::PyGC_Disable() } != 0;
+    let was_enabled = crate::switch!("PAUSE", 1) == 1 && unsafe { pyo3::ffi::PyGC_Disable() } != 0;
     let result = work();
     if was_enabled {
         // SAFETY: it still is.

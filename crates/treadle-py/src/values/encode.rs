@@ -114,7 +114,10 @@ impl Encoded {
         if !is_pandas && table::Class::of(first).is_none() || has_serializer(first)? {
             return Ok(smallvec![Self::new(first, None, cache)?]);
         }
-        let alike = values.iter().take(GROUP_VALUES).take_while(|it| it.get_type_ptr() == first.get_type_ptr());
+        let alike = values
+            .iter()
+            .take(crate::switch!("GROUP", GROUP_VALUES))
+            .take_while(|it| it.get_type_ptr() == first.get_type_ptr());
         let group = &values[..alike.count()];
         if is_pandas {
             let split = group.iter().zip(dataframe::split(group)?);
@@ -240,7 +243,7 @@ impl Encoded {
     }
 
     pub fn is_table(&self) -> bool {
-        matches!(self.tag, Tag::Table | Tag::PackedTable | Tag::Frame)
+        crate::switch!("EARLY_FREE", 1) == 1 && matches!(self.tag, Tag::Table | Tag::PackedTable | Tag::Frame)
     }
 
     /// Copies any memory that this shares with the original value, after which the value may be changed.

@@ -106,3 +106,13 @@ impl Part {
 pub fn malformed(why: impl Display) -> PyErr {
     Problem::Corrupt.error(format_args!("A value cannot be decoded: {why}. Run the same Treadle on every machine."))
 }
+
+/// Reads a number from the environment, once.
+#[macro_export]
+macro_rules! switch {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}

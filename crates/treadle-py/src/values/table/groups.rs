@@ -41,7 +41,10 @@ pub fn encode_together(values: &[Bound<'_, PyAny>], last: &mut LastSchema) -> Py
     let (py, first) = (values[0].py(), &values[0]);
     // The other classes are no cheaper to join than to export. Joining would unify dictionaries.
     let Some(class @ (Class::Table | Class::PolarsFrame)) = Class::of(first) else { return Ok(None) };
-    if values.len() < LEAST_SLICES || schema_of(first, class, last)?.is_none_or(|it| it.root.has_dictionary()) {
+    if crate::switch!("JOIN", 1) == 0
+        || values.len() < LEAST_SLICES
+        || schema_of(first, class, last)?.is_none_or(|it| it.root.has_dictionary())
+    {
         return Ok(None);
     }
     let hook = if class.is_polars() { "join_polars" } else { "join_pyarrow" };
@@ -153,7 +156,11 @@ pub fn decode_leading<'a, 'py>(
     }
     let schema = Schema::parse(stored_schema.ok_or_else(cut_short)?)?;
     // The `values` of a sliced list are those of all the rows, so a program that reads them would see its neighbours'.
-    if run.batches.len() < LEAST_SLICES || schema.root.has_list() || schema.class == Class::PandasFrame {
+    if crate::switch!("SLICE", 1) == 0
+        || run.batches.len() < LEAST_SLICES
+        || schema.root.has_list()
+        || schema.class == Class::PandasFrame
+    {
         return bodies.take(run.batches.len().max(1)).map(|body| decode_packed(py, body)).collect();
     }
     let lengths = Vec::from_iter(run.batches.iter().map(|batch| batch.rows()));

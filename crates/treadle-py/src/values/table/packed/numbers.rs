@@ -37,7 +37,7 @@ pub fn take_varint(rest: &mut &[u8]) -> Option<u64> {
 
 /// Appends one or more values of `size` bytes each. A wide value, such as a decimal, is taken as several words.
 pub fn pack(values: &[u8], size: usize, out: &mut Vec<u8>) {
-    match size {
+    match size * crate::switch!("CODEC", 1) {
         2 => pack_words::<2>(values.as_chunks().0, out),
         4 => pack_words::<4>(values.as_chunks().0, out),
         8 => pack_words::<8>(values.as_chunks().0, out),
@@ -48,7 +48,7 @@ pub fn pack(values: &[u8], size: usize, out: &mut Vec<u8>) {
 
 /// Fills `values` with what [`pack`] wrote.
 pub fn unpack(rest: &mut &[u8], size: usize, values: &mut [u8]) -> Option<()> {
-    match size {
+    match size * crate::switch!("CODEC", 1) {
         2 => unpack_words::<2>(rest, values.as_chunks_mut().0),
         4 => unpack_words::<4>(rest, values.as_chunks_mut().0),
         8 => unpack_words::<8>(rest, values.as_chunks_mut().0),
