@@ -1,8 +1,8 @@
 # Log: both checkers and the simulator after stage maps, streams and trimmed runs
 
 A tester who wrote none of the code checked the new paths of a shuffle. The machine was shared: its 32 cores had a load of 100 to 210.
-No run had a wrong value, or a final loss that the promises do not allow. The check on f6a5064a had no flag. **Later commits
-had yet to be checked when this was written.** The *check* and the *audit* are those of [the last log](check-of-the-rules.md).
+No run had a wrong value, or a final loss that the promises do not allow. The checks on f6a5064a and 825a2558 had no flag.
+The *check* and the *audit* are those of [the last log](check-of-the-rules.md).
 
 ## What is promised
 
@@ -92,6 +92,14 @@ The aim was 5,000 fresh seeds of each of the eleven kinds, from offset 47,000,00
 ## The directed cases
 
 On 310df5f7, 196 of the 198 passed. The two that fail are the last log's: constant churn, and two machines lost under a script with no retry loop.
+
+## The last runs, on 825a2558
+
+- The check, seeds 47216 to 47218: 364,300 requests, 51 faults and no flag. The chains, seed 47405: 56 right, through 17 faults. The directed cases: as above.
+- The audit, seed 47304: 83,801 requests, 9 faults and 40 errors that were not final. 39 are of kind E. One was a `get` of an item 0.6 s after 35 s of packet loss had ended.
+- The simulator: 3 of 12,720 seeds failed, which makes about 2,400 of most kinds in all. None lost anything, and no cause was found. In 2047006031, with no fault, lineage was cut
+  before a piece had its further copy. In 8047003099 a replica on a disk that fails reads was not replaced in 32 s. Both are probably in the product, and are now known issues.
+  8047005109 looks like the last log's gap in the oracle, a task that was given to a node just as it died.
 
 ## Not checked
 

@@ -1,0 +1,47 @@
+# Log: the main job, tables and everyday operations on a quiet machine
+
+A fresh virtual machine with 32 AMD EPYC cores ran release builds in turn, three times each. Every answer was checked. Cells are seconds, in the order of the runs.
+
+## Against d757a03a
+
+| | d757a03a | 10950217 | Over its floor, median | Limit |
+|---|---|---|---|---|
+| The main job, embedded | 2.30, 2.00, 2.04 | 1.88, 1.88, 1.82 | 2.37 | 2.5 |
+| The first job on 32 nodes | 5.03, 2.79, 2.85 | 2.84, 2.98, 2.71 | 3.56 | 4.5 |
+| The next | 2.84, 2.36, 2.45 | 2.54, 2.64, 2.37 | **3.12** | 3 |
+| `--barrier` | 2.89, 2.93, 2.71 | 2.68, 2.84, 2.56 | | No loss |
+| `--form puts` | 4.99, 4.17, 4.07 | 4.54, 4.62, 4.32 | | No loss |
+| `tables.py`: Arrow | 9.55, 8.14, 8.21 | 5.78, 5.85, 5.41 | **2.82** | 2.6 |
+| Polars | 12.8, 12.1, 11.4 | 7.51, 7.63, 6.85 | **2.73** | 2.7 |
+| pandas, 1,000 x 1,000 | 13.4, 15.2, 12.6 | 6.77, 6.95, 6.38 | **1.53** | 1.5 |
+
+10950217 is an earlier version of 2aebbc26. The main job has hardly changed on one machine: d757a03a meets the first two limits on this hardware too, once the machine's memory has been touched.
+The shuffle of puts may be 6 to 10% slower.
+
+`micro.py`, in thousands a second. **The first three are slower beyond the noise.**
+
+| | d757a03a | 10950217 |
+|---|---|---|
+| Tasks from one driver | 275, 262, 292 | 195, 221, 233 |
+| Tasks from many owners | 501, 466, 470 | 376, 407, 418 |
+| Round trips of tasks | 6.6, 6.0, 7.1 | 4.5, 5.1, 5.2 |
+| Round trips of actors | 7.5, 6.6, 8.1 | 5.8, 5.8, 7.4 |
+| Gets of a ready object | 2,282, 2,320, 2,329 | 1,457, 1,960, 1,985 |
+| Waits, one at a time | 15.8, 15.7, 15.8 | 14.6, 14.5, 15.1 |
+
+ce3a812a had already lost most of the first two. A `getcwd` in the caller and another in the worker are suspects, but nothing has been profiled. Gets and waits look slower too.
+
+## `repartition.py`, at 55e213f8
+
+TPC-H's lineitem at scale 20, on one node. A pair is a process's first and second run.
+
+| Engine | 200 partitions | 2,000 |
+|---|---|---|
+| The floor | 2.57 and 2.46; 2.42 and 2.42; 2.36 and 2.42 | 2.45; 2.31; 2.33 |
+| `tables` | 3.44 and 3.24; 3.42 and 3.26; 3.36 and 3.18 | 3.47 and 3.34; 3.40 and 3.24; 3.31 and 3.17 |
+| `tasks` | 3.92 and 3.63; 3.90 and 3.66; 3.87 and 3.60 | 5.65; 5.56; 5.57 |
+| `dask` | 7.99; 7.75; 7.57 | |
+| `tasks` on Ray, 32 files for each map | 15.9 and 8.57; 8.40 and 6.47; 8.32 and 6.74 | |
+
+`tables` takes 1.34 and 1.39 times the floor in second runs, against a limit of 1.3. `tasks` takes 1.5 (limit 1.8), and 2.4 in first runs (2.2).
+Ray's tasks with one map for each core were the best other engine on four cores, so only they were run here. `tables` is 2.1 times as fast in second runs, and 2.5 in first ones.
