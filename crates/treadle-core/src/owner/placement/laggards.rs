@@ -10,7 +10,7 @@ use std::mem;
 use crate::protocol::ids::NodeId;
 use crate::protocol::striping::LateTakers;
 use crate::protocol::time::Time;
-use crate::protocol::timing::RELIEVE_STRAGGLER_AFTER;
+use crate::protocol::timing::{AVOID_SINK_FOR, RELIEVE_STRAGGLER_AFTER};
 use crate::{Map, Set};
 
 /// A node lags if it was late for most results of the latest sample. Chance makes a few nodes late for each result.
@@ -29,6 +29,9 @@ pub(super) struct Laggards {
     /// When each of the present stragglers became one, or last lost indices.
     stragglers: Map<NodeId, Time>,
     sampled_at: Time,
+    /// When each node last straggled, or was passed over. Resting hides the signs, so the rest must outlast them.
+    held_up_at: Map<NodeId, Time>,
+    has_lowered: bool,
     /// How many samples there have been since the last judgement, and in how many of them each node lagged.
     samples: u32,
     lagged: Map<NodeId, u32>,
@@ -52,16 +55,27 @@ impl Laggards {
         self.present.iter().for_each(|&node| *self.lagged.entry(node).or_default() += 1);
         let since = |node| (node, self.stragglers.get(&node).copied().unwrap_or(now));
         self.stragglers = usual(&mut self.straggled).into_iter().map(since).collect();
+        self.held_up_at.extend(self.stragglers.keys().map(|&node| (node, now)));
         true
     }
 
-    pub fn is_straggler(&self, node: NodeId) -> bool {
-        self.stragglers.contains_key(&node)
+    /// Makers have been putting this node's stripes elsewhere. When it is tried again, it is with fewer indices.
+    pub fn note_passed_over(&mut self, now: Time, node: NodeId, is_new: bool) {
+        self.held_up_at.insert(node, now + AVOID_SINK_FOR);
+        if is_new {
+            lower(self.speeds.entry(node).or_insert(1.0), 1.0);
+            self.has_lowered = true;
+        }
     }
 
-    /// Lowers the speeds of the stragglers that have not caught up in time. Returns whether there were any.
+    pub fn rest_ends_at(&self, node: NodeId) -> Option<Time> {
+        self.held_up_at.get(&node).map(|&at| at + RELIEVE_STRAGGLER_AFTER)
+    }
+
+    /// Lowers the speeds of the stragglers that have not caught up in time. Returns whether any speed has been lowered since
+    /// the last call.
     pub fn relieve_stragglers(&mut self) -> bool {
-        let mut has_any = false;
+        let mut has_any = mem::take(&mut self.has_lowered);
         for (&node, since) in
             self.stragglers.iter_mut().filter(|(_, since)| self.sampled_at - **since >= RELIEVE_STRAGGLER_AFTER)
         {
@@ -117,7 +131,7 @@ mod tests {
             (0..RESULTS_IN_A_SAMPLE).for_each(|_| _ = laggards.add(now, &late));
             laggards.relieve_stragglers()
         });
-        assert!(laggards.is_straggler(node));
+        assert!(laggards.rest_ends_at(node) > Some(laggards.sampled_at));
         assert_eq!((is_relieved, laggards.speed_of(node)), ([false, true], 1.0 - MOST_LOSS));
     }
 }

@@ -248,7 +248,7 @@ impl Placement {
     }
 
     fn data_demand(&self, now: Time, objects: &Objects) -> DataDemand {
-        let is_reading = self.stages.values().any(Stage::is_read)
+        let is_reading = self.stages.values().any(Stage::is_past_half)
             && !self.confined_classes().any(|(_, class)| class.has_tasks_for_anywhere());
         let stages = || self.stages.values().filter(|stage| stage.has_tasks() || (is_reading && stage.is_read()));
         let stage_bytes = stages().filter_map(|it| it.expected_bytes(now)).reduce(u64::saturating_add);

@@ -136,7 +136,10 @@ impl Stage {
             if let Some(node) = locations.second_holder(*stripe).filter(|node| !holders.contains(node)) {
                 let misses = before.get(&node).unwrap_or(&0) + 1;
                 self.misses.insert(node, misses);
-                self.avoided_until.extend((misses >= MISSES_TO_AVOID).then_some((node, now + AVOID_SINK_FOR)));
+                if misses >= MISSES_TO_AVOID {
+                    let is_new = self.avoided_until.insert(node, now + AVOID_SINK_FOR).is_none();
+                    self.laggards.note_passed_over(now, node, is_new);
+                }
             }
         }
     }
@@ -153,6 +156,10 @@ impl Stage {
 
     pub fn is_read(&self) -> bool {
         self.is_read
+    }
+
+    pub fn is_past_half(&self) -> bool {
+        self.is_announced() && !self.has_ended_less_than(2)
     }
 
     pub fn is_starting(&self) -> bool {

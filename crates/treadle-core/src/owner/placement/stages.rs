@@ -11,7 +11,6 @@ use crate::protocol::replica_locations::{ONE_ROW_UP_TO, ReplicaLocations};
 use crate::protocol::striping::{LateTakers, ResultShape, STRIPE_FROM_PIECES};
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
-use crate::protocol::timing::RELIEVE_STRAGGLER_AFTER;
 
 fn stage_of(template: &Template) -> Option<u32> {
     Some(template.returns.pieces()).filter(|&pieces| pieces >= STRIPE_FROM_PIECES && template.second_copy)
@@ -64,12 +63,12 @@ impl Placement {
     fn mark_laggards(&mut self, now: Time) {
         let laggards = || self.stages.values().filter_map(Stage::laggards);
         for class in self.classes.values_mut() {
-            let is_straggler = |node| laggards().any(|it| it.is_straggler(node));
+            let rest = |node| laggards().filter_map(|it| it.rest_ends_at(node)).max().filter(|&until| until > now);
             let in_set = || class.nodes.iter().filter(|(_, it)| it.slots > 0 && !it.is_outside_set);
-            let has_enough_others = 3 * in_set().filter(|(node, _)| is_straggler(**node)).count() <= in_set().count();
+            let has_enough_others = 3 * in_set().filter(|(node, _)| rest(**node).is_some()).count() <= in_set().count();
             for (&node, capacity) in &mut class.nodes {
                 capacity.is_lagging = laggards().any(|it| it.contains(node));
-                capacity.rests_until = (has_enough_others && is_straggler(node)).then(|| now + RELIEVE_STRAGGLER_AFTER);
+                capacity.rests_until = rest(node).filter(|_| has_enough_others);
             }
             (class.is_dirty, self.is_dirty) = (true, true);
         }

@@ -29,7 +29,7 @@ pub struct DataDemand {
     pub stage_bytes: Option<u64>,
     /// Where the largest of those stages puts its stripes, once that is settled.
     pub sinks: Option<Stretch>,
-    /// The owner's queued tasks all go to where a stage's data is, so it has no use for a set of its own.
+    /// The owner has sent a stage's last tasks, and any that are queued go to where its data is. So it has no use for a set of its own.
     pub is_reading: bool,
 }
 
