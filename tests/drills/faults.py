@@ -159,21 +159,20 @@ def restart(folder: Literal["old", "older", "none"], context: FaultContext) -> S
 
 
 def flip(where: Literal["memory", "disk"], context: FaultContext) -> Script:
-    """Corrupts pieces at both ends of the stripe that the victim collects, because that is the copy which gets read.
+    """Corrupts pieces all through the job, since the victim's copies are read only for the indices that it collects.
 
     Searching for a piece can take as long as a small job, so the driver is paused during each search. A match may be
     only left over from an earlier run, so the searches go on until the victim reports a corrupt copy.
     """
-    victim, job, row = context.victim, context.job, sorted(node.node_id for node in context.fleet.members)
-    start, end = (math.ceil((row.index(victim.node_id) + edge) * job.size / len(row)) for edge in (0, 1))
-    samples = [_sample_for(reducer, job) for reducer in (start, end - 1)]
+    victim, job = context.victim, context.job
+    quarter_share = math.ceil(job.size / len(context.fleet.members) / 4)
+    samples = [_sample_for(reducer, job) for reducer in range(0, job.size, quarter_share)]
     corrupt = partial(flip_in_memory, victim.pid) if where == "memory" else partial(flip_on_disk, victim.folder)
     yield
     gap_s = FIRST_GAP_S
     while context.run.process.poll() is None and not victim.metrics()["corrupt_copies_total"]:
         with context.run.paused():
-            for sample in samples:
-                corrupt(sample)
+            corrupt(*samples)
         time.sleep(gap_s)
         gap_s *= GAP_GROWTH
     yield
