@@ -13,7 +13,7 @@ pieces that nobody read, and was then drawn again.
 ## The fix
 
 It corrupts a piece in every quarter of a node's share of the indices, and finds them all in one pass, which skips untouched memory. The answer must still be right, and the victim must still
-report a corrupt copy. A second reader judged it as strict. With 12 copies at once, the drills for memory and for the disk together took 13 to 42 s.
+report a corrupt copy. A second reader judged it as strict. With 12 copies at once, the drills for memory and for the disk together took 13 to 50 s, in 24 runs.
 
 ## The cost
 
