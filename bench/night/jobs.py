@@ -6,6 +6,7 @@ Checking the answers on a small host would take minutes, so summary.py checks th
 """
 
 import json
+import os
 import subprocess
 import sys
 import time
@@ -13,10 +14,10 @@ import time
 from timetable import BENCH, parser, record, sleep_until
 
 
-def run(seed: int, options: list[str], patience: float) -> dict:
+def run(seed: int, options: list[str], seconds: float) -> dict:
     command = [sys.executable, BENCH / "shuffle.py", "--defer-check", f"--seed={seed}", *options]
     try:
-        ended = subprocess.run(command, stdout=subprocess.PIPE, timeout=patience, check=True)
+        ended = subprocess.run(command, stdout=subprocess.PIPE, timeout=seconds, check=True)
     except subprocess.SubprocessError as error:
         return {"seed": seed, "failed": type(error).__name__}
     return json.loads(ended.stdout.splitlines()[-1])
@@ -25,12 +26,20 @@ def run(seed: int, options: list[str], patience: float) -> dict:
 def main() -> None:
     options = parser(__doc__)
     options.add_argument("--seeds", type=int, nargs="+", required=True)
-    options.add_argument("--patience", type=float, default=900, help="seconds for all the jobs together")
+    options.add_argument("--seconds", type=float, default=900, help="for all the jobs together")
+    options.add_argument("--patient", action="store_true", help="the jobs sit out errors that are not final")
+    options.add_argument("--kill-after", type=float, metavar="SECONDS", help="kills each driver, and resumes its run")
     args, passed_on = options.parse_known_args()
+    if args.patient:
+        os.environ["TREADLE_PATIENCE"] = str(args.seconds)
     sleep_until(args.start)
     for seed in args.seeds:
         launched = time.time()
-        result = run(seed, passed_on, args.start + args.patience - launched)
+        if args.kill_after:
+            os.environ["TREADLE_RESUME"] = f"night-{seed}"
+            was_killed = run(seed, passed_on, args.kill_after).get("failed") == "TimeoutExpired"
+            record("harm", what="driver killed" if was_killed else "driver had ended", at=round(time.time(), 2))
+        result = run(seed, passed_on, args.start + args.seconds - time.time())
         record("job", due=args.start, launched=round(launched, 2), exited=round(time.time(), 2), **result)
 
 

@@ -14,7 +14,7 @@ import random
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -37,6 +37,7 @@ HALVES_APART_S = 60
 MIXED_SIZES = [1.0, 0.7, 0.5, 0.35, 0.2]
 ARRIVALS_OVER_S = 12
 FLOOR_GROUP = 10
+REPLACED_AFTER_S = 30
 
 
 @dataclass
@@ -60,7 +61,7 @@ class Run:
         if self.machine.me < hosts:
             start = self.start + after
             seeds = [int(start) % 100_000 * 1000 + self.machine.me * count + nth for nth in range(count)]
-            timing = ["--start", start, "--patience", self.seconds - after, "--seeds", *seeds]
+            timing = ["--start", start, "--seconds", self.seconds - after, "--seeds", *seeds]
             self.launch("night/jobs.py", *timing, "--address", self.machine.address, "--size", self.args.size, *options)
 
     def small_tasks(self, first_host: int) -> None:
@@ -79,7 +80,7 @@ class Run:
         time.sleep(seconds)
         self.machine.heal()
 
-    def lose(self, victims: range, silent_for: float, down_for: float) -> None:
+    def lose(self, victims: Collection[int], silent_for: float, down_for: float) -> None:
         """Kills the victims' nodes behind a partition, so that no peer is told, and later starts new nodes there."""
         self.machine.cut(victims)
         if self.machine.me in victims:
@@ -129,16 +130,31 @@ def mixed(run: Run) -> None:
     run.jobs("--size", size, hosts=2 * run.args.jobs, after=arrivals.uniform(0, ARRIVALS_OVER_S))
 
 
-def uneven(night: str, run: Run) -> None:
+def uneven(night: str, run: Run, *options: object) -> None:
     """Beside the night's own jobs there are small tasks, and one more ordinary job that starts midway."""
     jobs, me = plan(night, run.args.size), run.machine.me
     if len(run.machine.hosts) <= len(jobs):
         sys.exit(f"the {night} night needs more than {len(jobs)} hosts")
     if me < len(jobs):
-        run.jobs("--size", jobs[me].size, "--mean-bytes", jobs[me].mean_bytes, hosts=len(jobs))
+        run.jobs("--size", jobs[me].size, "--mean-bytes", jobs[me].mean_bytes, *options, hosts=len(jobs))
     elif me == len(jobs):
-        run.jobs(hosts=me + 1, after=run.args.midway)
+        run.jobs(*options, hosts=me + 1, after=run.args.midway)
     run.small_tasks(first_host=len(jobs) + 1)
+
+
+def wave(night: str, run: Run, *options: object) -> None:
+    """A tenth of the hosts, drawn from those with no driver, vanish with their disks, and are replaced later."""
+    uneven(night, run, "--patient", *options)
+    hosts = range(len(run.machine.hosts))
+    driverless = hosts[len(plan(night, run.args.size)) + ANALYSTS :] or run.last(1)
+    victims = random.Random(run.start).sample(driverless, min(len(hosts) // 10, len(driverless)))
+    run.at(run.args.wave)
+    run.lose(victims, REPLACED_AFTER_S, REPLACED_AFTER_S)
+
+
+def stormy(night: str, run: Run) -> None:
+    """The wave also takes the largest job's driver, whose script is started again."""
+    wave(night, run, *(["--kill-after", run.args.wave] if run.machine.me == 0 else []))
 
 
 def uneven_floor(night: str, run: Run) -> None:
@@ -212,6 +228,10 @@ RUNS: dict[str, tuple[Callable[[Run], None], float]] = {
     "mixed": (mixed, 60),
     "heavy": (partial(uneven, "heavy"), 300),
     "quarter": (partial(uneven, "quarter"), 300),
+    "heavy_wave": (partial(wave, "heavy"), 300),
+    "quarter_wave": (partial(wave, "quarter"), 300),
+    "heavy_stormy": (partial(stormy, "heavy"), 300),
+    "quarter_stormy": (partial(stormy, "quarter"), 300),
     "heavy_floor": (partial(uneven_floor, "heavy"), 100),
     "quarter_floor": (partial(uneven_floor, "quarter"), 100),
     "troubled": (troubled, 140),
@@ -267,6 +287,7 @@ def main() -> None:
     options.add_argument("--mid-job", type=float, default=1.5, help="seconds into one job at which harm comes")
     options.add_argument("--peak", type=float, default=15, help="the same, for many jobs")
     options.add_argument("--midway", type=float, default=50, help="seconds into an uneven night for its late job")
+    options.add_argument("--wave", type=float, default=60, help="seconds into an uneven night at which hosts vanish")
     options.add_argument("--groups-of", type=int, help="divides the hosts into separate clusters of this many")
     args = options.parse_args()
     group_size = args.groups_of or len(args.hosts)
