@@ -129,7 +129,7 @@ class Hooks(Protocol):
 
 # ---- The session
 
-def connect_driver(address: str, key_file: str | None, setup: bytes, priority: str | None) -> None:
+def connect_driver(address: str, key_file: str | None, setup: bytes, settings: dict[str, str]) -> None:
     """Starts a job through the node at `address`, or through any local node if that is "auto".
 
     The job's workers get `setup` from `job_setup`. Without `key_file`, the key is the local node's own, or else the one

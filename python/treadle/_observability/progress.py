@@ -33,12 +33,12 @@ def progress(refs: Iterable[ObjectRef[Any]], description: str = "") -> None:
             step = 0
             for token in completions.take(_BATCH, _REDRAW_SECONDS):
                 ref, count = groups[token]
-                if (failure := _native.failure_of(ref)) is not None and failure.interruption is not None:
-                    raise errors.failure_error(failure)
-                if _native.is_ready(ref):
-                    step, failed = step + count, failed + (count if failure else 0)
-                else:  # It was held up for a moment, and is pending again.
+                if not _native.is_ready(ref):  # It was held up for a moment, and is pending again.
                     completions.watch(ref, token)
+                elif (failure := _native.failure_of(ref)) is not None and failure.interruption is not None:
+                    raise errors.failure_error(failure)
+                else:
+                    step, failed = step + count, failed + (count if failure else 0)
             if failed:
                 bar.set_postfix_str(f"{failed:,} failed", refresh=False)
             done += step

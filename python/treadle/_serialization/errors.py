@@ -29,7 +29,8 @@ _MOST_BYTES_SENT = 8 << 20
 _MOST_CHARACTERS_SHOWN = 1 << 16
 _NOT_FINAL = (
     "This error is not final: tasks and calls that are waiting stay queued, and go on when the fault has passed. "
-    "Call get() or wait() again with the same ref, or cancel() the task."
+    "Call get() or wait() again with the same ref, or cancel() the task. To have the whole job wait instead, use "
+    "init(patience=SECONDS), TREADLE_PATIENCE or `treadle submit --patience`."
 )
 _LOSSES: dict[str | None, tuple[type[ObjectLostError], str]] = {
     "owner_died": (

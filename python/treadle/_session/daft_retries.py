@@ -14,8 +14,10 @@ import contextlib
 import weakref
 from typing import Any
 
+from treadle import _native
 from treadle.exceptions import ActorDiedError, ActorUnreachableError, RayActorError
 
+_LOOK_EVERY_SECONDS = 1.0
 # The counters of the limits that this process's scheduler is running.
 _counters: weakref.WeakSet[Any] = weakref.WeakSet()
 
@@ -30,12 +32,9 @@ def _adapt_scheduler(module: Any) -> None:
         return handle
 
     async def get_result_or_dismiss(handle: Any) -> Any:
-        try:
-            await handle.result_handle.completed()
-        except Exception as error:  # Daft reads the outcome again, and deals with any error.
-            if isinstance(error, ActorUnreachableError) and not error.is_final:
-                await _refuse_in_limits(handle._treadle_actor)
-                module.ray.kill(handle._treadle_actor)
+        if await _meets_a_silent_actor(handle.result_handle.completed()):
+            await _refuse_in_limits(handle._treadle_actor)
+            module.ray.kill(handle._treadle_actor)
         return await get_result(handle)
 
     def start_workers_that_answer(*arguments: Any, **options: Any) -> Any:
@@ -47,6 +46,25 @@ def _adapt_scheduler(module: Any) -> None:
     module.RaySwordfishActorHandle.submit_task = submit_and_remember
     module.RaySwordfishTaskHandle._get_result = get_result_or_dismiss
     module.start_ray_workers = start_workers_that_answer
+
+
+async def _meets_a_silent_actor(ref: _native.ObjectRef[Any]) -> bool:
+    """Waits for a call. The job's patience does not apply, since a worker can be replaced without waiting for it."""
+    import asyncio  # Daft has imported it already, and other libraries need not pay for it.
+
+    from treadle._objects.asyncio_futures import readiness
+
+    ready = readiness(ref)
+    try:
+        while True:
+            await asyncio.wait([ready], timeout=_LOOK_EVERY_SECONDS)
+            failure = _native.failure_of(ref)
+            if failure is not None and failure.loss in ("actor_silent", "actor_owner_silent"):
+                return True
+            if ready.done():  # Daft reads the outcome, and deals with any error.
+                return False
+    finally:
+        ready.cancel()
 
 
 async def _refuse_in_limits(worker: Any) -> None:

@@ -120,6 +120,7 @@ def init(
     job_config: JobConfig | None = None,
     key_file: str | os.PathLike[str] | None = None,
     priority: float | None = None,
+    patience: float | None = None,
     log_to_driver: bool = True,
     ignore_reinit_error: bool = False,
     _memory: float | None = None,
@@ -139,10 +140,12 @@ def init(
 
     Users get equal shares of a busy cluster. `priority`, from 0.01 to 100, is this job's weight within its user's
     share. The default is `$TREADLE_PRIORITY`, or else 1.
+
+    With `patience`, the job's waiters sit out an error that is not final for that many seconds before they raise it.
+    The default is `$TREADLE_PATIENCE`, or else 0.
     """
     _check_ray_keywords(ray_keywords)
-    if isinstance(priority, bool) or not isinstance(priority, int | float | None):
-        raise TypeError(f"priority must be a number, not {priority!r}.")
+    settings = _numbers_as_text(priority=priority, patience=patience)
     size = _checked_size(num_cpus, num_gpus, resources, object_store_memory, _memory)
     if labels is not None:
         check_node_labels(labels)
@@ -174,8 +177,7 @@ def init(
                     is_submitted="TREADLE_SUBMISSION" in os.environ, submitted_folder=submitted_folder
                 )
                 key_path = None if key_file is None else os.fspath(key_file)
-                weight = None if priority is None else str(priority)
-                _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup, weight)
+                _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup, settings)
                 _begin_job(setup, packed)
             elif not ignore_reinit_error:
                 raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
@@ -232,6 +234,14 @@ def _check_ray_keywords(keywords: Mapping[str, object]) -> None:
             raise UnsupportedError(f"Treadle does not support init({name}=...). Leave it out.")
 
 
+def _numbers_as_text(**numbers: float | None) -> dict[str, str]:
+    """The extension checks their ranges, as it does for the variables that stand for them."""
+    for name, number in numbers.items():
+        if isinstance(number, bool) or not isinstance(number, int | float | None):
+            raise TypeError(f"{name} must be a number, not {number!r}.")
+    return {name: str(number) for name, number in numbers.items() if number is not None}
+
+
 def _checked_size(
     cpus: float | None,
     gpus: float | None,
@@ -247,21 +257,21 @@ def _checked_size(
 
 
 def _connect(
-    address: str | None, key_file: str | None, size: dict[str, Any], setup: JobSetup, priority: str | None
+    address: str | None, key_file: str | None, size: dict[str, Any], setup: JobSetup, settings: dict[str, str]
 ) -> None:
     if address == "local" or (address is None and size):
-        _start_embedded_node(size, setup, priority)
+        _start_embedded_node(size, setup, settings)
     elif size:
         raise ValueError(f"{', '.join(size)} cannot be given when connecting to an existing cluster, at {address!r}.")
     elif address is not None:
-        _native.connect_driver(address, key_file, setup.encode(), priority)
-    elif not _join_local_cluster(key_file, setup.encode(), priority):
-        _start_embedded_node(size, setup, priority)
+        _native.connect_driver(address, key_file, setup.encode(), settings)
+    elif not _join_local_cluster(key_file, setup.encode(), settings):
+        _start_embedded_node(size, setup, settings)
 
 
-def _join_local_cluster(key_file: str | None, setup: bytes, priority: str | None) -> bool:
+def _join_local_cluster(key_file: str | None, setup: bytes, settings: dict[str, str]) -> bool:
     try:
-        _native.connect_driver("auto", key_file, setup, priority)
+        _native.connect_driver("auto", key_file, setup, settings)
     except ClusterUnreachableError:
         if _native.has_local_cluster():
             raise
@@ -269,13 +279,13 @@ def _join_local_cluster(key_file: str | None, setup: bytes, priority: str | None
     return True
 
 
-def _start_embedded_node(size: dict[str, Any], setup: JobSetup, priority: str | None) -> None:
+def _start_embedded_node(size: dict[str, Any], setup: JobSetup, settings: dict[str, str]) -> None:
     """Starts a node and connects to it. The node and its files go away at `shutdown`, or when this process ends."""
     from treadle import _daemon
 
     node = _daemon.Node("driver", setup.start_up_variables(), **_daemon.capacity(**size))
     try:
-        _native.connect_driver(node.address, None, setup.encode(), priority)
+        _native.connect_driver(node.address, None, setup.encode(), settings)
     except BaseException:
         node.stop()
         raise

@@ -130,6 +130,19 @@ impl Owner {
         self.objects.status(&self.ctx, record)
     }
 
+    /// As [`Self::status`], but a record is `Pending` while a waiter would sit out its loss.
+    pub fn status_for_waiters(&self, record: RecordId) -> Status {
+        match self.status(record) {
+            Status::Failed(failure) if self.ctx.would_sit_out(&failure) => Status::Pending,
+            status => status,
+        }
+    }
+
+    /// For a caller that finds losses by itself. Returns whether it must go on waiting, in place of raising this failure.
+    pub fn sits_out(&mut self, failure: &Failure) -> bool {
+        self.ctx.sits_out(failure)
+    }
+
     /// Whether `wait` counts the record as ready. It may do so while the status is `Pending`, if the record was ready
     /// when this process last had a ref to it.
     pub fn is_ready(&self, record: RecordId) -> bool {

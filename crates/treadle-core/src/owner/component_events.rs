@@ -70,7 +70,9 @@ impl Owner {
             Watcher::InputList(list) => tasks.on_listed_input_changed(ctx, objects, list, id),
             Watcher::Task(serial) => tasks.on_inline_input_changed(ctx, objects, placement, ctx.own_record(serial), id),
             Watcher::Operation(operation, count) => reads.on_awaited_record_changed(ctx, objects, operation, id, count),
-            Watcher::CompletionQueue { queue, token } => reads.on_followed_record_changed(ctx, queue, token),
+            Watcher::CompletionQueue { queue, token } => {
+                reads.on_followed_record_changed(ctx, objects, queue, id, token)
+            }
             Watcher::Subscriber(node) => objects.notify_subscriber(node, id),
             Watcher::Heirs => inheritance.on_requested_record_changed(ctx, objects, id),
         }

@@ -99,6 +99,7 @@ steps! {
         Recheck,
         Holders,
         MissedReads,
+        Patience,
         BlockedRecords,
         Delays,
         HeldReaders,
@@ -364,6 +365,13 @@ impl Owner {
                 }
                 reads.retry_missed_reads(ctx, objects);
             }
+            Periodic::Patience => {
+                if ctx.has_setbacks() {
+                    reads.review_losses(ctx, objects);
+                    actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
+                    ctx.tick_setbacks();
+                }
+            }
             Periodic::BlockedRecords => {
                 objects.tick_blocked_records(ctx);
                 objects.tick_lookup_deadlines(ctx);
@@ -408,6 +416,7 @@ impl Owner {
             Periodic::Link => session.needs_ticks(ctx) || ctx.open_operations() > 0 || !objects.is_empty(),
             Periodic::Progress => self.progress_reporter.has_news(tasks.counter()),
             Periodic::Inheritance => inheritance.needs_ticks(objects) || tasks.has_news_of_lineage(),
+            Periodic::Patience => ctx.has_setbacks(),
             Periodic::CachedLookups => objects.has_cached_lookups(),
             Periodic::KnownReady => objects.is_known_ready_review_due(),
             Periodic::ActorQuestions => objects.has_actor_questions(),

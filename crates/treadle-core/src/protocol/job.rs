@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::JobId;
 use crate::protocol::output_tail::OutputTail;
+use crate::protocol::patience::Patience;
 use crate::protocol::progress::{Progress, shorten};
 use crate::protocol::share::{Claim, Priority, UserId};
 
@@ -30,6 +31,8 @@ pub struct JobOrigin {
     pub is_idempotent: bool,
     #[serde(default)]
     pub priority: Priority,
+    #[serde(default)]
+    pub patience: Patience,
 }
 
 impl JobOrigin {

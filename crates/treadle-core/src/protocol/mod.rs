@@ -11,6 +11,7 @@ pub mod member;
 pub mod message;
 pub mod outcome;
 pub mod output_tail;
+pub mod patience;
 pub mod piece;
 pub mod portion;
 pub mod progress;

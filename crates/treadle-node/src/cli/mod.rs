@@ -59,6 +59,7 @@ Environment:
   TREADLE_ADDRESS   the cluster that drivers and commands use [default: the latest on this machine]
   TREADLE_KEY_FILE  the key of a cluster that is not on this machine
   TREADLE_JOB_NAME  what a driver calls its job [default: the name of its script]
+  TREADLE_PATIENCE  for how many seconds a driver's job sits out errors that are not final [default: 0]
   TREADLE_IDEMPOTENT
                     set to 1 for a driver, so that its job's tasks are idempotent by default
   TREADLE_PUBLIC_TITLES

@@ -13,6 +13,7 @@ use treadle_core::job_history::JobState;
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::output_tail::OutputTail;
+use treadle_core::protocol::patience::Patience;
 use treadle_core::protocol::share::Priority;
 use treadle_net::trust;
 use treadle_node::daemon::admin::{Follower, Submission};
@@ -34,6 +35,9 @@ pub struct Submit {
     /// The job's weight among your own jobs when they compete for CPUs, from 0.01 to 100
     #[arg(long, env = "TREADLE_PRIORITY", default_value_t, allow_negative_numbers = true)]
     priority: Priority,
+    /// For how long the job's waiters sit out an error that is not final, such as a slow rerun, before they raise it
+    #[arg(long, value_name = "SECONDS", env = "TREADLE_PATIENCE", default_value_t, allow_negative_numbers = true)]
+    patience: Patience,
     /// A folder to send with the job. The command then runs in a copy of it on any node, and so do the job's tasks.
     /// Without this, the command runs on the node at --address
     #[arg(long, value_name = "FOLDER")]
@@ -70,6 +74,7 @@ impl Submit {
             name: self.name.filter(|name| !name.is_empty()).unwrap_or_else(|| default_name(&self.command)),
             user: user_name(),
             priority: self.priority,
+            patience: self.patience,
             command: self.command,
             working_dir: working_dir.unwrap_or_default().into(),
             client_folder: env::current_dir().unwrap_or_default().into_os_string().into_encoded_bytes(),

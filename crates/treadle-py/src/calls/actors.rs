@@ -50,7 +50,11 @@ pub(super) fn create<'py>(
                 pause(py, ASK_FOR_NAME_EVERY)?;
             }
             Some(Answer::Unanswered(cause)) => {
-                return Err(Failure::new(holder.object(), &lost(holder.object(), cause)).into_error(py));
+                let loss = lost(holder.object(), cause);
+                if !session.with(|owner| owner.sits_out(&loss))? {
+                    return Err(Failure::new(holder.object(), &loss).into_error(py));
+                }
+                pause(py, ASK_FOR_NAME_EVERY)?;
             }
             _ => return Ok((holder, Some(description))),
         }

@@ -66,15 +66,16 @@ fn timed_out() -> PyErr {
 }
 
 fn any_pending(owner: &Owner, spans: &[Span]) -> bool {
-    spans.iter().any(|span| owner.status(span.record) == Status::Pending)
+    spans.iter().any(|span| owner.status_for_waiters(span.record) == Status::Pending)
 }
 
 /// A borrowed object counts as pending until its owner has been asked, even if its bytes are on this node already. A saved
 /// object that has no replica within reach may be waiting for a rerun, which may need this very slot.
 fn slot_policy(owner: &Owner, spans: &[Span]) -> SlotPolicy {
-    let mut pending = spans.iter().filter(|span| owner.status(span.record) == Status::Pending).peekable();
+    let mut pending = spans.iter().filter(|span| owner.status_for_waiters(span.record) == Status::Pending).peekable();
+    let is_out_of_reach = |&span: &Span| owner.is_being_located(span.record) || owner.lost_parts(span).next().is_some();
     match pending.peek() {
-        None if spans.iter().any(|span| owner.is_being_located(span.record)) => SlotPolicy::Release,
+        None if spans.iter().any(is_out_of_reach) => SlotPolicy::Release,
         None => SlotPolicy::KeepForNow,
         Some(_) => {
             if pending.clone().any(|span| span.record.owner == owner.id()) {
@@ -161,13 +162,15 @@ impl<'py, 's> GetCall<'py, 's> {
 
     fn raise_any_failure(&self, spans: &[Span]) -> PyResult<()> {
         let failed = |owner: &Owner, span: Span| match owner.status(span.record) {
-            Status::Failed(_) => Some(span),
-            _ => owner.lost_parts(span).next().map(|(part, _)| part),
+            Status::Failed(failure) => Some((span, failure)),
+            _ => owner.lost_parts(span).next(),
         };
         // Fetching a failed object raises its error, unless the object was lost and has been found again since.
-        for span in self.session.filter_map_spans(spans, failed)? {
-            let first = [span.first().span()];
-            self.fetch(&first, |owner| owner.get(&first, None))?;
+        for (span, failure) in self.session.filter_map_spans(spans, failed)? {
+            if !self.session.with(|owner| owner.sits_out(&failure))? {
+                let first = [span.first().span()];
+                self.fetch(&first, |owner| owner.get(&first, None))?;
+            }
         }
         Ok(())
     }

@@ -31,7 +31,7 @@ pub fn put(py: Python<'_>, value: &Bound<'_, PyAny>, second_copy: bool) -> PyRes
     let reference = pack::put(py, &session, Encoded::with_hints(value, &session)?, second_copy)?;
     let object = reference.id()?;
     loop {
-        match session.with(|owner| owner.status(object.record))? {
+        match session.with(|owner| owner.status_for_waiters(object.record))? {
             Status::Saved => return Ok(reference),
             Status::Failed(failure) => return Err(Failure::new(object, &failure).into_error(py)),
             Status::Pending => wait::until_ready(py, &session, &[object.span()], 1, NEVER, SlotPolicy::Keep)?,
@@ -52,7 +52,7 @@ pub fn cancel(r#ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
 #[pyfunction]
 pub fn is_ready(r#ref: &ObjectRef) -> PyResult<bool> {
     let (object, session) = r#ref.locate()?;
-    Ok(session.with(|owner| owner.status(object.record) != Status::Pending)?)
+    Ok(session.with(|owner| owner.status_for_waiters(object.record) != Status::Pending)?)
 }
 
 #[pyfunction]

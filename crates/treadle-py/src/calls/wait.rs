@@ -113,13 +113,21 @@ fn until_ready_in_chunks(
         if count(&first_ready(session, spans, needed)?) >= needed {
             return Ok(Vec::new());
         }
-        let lost = session.filter_map_spans(spans, loss)?.concat();
+        let losses = session.filter_map_spans(spans, loss)?.concat();
+        let mut lost = Vec::new();
+        for chunk in losses.chunks(CHUNK) {
+            session.with(|owner| lost.extend(chunk.iter().filter(|(_, loss)| !owner.sits_out(loss)).cloned()))?;
+        }
         if !lost.is_empty() || clock::now() >= deadline {
             return Ok(lost);
         }
         // The queue has reported enough objects, yet too few are ready. So an object that was lost has become pending
         // again, and a new queue must watch it.
         if reported >= needed {
+            // A queue reports a record at once if only a part of it is lost.
+            if let Some(&(part, _)) = losses.first() {
+                until_ready(py, session, &[part], part.count(), check_at, SlotPolicy::Release)?;
+            }
             (queue, reported) = (CompletionQueue::watching(session, spans)?, 0);
         }
     }

@@ -1,6 +1,7 @@
 //! Starts, finds and ends the process's one session. A forked child does not inherit the session, and may start its
 //! own.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, Once};
@@ -75,9 +76,9 @@ pub fn connect_driver(
     address: &str,
     key_file: Option<PathBuf>,
     setup: Vec<u8>,
-    priority: Option<String>,
+    settings: HashMap<String, String>,
 ) -> PyResult<()> {
-    let origin = job_origin::of_this_process(py, priority)?;
+    let origin = job_origin::of_this_process(py, &settings)?;
     let dial =
         || treadle_net::connect(address, key_file.as_deref(), Hello::Driver { returning: None }, CONNECT_TIMEOUT);
     let (connection, key) = py.detach(dial).map_err(|error| connection_error(address, &error))?;

@@ -1,16 +1,18 @@
 //! Collects the name, user, host and pid under which a driver's job appears in `treadle jobs` and on the dashboard.
 
+use std::collections::HashMap;
+use std::fmt::Display;
 use std::path::Path;
+use std::str::FromStr;
 use std::{env, process};
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::JobOrigin;
-use treadle_core::protocol::share::Priority;
 use treadle_net::{host_name, unix_seconds};
 
-pub fn of_this_process(py: Python<'_>, priority: Option<String>) -> PyResult<JobOrigin> {
+pub fn of_this_process(py: Python<'_>, settings: &HashMap<String, String>) -> PyResult<JobOrigin> {
     let name = variable("TREADLE_JOB_NAME").or_else(|| script(py));
     let login = || py.import("getpass").and_then(|getpass| getpass.call_method0("getuser")?.extract()).ok();
     let user = variable("TREADLE_USER").or_else(login);
@@ -23,15 +25,21 @@ pub fn of_this_process(py: Python<'_>, priority: Option<String>) -> PyResult<Job
         submission: env::var("TREADLE_SUBMISSION").ok().and_then(|id| JobId::parse(&id)),
         // This is off by default for the reasons that are given beside the `idempotent` option, in `_options`.
         is_idempotent: env::var_os("TREADLE_IDEMPOTENT").is_some_and(|value| value == "1"),
-        priority: checked_priority(priority)?,
+        priority: setting(settings, "priority", "TREADLE_PRIORITY")?,
+        patience: setting(settings, "patience", "TREADLE_PATIENCE")?,
     })
 }
 
-fn checked_priority(given: Option<String>) -> PyResult<Priority> {
-    let (source, text) = match (given, variable("TREADLE_PRIORITY")) {
+/// Parses an argument of `init`, or else the variable that stands for it.
+fn setting<T: FromStr<Err: Display> + Default>(
+    given: &HashMap<String, String>,
+    keyword: &str,
+    name: &str,
+) -> PyResult<T> {
+    let (source, text) = match (given.get(keyword).cloned(), variable(name)) {
         (Some(text), _) => ("init()", text),
-        (None, Some(text)) => ("TREADLE_PRIORITY", text),
-        (None, None) => return Ok(Priority::default()),
+        (None, Some(text)) => (name, text),
+        (None, None) => return Ok(T::default()),
     };
     text.parse().map_err(|error| PyValueError::new_err(format!("In {source}, {error}.")))
 }

@@ -10,6 +10,7 @@ use treadle_core::owner::{self, Answer, Ending, Output, Owner, Permit, Step, Sub
 use treadle_core::protocol::failure::Failure;
 use treadle_core::protocol::frame::{Frame, Lane, Packet};
 use treadle_core::protocol::ids::{Endpoint, FunctionId, JobId, NodeId, ObjectId, OperationId, OwnerId, RecordId};
+use treadle_core::protocol::job::JobOrigin;
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::message::{Message, NodeToNode};
 use treadle_core::protocol::piece;
@@ -74,8 +75,12 @@ impl Cluster {
         Self::with_stores_of(nodes, 1 << 30)
     }
 
-    /// The driver is attached to the first node.
     pub fn with_stores_of(nodes: usize, store_bytes: u64) -> Self {
+        Self::with_job(nodes, store_bytes, JobOrigin::default())
+    }
+
+    /// The driver is attached to the first node.
+    pub fn with_job(nodes: usize, store_bytes: u64, origin: JobOrigin) -> Self {
         let mut cluster = Self {
             now: Time(0),
             driver: OwnerId::driver(NodeId::new(0, 0), 0),
@@ -103,7 +108,7 @@ impl Cluster {
             driver_moves: 0,
         };
         (0..nodes).for_each(|machine| cluster.start_node(machine));
-        let job = Job { id: JobId { driver: cluster.driver }, origin: Default::default(), setup: Default::default() };
+        let job = Job { id: JobId { driver: cluster.driver }, origin, setup: Default::default() };
         cluster.attach(Owner::driver(job, cluster.members[0].clone(), 0, Time(0)));
         cluster.run_for(seconds(10));
         cluster

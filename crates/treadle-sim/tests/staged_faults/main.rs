@@ -16,6 +16,7 @@ mod moving_drivers;
 mod overlapping_faults;
 mod partitions;
 mod passing_errors;
+mod patience;
 mod repeats;
 mod reruns;
 mod stranded;

@@ -182,6 +182,9 @@ impl Actors {
             Some(Health::Dead) => Loss::OwnerDied,
         };
         let registry = RecordId { owner: ctx.driver_id(), serial: 0, item: 0 }.object(0);
+        if ctx.sits_out(&lost(registry, cause)) {
+            return;
+        }
         for (operation, claimant) in mem::take(&mut self.name_requests.unanswered) {
             if let Some(actor) = claimant {
                 self.withdraw_claim(ctx, objects, placement, tasks, actor);

@@ -89,12 +89,28 @@ enum GetState {
 enum NextStep {
     Answer(Answer),
     WaitFor(Vec<Span>),
-    WaitForReadAhead,
+    /// The pieces are being read ahead, or the get is sitting out a transient loss.
+    LookAgainSoon,
     /// The pieces that are in this process, with an empty piece for each of the listed objects, which are not.
     Read(Vec<Bytes>, Vec<ObjectId>),
 }
 
 impl Get {
+    fn new(now: Time, spans: Vec<Span>, verify: bool) -> Self {
+        Self {
+            spans,
+            verify,
+            unfired_watchers: 0,
+            listed_at: None,
+            state: GetState::RetryAtNextTick,
+            outage: Outage::default(),
+            began_at: now,
+            had_nothing_to_read_at: Time::default(),
+            excused_until: now,
+            met_fault_at: None,
+        }
+    }
+
     /// Counts the time that a fault keeps this get waiting as part of its outage, so that `LOSS_DEADLINE` is not
     /// counted afresh when it goes on to read, or when a driver moves.
     fn count_wait(&mut self, ctx: &Context, objects: &mut Objects) {
@@ -216,18 +232,25 @@ fn lost_answer(object: ObjectId, cause: Loss) -> Answer {
 }
 
 /// Works out whether a `get` of these objects can be answered now, must wait, or must ask the node for pieces.
-fn next_step(ctx: &Context, objects: &Objects, spans: &[Span]) -> NextStep {
-    let mut unready = Vec::new();
+fn next_step(ctx: &mut Context, objects: &Objects, spans: &[Span]) -> NextStep {
+    let (mut unready, mut is_sitting_out) = (Vec::new(), false);
     for &span in spans {
         match objects.readability(ctx, span.first()) {
             Readability::Readable => {
-                if let Some((part, loss)) = objects.lost_parts(span).next() {
-                    return NextStep::Answer(Answer::Failed(part.first(), loss));
+                for (part, loss) in objects.lost_parts(span) {
+                    if !ctx.sits_out(&loss) {
+                        return NextStep::Answer(Answer::Failed(part.first(), loss));
+                    }
+                    is_sitting_out = true;
                 }
             }
             Readability::Pending | Readability::BeingLocated => unready.push(span),
+            Readability::Failed(failure) if ctx.sits_out(&failure) => is_sitting_out = true,
             Readability::Failed(failure) => return NextStep::Answer(Answer::Failed(span.first(), failure)),
         }
+    }
+    if is_sitting_out {
+        return NextStep::LookAgainSoon;
     }
     if !unready.is_empty() {
         return NextStep::WaitFor(unready);
@@ -246,6 +269,8 @@ fn next_step(ctx: &Context, objects: &Objects, spans: &[Span]) -> NextStep {
     }
     if elsewhere.is_empty() {
         NextStep::Answer(Answer::Pieces(pieces, Outage::default()))
+    } else if ctx.has_no_node() && ctx.sits_out(&lost(elsewhere[0], Loss::Unreachable)) {
+        NextStep::LookAgainSoon
     } else {
         NextStep::Read(pieces, elsewhere)
     }
@@ -270,18 +295,7 @@ impl Gets {
             NextStep::Answer(answer) => Step::Done(answer),
             step => {
                 let operation = ctx.open_operation();
-                let get = Get {
-                    spans: spans.to_vec(),
-                    verify,
-                    unfired_watchers: 0,
-                    listed_at,
-                    state: GetState::Waiting,
-                    outage,
-                    began_at: ctx.now(),
-                    had_nothing_to_read_at: Time::default(),
-                    excused_until: ctx.now(),
-                    met_fault_at: None,
-                };
+                let get = Get { listed_at, outage, ..Get::new(ctx.now(), spans.to_vec(), verify) };
                 self.unanswered.insert(operation, get);
                 self.take_step(ctx, objects, operation, step);
                 Step::Pending(operation)
@@ -297,7 +311,7 @@ impl Gets {
         let (NextStep::Read(pieces, _), Some(positions)) = (&step, listed_at) else { return step };
         match self.read_ahead.find(positions, pieces) {
             Found::All(pieces) => NextStep::Answer(Answer::Pieces(pieces, Outage::default())),
-            Found::Coming if may_wait => NextStep::WaitForReadAhead,
+            Found::Coming if may_wait => NextStep::LookAgainSoon,
             Found::Coming | Found::NotAll => step,
         }
     }
@@ -324,9 +338,17 @@ impl Gets {
         self.unanswered.values().filter_map(since).min()
     }
 
+    /// Ends a get. If the answer is a loss that the job sits out, the get begins again instead, as its caller would have had it.
     pub fn answer(&mut self, ctx: &mut Context, operation: OperationId, answer: Answer) {
-        self.forget(operation);
-        ctx.answer(operation, answer);
+        match (self.unanswered.remove(&operation), &answer) {
+            (Some(get), Answer::Failed(_, failure)) if ctx.sits_out(failure) => {
+                if let GetState::Reading { id, .. } = get.state {
+                    self.reads.remove(&id);
+                }
+                self.unanswered.insert(operation, Get::new(ctx.now(), get.spans, get.verify));
+            }
+            _ => ctx.answer(operation, answer),
+        }
     }
 
     pub fn forget(&mut self, operation: OperationId) {
@@ -363,7 +385,7 @@ impl Gets {
         let get = self.unanswered.get_mut(&operation).expect("the caller has just worked out its next step");
         match step {
             NextStep::Answer(answer) => self.answer(ctx, operation, answer),
-            NextStep::WaitForReadAhead => get.state = GetState::RetryAtNextTick,
+            NextStep::LookAgainSoon => get.state = GetState::RetryAtNextTick,
             NextStep::WaitFor(spans) => {
                 (get.unfired_watchers, get.state) = (spans.len(), GetState::Waiting);
                 spans.into_iter().for_each(|span| objects.watch(ctx, span.record, Watcher::Operation(operation, 1)));

@@ -45,7 +45,8 @@ impl InputBatches {
 
     /// This process has given up on its node.
     pub fn fail_all(&mut self, ctx: &mut Context) {
-        for Batch { operation, last_input, .. } in std::mem::take(&mut self.0).into_values() {
+        let failed = self.0.extract_if(|_, batch| !ctx.sits_out(&lost(batch.last_input, Loss::Unreachable)));
+        for (_, Batch { operation, last_input, .. }) in failed.collect::<Vec<_>>() {
             ctx.answer(operation, Answer::Failed(last_input, lost(last_input, Loss::Unreachable)));
         }
     }

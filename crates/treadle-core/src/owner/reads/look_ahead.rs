@@ -142,8 +142,9 @@ impl LookAhead {
         let mut to_probe = Vec::new();
         for &span in chunk.iter() {
             let failure = match objects.readability(ctx, span.first()) {
+                Readability::Failed(failure) if ctx.sits_out(&failure) => continue,
                 Readability::Failed(failure) => Some((span, failure)),
-                Readability::Readable => objects.lost_parts(span).next(),
+                Readability::Readable => objects.lost_parts(span).find(|(_, loss)| !ctx.sits_out(loss)),
                 Readability::Pending | Readability::BeingLocated => continue,
             };
             if let Some((span, failure)) = failure {

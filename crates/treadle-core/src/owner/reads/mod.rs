@@ -5,7 +5,7 @@
 //! the driver moves to another node. A read that makes no progress fails too, even if no fault is known.
 //!
 //! **Left to others.** `objects` says whether a record can be read, and `recovery` decides that it is lost. This
-//! process's node finds the bytes. The caller verifies the checksums.
+//! process's node finds the bytes. The caller verifies the checksums. `session` says whether a transient loss is sat out.
 //!
 //! **Where a new rule goes.** A rule about when a `get` reads, retries or fails goes in `get`. A rule about what counts
 //! as ready goes in `wait`.
@@ -158,8 +158,20 @@ impl Reads {
     }
 
     /// A [`Watcher::CompletionQueue`] has fired.
-    pub fn on_followed_record_changed(&mut self, ctx: &mut Context, queue: u32, token: u64) {
-        self.waits.push_token(ctx, OperationId(queue.into()), token);
+    pub fn on_followed_record_changed(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        queue: u32,
+        record: RecordId,
+        token: u64,
+    ) {
+        let queue = OperationId(queue.into());
+        if ctx.has_patience() && ctx.is_open(queue) {
+            self.waits.follow(ctx, objects, queue, record, token);
+        } else {
+            self.waits.push_token(ctx, queue, token);
+        }
     }
 
     /// The node has finished a read. If the read was of a task's inputs, the worker must be told the returned result.
@@ -253,6 +265,14 @@ impl Reads {
         self.gets.fail_overdue_reads(ctx, objects);
         self.gets.fail_idle_reads(ctx);
         self.gets.retry_missed(ctx, objects);
+    }
+
+    /// Looks again at the losses that are being sat out. A `get` does so as it retries its missed reads.
+    pub fn review_losses(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.waits.review_losses(ctx, objects);
+        if ctx.has_no_node() {
+            self.input_batches.fail_all(ctx);
+        }
     }
 
     pub fn tick_long_gets(&mut self, ctx: &mut Context) {

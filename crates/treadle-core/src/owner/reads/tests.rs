@@ -39,7 +39,9 @@ impl Reader {
         while let Some((record, watcher)) = objects.next_fired_watcher() {
             match watcher {
                 Watcher::Operation(id, count) => reads.on_awaited_record_changed(ctx, objects, id, record, count),
-                Watcher::CompletionQueue { queue, token } => reads.on_followed_record_changed(ctx, queue, token),
+                Watcher::CompletionQueue { queue, token } => {
+                    reads.on_followed_record_changed(ctx, objects, queue, record, token)
+                }
                 other => panic!("no read adds {other:?}"),
             }
         }

@@ -5,11 +5,16 @@
 
 use std::collections::VecDeque;
 
-use crate::Map;
 use crate::owner::objects::{Objects, Readability, Watcher};
 use crate::owner::session::Context;
 use crate::owner::types::{Effect, Waited};
 use crate::protocol::ids::{OperationId, RecordId, Span};
+use crate::{Map, Set};
+
+/// Each tick looks at this many of the records whose losses are being sat out, or at more if a round would otherwise take
+/// more than `MOST_TICKS_IN_A_ROUND`.
+const REVIEWED_AT_A_TICK: usize = 1024;
+const MOST_TICKS_IN_A_ROUND: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Waits {
@@ -17,6 +22,12 @@ pub(super) struct Waits {
     missing: Map<OperationId, usize>,
     /// For each completion queue, the tokens that its caller has yet to take.
     queues: Map<OperationId, VecDeque<u64>>,
+    /// The watched records whose losses are being sat out, in the order of their next review. No watcher fires by itself
+    /// when patience runs out, or when a silent owner answers again.
+    to_review: VecDeque<RecordId>,
+    sat_out: Set<RecordId>,
+    /// The `wait`s that are sitting out a loss, and look again at the next tick.
+    sitting_out: Vec<OperationId>,
 }
 
 impl Waits {
@@ -41,12 +52,15 @@ impl Waits {
         if ready >= needed {
             return Waited::Enough;
         }
+        let has_losses = !losses.is_empty();
+        losses.retain(|(_, loss)| !ctx.sits_out(loss));
         if !losses.is_empty() {
             return Waited::Lost(losses);
         }
         let operation = ctx.open_operation();
+        self.sitting_out.extend(has_losses.then_some(operation));
         self.missing.insert(operation, needed - ready);
-        if pending.len() > 1 && pending.iter().map(|span| span.count()).sum::<usize>() > needed - ready {
+        if has_losses || pending.len() > 1 && pending.iter().map(|span| span.count()).sum::<usize>() > needed - ready {
             ctx.note_way_out(operation);
         }
         for span in pending {
@@ -90,10 +104,26 @@ impl Waits {
         token: u64,
     ) {
         match objects.readability(ctx, record.object(0)) {
-            Readability::Pending => {
-                objects.watch(ctx, record, Watcher::CompletionQueue { queue: queue.0 as u32, token })
+            Readability::Pending => {}
+            Readability::Failed(failure) if ctx.sits_out(&failure) => {
+                self.to_review.extend(self.sat_out.insert(record).then_some(record))
             }
-            _ => self.push_token(ctx, queue, token),
+            _ => return self.push_token(ctx, queue, token),
+        }
+        objects.watch(ctx, record, Watcher::CompletionQueue { queue: queue.0 as u32, token });
+    }
+
+    pub fn review_losses(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        let waiting = self.sitting_out.drain(..).filter(|operation| self.missing.remove(operation).is_some());
+        waiting.for_each(|operation| ctx.wake_and_close(operation));
+        let count = self.to_review.len();
+        for _ in 0..count.min(REVIEWED_AT_A_TICK.max(count / MOST_TICKS_IN_A_ROUND)) {
+            let record = self.to_review.pop_front().expect("they were counted");
+            if matches!(objects.readability(ctx, record.object(0)), Readability::Failed(it) if ctx.sits_out(&it)) {
+                self.to_review.push_back(record);
+            } else if self.sat_out.remove(&record) && objects.contains(record) {
+                objects.fire_local_watchers(record);
+            }
         }
     }
 

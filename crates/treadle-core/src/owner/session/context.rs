@@ -11,6 +11,7 @@ use super::cluster_health::ClusterHealth;
 use super::link::Lag;
 use super::operations::Operations;
 use super::outbox::{Outbox, OutgoingTask};
+use super::setbacks::Setbacks;
 use crate::Set;
 use crate::owner::types::{Answer, Effect};
 use crate::protocol::failure::Loss;
@@ -45,6 +46,7 @@ pub struct Context {
     pub(super) nodes_with_job: Set<NodeId>,
     /// A worker's warnings that have yet to be forwarded to the driver.
     pub(super) worker_warnings: VecDeque<String>,
+    pub(super) setbacks: Setbacks,
 }
 
 /// These methods give this process's identity, the time, and fresh ids.
@@ -66,6 +68,7 @@ impl Context {
             is_subscribed_to_membership: false,
             nodes_with_job: Set::default(),
             worker_warnings: VecDeque::new(),
+            setbacks: Setbacks::default(),
         }
     }
 

@@ -24,6 +24,8 @@ mod link;
 mod operations;
 mod outbox;
 mod packet_loss;
+mod patience;
+mod setbacks;
 #[cfg(test)]
 mod testing;
 #[cfg(test)]

@@ -26,6 +26,7 @@ use treadle_core::node::Event;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::{JobEnding, JobOrigin};
 use treadle_core::protocol::output_tail::OutputTail;
+use treadle_core::protocol::patience::Patience;
 use treadle_core::protocol::share::Priority;
 use treadle_core::protocol::wire::Blob;
 
@@ -66,6 +67,7 @@ pub struct Submission {
     pub name: String,
     pub user: String,
     pub priority: Priority,
+    pub patience: Patience,
     pub command: Vec<String>,
     /// A zip archive of the folder in which to run the command. It is empty if no folder is shipped.
     pub working_dir: Blob,
@@ -223,6 +225,7 @@ impl SubmittedJobs {
         command.env("TREADLE_ADDRESS", address).env("TREADLE_JOB_NAME", &submission.name);
         // The command runs as the node's user, but its drivers take their share from the submitter's.
         command.env("TREADLE_USER", &submission.user).env("TREADLE_PRIORITY", submission.priority.to_string());
+        command.env("TREADLE_PATIENCE", submission.patience.to_string());
         command.env(JOB_VARIABLE, job.to_string()).process_group(0);
         command.stdin(Stdio::piped()).stdout(far_end).stderr(Stdio::piped());
         let apply_mark = move || {
@@ -251,6 +254,7 @@ pub async fn start(context: &Arc<Context>, submission: Submission) -> Result<Job
     let origin = JobOrigin {
         is_idempotent: false,
         priority: submission.priority,
+        patience: submission.patience,
         name: JobOrigin::truncate_name(&submission.name),
         user: JobOrigin::truncate_name(&submission.user),
         host: treadle_net::host_name(),
