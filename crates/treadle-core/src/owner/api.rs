@@ -18,6 +18,7 @@ use super::types::{
     Answer, Assignment, Backpressure, CannotForce, Ending, Hints, Output, Status, Step, Submission, UnreadLimits,
     Waited,
 };
+use crate::protocol::effects::SideEffect;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
 use crate::protocol::job::{DriverReport, JobEnding};
@@ -79,6 +80,7 @@ impl Owner {
     /// A ref to this object has been pickled by hand, so there is no telling where it is. The object is kept until the
     /// job ends. The caller has a ref to the object.
     pub fn mark_escaped(&mut self, object: ObjectId) {
+        self.note_effect(SideEffect::CalledTreadle);
         self.objects.mark_escaped(&self.ctx, object);
     }
 
@@ -278,6 +280,7 @@ impl Owner {
     }
 
     fn start_task(&mut self, id: RecordId, mut submission: Submission) {
+        self.note_effect(SideEffect::CalledTreadle);
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
         let parent = submission.parent;
         // An actor outlives the task that creates it, so its constructor is no leftover.
@@ -295,6 +298,7 @@ impl Owner {
     }
 
     pub fn cancel(&mut self, record: RecordId, force: bool, recursive: bool) -> Result<(), CannotForce> {
+        self.note_effect(SideEffect::CalledTreadle);
         let children = if recursive { ChildPolicy::Cancelled } else { ChildPolicy::Spared };
         let result = self.tasks.cancel(&mut self.ctx, &mut self.objects, &mut self.placement, record, force, children);
         self.route_component_events();
@@ -371,6 +375,7 @@ impl Owner {
     }
 
     pub fn kill_actor(&mut self, actor: RecordId, restart: bool) {
+        self.note_effect(SideEffect::CalledTreadle);
         Actors::request_kill(&mut self.ctx, &mut self.objects, &mut self.tasks, actor, restart);
     }
 
@@ -431,6 +436,12 @@ impl Owner {
     /// The running function leaves a thread behind, which may put or submit at any time. Call this before `finish`.
     pub fn announce_leftover_thread(&mut self) {
         self.worker.announce_leftover_thread(&mut self.ctx);
+    }
+
+    /// The running function may have had this effect. If its template watches effects, the caller must report those that the
+    /// owner cannot see before it calls `finish`.
+    pub fn note_effect(&mut self, effect: SideEffect) {
+        self.worker.note_effect(effect);
     }
 
     /// Answers `Effect::InstallPackages`. The error is an exception, as Python encoded it.

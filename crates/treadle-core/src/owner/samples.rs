@@ -66,6 +66,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         label_selector: Default::default(),
         retries,
         is_idempotent: false,
+        effects: Default::default(),
         max_calls: 0,
         timeout: None,
         second_copy: true,
@@ -95,9 +96,15 @@ pub fn stored_on(attempt: u32, [home, second]: [u32; 2]) -> Arc<ReplicaLocations
 
 pub fn inline_result(value: &'static str) -> AttemptResult {
     let body = OutputBody::Inline(Segment::single(Bytes::from(value)));
-    AttemptResult::Succeeded(TaskOutput { body, digest: 0, nested: None, rerun_note: None })
+    AttemptResult::Succeeded(TaskOutput { body, digest: 0, nested: None, rerun_note: None, effect: None })
 }
 
 pub fn stored_result(locations: Arc<ReplicaLocations>, digest: u64) -> AttemptResult {
-    AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), digest, nested: None, rerun_note: None })
+    AttemptResult::Succeeded(TaskOutput {
+        body: OutputBody::Stored(locations),
+        digest,
+        nested: None,
+        rerun_note: None,
+        effect: None,
+    })
 }

@@ -230,6 +230,7 @@ impl Template {
             label_selector: LabelSelector { alternatives },
             retries: retries.try_into().unwrap_or(u32::MAX),
             is_idempotent,
+            effects: Default::default(),
             max_calls,
             timeout: timeout.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()),
             second_copy,

@@ -426,6 +426,7 @@ impl Cluster {
             label_selector: Default::default(),
             retries: 3,
             is_idempotent: false,
+            effects: Default::default(),
             max_calls: 0,
             timeout: None,
             second_copy: true,

@@ -52,6 +52,7 @@ fn succeeded(pieces: u32) -> AttemptResult {
         digest: 0,
         nested: None,
         rerun_note: None,
+        effect: None,
     })
 }
 
@@ -274,7 +275,10 @@ fn a_shortage_of_memory_holds_tasks_back_for_fewer_uncommitted_results() {
         fixture.poll();
         fixture.ctx.memory.on_sample(fixture.ctx.now(), 1 << 30, available);
         let body = OutputBody::Inline(crate::protocol::segment::Segment::single(vec![0; 16 << 20].into()));
-        fixture.report(0, AttemptResult::Succeeded(TaskOutput { body, digest: 0, nested: None, rerun_note: None }));
+        fixture.report(
+            0,
+            AttemptResult::Succeeded(TaskOutput { body, digest: 0, nested: None, rerun_note: None, effect: None }),
+        );
         fixture.submit(needing_cpus(1), 1..2);
         assert_eq!(fixture.poll().len(), started);
         fixture.executor.on_commit_ended(&mut fixture.ctx, attempt(0), Ok(locations(1)));

@@ -34,6 +34,7 @@ use super::reads::RereadResult;
 use super::session::Context;
 use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimits};
 use crate::Map;
+use crate::protocol::effects::SideEffect;
 use crate::protocol::failure::Failure;
 use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId, Span};
@@ -110,6 +111,7 @@ struct RunningTask {
     yielded_items: u32,
     item_window: ItemWindow,
     error_item: Option<ErrorItem>,
+    effect: Option<SideEffect>,
     /// The largest value that the caller takes into its own memory.
     inline_bytes: u32,
     /// The input of which no good replica was found, after a checksum had failed.
@@ -373,6 +375,7 @@ impl Worker {
             last_unread_input,
             yielded_items: 0,
             error_item: None,
+            effect: (!template.watches_effects()).then_some(SideEffect::Unknown),
             inline_bytes: batch.inline_bytes,
             unreadable_input: None,
             position: self.tasks_started,
@@ -439,6 +442,13 @@ impl Worker {
         self.running.get(&task)?.rerun
     }
 
+    /// Nothing shows whose work a thread does, so an effect counts against whichever function is running.
+    pub fn note_effect(&mut self, effect: SideEffect) {
+        if self.running.len() == 1 {
+            self.running.values_mut().for_each(|running| _ = running.effect.get_or_insert(effect));
+        }
+    }
+
     pub fn note_error_item(&mut self, task: RecordId, item: ErrorItem) {
         self.running.entry(task).and_modify(|running| running.error_item = Some(item));
     }
@@ -463,7 +473,8 @@ impl Worker {
         running.item_window.count_item(output.segment.contents.bytes());
         let attempt_id =
             AttemptId { record: RecordId { item: running.yielded_items, ..task }, attempt: running.attempt };
-        let result = succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes);
+        let result =
+            succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes, Some(SideEffect::Unknown));
         report(ctx, attempt_id, result);
     }
 
@@ -495,7 +506,9 @@ impl Worker {
         let has_exited = matches!(ending, Ending::ActorExited);
         let is_unreadable = matches!(ending, Ending::Unreadable);
         let result = match ending {
-            Ending::Returned(output) => succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes),
+            Ending::Returned(output) => {
+                succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes, running.effect)
+            }
             Ending::Blocked { error, retryable, by, has_started } if running.may_be_retried || !has_started => {
                 AttemptResult::Interrupted { error, retryable, by: Box::new(by), has_started }
             }
@@ -853,6 +866,7 @@ fn succeeded(
     attempt_id: AttemptId,
     Output { segment, digest, nested, rerun_note }: Output,
     inline_bytes: u32,
+    effect: Option<SideEffect>,
 ) -> AttemptResult {
     let nested = (!nested.is_empty()).then(|| {
         let spans: Vec<_> = nested.iter().flat_map(|(_, spans)| spans).copied().collect();
@@ -861,5 +875,5 @@ fn succeeded(
         let records = inheritance.records_for_result(ctx, objects, attempt_id, returned, inline_bytes);
         Box::new(NestedRefs { worker: ctx.id(), by_piece: nested, records })
     });
-    AttemptResult::Succeeded(TaskOutput { digest, body: OutputBody::Inline(segment), nested, rerun_note })
+    AttemptResult::Succeeded(TaskOutput { digest, body: OutputBody::Inline(segment), nested, rerun_note, effect })
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{InputIndices, InputPieces, SavedRecord};
+use crate::protocol::effects::SideEffect;
 use crate::protocol::failure::{Failure, Interruption};
 use crate::protocol::ids::{Attempt, AttemptId, InputListId, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::piece::IdHash;
@@ -219,6 +220,8 @@ pub struct TaskOutput {
     pub nested: Option<Box<NestedRefs>>,
     /// What a rerun must find after its arguments in order to give the same digest. Few results need any.
     pub rerun_note: Option<Box<Blob>>,
+    /// This is `None` only if the attempt is known to have had no side effect.
+    pub effect: Option<SideEffect>,
 }
 
 /// The refs inside a result.

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyList, PyTuple, PyType};
 use smallvec::{SmallVec, smallvec};
 use treadle_core::owner::{Ending, Output, Owner};
+use treadle_core::protocol::effects::SideEffect;
 use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::wire::{self, Blob};
@@ -114,6 +115,7 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         let was_full = !state.concurrency.has_room_for(&task.template);
         state.concurrency.on_ended(&task.template);
         state.running.remove(&task.record);
+        state.owner.note_effect(SideEffect::Unknown);
         state.owner.finish(now, task.record, ending, took);
         (was_full, state.owner.next_task_is_brief())
     };

@@ -1,0 +1,31 @@
+//! What an attempt may have done beside making its result.
+
+use serde::{Deserialize, Serialize};
+
+/// Whether a worker finds out if a function's attempts have side effects. Only the tasks that ask for that pay for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EffectPolicy {
+    #[default]
+    Ignored,
+    Watched,
+}
+
+/// One reason why an attempt's result cannot stand in for running it. Using the network and printing are not among them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SideEffect {
+    Unknown,
+    WroteFile,
+    StartedProcess,
+    CalledTreadle,
+}
+
+impl SideEffect {
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::Unknown => "its worker could not tell whether it had an effect",
+            Self::WroteFile => "it changed a file, or its worker had one open for writing",
+            Self::StartedProcess => "it started or signalled a process, or its worker had one running",
+            Self::CalledTreadle => "it submitted or cancelled a task, used an actor, or pickled a ref",
+        }
+    }
+}
