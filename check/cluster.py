@@ -259,12 +259,13 @@ class Cluster(contextlib.ExitStack):
         if machine.driver:
             self.start_driver(machine)
 
-    def drain_node(self, machine: Machine, timeout_s: int | None = None) -> None:
+    def drain_node(self, machine: Machine, timeout_s: int | None = None, deadline_s: int | None = None) -> None:
         """Drains the machine's nodes by SIGTERM or, if a timeout is given, by `treadle drain`."""
         if timeout_s is None:
             signal_all(machine.daemons(), "terminate")
         for each in (machine, *machine.others) if timeout_s else ():
             options = [f"--address={each.address}", f"--timeout={timeout_s}"]
+            options += [f"--deadline={deadline_s}"] if deadline_s else []
             self.launch(machine, [_TREADLE, "drain", each.address, *options])
         if psutil.wait_procs(machine.daemons(), timeout=_DRAIN_S)[1]:
             recorder.append(self.history, "nemesis", "surprise", message=f"The drain of {machine.name} did not end")
@@ -272,6 +273,11 @@ class Cluster(contextlib.ExitStack):
             psutil.wait_procs(machine.daemons())
         for each in (machine, *machine.others):
             each.node = None
+
+    def forget(self, machine: Machine, through: Machine) -> None:
+        addresses = [each.address for each in (machine, *machine.others)]
+        if self.launch(through, [_TREADLE, "forget", *addresses, f"--address={through.address}"]).wait():
+            recorder.append(self.history, "nemesis", "surprise", message=f"{machine.name} could not be forgotten")
 
     def start_driver(self, machine: Machine) -> None:
         machine.driver = self.launch_driver(machine, ["--flood"] if machine is self.nodes[-1] else [])

@@ -39,6 +39,8 @@ _DIRECTIONS = ("both", "in", "out")
 _OPERATOR_S = 3
 _CATCH_UP_S = 60
 _SHORT_DRAIN_S = 5
+# The long notice is ample, so it may lose nothing. The short one is recorded as a kill.
+_LONG_NOTICE_S, _SHORT_NOTICE_S = 60, 1
 # The driver's load fills a link of this speed within a few seconds.
 _SLOW_MBIT_S, _CLOGGED_S = 2, 3
 _NEED_THREE_MACHINES = {"kill-two", "kill-unattended", "partial-partition", "targeted-partition"}
@@ -121,6 +123,9 @@ class Nemesis:
     def _further_faults(self) -> list[_ScheduledFault]:
         """Returns the faults that a basic run leaves out."""
         entries = [_ScheduledFault("drain-owner", self._drain_owner, 10, True)] * 2
+        entries += [
+            _ScheduledFault("notice", fault, 10, True) for fault in (self._give_notice, self._give_short_notice)
+        ]
         entries += [_ScheduledFault("hasty-restart", self._replace_each_in_turn, 10, True)]
         entries += [_ScheduledFault("memory", self._use_up_memory, 12)] * 2
         if self._cluster.nodes[0].disk:
@@ -135,6 +140,7 @@ class Nemesis:
             entries += [_ScheduledFault("suspend", self._suspend, seconds) for seconds in (6, _LONG_S)]
             power_off = partial(self._power_off_machine, self._cluster.large)
             entries += [_ScheduledFault("power-large", power_off, 3, True)]
+            entries += [_ScheduledFault("forget", self._power_off_and_forget, 6, True)]
         return entries
 
     def _kills(self) -> list[_ScheduledFault]:
@@ -294,13 +300,20 @@ class Nemesis:
         machine = self._rng.choice([each for each in self._cluster.nodes if each.others or each.name == attached])
         self._power_off_machine(machine, seconds)
 
-    def _power_off_machine(self, machine: Machine, seconds: float) -> None:
-        with self._recorded("power", f"machine of {1 + len(machine.others)} powered off", [machine]) as fault:
+    def _power_off_machine(self, machine: Machine, seconds: float, forget_through: Machine | None = None) -> None:
+        label = f"machine of {1 + len(machine.others)} powered off{' and forgotten' if forget_through else ''}"
+        with self._recorded("power", label, [machine]) as fault:
             self._cluster.power_off(machine)
+            if forget_through:
+                self._cluster.forget(machine, forget_through)
             time.sleep(seconds)
             self._cluster.power_on(machine)
             self._await_catching_up([machine], fault)
         self._await_drivers()
+
+    def _power_off_and_forget(self, seconds: float) -> None:
+        machine, other = self._rng.sample(self._cluster.nodes, 2)
+        self._power_off_machine(machine, seconds, forget_through=other)
 
     def _lose_packets(self, which: str, seconds: float) -> None:
         self._lose_packets_of(which, self._rng.choice(self._cluster.nodes), partial(time.sleep, seconds))
@@ -498,9 +511,19 @@ class Nemesis:
         for machine, _ in self._latest_lender():
             self._drain_machine(machine, _SHORT_DRAIN_S)
 
-    def _drain_machine(self, machine: Machine, timeout_s: int | None) -> None:
+    def _give_notice(self, _seconds: float) -> None:
+        self._drain_machine(self._rng.choice(self._cluster.nodes), _SHORT_DRAIN_S, _LONG_NOTICE_S)
+
+    def _give_short_notice(self, _seconds: float) -> None:
+        machine = self._rng.choice(self._cluster.nodes)
+        with self._recorded("kill", "machine drained with too little notice", [machine]) as fault:
+            self._cluster.drain_node(machine, _SHORT_DRAIN_S, _SHORT_NOTICE_S)
+            self._cluster.start_node(machine)
+            self._await_catching_up([machine], fault)
+
+    def _drain_machine(self, machine: Machine, timeout_s: int | None, deadline_s: int | None = None) -> None:
         with self._recorded("drain", "machine drained", [machine]) as fault:
-            self._cluster.drain_node(machine, timeout_s)
+            self._cluster.drain_node(machine, timeout_s, deadline_s)
             fault["stopped"] = time.time()
             self._cluster.start_node(machine)
             self._await_catching_up([machine], fault)

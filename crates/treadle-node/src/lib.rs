@@ -2,6 +2,7 @@
 //! describes.
 
 pub mod daemon;
+pub mod drain_summary;
 pub mod exact_text;
 pub mod job_view;
 pub mod logs;

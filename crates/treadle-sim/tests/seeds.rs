@@ -59,6 +59,11 @@ fn the_first_seeds_with_a_bridged_partition_give_no_error() {
 }
 
 #[test]
+fn the_first_seeds_with_spot_machines_keep_every_promise() {
+    assert_all_pass(12_000_000_000..12_000_000_100_u64);
+}
+
+#[test]
 fn seeds_that_once_failed_keep_every_promise() {
     let lines = include_str!("once-failed.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));

@@ -7,6 +7,9 @@
 //! replicas have no time limit. The node keeps its own replicas to the end, and goes on serving reads from them. A
 //! worker that stays frozen beyond the drain's time is killed, but only if it has nothing to hand over.
 //!
+//! A drain may have a [`Deadline`], for a machine that is about to be taken away. Every wait then ends in time, and the
+//! report says what was left behind.
+//!
 //! This component only decides when the node may leave. The replicator makes the copies, so a drain needs no owner to
 //! be awake. A new condition for leaving belongs in [`Drain::tick`].
 
@@ -23,7 +26,7 @@ use crate::protocol::message::{GossipUpdate, Message, NodeToNode, NodeToOwner};
 use crate::protocol::report::DrainReport;
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
-use crate::protocol::timing::DEFAULT_DRAIN_TIMEOUT;
+use crate::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, TICK, TIME_TO_EXIT};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -35,6 +38,8 @@ pub(crate) struct Drain {
     stopped_work: Option<Work>,
     /// The frozen workers that were killed because they had nothing to hand over.
     killed_workers: Set<OwnerId>,
+    /// How many workers were still there when the deadline let them wait no longer.
+    abandoned_workers: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,7 +75,8 @@ enum Phase {
 #[derive(Debug)]
 struct Draining {
     /// At this time the node stops its tasks, actors and submitted jobs.
-    deadline: Time,
+    stop_work_at: Time,
+    deadline: Option<Deadline>,
     /// The machine is shutting down, so the node does not wait if every other node is leaving too.
     is_shutdown: bool,
     /// The co-holders that have been sent `Leaving`, and whether each has answered. Without that exchange, two holders
@@ -80,12 +86,31 @@ struct Draining {
     ready_since: Option<Time>,
 }
 
+/// The latest times for the steps of a drain that must end. They are by the clock that includes pauses, since whoever takes
+/// the machine away does not wait for those.
+#[derive(Clone, Copy, Debug)]
+struct Deadline {
+    stop_work_at: Time,
+    /// Workers stop waiting for the tasks and actors that they own, so that their saved objects can still be handed over.
+    hand_over_at: Time,
+    leave_at: Time,
+}
+
+impl Deadline {
+    fn new(now: Time, notice: Duration) -> Self {
+        // The steps are taken at ticks, so each may come a tick late.
+        let stay = notice.saturating_sub(TIME_TO_EXIT.min(notice / 10) + TICK);
+        let after = |share: Duration| now + share.min(stay);
+        Self { stop_work_at: after(notice / 2), hand_over_at: after(notice * 3 / 4), leave_at: after(stay) }
+    }
+}
+
 impl Drain {
     pub fn set_submitted_jobs(&mut self, count: usize) {
         self.submitted_jobs = count;
     }
 
-    /// Begins a drain, or gives a new deadline to the drain that is under way.
+    /// Begins a drain, or gives a new timeout to the drain that is under way.
     pub fn begin(
         &mut self,
         ctx: &mut Context,
@@ -94,17 +119,22 @@ impl Drain {
         executor: &mut Executor,
         timeout: Duration,
     ) {
-        let deadline = ctx.now() + timeout;
+        let stop_work_at = ctx.now() + timeout;
         match &mut self.phase {
             Phase::Staying => {
                 let co_holders_told = Map::default();
-                self.phase =
-                    Phase::Draining(Draining { deadline, is_shutdown: false, co_holders_told, ready_since: None });
+                self.phase = Phase::Draining(Draining {
+                    stop_work_at,
+                    deadline: None,
+                    is_shutdown: false,
+                    co_holders_told,
+                    ready_since: None,
+                });
                 cluster.publish_own_status(ctx, MemberStatus::Draining);
                 executor.begin_drain(ctx);
                 replicator.assess(ctx, cluster.peers_mut());
             }
-            Phase::Draining(draining) if self.stopped_work.is_none() => draining.deadline = deadline,
+            Phase::Draining(draining) if self.stopped_work.is_none() => draining.stop_work_at = stop_work_at,
             Phase::Draining(_) | Phase::SayingGoodbye | Phase::Gone => {}
         }
     }
@@ -124,6 +154,13 @@ impl Drain {
         }
     }
 
+    pub fn set_deadline(&mut self, ctx: &Context, notice: Duration) {
+        if let Phase::Draining(draining) = &mut self.phase {
+            let deadlines = draining.deadline.into_iter().chain([Deadline::new(ctx.real_now(), notice)]);
+            draining.deadline = deadlines.min_by_key(|it| it.leave_at);
+        }
+    }
+
     pub fn tick(
         &mut self,
         ctx: &mut Context,
@@ -134,7 +171,7 @@ impl Drain {
         let Phase::Draining(draining) = &mut self.phase else { return };
         executor.retire_idle_workers(ctx);
         let co_holders_know = draining.tell_co_holders(ctx, cluster.peers(), replicator);
-        let is_out_of_time = ctx.now() >= draining.deadline;
+        let is_out_of_time = draining.time_for_work(ctx).is_zero();
         if is_out_of_time && self.stopped_work.is_none() {
             self.stopped_work = Some(Work::of(executor, self.submitted_jobs));
             executor.stop_all_work(ctx);
@@ -146,6 +183,10 @@ impl Drain {
             for worker in frozen.filter(|&it| self.killed_workers.insert(it)).collect::<Vec<_>>() {
                 executor.kill_in_place_of_halt(ctx, worker);
             }
+        }
+        if self.abandoned_workers.is_none() && draining.deadline.is_some_and(|it| ctx.real_now() >= it.hand_over_at) {
+            self.abandoned_workers = Some(executor.attached_worker_count());
+            executor.abandon_unfinished_work(ctx);
         }
         // A command that was accepted just before the drain began may be counted only now.
         if let Some(work) = self.stopped_work.as_mut().filter(|work| self.submitted_jobs > work.submitted_jobs) {
@@ -176,7 +217,8 @@ impl Drain {
         }
         // The job history, unlike a replica, is read again after a restart, so it need not wait for a silent node.
         let has_only_history = since.is_some() && replicator.may_job_records_stay_on_disk(cluster.peers());
-        if is_verified || (draining.is_shutdown && (has_no_target || has_only_history)) {
+        let is_due = draining.deadline.is_some_and(|it| ctx.real_now() >= it.leave_at);
+        if is_verified || is_due || (draining.is_shutdown && (has_no_target || has_only_history)) {
             self.leave(ctx, cluster, executor);
         }
     }
@@ -234,7 +276,7 @@ impl Drain {
     fn time_left(&self, ctx: &Context) -> Option<Duration> {
         match &self.phase {
             Phase::Staying => None,
-            Phase::Draining(draining) => Some(draining.deadline - ctx.now()),
+            Phase::Draining(draining) => Some(draining.time_for_work(ctx)),
             Phase::SayingGoodbye | Phase::Gone => Some(Duration::ZERO),
         }
     }
@@ -254,7 +296,8 @@ impl Drain {
         let time_left = self.time_left(ctx)?;
         let Work { retryable_tasks, unretryable_tasks, actors, submitted_jobs } =
             self.stopped_work.unwrap_or_else(|| Work::of(executor, self.submitted_jobs));
-        let ready_since = if let Phase::Draining(draining) = &self.phase { draining.ready_since } else { None };
+        let draining = if let Phase::Draining(draining) = &self.phase { Some(draining) } else { None };
+        let ready_since = draining.and_then(|it| it.ready_since);
         let is_stopped = self.stopped_work.is_some();
         Some(DrainReport {
             time_left,
@@ -269,6 +312,8 @@ impl Drain {
             bytes_to_move: replicator.shortfall().to_move,
             last_copy_bytes: replicator.shortfall().last_copies,
             longest_copy: replicator.longest_promising_push(ctx.now()),
+            deadline_in: draining.and_then(|it| it.deadline).map(|it| it.leave_at - ctx.real_now()),
+            abandoned_workers: self.abandoned_workers.unwrap_or(0),
             is_complete: peers.membership().own().has_drained(),
         })
     }
@@ -285,6 +330,11 @@ impl Drain {
 }
 
 impl Draining {
+    fn time_for_work(&self, ctx: &Context) -> Duration {
+        let by_deadline = self.deadline.map_or(Duration::MAX, |it| it.stop_work_at - ctx.real_now());
+        by_deadline.min(self.stop_work_at - ctx.now())
+    }
+
     /// Sends `Leaving` once to each healthy co-holder, and returns whether all of those co-holders have answered.
     fn tell_co_holders(&mut self, ctx: &mut Context, peers: &Peers, replicator: &Replicator) -> bool {
         let mut all_have_answered = true;
@@ -323,7 +373,7 @@ mod tests {
     use crate::node::store::{Admission, ReplyTo, Store, StripeId};
     use crate::node::testing::{attempt, cluster_with, effects, member, node, output, sent_to_nodes};
     use crate::protocol::message::{PushOrigin, RequestId};
-    use crate::protocol::timing::{RETRY_REPAIR_AFTER, TICK};
+    use crate::protocol::timing::RETRY_REPAIR_AFTER;
 
     /// A draining node that has no tasks, and holds the second replica of one result of `node(1)`.
     struct Fixture {

@@ -96,6 +96,11 @@ pub enum Event {
     /// The node takes no more work, gives its present work this long, moves its replicas to other nodes, and then
     /// leaves.
     DrainWithin(Duration),
+    /// Gives the drain that is under way a deadline: the node has left within this time, whatever it still holds. An earlier
+    /// deadline stands.
+    LeaveWithin(Duration),
+    /// Someone has declared these nodes gone for good. One that is still running leaves as soon as it is heard from.
+    Forget(Vec<NodeId>),
     /// The node tells its neighbours that it is leaving, and leaves at once.
     Leave,
 }

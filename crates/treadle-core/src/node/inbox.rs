@@ -66,6 +66,8 @@ impl Node {
             Event::SendJobHistory { to, message } => ctx.send_to_node(to, NodeToNode::JobHistory(message)),
             Event::Drain => drain.begin_for_shutdown(ctx, cluster, replicator, executor),
             Event::DrainWithin(timeout) => drain.begin(ctx, cluster, replicator, executor, timeout),
+            Event::LeaveWithin(notice) => drain.set_deadline(ctx, notice),
+            Event::Forget(nodes) => cluster.forget(ctx, nodes),
             Event::Leave => drain.leave(ctx, cluster, executor),
         }
     }

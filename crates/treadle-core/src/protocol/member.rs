@@ -95,7 +95,7 @@ pub enum MemberStatus {
     Silent,
     /// The node has been silent for an hour, and no longer counts as a member. It can rejoin by refuting this status.
     Expired,
-    /// The node said that it was leaving, or its death was proved. This status is final.
+    /// The node said that it was leaving, its death was proved, or someone had it forgotten. This status is final.
     Dead,
 }
 

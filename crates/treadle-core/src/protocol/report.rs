@@ -138,6 +138,10 @@ pub struct DrainReport {
     pub last_copy_bytes: u64,
     /// How long the oldest copy has been under way to a node that has not refused one. A copy is given up if its link stalls.
     pub longest_copy: Duration,
+    /// How much longer the node may stay, if its drain has a deadline.
+    pub deadline_in: Option<Duration>,
+    /// Workers that were made to exit for the deadline, and whose unfinished tasks and actors ended with them.
+    pub abandoned_workers: usize,
     /// The node has left only after everything was handed over and verified.
     pub is_complete: bool,
 }

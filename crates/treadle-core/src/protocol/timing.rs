@@ -282,6 +282,8 @@ pub const SCRUB_FROM_AGE: Duration = Duration::from_secs(60);
 pub const SCRUB_EVERY: Duration = Duration::from_secs(600);
 /// How long a drain waits for tasks, actors and workers, unless it is given a timeout.
 pub const DEFAULT_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node leaves a tenth of its notice before its deadline, but no more than this, so that its process has exited by then.
+pub const TIME_TO_EXIT: Duration = Duration::from_secs(5);
 // A repair is due within the promised limit, even if the first attempt fails.
 const _: () = assert!(fit_within(&[GIVE_UP_AFTER, HEARTBEAT_INTERVAL, TICK, RETRY_REPAIR_AFTER, TICK], PROMISED_LIMIT));
 // A record may have to wait for the flush that is running, and then for its own.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use treadle_core::Map;
 use treadle_core::job_history::{JobRecord, Query};
-use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::timing::PROMISED_LIMIT;
@@ -177,6 +177,11 @@ impl Admin {
         Ok(())
     }
 
+    pub fn forget(&mut self, nodes: &[NodeId]) -> Result<(), Error> {
+        let Reply::Accepted = self.ask(Request::Forget(nodes.to_vec()))? else { return Err(self.wrong_reply()) };
+        Ok(())
+    }
+
     pub fn save_stops_everywhere(&mut self, jobs: &[JobId]) -> Result<UnsavedStop, Error> {
         let usual = std::mem::replace(&mut self.time_limit, PROMISED_LIMIT);
         let reply = self.ask(Request::Jobs(JobRequest::SaveStopsEverywhere(jobs.to_vec())));
@@ -226,6 +231,7 @@ impl Admin {
     pub fn drain(
         &mut self,
         timeout: Duration,
+        mut deadline: Option<Instant>,
         mut on_progress: impl FnMut(&DrainReport) -> Result<(), Error>,
     ) -> Result<DrainReport, Error> {
         let mut request = Request::Drain(timeout);
@@ -233,7 +239,11 @@ impl Admin {
         self.time_limit = self.time_limit.max(PROMISED_LIMIT);
         loop {
             match self.ask(std::mem::replace(&mut request, Request::AwaitDeparture)) {
-                Ok(Reply::Accepted) => {}
+                Ok(Reply::Accepted) => {
+                    if let Some(deadline) = deadline.take() {
+                        request = Request::LeaveWithin(deadline.saturating_duration_since(Instant::now()));
+                    }
+                }
                 Ok(Reply::NodeStatus(node_status)) => node_status.report.drain.iter().try_for_each(&mut on_progress)?,
                 Ok(Reply::Left(report)) => {
                     // The node never answers this request. The request fails when the node has removed its files.

@@ -1,10 +1,12 @@
-//! `treadle drain`: takes a node out of its cluster without losing the replicas that it holds.
+//! `treadle drain`: takes nodes out of their cluster without losing the replicas that they hold.
 
+use std::thread;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, PROMISED_LIMIT};
+use treadle_node::drain_summary::{list, lost, needed_workers, undelivered_results, unmoved_copies, work};
 
 use super::cluster::{Admin, ClusterOptions, TIMEOUT};
 use super::{Error, say, say_meanwhile};
@@ -13,24 +15,50 @@ const BETWEEN_PROGRESS_LINES: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct Drain {
-    /// The node's address or id, as `treadle status` lists them
-    node: String,
-    /// How long its running tasks, actors and submitted jobs are given before they are ended. Its copies, and the futures
-    /// that its workers own, are always handed over first, however long that takes
+    /// Each node's address or id, as `treadle status` lists them. Nodes that are drained together move nothing to each other
+    #[arg(value_name = "NODE", required = true)]
+    nodes: Vec<String>,
+    /// How long running tasks, actors and submitted jobs are given before they are ended
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_DRAIN_TIMEOUT.as_secs() as u32)]
     timeout: u32,
+    /// Leave within this time, even if something is lost. Running work gets at most half of it [default: stay until the copies,
+    /// and the futures that workers own, are handed over]
+    #[arg(long, value_name = "SECONDS")]
+    deadline: Option<u32>,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
 
 impl Drain {
     pub fn run(self) -> Result<(), Error> {
-        let mut node = self.connect()?;
+        let (this, deadline) = (&self, self.deadline.map(|it| Instant::now() + Duration::from_secs(it.into())));
+        // Each node has a thread from the start, so that one which does not answer uses up nobody else's notice.
+        let mut errors: Vec<Error> = thread::scope(|scope| {
+            let drains = Vec::from_iter(self.nodes.iter().map(|node| scope.spawn(move || this.drain(node, deadline))));
+            drains.into_iter().filter_map(|drain| drain.join().expect("a drain does not panic").err()).collect()
+        });
+        // A closed output does not count as a failure, so it must not stand in for one.
+        errors.sort_by_key(|error| !matches!(error, Error::Output(_)));
+        let last = errors.pop();
+        errors.iter().for_each(|error| tell!("error: {error}"));
+        last.map_or(Ok(()), Err)
+    }
+
+    fn drain(&self, name: &str, deadline: Option<Instant>) -> Result<(), Error> {
+        let mut node = self.connect(name)?;
         let address = node.member().address();
+        let prefix = if self.nodes.len() > 1 { format!("{address}: ") } else { String::new() };
         let (mut said_at, mut moved_at, mut bytes_left) = (None::<Instant>, Instant::now(), 0);
         let mut records_awaited_since = Instant::now();
         let mut had_other_reason_at = Instant::now();
-        let ended = node.drain(Duration::from_secs(self.timeout.into()), |report| {
+        let ended = node.drain(Duration::from_secs(self.timeout.into()), deadline, |report| {
+            if said_at.is_none_or(|at| at.elapsed() >= BETWEEN_PROGRESS_LINES) {
+                said_at = Some(Instant::now());
+                say_what_is_awaited(&prefix, report);
+            }
+            if report.deadline_in.is_some() {
+                return Ok(());
+            }
             // Short copies show in the bytes that are left, unless they are refused. A long one shows only at its end.
             let is_copying = report.longest_copy > PROMISED_LIMIT / 2;
             if std::mem::replace(&mut bytes_left, report.bytes_to_move) != report.bytes_to_move || is_copying {
@@ -50,80 +78,59 @@ impl Drain {
             if let Some(workers) = needed_workers(report).filter(|_| had_other_reason_at.elapsed() > PROMISED_LIMIT) {
                 return Err(Error::StillNeeded { address: address.clone(), workers });
             }
-            if said_at.is_none_or(|at| at.elapsed() >= BETWEEN_PROGRESS_LINES) {
-                said_at = Some(Instant::now());
-                say_what_is_awaited(report);
-            }
             Ok(())
         })?;
 
-        let only_copies =
-            (ended.last_copy_bytes > 0).then(|| format!("{} of only copies", ByteSize(ended.last_copy_bytes)));
-        if let Some(lost) = list(only_copies.into_iter().chain(needed_workers(&ended))) {
+        if let Some(copies) = unmoved_copies(&ended) {
+            tell!("warning: {prefix}the node left with {copies}.");
+        }
+        if let Some(lost) = lost(&ended) {
             return Err(Error::LostInDrain { address, lost });
         }
         if !ended.is_complete {
             return Err(Error::DrainCutShort(address));
         }
         if let Some(work) = list(work(&ended)) {
-            tell!("warning: the drain ran out of time, and ended {work}. A longer --timeout would have waited.");
+            let advice = if deadline.is_some() {
+                "Work gets its --timeout, and at most half of --deadline."
+            } else {
+                "A longer --timeout would have waited."
+            };
+            tell!("warning: {prefix}the drain ran out of time, and ended {work}. {advice}");
         }
         if let Some(results) = undelivered_results(&ended) {
-            tell!("warning: the node left with {results}. Any that did not arrive counts as a task that was ended.");
+            tell!(
+                "warning: {prefix}the node left with {results}. Any that did not arrive counts as a task that was ended."
+            );
         }
         say(format_args!("The node at {address} has left."))
     }
 
-    fn connect(&self) -> Result<Admin, Error> {
-        if self.node.contains(':') {
-            return self.cluster.connect(&self.node);
+    fn connect(&self, name: &str) -> Result<Admin, Error> {
+        if name.contains(':') {
+            return self.cluster.connect(name);
         }
         let membership = self.cluster.connect_to_cluster()?.membership()?;
-        let member_state = membership.iter().find(|member_state| member_state.member.id.to_string() == self.node);
-        let member = &member_state.ok_or_else(|| Error::NoSuchNode(self.node.clone()))?.member;
-        let node = self.cluster.directory()?.connect(&self.node, &member.address(), TIMEOUT)?;
+        let member_state = membership.iter().find(|member_state| member_state.member.id.to_string() == name);
+        let member = &member_state.ok_or_else(|| Error::NoSuchNode(name.to_owned()))?.member;
+        let node = self.cluster.directory()?.connect(name, &member.address(), TIMEOUT)?;
         // Another node may have started at the member's address since the membership was read.
-        Some(node).filter(|node| node.member().id == member.id).ok_or_else(|| Error::NoSuchNode(self.node.clone()))
+        Some(node).filter(|node| node.member().id == member.id).ok_or_else(|| Error::NoSuchNode(name.to_owned()))
     }
 }
 
-fn say_what_is_awaited(report: &DrainReport) {
+fn say_what_is_awaited(prefix: &str, report: &DrainReport) {
+    let say_waiting = |rest: String| say_meanwhile(format_args!("{prefix}Waiting {rest}."));
     if report.bytes_to_move > 0 {
-        say_meanwhile(format_args!("Waiting for {} of copies to move to other nodes.", ByteSize(report.bytes_to_move)));
+        say_waiting(format!("for {} of copies to move to other nodes", ByteSize(report.bytes_to_move)));
     }
     if report.is_moving_job_records {
-        say_meanwhile("Waiting for the job history to move to other nodes.");
+        say_waiting("for the job history to move to other nodes".to_owned());
     }
     if let Some(workers) = needed_workers(report) {
-        say_meanwhile(format_args!("Waiting for {workers}."));
+        say_waiting(format!("for {workers}"));
     }
     if let Some(work) = list(work(report).chain(undelivered_results(report))).filter(|_| !report.time_left.is_zero()) {
-        say_meanwhile(format_args!("Waiting up to {} s more for {work}.", report.time_left.as_secs()));
+        say_waiting(format!("up to {} s more for {work}", report.time_left.as_secs()));
     }
-}
-
-fn work(report: &DrainReport) -> impl Iterator<Item = String> {
-    let kinds = [
-        counted(report.retryable_tasks, "task", " that can run again elsewhere at no cost in retries"),
-        counted(report.unretryable_tasks, "task", " that cannot be retried"),
-        counted(report.actors, "actor", " whose state has no copy"),
-        counted(report.submitted_jobs, "submitted job", " that cannot move to another node"),
-    ];
-    kinds.into_iter().flatten()
-}
-
-fn undelivered_results(report: &DrainReport) -> Option<String> {
-    counted(report.undelivered_results, "result", " that a driver or worker has not acknowledged")
-}
-
-fn needed_workers(report: &DrainReport) -> Option<String> {
-    counted(report.needed_workers, "worker", " with futures that other processes still need")
-}
-
-fn counted(count: usize, noun: &str, rest: &str) -> Option<String> {
-    (count > 0).then(|| format!("{count} {noun}{}{rest}", if count == 1 { "" } else { "s" }))
-}
-
-fn list(items: impl Iterator<Item = String>) -> Option<String> {
-    items.reduce(|list, item| format!("{list}, and {item}"))
 }

@@ -60,6 +60,13 @@ pub enum Error {
     #[error("the cluster has no node {0}. `treadle status` lists those that it has")]
     NoSuchNode(String),
     #[error(
+        "the node at {0} still answers, so no node was forgotten. `treadle drain` takes it out without losing anything, and \
+         --force forgets it with all that it holds"
+    )]
+    StillAnswering(String),
+    #[error("no node that is to stay has answered, so no node was forgotten. Give --address one of those")]
+    NobodyToForget,
+    #[error(
         "the node at {address} cannot move the last {bytes} of its copies. It goes on draining, and will leave once \
          other nodes have taken them. Add a node, or check in `treadle status` that the others answer and have room"
     )]
@@ -73,7 +80,7 @@ pub enum Error {
         "the node at {address} cannot leave, because it has {workers}. It goes on draining, and will leave once the \
          tasks and actors that those workers created have ended, their values have found room, and their driver \
          answers. If one of those workers is paused, resume it. To leave without them, stop \
-         their job, or send the node SIGINT"
+         their job, or drain the node again with --deadline"
     )]
     StillNeeded { address: String, workers: String },
     #[error(

@@ -5,6 +5,7 @@ mod down;
 mod drain;
 mod error;
 mod folder;
+mod forget;
 mod history;
 mod history_folder;
 mod jobs;
@@ -88,8 +89,10 @@ pub enum Command {
     Dashboard(monitoring::Dashboard),
     /// Print the configuration with which Prometheus finds and scrapes every node
     Prometheus(monitoring::Prometheus),
-    /// Have a node take no more work, move its objects to others, and leave
+    /// Have nodes take no more work, move their objects to others, and leave
     Drain(drain::Drain),
+    /// Declare that nodes are gone for good, so that their objects and tasks are replaced at once
+    Forget(forget::Forget),
     /// Stop your nodes on this machine, and remove their files
     Down(down::Down),
     /// Make a key for a cluster of several machines. Whoever holds it can run any code on every node
@@ -118,6 +121,7 @@ impl Command {
             Self::Dashboard(dashboard) => dashboard.run(),
             Self::Prometheus(prometheus) => prometheus.run(),
             Self::Drain(drain) => drain.run(),
+            Self::Forget(forget) => forget.run(),
             Self::Down(down) => down.run(),
             Self::LastReport => last_report::run(),
             Self::Key { file } => {

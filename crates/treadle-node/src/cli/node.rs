@@ -6,7 +6,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use treadle_net::ClusterKey;
 use treadle_net::discovery::{self, AUTO, Entry, Home, Registration};
@@ -164,6 +164,7 @@ impl Node {
             store_bytes: options.store_bytes(),
             warm_bytes: options.warm_bytes(),
             worker_memory_bytes: options.memory,
+            drain_deadline: options.drain_deadline.map(|seconds| Duration::from_secs(seconds.into())),
             socket,
             spill: vec![folder.join(folder::SPILL)],
             spill_limit_bytes: options.spill_limit,

@@ -84,6 +84,13 @@ pub struct NodeOptions {
     /// --dir; else, for a cluster with a key file, inside ~/.local/state/treadle; else the history ends with the cluster]
     #[arg(long, value_name = "FOLDER", overrides_with = "history_dir")]
     pub history_dir: Option<PathBuf>,
+    // With a deadline, a node hands over what it can before its machine is taken away, and the cluster hears at once that it
+    // has gone. There is none by default, because a drain that is cut short can lose data. Set it wherever SIGTERM is followed by
+    // a kill. See journal/drain-deadlines.md.
+    /// After SIGTERM, leave within this time, even if something is lost. Give the notice that the machine gets before it is
+    /// taken away [default: stay until everything is handed over]
+    #[arg(long, value_name = "SECONDS")]
+    pub drain_deadline: Option<u32>,
     /// The Python that runs tasks. It must have Treadle installed
     #[arg(long, value_name = "PROGRAM", env = "TREADLE_PYTHON", default_value = "python3")]
     pub python: PathBuf,
@@ -183,6 +190,7 @@ impl NodeOptions {
             flag("advertise", self.advertise.as_ref()),
             flag("key-file", self.key_file.as_ref().map(|path| path.display())),
             flag("history-dir", self.history_dir.as_ref().map(|path| path.display())),
+            flag("drain-deadline", self.drain_deadline),
             flag("python", Some(self.python.display())),
         ];
         flags.into_iter().flatten()

@@ -34,6 +34,10 @@ pub enum Request {
     StopJob(JobId),
     /// Makes the node give its running work this long to finish, move its replicas to other nodes, and then leave.
     Drain(Duration),
+    /// Gives the drain that is under way a deadline.
+    LeaveWithin(Duration),
+    /// Declares these nodes dead. The node that receives this request tells the others.
+    Forget(Vec<NodeId>),
     /// The node answers with `Left` as soon as it has left, or else with its `NodeStatus` after a second. A node that
     /// has received this request does not exit until it has sent `Left` on the same link, so a link that closes without
     /// that reply means a crash.

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use treadle_core::protocol::labels::Labels;
 use treadle_core::protocol::resources::Resources;
@@ -28,6 +29,8 @@ pub struct Config {
     pub warm_bytes: u64,
     /// The most memory that the workers may use together. The limits of the machine and its control groups always apply.
     pub worker_memory_bytes: Option<u64>,
+    /// The node has left within this time of SIGTERM, whatever it still holds.
+    pub drain_deadline: Option<Duration>,
     /// The path at which the daemon creates its Unix socket.
     pub socket: PathBuf,
     /// The folders for spill files, of which there is at least one. The daemon deletes their contents at start.
@@ -78,8 +81,8 @@ pub enum Error {
     #[error("the node was told to stop before it had joined")]
     Stopped,
     #[error(
-        "the cluster has declared this node dead, because another node answered at its address. \
-         Start it again, with a name of its own if that node is still running"
+        "the cluster has declared this node dead, because of `treadle forget` or because another node answered at its \
+         address. Start it again, with a name of its own if such a node is still running"
     )]
     DeclaredDead,
     #[error("cannot start the node: {0}")]

@@ -10,6 +10,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use treadle_core::node::{Effect, Event, JobRecordCopies, Node};
 use treadle_core::protocol::ids::{Endpoint, JobId};
+use treadle_core::protocol::report::NodeReport;
 use treadle_core::protocol::resources::UNIT;
 use treadle_core::protocol::time::Time;
 use treadle_net::memory::{self, Buffer};
@@ -29,6 +30,7 @@ use super::peers::Peers;
 use super::speed_test::SpeedTest;
 use super::zygotes::Zygotes;
 use super::{Config, Context, Error, jobs, zygote};
+use crate::drain_summary;
 use crate::logs::Tail;
 
 /// Even an idle loop turns this often, because the heartbeat thread answers peers only while the loop keeps turning.
@@ -106,7 +108,13 @@ impl CoreLoop {
             }
             idle_wait.until_inputs(longest, &mut batch).await;
         }
-        self.context.departure.send_replace(self.node.report().drain);
+        let NodeReport { drain: departure, member_state, .. } = self.node.report();
+        if let Some(left) =
+            departure.as_ref().filter(|_| member_state.has_begun_to_drain()).and_then(drain_summary::left_behind)
+        {
+            tracing::warn!("leaving before the drain has finished, with {left}");
+        }
+        self.context.departure.send_replace(departure);
         drop(idle_wait); // This closes the inbox, which releases the tasks that wait for room in it.
         // A peer that does not get its goodbye in time learns of the departure from its failure detector.
         let goodbyes = timeout(TIME_FOR_GOODBYES, async { tokio::join!(self.peers.close(), self.owners.close()) });
@@ -214,6 +222,8 @@ impl CoreLoop {
             }
             Request::StopJob(job) => (Reply::Accepted, Some(Event::StopJob(job))),
             Request::Drain(timeout) => (Reply::Accepted, Some(Event::DrainWithin(timeout))),
+            Request::LeaveWithin(notice) => (Reply::Accepted, Some(Event::LeaveWithin(notice))),
+            Request::Forget(nodes) => (Reply::Accepted, Some(Event::Forget(nodes))),
             Request::Jobs(_) | Request::Dial(_) | Request::AwaitJoin => {
                 unreachable!("the task that serves the link answers these requests itself")
             }

@@ -51,6 +51,8 @@ pub fn log(event: &Event) {
         Event::StopJob(job) => tracing::warn!(job = %job.driver, "told to stop a job"),
         Event::LinkSample { node, lane, sample } => tracing::debug!(%node, ?lane, is_bad = sample.is_bad(), ?sample),
         Event::Drain | Event::DrainWithin(_) => tracing::info!("draining"),
+        Event::LeaveWithin(notice) => tracing::info!(seconds = notice.as_secs(), "the drain has a deadline"),
+        Event::Forget(nodes) => nodes.iter().for_each(|node| tracing::warn!(%node, "told to forget a node")),
         _ => {}
     }
 }

@@ -172,7 +172,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     let heartbeat_targets = HeartbeatTargets::start(sockets.udp, &context)?;
     let (core_loop, joined) = CoreLoop::new(&config, &context, heartbeat_targets)?;
     let core_loop = tokio::spawn(core_loop.run(inputs));
-    obey_signals(context.inbox.clone())?;
+    obey_signals(context.inbox.clone(), config.drain_deadline)?;
     Jobs::start(&config, &context);
     accept::start(sockets.tcp, sockets.unix, context.clone());
     tokio::spawn(http::serve(sockets.http, context.clone()));
@@ -187,7 +187,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
     Ok((context, core_loop))
 }
 
-fn obey_signals(inbox: Inbox) -> io::Result<()> {
+fn obey_signals(inbox: Inbox, drain_deadline: Option<Duration>) -> io::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     tokio::spawn(async move {
         let mut draining_since: Option<Instant> = None;
@@ -202,6 +202,9 @@ fn obey_signals(inbox: Inbox) -> io::Result<()> {
                 None => {
                     draining_since = Some(Instant::now());
                     inbox.send(Event::Drain).await;
+                    if let Some(notice) = drain_deadline {
+                        inbox.send(Event::LeaveWithin(notice)).await;
+                    }
                 }
             }
         }

@@ -310,6 +310,7 @@ pub(super) mod tests {
             spill,
             history: None,
             is_history_lasting: false,
+            drain_deadline: None,
             submitted: folder.into(),
             python,
             environment,

@@ -12,7 +12,7 @@ use treadle_core::protocol::member::Member;
 use treadle_core::protocol::resources::{CPU, Resources};
 use treadle_core::protocol::speed::Speed;
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, SPEED_TEST_LASTS};
+use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, SPEED_TEST_LASTS, TICK};
 
 use super::disk::{Disk, corrupt_pushed_replica};
 use super::{CHECK_INVARIANTS_EVERY, SimEvent, Site, World};
@@ -41,6 +41,9 @@ pub struct Daemon {
     /// Until this time the node's links to other nodes are slow.
     pub slow_link_until: Time,
     pub stall_notices: Vec<(NodeId, StallNotice)>,
+    /// The node must have left by this time, or as soon afterwards as it gets to run.
+    deadline: Option<Time>,
+    late_turns: u32,
     inbox: VecDeque<Event>,
     polls: u64,
     watched: Vec<NodeId>,
@@ -56,6 +59,11 @@ impl Daemon {
     fn next_chance_to_run(&self, time: Time) -> Time {
         let is_throttled = time < self.slow_until && time.0 % THROTTLE_PERIOD_MICROS >= THROTTLE_PERIOD_MICROS / 10;
         if is_throttled { Time(time.0.next_multiple_of(THROTTLE_PERIOD_MICROS)) } else { time }
+    }
+
+    /// Whether the node says that its deadline has cut its remaining workers short.
+    pub fn has_abandoned_workers(&self) -> bool {
+        self.deadline.is_some() && self.node.report().drain.is_some_and(|it| it.abandoned_workers > 0)
     }
 
     pub fn may_dial(&self, peer: NodeId) -> bool {
@@ -90,6 +98,8 @@ impl World {
             slow_until: Time(0),
             slow_link_until: Time(0),
             stall_notices: Vec::new(),
+            deadline: None,
+            late_turns: 0,
             inbox: VecDeque::new(),
             polls: 0,
             watched: Vec::new(),
@@ -188,11 +198,16 @@ impl World {
                 daemon.replicas_to_corrupt -= 1;
             }
             self.trace.note(now, format_args!("{id:?} <- {event:?}"));
+            if let Event::LeaveWithin(notice) = event {
+                daemon.deadline = daemon.deadline.into_iter().chain([now + notice.max(TICK)]).min();
+            }
             daemon.node.handle(local, event);
         }
         let mut effects = Vec::new();
         let rest = daemon.node.poll(local, &mut effects) - local;
         daemon.polls += 1;
+        daemon.late_turns += u32::from(daemon.deadline.is_some_and(|deadline| now > deadline) && !rest.is_zero());
+        assert!(daemon.late_turns <= 1, "a node stayed beyond its deadline: {id:?}");
         if daemon.polls.is_multiple_of(CHECK_INVARIANTS_EVERY) {
             daemon.node.check_invariants();
         }
@@ -242,7 +257,9 @@ impl World {
                 self.oracle.joined(id);
             }
             Effect::Left => {
-                let end = if daemon.told_to_leave { End::Fault } else { End::Requested };
+                // A deadline excuses only what the node says that it has left undone.
+                let is_cut_short = daemon.deadline.is_some() && !daemon.node.report().member_state.has_drained();
+                let end = if daemon.told_to_leave || is_cut_short { End::Fault } else { End::Requested };
                 self.end_node(id, end);
             }
         }

@@ -106,6 +106,8 @@ impl World {
             Fault::KillNode if others_remain => return self.kill_node(node),
             Fault::PowerOff => return self.power_off(self.topology.machine(site), true),
             Fault::PowerOffForGood => return self.power_off(self.topology.machine(site), false),
+            Fault::PowerOffAndForget => return self.power_off_and_forget(self.topology.machine(site)),
+            Fault::Notice => return self.give_notice(self.topology.machine(site)),
             Fault::DropLargePackets => return self.drop_packets(Drops::LargePackets, site),
             Fault::DropRandomPackets => return self.drop_packets(Drops::RandomPackets, site),
             Fault::DropTcp => return self.drop_packets(Drops::Tcp, site),
@@ -217,6 +219,31 @@ impl World {
             }
         }
         down_for
+    }
+
+    fn nodes_on(&self, machine: u32) -> Vec<NodeId> {
+        self.daemons.keys().copied().filter(|node| node.machine() == machine).collect()
+    }
+
+    fn power_off_and_forget(&mut self, machine: u32) -> Duration {
+        let mut gone = self.nodes_on(machine);
+        let lasts = self.power_off(machine, false);
+        gone.retain(|node| !self.daemons.contains_key(node));
+        let told = self.rng.pick(&Vec::from_iter(self.daemons.keys().copied())).expect("the last node is never ended");
+        self.event_queue.after(self.rng.millis(10..20_000), SimEvent::Tell(told, Event::Forget(gone)));
+        lasts
+    }
+
+    fn give_notice(&mut self, machine: u32) -> Duration {
+        if self.daemons.iter().all(|(id, daemon)| id.machine() == machine || daemon.is_draining() || !daemon.joined) {
+            return Duration::ZERO;
+        }
+        let notice = self.rng.millis(200..120_000);
+        for node in self.nodes_on(machine) {
+            self.drain(node);
+            self.tell(node, Event::LeaveWithin(notice));
+        }
+        notice
     }
 
     /// Pauses a daemon alone, a daemon with every process at its site, or a driver.

@@ -167,7 +167,8 @@ impl World {
             self.oracle.judge_errors();
         }
         if exits {
-            self.end_process(id, End::Requested);
+            let is_abandoned = !id.is_driver() && self.daemons[&id.home].has_abandoned_workers();
+            self.end_process(id, if is_abandoned { End::Fault } else { End::Requested });
         } else if let Some(next) = next {
             let next = next.max(now) + self.reaction_time();
             self.wake_owner(id, next);

@@ -4,7 +4,7 @@
 //!
 //! - Nodes that can reach each other, directly or through others, end up with the same membership.
 //! - An endpoint that something here watches is given up on within a fixed time of falling silent.
-//! - Silence never makes an endpoint dead. Only proof of death does, or the end of the endpoint's job.
+//! - Silence never makes an endpoint dead. Only proof of death does, a person's word, or the end of the endpoint's job.
 //!
 //! It does not act on what it finds. Higher components read its conclusions through [`Peers`], and hear of changes
 //! through [`ClusterEvent`]s. It leaves to the router how a frame reaches another node.
@@ -405,6 +405,13 @@ impl Cluster {
         if self.lost_neighbours.get(node).is_some() {
             self.mark_dead(ctx, node.into());
         }
+    }
+
+    /// Takes a person's word as proof that these nodes are dead.
+    pub fn forget(&mut self, ctx: &mut Context, mut nodes: Vec<NodeId>) {
+        nodes.retain(|&node| node != ctx.me());
+        nodes.into_iter().for_each(|node| self.publish_death(ctx, node));
+        self.gossip.send_without_delay();
     }
 
     fn publish_silence(&mut self, ctx: &mut Context, node: NodeId) {

@@ -354,6 +354,13 @@ impl Executor {
         }
     }
 
+    /// Has the workers, which have been stopped, hand over what is saved and exit without waiting for anything else.
+    pub fn abandon_unfinished_work(&mut self, ctx: &mut Context) {
+        for id in self.workers.iter().filter(|(_, it)| it.is_attached).map(|(id, _)| id).collect::<Vec<_>>() {
+            self.workers.retire(ctx, id, RetirePolicy::BeforeItIsKilled);
+        }
+    }
+
     /// The workers that have nothing to hand over.
     pub fn workers_without_estate(&self) -> impl Iterator<Item = OwnerId> {
         self.workers.iter().filter(|(_, worker)| worker.is_attached && !worker.has_estate).map(|(id, _)| id)

@@ -1,0 +1,58 @@
+//! `treadle forget`: declares that nodes are gone for good, so that nothing waits for them any longer.
+
+use std::time::Duration;
+
+use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
+
+use super::cluster::{ClusterOptions, in_parallel};
+use super::{Error, count_nodes, say};
+
+/// A node that answers within this time is not forgotten, unless the command is forced.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
+
+#[derive(Debug, clap::Args)]
+pub struct Forget {
+    /// Each node's address or id, as `treadle status` lists them
+    #[arg(value_name = "NODE", required = true)]
+    nodes: Vec<String>,
+    /// Do not check first that the nodes have stopped answering, which takes a second
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    cluster: ClusterOptions,
+}
+
+impl Forget {
+    pub fn run(self) -> Result<(), Error> {
+        let mut first = self.cluster.connect_to_cluster()?;
+        let (membership, directory) = (first.membership()?, self.cluster.directory()?);
+        if let Some(unknown) = self.nodes.iter().find(|name| !membership.iter().any(|it| is_called(it, name))) {
+            return Err(Error::NoSuchNode(unknown.clone()));
+        }
+        let living = membership.iter().filter(|it| it.status != MemberStatus::Dead);
+        let (gone, mut others): (Vec<_>, Vec<_>) =
+            living.partition(|it| self.nodes.iter().any(|name| is_called(it, name)));
+        let answers = |member: &Member| {
+            let node = directory.connect(&member.id.to_string(), &member.address(), TIME_TO_ANSWER);
+            node.is_ok_and(|node| node.member().id == member.id)
+        };
+        let answering = in_parallel(&gone, |it| (!self.force && answers(&it.member)).then(|| it.member.address()));
+        if let Some(address) = answering.into_iter().flatten().next() {
+            return Err(Error::StillAnswering(address));
+        }
+
+        // Gossip would spread the news too, but the nodes that are gone may have been all of the first one's neighbours.
+        let ids = Vec::from_iter(gone.iter().map(|it| it.member.id));
+        let first_knows = !ids.contains(&first.member().id) && first.forget(&ids).is_ok();
+        others.retain(|it| it.status.is_running() && it.member.id != first.member().id);
+        let told = in_parallel(&others, |it| directory.connect_to(&it.member)?.forget(&ids).ok());
+        if !first_knows && !told.contains(&Some(())) {
+            return Err(Error::NobodyToForget);
+        }
+        say(format_args!("Forgot {}.", count_nodes(ids.len())))
+    }
+}
+
+fn is_called(state: &MemberState, name: &str) -> bool {
+    state.member.id.to_string() == name || state.member.address() == name
+}
