@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 
@@ -75,6 +76,22 @@ def test_the_page_names_a_frozen_node_and_outlives_the_one_that_served_it(page):
     page.locator("#connection a").first.click()
     expect(page.locator(".tile.alive")).to_have_count(29)
     expect(page.locator("#failures")).to_contain_text(f"the node at {serving['address']} died")
+
+
+def test_a_jobs_page_draws_its_stages_and_names_a_hot_key_with_markup_as_text(page):
+    treadle.init(up("--nodes=2"))
+    load = treadle.remote(lambda size: bytes(size)).options(name="load")
+    join = treadle.remote(lambda block: time.sleep(len(block) / 1e6)).options(name=MARKUP)
+    treadle.get([join.remote(load.remote(size)) for size in [1000] * 7 + [2_000_000]])
+    job_id = treadle.get_runtime_context().get_job_id()
+    treadle.shutdown()
+    page.goto(run("dashboard").strip())
+    page.locator(f"#past a[href*='{job_id}']").click()
+    expect(page.locator("#causes")).to_contain_text(f"A hot key: one call of {MARKUP} had 1.9 MiB")
+    expect(page.locator("#stages .name")).to_have_text(["load", MARKUP])
+    expect(page.locator("#stages tr", has_text=MARKUP).locator(".lane i").last).to_be_visible()
+    expect(page.locator("#figures tr", has_text=MARKUP)).to_contain_text("/ 1.9 MiB")
+    assert page.locator("main img, main script").count() == 0
 
 
 def test_a_jobs_page_shows_its_functions_and_only_with_details_its_errors_and_output(page, gate, monkeypatch):

@@ -1,9 +1,11 @@
 """What `treadle jobs --all`, `treadle jobs JOB` and `treadle logs --job` say of jobs that were not submitted."""
 
 import getpass
+import json
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -98,3 +100,25 @@ def test_a_cluster_that_is_started_again_with_its_key_has_its_history(tmp_path):
     up("--nodes=2", "--key-file", tmp_path / "ours")
     assert [job["outcome"] for job in ask("jobs", "--all")["jobs"]] == ["succeeded", "lost"]
     assert run("logs", "--job=nightly", "--output") == "result\n"
+
+
+def covers(new, old):
+    """Whether one JSON value has all that another has."""
+    if isinstance(old, dict):
+        return all(key in new and covers(new[key], value) for key, value in old.items())
+    return len(new) == len(old) and all(map(covers, new, old)) if isinstance(old, list) else new == old
+
+
+def test_a_history_that_release_0_1_0_wrote_opens_whole_and_survives_being_added_to(tmp_path):
+    # The sample has that release's folder, and what its own `treadle jobs JOB --json` said of each job.
+    sample = Path(__file__).parent / "samples/history-0.1.0.tar.gz"
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", sample], cwd=tmp_path, check=True)
+    old_jobs = json.loads((tmp_path / "jobs.json").read_text())
+    assert [job["outcome"] for job in old_jobs] == ["succeeded", "failed", "stopped", "failed"]
+    for restarts in range(2):
+        up("--history-dir", tmp_path / "history")
+        eventually(lambda: len(ask("jobs", "--all")["jobs"]) == len(old_jobs) + restarts)  # noqa: B023
+        assert [old["name"] for old in old_jobs if not covers(past_job(old["job_id"]), old)] == []
+        assert "has no profile" in run("jobs", "nightly", "--profile")
+        run("submit", "true")
+        run("down")

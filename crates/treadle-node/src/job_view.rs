@@ -12,6 +12,8 @@ use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::progress::{FunctionProgress, Progress, TaskCounts, exception_line};
 
+use crate::profile_view::ProfileView;
+
 /// A driver, or a submitted command together with the drivers that it started.
 #[derive(Debug, Serialize)]
 pub struct JobView {
@@ -43,6 +45,9 @@ pub struct JobView {
     pub last_seen: u64,
     pub tasks: TaskCounts,
     pub functions: Vec<FunctionProgress>,
+    /// A job in a list has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub profile: Option<ProfileView>,
     #[serde(flatten)]
     pub details: Option<JobDetails>,
 }
@@ -122,6 +127,7 @@ impl JobView {
             last_seen: main.last_seen_ms / 1000,
             tasks: TaskCounts::default(),
             functions: Vec::new(),
+            profile: ProfileView::of(main, &parts),
             details: Some(details),
         };
         let mut progress = Progress::default();

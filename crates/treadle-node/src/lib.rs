@@ -8,3 +8,4 @@ pub mod job_view;
 pub mod logs;
 pub mod overview;
 pub mod processes;
+pub mod profile_view;

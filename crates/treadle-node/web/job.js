@@ -1,8 +1,9 @@
-// Draws the page of one job: its outcome, its progress by function, its failed tasks and its output.
+// Draws the page of one job: its outcome, its progress by function, its profile, its failed tasks and its output.
 
 import { byId, count, duration, element, show, timeOfDay } from "./draw.js";
 import { emptyRow, outcome, progressCells } from "./jobs.js";
 import { ask, pageUrl, repeat, report } from "./poll.js";
+import { drawProfile } from "./profile.js";
 
 const PERIOD_MS = 1000;
 // A reader who is this close to the end of the output is taken to be following it.
@@ -15,6 +16,7 @@ function draw(job) {
   show(byId("name"), [new Text(job.name)]);
   drawSummary(job);
   drawFunctions(job);
+  drawProfile(job.profile);
 
   const hasDetails = "output" in job;
   byId("withheld").hidden = hasDetails;

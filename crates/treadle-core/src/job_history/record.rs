@@ -6,6 +6,7 @@ use super::clock::Stamp;
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::job::{JobEnding, JobOrigin};
 use crate::protocol::output_tail::OutputTail;
+use crate::protocol::profile::Profile;
 use crate::protocol::progress::Progress;
 
 /// Records are saved as JSON, and must stay readable after an upgrade. So give any new field `#[serde(default)]`.
@@ -31,6 +32,8 @@ pub struct JobRecord {
     pub state: JobState,
     pub ending: JobEnding,
     pub progress: Progress,
+    #[serde(default)]
+    pub profile: Profile,
     pub output: OutputTail,
 }
 
@@ -86,7 +89,7 @@ impl Version {
 impl JobRecord {
     /// Returns the record of a job that `node` has just heard of.
     pub fn new(id: JobId, origin: JobOrigin, node: NodeId) -> Self {
-        let (command, moves, revision, last_seen_ms, ending, progress, output) = Default::default();
+        let (command, moves, revision, last_seen_ms, ending, progress, profile, output) = Default::default();
         let (state, started_at, last_seen_at) = (JobState::Running, Stamp::default(), Stamp::default());
         Self {
             id,
@@ -101,6 +104,7 @@ impl JobRecord {
             state,
             ending,
             progress,
+            profile,
             output,
         }
     }
@@ -125,15 +129,16 @@ impl JobRecord {
         let Progress { functions, failures } = &self.progress;
         let texts = self.command.iter().flatten().chain(&self.ending.error).chain([&self.output.text]);
         BYTES_OF_SMALL_FIELDS
+            + self.profile.bytes()
             + texts.map(String::len).sum::<usize>()
             + functions.iter().map(|function| size_of_val(function) + function.name.len()).sum::<usize>()
             + failures.iter().map(|group| size_of_val(group) + group.message.len()).sum::<usize>()
     }
 
-    /// Returns a copy for a list of jobs, without the output and the tasks' failures.
+    /// Returns a copy for a list of jobs, without the output, the profile and the tasks' failures.
     pub(super) fn summary(&self) -> Self {
         let progress = Progress { functions: self.progress.functions.clone(), failures: Vec::new() };
         let (origin, command, ending) = (self.origin.clone(), self.command.clone(), self.ending.clone());
-        Self { origin, command, ending, progress, output: OutputTail::default(), ..*self }
+        Self { origin, command, ending, progress, profile: Profile::default(), output: OutputTail::default(), ..*self }
     }
 }

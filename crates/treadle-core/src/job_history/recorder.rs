@@ -32,7 +32,7 @@ const EXIT_STATUS_DUE_MS: u64 = 15_000;
 /// Selects records from the history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
-    /// Selects this many of the most recent records, without their output and their tasks' failures.
+    /// Selects this many of the most recent records, without their output, their profiles and their tasks' failures.
     Latest(usize),
     /// Selects one job's unabridged `JobRecord`s, including those of the drivers that its command started.
     Job(JobId),
@@ -175,7 +175,7 @@ impl Recorder {
     }
 
     pub fn on_driver_report(&mut self, now_ms: u64, job: JobId, report: DriverReport) {
-        let DriverReport { origin, moves, progress, output, ending, awaits_exit_status, age, delay } = report;
+        let DriverReport { origin, moves, progress, profile, output, ending, awaits_exit_status, age, delay } = report;
         let now_ms = now_ms.saturating_sub(delay.as_millis() as u64);
         let started_at = Stamp(self.clock.stamp().0.saturating_sub((age + delay).as_micros() as u64));
         if !self.active.contains_key(&job) {
@@ -197,7 +197,7 @@ impl Recorder {
             // Any report may have been slow to arrive, so the one that gives the earliest start is nearest the truth.
             (record.moves, record.progress, record.started_at) = (moves, progress, record.started_at.min(started_at));
             record.output.extend(&output, KEPT_OUTPUT_BYTES);
-            record.ending = ending.unwrap_or_default();
+            (record.profile, record.ending) = (profile, ending.unwrap_or_default());
         });
     }
 
@@ -319,8 +319,8 @@ mod tests {
     }
 
     fn report(moves: u32, ending: Option<JobEnding>) -> DriverReport {
-        let (origin, progress, output, age, delay) = Default::default();
-        DriverReport { origin, moves, progress, output, ending, awaits_exit_status: false, age, delay }
+        let (origin, progress, profile, output, age, delay) = Default::default();
+        DriverReport { origin, moves, progress, profile, output, ending, awaits_exit_status: false, age, delay }
     }
 
     /// Returns the recorder of a node to which the driver has attached.

@@ -480,6 +480,11 @@ impl Owner {
         self.route_component_events();
     }
 
+    /// Notes that this worker's memory has peaked at this size during a task that is about to finish.
+    pub fn note_peak_memory(&mut self, task: RecordId, bytes: u64) {
+        self.worker.note_peak_memory(task, bytes);
+    }
+
     /// Reports to this worker's node how a running task has ended. Release the task's arguments first, so that the refs
     /// which it did not keep need not be registered with their owners.
     pub fn finish(&mut self, now: Time, task: RecordId, ending: Ending, took: Duration) {
@@ -487,6 +492,7 @@ impl Owner {
         if worker.running_function().is_some() {
             worker.announce_dependents(ctx, tasks.unfinished_count() > 0);
         }
+        self.progress_reporter.profiler.before_own_result(ctx);
         worker.finish(ctx, objects, inheritance, task, ending, (now, took));
         self.reads.on_task_ended();
         self.route_component_events();

@@ -14,7 +14,7 @@ use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::link_quality::DriverLinkSample;
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::message::{
-    AttemptReport, AttemptResult, Message, NodeToOwner, OutputBody, OwnerToNode, OwnerToOwner, TaskOutput,
+    AttemptReport, AttemptResult, Message, NodeToOwner, OutputBody, OwnerToNode, OwnerToOwner, StreamId, TaskOutput,
 };
 use crate::protocol::time::Time;
 
@@ -199,18 +199,27 @@ impl Owner {
                 objects.request_cycle_collection_of_borrowers_too(ctx);
             }
             SparesMade(id) => tasks.on_spares_made(ctx, objects, id),
+            Spilled { samples, has_overflowed } => {
+                self.progress_reporter.profiler.on_spilled(tasks, &samples, has_overflowed)
+            }
             DiskFull { is_urgent } => tasks.make_room_on_disk(ctx, objects, node, is_urgent),
             AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
 
             ReadResult { id, result } => {
+                result.iter().for_each(|pieces| worker.count_as_input(pieces));
                 if let Some(reread) = reads.on_read_result(ctx, objects, id, result) {
                     worker.on_reread_result(reread);
                 }
             }
             InputBatchChosen { id, objects } => reads.on_input_batch_chosen(ctx, id, objects),
             ReadChecked { id, is_under_way } => reads.on_read_checked(ctx, id, is_under_way),
-            Streamed { stream, positions, pieces } => reads.on_streamed(ctx, stream, positions, pieces),
+            Streamed { stream, positions, pieces } => {
+                if let StreamId::Read(_) = stream {
+                    worker.count_as_input(&pieces);
+                }
+                reads.on_streamed(ctx, stream, positions, pieces)
+            }
             DropInputs(attempt_id) => reads.drop_inputs(attempt_id),
 
             DefineJob(job) => session.set_job(ctx, job),
@@ -262,6 +271,7 @@ impl Owner {
             objects.on_put_ended(ctx, report.attempt_id, report.result);
         } else {
             let (attempt_id, cause) = (report.attempt_id, report.exception().and_then(|it| stored_cause_in(it)));
+            self.progress_reporter.profiler.on_report(ctx, tasks, node, &report);
             let note = RerunNote::take(objects, &mut report);
             tasks.on_attempt_ended(ctx, objects, placement, node, report);
             note.into_iter().for_each(|note| tasks.keep_rerun_note(objects, note));
@@ -382,6 +392,9 @@ impl Owner {
             HasLeftovers { rerun, has_any } => tasks.on_has_leftovers(from, rerun, has_any),
             CancelLeftovers(rerun) => tasks.on_cancel_leftovers(ctx, objects, placement, rerun),
             TaskRepeated { function, repeat } => tasks.on_repeat(ctx, &function, repeat),
+            Measured { measurements, age } => {
+                self.progress_reporter.profiler.on_measurements_of_worker(ctx, &measurements, age)
+            }
             Printed(printed) => printing.print(ctx, printed),
         }
     }

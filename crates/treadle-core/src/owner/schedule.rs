@@ -330,7 +330,10 @@ impl Owner {
                     self.send_watch_request();
                 }
             }
-            Periodic::Progress => self.progress_reporter.tick(ctx, tasks.counter(), self.printing.tail()),
+            Periodic::Progress => {
+                self.progress_reporter.profiler.tick(ctx, objects);
+                self.progress_reporter.tick(ctx, tasks.counter(), self.printing.tail());
+            }
             Periodic::BorrowBarrier => objects.tick_barrier(ctx, inheritance.grace_period_starts()),
             Periodic::Inheritance => {
                 if tasks.has_news_of_lineage() {
@@ -414,7 +417,10 @@ impl Owner {
         match step {
             Periodic::Retransmission => session.transport_needs_ticks(ctx),
             Periodic::Link => session.needs_ticks(ctx) || ctx.open_operations() > 0 || !objects.is_empty(),
-            Periodic::Progress => self.progress_reporter.has_news(tasks.counter()),
+            Periodic::Progress => {
+                self.progress_reporter.has_news(tasks.counter())
+                    || self.progress_reporter.profiler.has_unsent(&self.ctx)
+            }
             Periodic::Inheritance => inheritance.needs_ticks(objects) || tasks.has_news_of_lineage(),
             Periodic::Patience => ctx.has_setbacks(),
             Periodic::CachedLookups => objects.has_cached_lookups(),

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::ids::JobId;
 use crate::protocol::output_tail::OutputTail;
 use crate::protocol::patience::Patience;
+use crate::protocol::profile::Profile;
 use crate::protocol::progress::{Progress, shorten};
 use crate::protocol::share::{Claim, Priority, UserId};
 
@@ -54,6 +55,8 @@ pub struct DriverReport {
     pub moves: u32,
     /// Covers the tasks that the driver itself submitted.
     pub progress: Progress,
+    /// Covers the tasks of the whole job.
+    pub profile: Profile,
     /// What the job's workers have printed since the driver's last report to this node.
     pub output: OutputTail,
     /// This is set only in the report that a driver sends as it shuts down.

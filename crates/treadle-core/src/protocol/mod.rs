@@ -15,6 +15,7 @@ pub mod output_tail;
 pub mod patience;
 pub mod piece;
 pub mod portion;
+pub mod profile;
 pub mod progress;
 pub mod replica_locations;
 pub mod report;

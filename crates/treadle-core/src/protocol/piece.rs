@@ -177,6 +177,12 @@ pub(crate) fn is_intact_at<E>(
     Ok(header.id_hash(Header::from_block_sums(header.tag, header.body_bytes, sums)) == IdHash::of(object))
 }
 
+/// Returns the length of a piece that a process has received. The process may have copied it out on arrival, and left in its
+/// place a ticket that holds only its length. No piece is as short as that.
+pub fn received_len(piece: &bytes::Bytes) -> usize {
+    piece[..].try_into().map_or(piece.len(), usize::from_ne_bytes)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -88,14 +88,8 @@ impl Progress {
 
     #[inline]
     pub(crate) fn place_of(&mut self, name: &str) -> usize {
-        let name = &name[..name.floor_char_boundary(LONGEST_NAME_BYTES)];
-        self.functions.iter().position(|function| *function.name == *name).unwrap_or_else(|| {
-            if self.functions.len() <= MOST_FUNCTIONS {
-                let name = if self.functions.len() < MOST_FUNCTIONS { name } else { OTHER_FUNCTIONS };
-                self.functions.push(FunctionProgress { name: name.into(), tasks: TaskCounts::default() });
-            }
-            self.functions.len() - 1
-        })
+        let new = |name| FunctionProgress { name, tasks: TaskCounts::default() };
+        place_by_name(&mut self.functions, name, |function| &function.name, new)
     }
 
     /// Adds `count` tasks to the group for this function and this type of error. It leaves [`TaskCounts`] unchanged.
@@ -120,6 +114,23 @@ impl Progress {
     pub fn shorten_message(message: &str) -> String {
         shorten(message, LONGEST_MESSAGE_BYTES)
     }
+}
+
+/// Finds a function's entry in a list of bounded length, and adds one if the function is new.
+#[inline]
+pub(crate) fn place_by_name<T>(
+    entries: &mut Vec<T>,
+    name: &str,
+    name_of: impl Fn(&T) -> &Arc<str>,
+    new: impl FnOnce(Arc<str>) -> T,
+) -> usize {
+    let name = &name[..name.floor_char_boundary(LONGEST_NAME_BYTES)];
+    entries.iter().position(|entry| **name_of(entry) == *name).unwrap_or_else(|| {
+        if entries.len() <= MOST_FUNCTIONS {
+            entries.push(new(if entries.len() < MOST_FUNCTIONS { name } else { OTHER_FUNCTIONS }.into()));
+        }
+        entries.len() - 1
+    })
 }
 
 /// Returns the line of a Python traceback that names the exception, such as `ValueError: no rows`. For any other text,

@@ -12,7 +12,7 @@ use treadle_node::overview::{JobRow, Overview};
 
 use super::cluster::{ClusterOptions, TIMEOUT};
 use super::history::{self, History};
-use super::{Error, say, text};
+use super::{Error, profile, say, text};
 
 const HEADINGS: [&str; 15] = [
     "JOB",
@@ -45,6 +45,9 @@ pub struct Jobs {
     /// List past jobs too, with their outcomes and errors
     #[arg(short, long)]
     all: bool,
+    /// Show where the job's time went, by function, and name the likeliest cause if it was slow
+    #[arg(long, requires = "job")]
+    profile: bool,
     /// Print JSON instead of a table
     #[arg(long)]
     json: bool,
@@ -56,6 +59,8 @@ impl Jobs {
     pub fn run(self) -> Result<(), Error> {
         match &self.job {
             Some(name) => match History::connect(&self.cluster)?.find(name)? {
+                job if self.profile && self.json => say(format_args!("{:#}", serde_json::json!(job.profile))),
+                job if self.profile => profile::describe(job.profile.as_ref()),
                 job if self.json => say(format_args!("{:#}", serde_json::json!(job))),
                 job => describe(&job),
             },

@@ -18,6 +18,7 @@ mod machine;
 mod monitoring;
 mod node;
 mod options;
+mod profile;
 mod search_paths;
 mod status;
 mod submit;

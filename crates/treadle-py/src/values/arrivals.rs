@@ -94,8 +94,3 @@ pub(super) fn identify(py: Python<'_>, piece: Bytes) -> Option<(IdHash, Verified
     let copied = TICKETS.get(py).remove(&piece.as_ptr().addr())?.upgrade()?;
     lock(&copied.piece).take()
 }
-
-/// Returns the length of a piece, or of the piece that a ticket stands for.
-pub fn piece_bytes(piece: &Bytes) -> usize {
-    piece[..].try_into().map_or(piece.len(), usize::from_ne_bytes)
-}

@@ -8,7 +8,7 @@ use std::vec;
 
 use bytes::Bytes;
 use pyo3::prelude::*;
-use treadle_core::protocol::piece::IdHash;
+use treadle_core::protocol::piece::{IdHash, received_len};
 use treadle_net::memory;
 
 use super::arrivals;
@@ -60,7 +60,7 @@ impl From<Vec<VerifiedPiece>> for PieceList {
 impl PieceList {
     /// Returns `None` if a checksum fails. `ids` is the hash of the ids that the pieces must have, in order.
     pub fn verify(py: Python<'_>, pieces: Vec<Bytes>, ids: IdHash) -> PyResult<Option<Self>> {
-        let received_bytes = pieces.iter().map(arrivals::piece_bytes).sum();
+        let received_bytes = pieces.iter().map(received_len).sum();
         if !is_long(&pieces) {
             let identified = pieces.into_iter().map(|piece| arrivals::identify(py, piece));
             return Ok(check_ids(identified, ids).map(|pieces| Self::new(pieces, None, received_bytes)));

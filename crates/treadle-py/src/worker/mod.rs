@@ -10,5 +10,6 @@ pub mod task;
 pub mod zeroed_arrays;
 
 mod functions;
+mod peak_memory;
 mod priority;
 mod title;

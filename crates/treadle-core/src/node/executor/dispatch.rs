@@ -98,7 +98,7 @@ impl Executor {
         assigned.iter().for_each(|&attempt_id| self.tasks.assign(attempt_id, worker));
         self.workers.assign(worker, assigned, gpus);
         self.update_input_recipient(first);
-        self.fetch_inputs(first);
+        self.fetch_inputs(ctx.now(), first);
     }
 
     pub fn has_workers_to_feed(&self) -> bool {
@@ -152,7 +152,7 @@ impl Executor {
                 let batch = self.scheduler.take_dispatch_batch(&self.tasks, next);
                 self.execute(ctx, worker, &batch);
             } else {
-                self.fetch_inputs(next);
+                self.fetch_inputs(ctx.now(), next);
             }
         }
     }
@@ -165,7 +165,7 @@ impl Executor {
     pub fn feed_actors(&mut self, ctx: &mut Context) {
         while let Some(ReadyCalls { worker, calls, awaiting_inputs, missed }) = self.actors.next_ready(&mut self.tasks)
         {
-            awaiting_inputs.into_iter().for_each(|call| self.fetch_inputs(call));
+            awaiting_inputs.into_iter().for_each(|call| self.fetch_inputs(ctx.now(), call));
             self.execute(ctx, worker, &calls);
             missed.into_iter().for_each(|missed| self.report_missed_call(ctx, worker, missed));
         }

@@ -110,7 +110,7 @@ impl Executor {
                 None => self.enqueue(ctx, attempt_id),
             }
             if has_inputs && self.tasks.reserve_prefetch(ctx, attempt_id) {
-                self.fetch_inputs(attempt_id);
+                self.fetch_inputs(ctx.now(), attempt_id);
             }
             last = Some(attempt_id);
         }
@@ -172,7 +172,7 @@ impl Executor {
     pub fn recall_attempt(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
         match self.tasks.get(attempt_id).filter(|task| !task.has_inputs() && !matches!(task.state, TaskState::Sent(_)))
         {
-            Some(task) if task.batch.call.is_some() => self.fetch_inputs(attempt_id),
+            Some(task) if task.batch.call.is_some() => self.fetch_inputs(ctx.now(), attempt_id),
             Some(_) => self.end_task(ctx, attempt_id, AttemptResult::NotStarted),
             None => {}
         }

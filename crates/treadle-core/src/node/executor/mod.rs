@@ -79,6 +79,7 @@ use crate::protocol::message::{
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::resources::{CPU, Resources};
 use crate::protocol::task::{Strategy, Template};
+use crate::protocol::time::Time;
 use crate::protocol::timing::DISK_UNUSABLE_AFTER;
 use crate::{Map, Set};
 
@@ -224,10 +225,10 @@ impl Executor {
     }
 
     /// Asks for a task's inputs, unless the task has none or they have been asked for already.
-    fn fetch_inputs(&mut self, attempt_id: AttemptId) {
+    fn fetch_inputs(&mut self, now: Time, attempt_id: AttemptId) {
         if self.tasks[attempt_id].needs_inputs() {
             let recipient = self.input_recipient(&self.tasks[attempt_id]);
-            self.events.push_back(ExecutorEvent::InputsNeeded(self.tasks.request_inputs(attempt_id, recipient)));
+            self.events.push_back(ExecutorEvent::InputsNeeded(self.tasks.request_inputs(now, attempt_id, recipient)));
         }
     }
 
@@ -255,6 +256,7 @@ impl Executor {
         attempt_id: AttemptId,
         result: Result<InputPieces, ReadMiss>,
     ) {
+        self.tasks.note_inputs_gathered(ctx.now(), attempt_id);
         let Some(task) = self.tasks.set_inputs(attempt_id, result) else { return };
         match (task.batch.call, &task.inputs, task.worker()) {
             (_, Inputs::Missing(ReadMiss { lacks_memory: true, .. }), _) => {

@@ -76,7 +76,7 @@ impl ResultReporter {
     pub fn report_output(
         &mut self,
         ctx: &mut Context,
-        report: AttemptReport,
+        mut report: AttemptReport,
         storage: Storage,
     ) -> Option<CommitRequest> {
         let (attempt_id, mut request) = (report.attempt_id, None);
@@ -101,6 +101,8 @@ impl ResultReporter {
         if storage.charged_job.is_some() && self.queues.get(&attempt_id.task()).is_some_and(VecDeque::is_empty) {
             self.moved_at.insert(attempt_id.task(), ctx.now());
         }
+        // The queued report keeps the time at which its commit began.
+        report.at = request.as_ref().map(|_| ctx.real_now());
         self.report(ctx, report);
         request
     }
@@ -219,6 +221,9 @@ impl ResultReporter {
                 self.discarded.push_back(report.attempt_id);
                 let Some(result) = replacement else { continue };
                 report.result = result;
+            }
+            if let Some(began_at) = report.at.take() {
+                report.usage.get_or_insert_default().saving = (ctx.real_now() - began_at).into();
             }
             ctx.send_to_owner(task.record.owner, NodeToOwner::AttemptEnded(report));
         }

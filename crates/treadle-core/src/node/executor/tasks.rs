@@ -17,6 +17,7 @@ use crate::node::reader::InputRequest;
 use crate::node::store::PartTable;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::message::{Batch, Execution, InputIndices, InputPieces, ReadMiss, TaskSpec};
+use crate::protocol::profile::{Micros, Usage};
 use crate::protocol::resources::Resources;
 use crate::protocol::task::{Function, Kind};
 use crate::protocol::time::Time;
@@ -74,6 +75,10 @@ pub(super) struct Task {
     /// How long the task has waited in `get` or `wait`, not counting a wait that began at `blocked_at` and has not ended.
     pub blocked_for: Duration,
     blocked_at: Option<Time>,
+    inputs_requested_at: Time,
+    fetching: Micros,
+    /// The most that a sample has shown the task's worker to use.
+    memory_mib: u32,
     /// How much of the prefetch budget the task holds until it ends.
     prefetch_bytes: u64,
 }
@@ -147,6 +152,9 @@ impl Task {
             started_at: None,
             blocked_for: Duration::ZERO,
             blocked_at: None,
+            inputs_requested_at: Time::default(),
+            fetching: Micros::default(),
+            memory_mib: 0,
             prefetch_bytes: 0,
         }
     }
@@ -159,6 +167,15 @@ impl Task {
         match self.state {
             TaskState::Queued | TaskState::AwaitingPackages(_) => None,
             TaskState::Assigned(worker) | TaskState::Sent(worker) => Some(worker),
+        }
+    }
+
+    /// Adds what this node knows of the task to what its worker has measured.
+    pub fn complete_usage(&self, usage: &mut Option<Box<Usage>>) {
+        if self.fetching.0 > 0 || !self.blocked_for.is_zero() || self.memory_mib > 0 {
+            let usage = usage.get_or_insert_default();
+            (usage.fetching, usage.blocked) = (self.fetching, self.blocked_for.into());
+            usage.memory_mib = usage.memory_mib.max(self.memory_mib);
         }
     }
 
@@ -263,9 +280,9 @@ impl TaskTable {
         has_room
     }
 
-    pub fn request_inputs(&mut self, attempt_id: AttemptId, recipient: Option<OwnerId>) -> InputRequest {
+    pub fn request_inputs(&mut self, now: Time, attempt_id: AttemptId, recipient: Option<OwnerId>) -> InputRequest {
         let task = self.known(attempt_id);
-        task.inputs = Inputs::Coming;
+        (task.inputs, task.inputs_requested_at) = (Inputs::Coming, now);
         let (list, input_indices) = task.input_list.as_ref().expect("only a task that has inputs asks for them");
         let (sources, input_indices, prefetch_bytes) =
             (list.sources.clone(), input_indices.clone(), task.prefetch_bytes);
@@ -277,6 +294,17 @@ impl TaskTable {
         if let Some(since) = mem::replace(&mut task.blocked_at, is_blocked.then_some(now)) {
             task.blocked_for += now - since;
         }
+    }
+
+    pub fn note_inputs_gathered(&mut self, now: Time, attempt_id: AttemptId) {
+        if let Some(task) = self.tasks.get_mut(&attempt_id) {
+            task.fetching = (now - task.inputs_requested_at).into();
+        }
+    }
+
+    pub fn note_memory(&mut self, attempt_id: AttemptId, bytes: u64) {
+        let task = self.known(attempt_id);
+        task.memory_mib = task.memory_mib.max((bytes >> 20) as u32);
     }
 
     pub fn note_streamed(&mut self, attempt_id: AttemptId, worker: OwnerId) {

@@ -114,6 +114,7 @@ impl Executor {
         let task = self.remove_task(ctx, attempt_id).expect("the task was just seen");
         self.workers.count_call(ctx, worker, &task.batch.template);
         ctx.counters.tasks_finished += 1;
+        task.complete_usage(&mut report.usage);
         self.jobs.count_if_failed(ctx, &task, &report.result);
         // The time at which the task ended is by this machine's clock. It is kept for this node's timeline of runs, and
         // is not sent to the owner.
@@ -400,6 +401,10 @@ impl Executor {
         ctx.memory.keep_free_for_workers(sample.kept_free() + self.inputs_to_come(sample));
         self.scheduler.set_memory_short(ctx, sample.are_workers_near_their_limit());
         self.judge_shrunk_workers(ctx, sample);
+        for &(worker, bytes) in &sample.workers {
+            let only_task = self.workers.get(worker).map(|it| &it.sent).filter(|sent| sent.len() == 1);
+            only_task.into_iter().flatten().for_each(|&task| self.tasks.note_memory(task, bytes));
+        }
         let resources_of = |worker| self.scheduler.resources_of(worker);
         let Some(relief) =
             self.memory.on_sample(ctx.now(), sample, spillable, &self.workers, &self.tasks, resources_of)

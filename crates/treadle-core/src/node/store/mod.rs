@@ -33,6 +33,7 @@ mod parts;
 mod repacker;
 mod replica_reports;
 mod spill_manager;
+mod spill_reports;
 #[cfg(test)]
 mod tests;
 mod trimmer;

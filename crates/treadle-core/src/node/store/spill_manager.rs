@@ -25,6 +25,7 @@ use std::collections::VecDeque;
 use super::disk_monitor::DiskMonitor;
 use super::io_scheduler::IO_JOBS_AT_ONCE;
 use super::parts::{Move, Part, PartId, PartTable, Resident, Role, SpillCursor};
+use super::spill_reports::report_spill;
 use super::write_rate::WriteRate;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
@@ -125,6 +126,8 @@ pub(super) struct Spill {
     moves: Vec<Move>,
     bytes: u64,
     is_direct: bool,
+    /// The store or the machine is short of room.
+    is_urgent: bool,
 }
 
 /// The kind of file that a part goes to.
@@ -180,7 +183,7 @@ impl Spill {
         let bytes = chosen.iter().map(|(_, part)| part.contents.bytes()).sum();
         let moves = chosen.into_iter().map(|(id, part)| Move::new(id, part, part.contents.clone())).collect();
         let is_direct = matches!(job, IoJob::SpillRun { is_cached: false, .. });
-        (job, Self { file, moves, bytes, is_direct })
+        (job, Self { file, moves, bytes, is_direct, is_urgent: false })
     }
 }
 
@@ -423,7 +426,7 @@ impl SpillManager {
         if spill.is_direct {
             self.write_rate.on_started(ctx.now());
         }
-        Some((job, spill))
+        Some((job, Spill { is_urgent, ..spill }))
     }
 
     /// The kernel's cache spares a job the wait for a slow disk, but only while it can keep all that is spilled.
@@ -439,7 +442,7 @@ impl SpillManager {
     }
 
     pub fn on_spilled(&mut self, ctx: &mut Context, parts: &mut PartTable, spill: Spill, was_written: bool) {
-        let Spill { file, moves, bytes, is_direct } = spill;
+        let Spill { file, moves, bytes, is_direct, is_urgent } = spill;
         if is_direct {
             self.write_rate.on_ended(ctx.now(), if was_written { bytes } else { 0 });
         }
@@ -451,6 +454,7 @@ impl SpillManager {
             ctx.counters.spills_failed += 1;
             return ctx.record_incident(Incident::SpillFailed);
         }
+        report_spill(ctx, &moves, is_urgent);
         parts.move_to_file(file, bytes, moves);
     }
 

@@ -11,6 +11,7 @@
 mod cluster_queries;
 mod explain;
 mod printing;
+mod profiler;
 mod progress_reporter;
 
 pub use self::cluster_queries::ClusterQueries;

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use super::profiler::Profiler;
 use crate::owner::session::Context;
 use crate::owner::tasks::TaskCounter;
 use crate::owner::types::Effect;
@@ -16,21 +17,26 @@ use crate::protocol::time::Time;
 pub struct ProgressReporter {
     /// By the clock that includes pauses.
     started_at: Time,
-    /// The counter's number of changes and the end of the output, as the present node was last told them. It is `None`
+    /// The number of changes and the end of the output, as the present node was last told them. It is `None`
     /// before the first report to that node.
     reported: Option<(u64, u64)>,
     /// The number of times that the driver has attached to a node since its first.
     moves: u32,
+    pub profiler: Profiler,
 }
 
 impl ProgressReporter {
     pub fn new(started_at: Time) -> Self {
-        Self { started_at, reported: None, moves: 0 }
+        Self { started_at, reported: None, moves: 0, profiler: Profiler::new(started_at) }
     }
 
     /// Whether tasks have been submitted or have ended since the last report.
     pub fn has_news(&self, counter: &TaskCounter) -> bool {
-        counter.changes() != self.reported.map_or(0, |(changes, _)| changes)
+        self.changes(counter) != self.reported.map_or(0, |(changes, _)| changes)
+    }
+
+    fn changes(&self, counter: &TaskCounter) -> u64 {
+        counter.changes() + self.profiler.changes()
     }
 
     /// A driver's new node has been told nothing.
@@ -39,7 +45,7 @@ impl ProgressReporter {
     }
 
     pub fn tick(&mut self, ctx: &mut Context, counter: &TaskCounter, output: &OutputTail) {
-        let (node, current) = (ctx.node().id, Some((counter.changes(), output.end())));
+        let (node, current) = (ctx.node().id, Some((self.changes(counter), output.end())));
         // A driver's job is listed from the start, whether or not it has any task.
         let is_due = if ctx.is_driver() { self.reported != current } else { self.has_news(counter) };
         if !is_due {
@@ -79,6 +85,7 @@ impl ProgressReporter {
             origin,
             moves: self.moves,
             progress: counter.progress().clone(),
+            profile: self.profiler.profile(ctx),
             output,
             ending: None,
             awaits_exit_status: false,

@@ -17,6 +17,7 @@ const MOST_QUEUED_WEIGHT: usize = 256 << 20;
 
 /// News of an endpoint's health waits its turn too, so that an endpoint's last messages are handled before its death.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are messages, and a box would cost each an allocation")]
 pub enum Inbound {
     Message(Endpoint, Message),
     OwnerDied(OwnerId),

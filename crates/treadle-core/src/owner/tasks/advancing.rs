@@ -64,6 +64,9 @@ impl Tasks {
         let task = &mut self.table[id];
         let (was_queued, actor) = (task.state() == TaskState::Queued, task.target.actor());
         task.set_state(if may_start { TaskState::Queued } else { TaskState::Waiting });
+        if !was_queued {
+            task.ready_at = ctx.real_now();
+        }
         match actor {
             _ if was_queued || !may_start => {}
             Some(actor) => self.calls.on_inputs_ready(actor, id.serial),

@@ -43,9 +43,12 @@ use crate::protocol::message::{
     AttemptReport, AttemptResult, Batch, ChildPolicy, ErrorItem, Execution, NestedRefs, OutputBody, OwnerToNode,
     OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
 };
+use crate::protocol::piece::received_len;
+use crate::protocol::profile::Usage;
 use crate::protocol::task::{Function, Kind, Template};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{LOSS_DEADLINE, SUSPECT_AFTER, TICK};
+use crate::protocol::wire::Blobs;
 
 #[derive(Debug, Default)]
 pub struct Worker {
@@ -112,6 +115,7 @@ struct RunningTask {
     item_window: ItemWindow,
     error_item: Option<ErrorItem>,
     effect: Option<SideEffect>,
+    usage: Usage,
     /// The largest value that the caller takes into its own memory.
     inline_bytes: u32,
     /// The input of which no good replica was found, after a checksum had failed.
@@ -361,6 +365,8 @@ impl Worker {
             self.creator = Some(task.owner).filter(|creator| !creator.is_driver());
             self.last_calls.on_constructor_started(task, &template.name);
         }
+        let (arguments, inputs, mut usage) = (arguments.0, inputs.into_list(), Usage::default());
+        usage.add_input(arguments.len() + inputs.iter().map(received_len).sum::<usize>());
         let running = RunningTask {
             kind: template.kind,
             attempt,
@@ -376,6 +382,7 @@ impl Worker {
             yielded_items: 0,
             error_item: None,
             effect: (!template.watches_effects()).then_some(SideEffect::Unknown),
+            usage,
             inline_bytes: batch.inline_bytes,
             unreadable_input: None,
             position: self.tasks_started,
@@ -384,7 +391,6 @@ impl Worker {
             item_window: ItemWindow::default(),
         };
         self.running.insert(task, running);
-        let (arguments, inputs) = (arguments.0, inputs.into_list());
         Some(Assignment { task, attempt, template, target, arguments, inputs, input_ids, gpus, restarted, ends_window })
     }
 
@@ -532,9 +538,17 @@ impl Worker {
         let is_named = objects.start_registering_new_refs() || running.kind == Kind::Actor || has_left_children;
         let borrower = is_named.then_some(ctx.id());
         self.last_to_keep_refs = borrower.map(|_| attempt_id).or(self.last_to_keep_refs);
-        let RunningTask { error_item, .. } = running;
-        let report =
-            AttemptReport { attempt_id, result, took: Some(took), at: Some(at), borrower, calls_kept, error_item };
+        let (error_item, usage) = (running.error_item, running.usage.unless_zero());
+        let report = AttemptReport {
+            attempt_id,
+            result,
+            took: Some(took),
+            at: Some(at),
+            borrower,
+            calls_kept,
+            error_item,
+            usage,
+        };
         self.announce_first_record(ctx);
         ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));
         if has_exited {
@@ -545,6 +559,17 @@ impl Worker {
         if self.is_tainted {
             self.children_of_orphan.extend(&running.children);
         }
+    }
+
+    /// Counts pieces that this process has got as input of the running task, unless several tasks are running.
+    pub fn count_as_input(&mut self, pieces: &Blobs) {
+        if self.running.len() == 1 {
+            self.running.values_mut().for_each(|running| running.usage.add_input(pieces.bytes()));
+        }
+    }
+
+    pub fn note_peak_memory(&mut self, task: RecordId, bytes: u64) {
+        self.running.get_mut(&task).into_iter().for_each(|running| running.usage.note_memory(bytes));
     }
 
     /// Returns whether any of an ended attempt's children is pending.

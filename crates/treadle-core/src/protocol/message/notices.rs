@@ -78,6 +78,9 @@ pub enum NodeToOwner {
     /// elsewhere: asks it to free what it keeps here only for reruns.
     /// `is_urgent` means that an earlier request has not made enough room.
     DiskFull { is_urgent: bool },
+    /// To an owner: says that this many bytes of its records have been spilled. Each record stands for its neighbours too.
+    /// `has_overflowed` means that the store or the machine was short of room.
+    Spilled { samples: Vec<(RecordId, u64)>, has_overflowed: bool },
     /// To a driver: a line to show to its user.
     Warning(String),
     /// Answers `MakeSpares`, once each copy has been made, or has found no room.

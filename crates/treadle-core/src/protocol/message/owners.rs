@@ -14,6 +14,7 @@ use super::{ActorState, ChildPolicy, ExplainTarget, Explanation, IdRuns, Inherit
 use crate::protocol::failure::{Failure, Loss};
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
 use crate::protocol::outcome::Outcome;
+use crate::protocol::profile::Measurements;
 use crate::protocol::progress::Repeat;
 use crate::protocol::task::{Fate, Prospect};
 use crate::protocol::wire::Blob;
@@ -158,6 +159,8 @@ pub enum OwnerToOwner {
     Explained(OperationId, Box<Explanation>),
     /// From a worker to the job's driver: carries lines that a task printed.
     Printed(PrintedLines),
+    /// From a worker of this age to the job's driver: carries what it has measured since its last such message.
+    Measured { measurements: Box<Measurements>, age: Duration },
     /// To the driver: says that a task which this worker owns is being started again.
     TaskRepeated { function: String, repeat: Repeat },
     /// To a rerun's owner: says whether the sender has unfinished tasks that descend from that attempt.

@@ -10,6 +10,7 @@ use crate::protocol::effects::SideEffect;
 use crate::protocol::failure::{Failure, Interruption};
 use crate::protocol::ids::{Attempt, AttemptId, InputListId, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::piece::IdHash;
+use crate::protocol::profile::Usage;
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::segment::Segment;
 use crate::protocol::task::Template;
@@ -122,6 +123,8 @@ pub struct AttemptReport {
     /// This is set if the task has dynamic returns, and its last item is an exception. Such an attempt is reported as a
     /// success.
     pub error_item: Option<ErrorItem>,
+    /// This is `None` if all of it is zero, as it is for most small tasks.
+    pub usage: Option<Box<Usage>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,7 +137,8 @@ pub enum ErrorItem {
 impl AttemptReport {
     /// Returns a report for an attempt that no worker reported on.
     pub fn new(attempt_id: AttemptId, result: AttemptResult) -> Self {
-        Self { attempt_id, result, took: None, at: None, borrower: None, calls_kept: None, error_item: None }
+        let (took, at, borrower, calls_kept, error_item, usage) = Default::default();
+        Self { attempt_id, result, took, at, borrower, calls_kept, error_item, usage }
     }
 
     pub(crate) fn inline_bytes(&self) -> usize {

@@ -24,7 +24,7 @@ const JSON: &str = "application/json";
 const PAGES: [(&str, &str); 2] =
     [("/", include_str!("../../../web/index.html")), ("/job", include_str!("../../../web/job.html"))];
 /// These files are the same for every cluster, so they need no token.
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/style.css", "text/css; charset=utf-8", include_str!("../../../web/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../../../web/icon.svg")),
     ("/main.js", SCRIPT, include_str!("../../../web/main.js")),
@@ -32,6 +32,7 @@ const FILES: [(&str, &str, &str); 9] = [
     ("/nodes.js", SCRIPT, include_str!("../../../web/nodes.js")),
     ("/jobs.js", SCRIPT, include_str!("../../../web/jobs.js")),
     ("/job.js", SCRIPT, include_str!("../../../web/job.js")),
+    ("/profile.js", SCRIPT, include_str!("../../../web/profile.js")),
     ("/poll.js", SCRIPT, include_str!("../../../web/poll.js")),
     ("/heartbeats.js", SCRIPT, include_str!("../../../web/heartbeats.js")),
 ];

@@ -110,12 +110,14 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         task.session.with(Owner::announce_leftover_thread)?;
     }
     task.session.apply_drops()?;
+    let new_peak = crate::worker::peak_memory::new_peak(took);
     let (was_full, more_is_coming) = {
         let mut state = task.session.state()?;
         let was_full = !state.concurrency.has_room_for(&task.template);
         state.concurrency.on_ended(&task.template);
         state.running.remove(&task.record);
         state.owner.note_effect(SideEffect::Unknown);
+        new_peak.into_iter().for_each(|bytes| state.owner.note_peak_memory(task.record, bytes));
         state.owner.finish(now, task.record, ending, took);
         (was_full, state.owner.next_task_is_brief())
     };

@@ -17,14 +17,14 @@ use bytes::Bytes;
 use pyo3::prelude::*;
 use treadle_core::owner::{Assignment, Target};
 use treadle_core::protocol::ids::{Attempt, RecordId};
-use treadle_core::protocol::piece::IdHash;
+use treadle_core::protocol::piece::{IdHash, received_len};
 use treadle_core::protocol::task::Template;
 use treadle_core::protocol::time::Time;
 
 use crate::cancellation::Cancellation;
 use crate::heap;
 use crate::session::Session;
-use crate::values::{arrivals, piece_list};
+use crate::values::piece_list;
 
 #[pyclass(frozen, weakref, module = "treadle._native")]
 #[derive(Debug)]
@@ -75,7 +75,7 @@ impl Task {
             restarted,
             cancellation,
             has_long_inputs: piece_list::is_long(&inputs)
-                || inputs.iter().map(arrivals::piece_bytes).sum::<usize>() > heap::MOST_KEPT_BYTES,
+                || inputs.iter().map(received_len).sum::<usize>() > heap::MOST_KEPT_BYTES,
             undecoded: Mutex::new(Some((arguments, inputs))),
             input_ids,
             started: Mutex::new(None),

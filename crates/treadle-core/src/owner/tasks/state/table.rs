@@ -16,6 +16,7 @@ use crate::protocol::ids::{Attempt, FunctionId, InputListId, ObjectId, OwnerId, 
 use crate::protocol::message::{InputIndices, TaskSpec};
 use crate::protocol::progress::Repeat;
 use crate::protocol::task::{Returns, Template};
+use crate::protocol::time::Time;
 use crate::serial_map::SerialMap;
 
 /// What a task costs beyond its arguments: its record, its place in a queue and its ref in Python.
@@ -47,6 +48,8 @@ pub struct Task {
     has_constructed: bool,
     /// Why the next attempt that is sent would repeat an earlier one, if it would.
     pub repeat: Option<Repeat>,
+    /// When the task was last queued, by the clock that includes pauses.
+    pub ready_at: Time,
 }
 
 /// What a task needs in order to run. Consecutive tasks that need the same share one of these.
@@ -104,6 +107,7 @@ impl Task {
             was_cut_short: false,
             spillbacks: 0,
             has_constructed: false,
+            ready_at: Time::default(),
         }
     }
 

@@ -1,0 +1,120 @@
+//! Measures the attempts at this process's tasks. A worker passes its measurements on to the driver, which has the whole job's.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::Map;
+use crate::owner::objects::Objects;
+use crate::owner::session::Context;
+use crate::owner::tasks::Tasks;
+use crate::protocol::ids::{NodeId, RecordId};
+use crate::protocol::message::{AttemptReport, AttemptResult, OutputBody, OwnerToOwner, TaskOutput};
+use crate::protocol::profile::{Measurements, Profile, Run};
+use crate::protocol::task::Kind;
+use crate::protocol::time::Time;
+
+/// A job may have thousands of workers, so each sends seldom.
+const SEND_EVERY: Duration = Duration::from_secs(2);
+/// The job may end with a worker's task. So the worker sends at once then, if its subtasks have run for so long that a message
+/// costs nothing beside them.
+const SEND_WITH_RESULT_FROM: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub struct Profiler {
+    /// By the clock that includes pauses.
+    started_at: Time,
+    measurements: Measurements,
+    /// Rises whenever the measurements change.
+    changes: u64,
+    /// The function that made each stored result, which may be spilled when its task has long been forgotten.
+    makers: Map<RecordId, Arc<str>>,
+    prune_makers_at: usize,
+    sent_at: Time,
+    unsent_run_time: Duration,
+}
+
+impl Profiler {
+    pub fn new(started_at: Time) -> Self {
+        Self { started_at, ..Self::default() }
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    pub fn profile(&self, ctx: &Context) -> Profile {
+        let address_of = |node| Some(ctx.cluster().member_state(node)?.member.address());
+        self.measurements.profile(|node| address_of(node).unwrap_or_else(|| node.to_string()))
+    }
+
+    fn since_start(&self, time: Time) -> u64 {
+        time.0.saturating_sub(self.started_at.0)
+    }
+
+    /// Call this before `tasks` has the report.
+    #[inline]
+    pub fn on_report(&mut self, ctx: &Context, tasks: &Tasks, node: NodeId, report: &AttemptReport) {
+        let id = report.attempt_id.record;
+        let Some(task) = tasks.get(id.task()) else { return };
+        if let Some(took) = report.took {
+            let run = Run {
+                node,
+                is_of_actor: task.template.kind != Kind::Function,
+                ready_us: self.since_start(task.ready_at),
+                reported_us: self.since_start(ctx.real_now()),
+                took_us: took.as_micros() as u64,
+                usage: report.usage.as_deref().copied().unwrap_or_default(),
+            };
+            self.measurements.add_run(&task.template.name, run);
+            (self.changes, self.unsent_run_time) = (self.changes + 1, self.unsent_run_time + took);
+        }
+        if let AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(_), .. }) = report.result {
+            self.makers.insert(id, self.measurements.listed_name(&task.template.name));
+        }
+    }
+
+    pub fn on_spilled(&mut self, tasks: &Tasks, samples: &[(RecordId, u64)], has_overflowed: bool) {
+        for &(id, bytes) in samples {
+            let of_unreported = || tasks.get(id.task()).map(|task| &*task.template.name);
+            let function = self.makers.get(&id).map(|name| &**name).or_else(of_unreported);
+            self.measurements.add_spill(function, bytes, has_overflowed);
+        }
+        self.changes += 1;
+    }
+
+    /// `age` is how long the worker had been running when it sent these.
+    pub fn on_measurements_of_worker(&mut self, ctx: &Context, measurements: &Measurements, age: Duration) {
+        self.measurements.merge(measurements, self.since_start(ctx.real_now().earlier_by(age)));
+        self.changes += 1;
+    }
+
+    pub fn has_unsent(&self, ctx: &Context) -> bool {
+        !ctx.is_driver() && !self.measurements.is_empty()
+    }
+
+    #[inline]
+    pub fn before_own_result(&mut self, ctx: &mut Context) {
+        if self.unsent_run_time >= SEND_WITH_RESULT_FROM {
+            self.send_to_driver(ctx);
+        }
+    }
+
+    pub fn tick(&mut self, ctx: &mut Context, objects: &Objects) {
+        if self.makers.len() > self.prune_makers_at {
+            self.makers.retain(|&id, _| objects.get(id).is_some());
+            self.prune_makers_at = 2 * self.makers.len();
+        }
+        if self.has_unsent(ctx) && ctx.now() - self.sent_at >= SEND_EVERY {
+            self.send_to_driver(ctx);
+        }
+    }
+
+    fn send_to_driver(&mut self, ctx: &mut Context) {
+        if ctx.has_credit(ctx.driver_id()) {
+            let (measurements, age) = (mem::take(&mut self.measurements).into(), ctx.real_now() - self.started_at);
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Measured { measurements, age });
+            (self.sent_at, self.unsent_run_time) = (ctx.now(), Duration::ZERO);
+        }
+    }
+}
