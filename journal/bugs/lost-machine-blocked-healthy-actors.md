@@ -30,4 +30,4 @@ items pile up while its generator runs on. `ActorUnreferenced` is a new message.
 ## The test
 
 The tests of silence in `tests/actors/test_actor_resources.py`, which also check the state and the items after the
-silence, and `test_an_actor_starts_no_call_while_a_task_runs_with_what_it_lent` among them.
+silence, and `test_in_a_silence_only_what_can_be_replaced_is_killed_for_its_resource`. Lending has since been [replaced](../exclusive-resources.md).

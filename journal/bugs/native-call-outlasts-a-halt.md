@@ -30,5 +30,4 @@ that is parked in the constructor of a library that it is loading keeps the load
 ## The test
 
 `test_a_forced_cancellation_stops_native_calls_and_subprocesses_in_a_worker_that_stays`.
-`tests/known_issues/promise/stopped_worker_keeps_its_gpu_memory.py`, which is expected to fail, shows what is still open, after a forced
-cancellation and after [a restart](replaced-actor-loses-its-puts.md). A lock on a file stands for the GPU's memory.
+A halted worker is now [killed for its GPU](../exclusive-resources.md), which `tests/scheduling/test_exclusive_resources.py` checks.

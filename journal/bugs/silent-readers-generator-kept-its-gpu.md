@@ -26,5 +26,4 @@ After the silence the resource may be in use twice, until one of its users ends.
 
 ## The test
 
-`test_the_generator_of_a_silent_reader_lends_its_gpu_and_later_gives_all_its_items`.
-`tests/known_issues/promise/generator_shares_what_it_lent.py` shows what is open, and is expected to fail.
+`test_in_a_silence_only_what_can_be_replaced_is_killed_for_its_resource`. Lending has since been [replaced](../exclusive-resources.md). That closed what was open.

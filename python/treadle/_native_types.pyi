@@ -57,6 +57,7 @@ class ExplanationStep(TypedDict):
         "ready",
         "infeasible",
         "busy",
+        "kept",  # A process of the job `job_id` keeps some of the resources during a silence.
         "fetching",
         "worker_starting",
         "installing",
@@ -68,5 +69,6 @@ class ExplanationStep(TypedDict):
     ]
     name: NotRequired[str | None]
     seconds: NotRequired[float | None]
+    job_id: NotRequired[str]
     label_selector: NotRequired[str]  # The selector of an infeasible task, as text. Most tasks have an empty one.
     resources: NotRequired[dict[str, float] | None]

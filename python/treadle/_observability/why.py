@@ -88,6 +88,11 @@ def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
             return f"{waits} on {node} for {_amounts(resources) or 'a worker'} to come free"
         case "busy":
             return f"waits in line because every node that has {_amounts(resources) or 'room for it'} is busy"
+        case "kept":
+            return (
+                f"{waits} on {node} for {_amounts(resources)}, but a process of job {step.get('job_id')} keeps some of "
+                "that. The process or its owner is silent, and it may not be restarted"
+            )
         case "fetching":
             return f"{waits} on {node} while its inputs are fetched"
         case "worker_starting":

@@ -218,7 +218,8 @@ impl Node {
                 executor.read_input_batch(ctx, store.parts(), (owner, id), attempt_id, cursor, is_ahead)
             }
             OwnerToNode::ExitActor => executor.on_exit_actor(ctx, owner),
-            OwnerToNode::ProgramStopped => executor.on_program_stopped(ctx, owner),
+            OwnerToNode::ProgramStopped { is_halted } => executor.on_program_stopped(ctx, owner, is_halted),
+            OwnerToNode::Superseded(creator) => executor.on_creator_superseded(*creator),
             OwnerToNode::WorkerTainted => executor.on_worker_tainted(ctx, owner),
             OwnerToNode::WorkerOccupied => executor.on_worker_occupied(ctx, owner),
             OwnerToNode::WorkerOwnsRecords => executor.on_worker_owns_records(owner),

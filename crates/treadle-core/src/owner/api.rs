@@ -29,7 +29,7 @@ use crate::protocol::message::{
 };
 use crate::protocol::scale::Scale;
 use crate::protocol::task::Kind;
-use crate::protocol::task::Template;
+use crate::protocol::task::{Template, Tenure};
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 
@@ -288,6 +288,11 @@ impl Owner {
             parent.and_then(|it| worker.rerun_served_by(it)).filter(|_| submission.template.kind != Kind::Actor)
         {
             Arc::make_mut(&mut submission.template).serves_rerun = Some(rerun);
+        }
+        if submission.template.needs_tenure() {
+            let tenure =
+                Tenure { is_replaceable: submission.template.retries > 0, creator: worker.as_creator(ctx, parent) };
+            Arc::make_mut(&mut submission.template).tenure = Some(tenure.into());
         }
         tasks.submit(ctx, objects, placement, id, submission, parent.map_or(0, |it| worker.depth_of_child(it)));
         if let Some(parent) = parent {

@@ -178,6 +178,7 @@ impl Owner {
                 actors.on_frozen(ctx, objects, placement, tasks, (actor, epoch), is_frozen)
             }
             CallsWillBeAnswered { actor, epoch } => tasks.expect_answers_from(actor, epoch),
+            AskIfSuperseded(creator) => actors.on_asked_if_superseded(ctx, objects, tasks, node, *creator),
             RenewLease { asked } => actors.on_renew_lease(ctx, node, asked),
 
             Subscribe(records) => objects.on_subscribe(ctx, node, records.unfold()),

@@ -61,6 +61,10 @@ impl Resources {
         self.named.iter().map(|(name, &amount)| (name.as_str(), amount))
     }
 
+    pub fn has_named(&self) -> bool {
+        !self.named.is_empty()
+    }
+
     /// Returns how many tasks that each need these resources fit at once, which is `u64::MAX` if they need nothing.
     pub fn fits(&self, needed: &Resources) -> u64 {
         needed.iter().map(|(name, amount)| self.get(name) / amount).min().unwrap_or(u64::MAX)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::effects::EffectPolicy;
-use crate::protocol::ids::{Attempt, AttemptId, FunctionId, JobId, NodeId, RecordId};
+use crate::protocol::ids::{Attempt, AttemptId, FunctionId, JobId, NodeId, OwnerId, RecordId};
 use crate::protocol::job::JobOrigin;
 use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
@@ -58,8 +58,26 @@ pub struct Template {
     pub replaces: Option<AttemptId>,
     /// The nearest rerun that this task descends from, if there is one.
     pub serves_rerun: Option<AttemptId>,
+    /// The owner sets this for an actor or a generator that has more than CPUs. If it is `None`, nothing could replace that.
+    pub tenure: Option<Box<Tenure>>,
     /// The inputs from this position on are streamed: the task reads them in batches while it runs.
     pub streams_inputs_from: Option<u32>,
+}
+
+/// Says whether a node may kill an actor or a generator for its resources, once that or its owner has been given up on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    /// It has a restart or a retry left, or its creator has been superseded.
+    pub is_replaceable: bool,
+    pub creator: Option<Creator>,
+}
+
+/// The run of a function, or the instance of an actor, that submitted a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Creator {
+    pub attempt_id: AttemptId,
+    pub worker: OwnerId,
+    pub is_actor: bool,
 }
 
 /// What decides, beside its resources, which nodes a task may be placed on.
@@ -96,6 +114,11 @@ impl Template {
         let is_tied = matches!(self.strategy, Strategy::OnNode { soft: false, .. });
         (is_tied && self.strategy != other.strategy)
             || (self.label_selector != other.label_selector && self.label_selector.named_nodes().is_some())
+    }
+
+    /// Whether the task may keep, for as long as its owner is silent, something that cannot be lent.
+    pub fn needs_tenure(&self) -> bool {
+        (self.kind == Kind::Actor || self.returns.yields_items()) && self.resources.has_named()
     }
 
     pub fn constraint(&self) -> Constraint {

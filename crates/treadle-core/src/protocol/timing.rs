@@ -363,7 +363,7 @@ pub const RETRY_BORROW_BARRIER_AFTER: Duration = Duration::from_secs(15);
 pub const DEAD_BORROWER_GRACE: Duration = Duration::from_secs(30);
 // Two barriers fit in the grace period, even if another barrier is under way when the first is due.
 const _: () = assert!(fit_within(&[BORROW_BARRIER_AFTER, BORROW_BARRIER_LASTS.saturating_mul(3)], DEAD_BORROWER_GRACE));
-/// An actor lends its resources once only dead or silent processes have had handles to it for this long. Unless some node
+/// An actor lends its CPUs once only dead or silent processes have had handles to it for this long. Unless some node
 /// is silent, a dead process's handles have been released by then.
 pub const LEND_UNREFERENCED_ACTOR_AFTER: Duration = DEAD_BORROWER_GRACE.saturating_add(SUSPECT_AFTER);
 /// How long a worker remembers where the driver said that other workers' objects are, after it last needed to know.

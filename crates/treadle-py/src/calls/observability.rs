@@ -84,6 +84,7 @@ fn describe_explanation<'py>(
         PendingReason::WaitingForEarlierCall => ("earlier_call", None),
         PendingReason::Infeasible(resources, _) => ("infeasible", Some(resources)),
         PendingReason::WaitingForResources(resources) => ("busy", Some(resources)),
+        PendingReason::KeptDuringSilence(resources, _) => ("kept", Some(resources)),
         PendingReason::SentOnward => ("handed_on", None),
         PendingReason::Fetching => ("fetching", None),
         PendingReason::WorkerStarting => ("worker_starting", None),
@@ -97,6 +98,9 @@ fn describe_explanation<'py>(
     step.set_item("seconds", explanation.lasted.map(|lasted| lasted.as_secs_f64()))?;
     if let PendingReason::Infeasible(_, selector) = &explanation.cause {
         step.set_item("label_selector", selector.to_string())?;
+    }
+    if let PendingReason::KeptDuringSilence(_, job) = &explanation.cause {
+        step.set_item("job_id", job.to_string())?;
     }
     step.set_item("resources", resources.map(amounts))?;
     Ok(step)

@@ -238,6 +238,7 @@ impl Template {
             concurrency,
             replaces: None,
             serves_rerun: None,
+            tenure: None,
             streams_inputs_from: None,
             concurrency_group,
             details: details.to_vec().into(),

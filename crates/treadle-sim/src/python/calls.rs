@@ -225,6 +225,7 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         concurrency: 1,
         replaces: None,
         serves_rerun: None,
+        tenure: None,
         streams_inputs_from: None,
         concurrency_group: 0,
         details: Default::default(),

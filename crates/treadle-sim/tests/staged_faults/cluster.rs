@@ -434,6 +434,7 @@ impl Cluster {
             concurrency: 1,
             replaces: None,
             serves_rerun: None,
+            tenure: None,
             streams_inputs_from: None,
             concurrency_group: 0,
             details: Default::default(),

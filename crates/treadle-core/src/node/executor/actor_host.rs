@@ -9,13 +9,14 @@
 use std::collections::VecDeque;
 use std::mem;
 
+use super::leases::Leases;
 use super::tasks::{Inputs, Task, TaskState, TaskTable};
 use super::worker_pool::WorkerPool;
 use crate::node::context::Context;
 use crate::protocol::ids::{Attempt, AttemptId, OwnerId, RecordId};
 use crate::protocol::message::{ActorCall, NodeToOwner, ReadMiss};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, GIVE_UP_AFTER, LEASE, RENEW_LEASE_EVERY};
+use crate::protocol::timing::COLLECT_GARBAGE_EVERY;
 use crate::{Map, Set};
 
 const WINDOW_BYTES: u64 = 32 << 20;
@@ -23,8 +24,6 @@ const WINDOW_BYTES: u64 = 32 << 20;
 #[derive(Debug, Default)]
 pub(super) struct ActorHost {
     actors: Map<RecordId, Actor>,
-    /// One lease covers all of one owner's actors on this node.
-    leases: Map<OwnerId, Lease>,
     /// The actors and callers whose next call may have become ready to send.
     dirty: Vec<(RecordId, OwnerId)>,
     next_collection_at: Time,
@@ -38,8 +37,6 @@ struct Actor {
     is_frozen: bool,
     /// The actor's owner has said that only dead or silent processes may have a handle.
     is_unreferenced: bool,
-    /// A task is using resources that the actor has lent, so the worker has no lease and starts no call.
-    is_paused: bool,
     callers: Map<OwnerId, CallQueue>,
     /// The current window of each concurrency group.
     windows: Map<u16, Window>,
@@ -61,18 +58,6 @@ struct CallQueue {
     first_valid_round: u32,
     /// Whether some queued call may have missed an input.
     may_have_miss: bool,
-}
-
-/// The times of a lease are by the clock that includes pauses, because a lease must run out even while this node is
-/// frozen.
-#[derive(Debug, Default)]
-struct Lease {
-    until: Time,
-    asked_at: Option<Time>,
-    /// Since when a request has been unanswered, by the running clock.
-    unanswered_since: Option<Time>,
-    /// Whether the owner has been silent for so long that its actors' resources are lent.
-    has_lapsed: bool,
 }
 
 #[derive(Debug)]
@@ -128,11 +113,26 @@ impl ActorHost {
         self.actors.get_mut(&actor).filter(|actor| actor.worker == worker)
     }
 
-    pub fn add(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt, worker: OwnerId) {
-        let (is_frozen, is_unreferenced, is_paused, callers, windows) = Default::default();
-        self.actors.insert(actor, Actor { epoch, worker, is_frozen, is_unreferenced, is_paused, callers, windows });
-        ctx.send_to_owner(worker, NodeToOwner::LeaseUntil(self.leases.entry(actor.owner).or_default().until));
-        self.renew_leases(ctx);
+    pub fn add(&mut self, actor: RecordId, epoch: Attempt, worker: OwnerId) {
+        let (is_frozen, is_unreferenced, callers, windows) = Default::default();
+        self.actors.insert(actor, Actor { epoch, worker, is_frozen, is_unreferenced, callers, windows });
+    }
+
+    /// Lists the actors that a process owns, each with its epoch and its worker.
+    pub fn owned_by(&self, owner: OwnerId) -> impl Iterator<Item = (RecordId, Attempt, OwnerId)> {
+        self.actors.iter().filter(move |(id, _)| id.owner == owner).map(|(&id, actor)| (id, actor.epoch, actor.worker))
+    }
+
+    pub fn owners(&self) -> impl Iterator<Item = OwnerId> {
+        self.actors.keys().map(|actor| actor.owner)
+    }
+
+    pub fn forget_dead_callers(&mut self, ctx: &Context) {
+        for actor in self.actors.values_mut() {
+            actor
+                .callers
+                .retain(|&caller, queue| queue.groups.values().any(|calls| !calls.is_empty()) || !ctx.is_dead(caller));
+        }
     }
 
     /// Removes the actor if `worker` still hosts it, and returns the actor's epoch and its queued calls.
@@ -244,7 +244,7 @@ impl ActorHost {
     pub fn check_invariants(&self, tasks: &TaskTable, workers: &WorkerPool) {
         let mut queued = 0;
         for (&id, actor) in &self.actors {
-            assert_eq!(workers.get(actor.worker).and_then(|worker| worker.actor), Some(id), "an actor has no worker");
+            assert_eq!(workers.get(actor.worker).and_then(|worker| worker.actor()), Some(id), "an actor has no worker");
             let mut last_calls = actor.windows.values().filter_map(|window| window.last_call);
             assert!(last_calls.all(|call| tasks.get(call).is_some()), "a window would never open: of {id:?}");
             let groups = actor.callers.iter().flat_map(|(&caller, it)| it.groups.values().map(move |it| (caller, it)));
@@ -328,90 +328,17 @@ impl ActorHost {
         }
     }
 
-    /// Returns the owners that have just been found to be silent.
-    pub fn take_lapsed_leases(&mut self, now: Time) -> Set<OwnerId> {
-        let has_just_lapsed = |(&owner, lease): (&OwnerId, &mut Lease)| {
-            let is_silent = lease.unanswered_since.is_some_and(|since| now - since >= GIVE_UP_AFTER);
-            (is_silent && !mem::replace(&mut lease.has_lapsed, true)).then_some(owner)
-        };
-        self.leases.iter_mut().filter_map(has_just_lapsed).collect()
-    }
-
     /// Lists each actor's worker, with whether no call can reach the actor until some silence ends.
-    pub fn workers(&self) -> impl Iterator<Item = (OwnerId, bool)> {
-        let has_lapsed = |id: &RecordId| self.leases.get(&id.owner).is_some_and(|lease| lease.has_lapsed);
-        self.actors.iter().map(move |(id, actor)| (actor.worker, actor.is_unreferenced || has_lapsed(id)))
-    }
-
-    /// Takes the lease away from each worker that `must_pause` selects, and gives it back to the others.
-    pub fn review_pauses(&mut self, ctx: &mut Context, must_pause: impl Fn(OwnerId) -> bool) {
-        for (id, actor) in &mut self.actors {
-            let is_paused = must_pause(actor.worker);
-            if mem::replace(&mut actor.is_paused, is_paused) != is_paused {
-                let lease = self.leases.get(&id.owner).filter(|_| !is_paused);
-                ctx.send_to_owner(actor.worker, NodeToOwner::LeaseUntil(lease.map_or(Time(0), |lease| lease.until)));
-            }
-        }
-    }
-
-    pub fn is_paused(&self, actor: RecordId) -> bool {
-        self.actors.get(&actor).is_some_and(|actor| actor.is_paused)
-    }
-
-    pub fn has_lease_lapsed(&self, owner: OwnerId) -> bool {
-        self.leases.get(&owner).is_some_and(|lease| lease.has_lapsed)
+    pub fn workers(&self, leases: &Leases) -> impl Iterator<Item = (OwnerId, bool)> {
+        self.actors.iter().map(|(id, actor)| (actor.worker, actor.is_unreferenced || leases.has_lapsed(id.owner)))
     }
 
     /// Asks the actors' owners to release the handles that only reference cycles hold, unless they were asked lately.
-    pub fn request_garbage_collection(&mut self, ctx: &mut Context) {
+    pub fn request_garbage_collection(&mut self, ctx: &mut Context, leases: &Leases) {
         if ctx.now() >= self.next_collection_at {
             self.next_collection_at = ctx.now() + COLLECT_GARBAGE_EVERY;
-            let answering = self.leases.iter().filter(|(_, lease)| !lease.has_lapsed);
-            answering.for_each(|(&owner, _)| ctx.send_to_owner(owner, NodeToOwner::CollectGarbage));
+            let answering = Set::from_iter(self.owners().filter(|&owner| !leases.has_lapsed(owner)));
+            answering.into_iter().for_each(|owner| ctx.send_to_owner(owner, NodeToOwner::CollectGarbage));
         }
-    }
-}
-
-/// These methods renew the leases that let this node run calls to each owner's actors.
-impl ActorHost {
-    /// Renews the leases that are due, and forgets unused leases and dead callers.
-    pub fn tick(&mut self, ctx: &mut Context) {
-        let owners: Set<OwnerId> = self.actors.keys().map(|actor| actor.owner).collect();
-        self.leases.retain(|owner, _| owners.contains(owner));
-        for actor in self.actors.values_mut() {
-            actor
-                .callers
-                .retain(|&caller, queue| queue.groups.values().any(|calls| !calls.is_empty()) || !ctx.is_dead(caller));
-        }
-        self.renew_leases(ctx);
-    }
-
-    fn renew_leases(&mut self, ctx: &mut Context) {
-        let asked = ctx.real_now();
-        for (&owner, lease) in &mut self.leases {
-            if lease.asked_at.is_none_or(|at| asked - at >= RENEW_LEASE_EVERY) {
-                lease.asked_at = Some(asked);
-                lease.unanswered_since.get_or_insert(ctx.now());
-                ctx.send_to_owner(owner, NodeToOwner::RenewLease { asked });
-            }
-        }
-    }
-
-    /// A lease runs from when this node asked for it. However late the grant arrives, the lease therefore ends before
-    /// its owner thinks that it has ended.
-    pub fn on_lease_granted(&mut self, ctx: &mut Context, owner: OwnerId, asked: Time) {
-        let Some(lease) = self.leases.get_mut(&owner) else { return };
-        (lease.until, lease.unanswered_since, lease.has_lapsed) = (asked + LEASE, None, false);
-        for (_, actor) in self.actors.iter().filter(|(id, actor)| id.owner == owner && !actor.is_paused) {
-            ctx.send_to_owner(actor.worker, NodeToOwner::LeaseUntil(lease.until));
-        }
-    }
-
-    /// Forgets the lease of an owner that has died, and returns that owner's actors with their epochs.
-    pub fn remove_lease_of(&mut self, owner: OwnerId) -> Vec<(RecordId, Attempt)> {
-        if self.leases.remove(&owner).is_none() {
-            return Vec::new();
-        }
-        self.actors.iter().filter(|(id, _)| id.owner == owner).map(|(&id, actor)| (id, actor.epoch)).collect()
     }
 }

@@ -118,6 +118,9 @@ impl Executor {
             if let Some(timeout) = task.batch.template.timeout {
                 self.workers.start_timeout(ctx.now(), worker, timeout);
             }
+            if let Some(tenure) = &task.batch.template.tenure {
+                self.workers.set_tenure(worker, **tenure);
+            }
             if task.batch.template.kind == Kind::Actor {
                 self.host_actor(ctx, assigned[0], worker);
             }
@@ -131,7 +134,9 @@ impl Executor {
             self.halt_actor(ctx, actor, earlier_epoch, RetirePolicy::Replaced);
         }
         self.workers.set_actor(worker, actor);
-        self.actors.add(ctx, actor, constructor.attempt, worker);
+        self.actors.add(actor, constructor.attempt, worker);
+        let until = self.leases.renew(ctx, actor.owner);
+        ctx.send_to_owner(worker, NodeToOwner::LeaseUntil(until));
     }
 
     pub fn may_have_tasks_to_pipeline(&self) -> bool {

@@ -53,7 +53,7 @@ impl Executor {
     /// Ends the dead process's actors and cancels its tasks, because nobody is left to hear how they went. The calls
     /// that the process made to other owners' actors still run.
     pub fn on_process_died(&mut self, ctx: &mut Context, owner: OwnerId) {
-        for (actor, epoch) in self.actors.remove_lease_of(owner) {
+        for (actor, epoch, _) in Vec::from_iter(self.actors.owned_by(owner)) {
             self.halt_actor(ctx, actor, epoch, RetirePolicy::WhenIdle);
         }
         self.job_of(owner).into_iter().for_each(|job| self.jobs.close_progress(job, owner));
@@ -242,7 +242,7 @@ impl Executor {
 
     /// Ends an actor at once, but lets its process stay as `policy` says, and hand over what it owns.
     pub fn halt_actor(&mut self, ctx: &mut Context, actor: RecordId, epoch: Attempt, policy: RetirePolicy) {
-        let is_attached = |&worker: &OwnerId| self.workers.get(worker).is_some_and(|it| it.is_attached);
+        let is_attached = |&worker: &OwnerId| self.workers.get(worker).is_some_and(|it| it.is_attached());
         let Some(worker) = self.actors.worker_of(actor, epoch).filter(is_attached) else {
             return self.stop_instance(ctx, actor, epoch, true);
         };
@@ -260,7 +260,7 @@ impl Executor {
     /// Passes a kill on to an actor that is exiting already. Only its worker knows whether any of its calls is running.
     fn hasten_exit(&self, ctx: &mut Context, actor: RecordId) {
         for (id, worker) in self.workers.iter() {
-            if worker.actor == Some(actor) && worker.is_attached && !self.actors.is_hosted_by(actor, id) {
+            if worker.actor() == Some(actor) && worker.is_attached() && !self.actors.is_hosted_by(actor, id) {
                 ctx.send_to_owner(id, NodeToOwner::ActorKilled);
             }
         }
@@ -268,7 +268,7 @@ impl Executor {
 
     /// Lets the actor in this worker exit in good order. If there is a `reason`, the actor's owner is told it.
     pub(super) fn retire_actor(&mut self, ctx: &mut Context, worker: OwnerId, reason: Option<&str>) {
-        let is_frozen = self.workers.get(worker).and_then(|it| it.actor).is_some_and(|it| self.actors.is_frozen(it));
+        let is_frozen = self.workers.get(worker).and_then(|it| it.actor()).is_some_and(|it| self.actors.is_frozen(it));
         let Some((actor, epoch)) = self.remove_actor(ctx, worker) else { return };
         if let Some(reason) = reason.map(str::to_owned) {
             ctx.send_to_owner(actor.owner, NodeToOwner::ActorEnded { actor, epoch, reason, may_restart: false });
@@ -282,7 +282,7 @@ impl Executor {
 
     /// Stops hosting the actor in this worker, and returns that actor and its epoch, if the worker still hosts one.
     fn remove_actor(&mut self, ctx: &mut Context, worker: OwnerId) -> Option<(RecordId, Attempt)> {
-        let actor = self.workers.get(worker)?.actor?;
+        let actor = self.workers.get(worker)?.actor()?;
         Some((actor, self.hand_back_calls_to(ctx, actor, worker)?))
     }
 
@@ -299,38 +299,37 @@ impl Executor {
     }
 
     pub fn renew_leases(&mut self, ctx: &mut Context) {
-        self.actors.tick(ctx);
+        self.actors.forget_dead_callers(ctx);
+        self.leases.renew_only(ctx, self.actors.owners().collect());
     }
 
-    /// Makes room for other work beside the actors that may never be used again. No actor is ended for that.
+    /// Makes room for other work beside the actors that may never be used again.
     pub fn review_actors(&mut self, ctx: &mut Context) {
-        let silent = self.actors.take_lapsed_leases(ctx.now());
+        let silent = self.leases.take_lapsed(ctx.now());
         if !silent.is_empty() {
             self.hand_back_tasks_of(ctx, &silent);
         }
-        self.review_loans(ctx);
-        if self.has_actors()
-            && self.scheduler.has_task_that_waits_for(self.actors.workers().map(|(it, _)| it), &self.tasks)
-        {
-            self.actors.request_garbage_collection(ctx);
+        for (worker, is_out_of_reach) in self.actors.workers(&self.leases) {
+            self.scheduler.set_cpus_lent(worker, is_out_of_reach);
         }
-    }
-
-    /// An actor that is within reach again takes its resources back, and waits for the tasks that are still using them.
-    fn review_loans(&mut self, ctx: &mut Context) {
-        self.actors.workers().for_each(|(worker, is_out_of_reach)| self.scheduler.set_on_loan(worker, is_out_of_reach));
-        self.actors.review_pauses(ctx, |worker| self.scheduler.has_running_borrower(worker, &self.workers));
+        self.evict_for_waiting_work(ctx);
+        if self.has_actors()
+            && self.scheduler.has_task_that_waits_for(self.actors.workers(&self.leases).map(|(it, _)| it), &self.tasks)
+        {
+            self.actors.request_garbage_collection(ctx, &self.leases);
+        }
     }
 
     pub fn on_reader_silent(&mut self, ctx: &mut Context, id: OwnerId, is_silent: bool) {
-        let Some(worker) = self.workers.get(id) else { return };
+        let Some(worker) = self.workers.set_reader_silent(id, is_silent) else { return };
+        self.scheduler.set_cpus_lent(id, !worker.is_active());
         if is_silent {
-            self.hand_back_tasks_of(ctx, &worker.sent.iter().map(|generator| generator.record.owner).collect());
+            let readers = worker.sent.iter().map(|generator| generator.record.owner).collect();
+            self.hand_back_tasks_of(ctx, &readers);
         }
-        self.scheduler.set_on_loan(id, is_silent);
     }
 
-    /// A silent owner's queued tasks must not take what is lent because of its silence.
+    /// A silent owner's queued tasks must not take what comes free because of its silence.
     fn hand_back_tasks_of(&mut self, ctx: &mut Context, silent: &Set<OwnerId>) {
         let queued = self.scheduler.queued_tasks().filter(|it| silent.contains(&it.record.owner));
         for attempt_id in queued.collect::<Vec<_>>() {
@@ -350,14 +349,7 @@ impl Executor {
     }
 
     pub fn on_lease_granted(&mut self, ctx: &mut Context, owner: OwnerId, asked: Time) {
-        // The pauses are reviewed before the lease, so that no call starts beside a task that has only just borrowed.
-        let had_lapsed = self.actors.has_lease_lapsed(owner);
-        if had_lapsed {
-            self.review_loans(ctx);
-        }
-        self.actors.on_lease_granted(ctx, owner, asked);
-        if had_lapsed {
-            self.review_loans(ctx);
-        }
+        let Some(until) = self.leases.on_granted(owner, asked) else { return };
+        self.actors.owned_by(owner).for_each(|(.., worker)| ctx.send_to_owner(worker, NodeToOwner::LeaseUntil(until)));
     }
 }

@@ -218,14 +218,14 @@ impl MemoryMonitor {
         for (&id, leaving) in &self.leaving {
             assert!(self.used.contains_key(&id), "a worker that is no longer measured is remembered: {id:?}");
             assert!(leaving.kill.is_none() || workers.get(id).is_some(), "a victim's exit was missed: {id:?}");
-            assert!(workers.get(id).is_none_or(|it| it.is_retiring), "a victim could get more tasks: {id:?}");
+            assert!(workers.get(id).is_none_or(|it| it.is_retiring()), "a victim could get more tasks: {id:?}");
         }
     }
 }
 
 /// Returns the task that a worker is running or is receiving the inputs of, unless the worker is an actor.
 fn task_to_blame(worker: &Worker, tasks: &TaskTable) -> Option<AttemptId> {
-    worker.actor.is_none().then(|| tasks.in_order_sent(&worker.sent).first().or(worker.unsent.first()).copied())?
+    worker.actor().is_none().then(|| tasks.in_order_sent(&worker.sent).first().or(worker.unsent.first()).copied())?
 }
 
 /// A pause must lose nothing, so a task that can run again goes before a frozen worker that owns records. That task is

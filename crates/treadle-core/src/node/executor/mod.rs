@@ -16,21 +16,23 @@
 //! - `scheduler` decides which task gets the next slot. A new scheduling rule belongs there.
 //! - `worker_pool` starts, tracks and stops workers, and `idle_workers` decides how many idle ones to keep.
 //! - `installations` holds the tasks that wait for the packages of their `runtime_env`.
-//! - `actor_host` orders the calls to each actor, and renews the actors' leases.
+//! - `actor_host` orders the calls to each actor, and `leases` renews the leases under which the actors run.
 //! - `ended_actors` knows which actors a job's end must wait for.
 //! - `result_reporter` and `result_batcher` send results to owners, and `backpressure` tells owners when to stop
 //!   sending.
 //! - `memory_monitor` chooses which worker must end when memory runs out.
 //! - `history` remembers when tasks ran.
 //!
-//! Those modules do not change each other. `Executor` moves a task between them, in this file and three more: `intake`
-//! acts on what owners send, `dispatch` gives tasks to workers, and `worker_events` acts on what workers do.
+//! Those modules do not change each other. `Executor` moves a task between them, in this file and four more: `intake`
+//! acts on what owners send, `dispatch` gives tasks to workers, `worker_events` acts on what workers do, and `evictions`
+//! ends the processes whose resources other work needs.
 
 mod actor_host;
 mod backpressure;
 mod clients;
 mod dispatch;
 mod ended_actors;
+mod evictions;
 mod history;
 mod idle_workers;
 mod input_batches;
@@ -38,6 +40,7 @@ mod input_size;
 mod installations;
 mod intake;
 mod jobs;
+mod leases;
 mod memory_monitor;
 mod result_batcher;
 mod result_reporter;
@@ -58,6 +61,7 @@ use self::clients::Client;
 use self::ended_actors::EndedActors;
 use self::installations::Installations;
 use self::jobs::JobTable;
+use self::leases::Leases;
 use self::memory_monitor::MemoryMonitor;
 use self::result_batcher::ResultBatcher;
 use self::result_reporter::{ResultReporter, Storage};
@@ -93,6 +97,9 @@ pub(crate) struct Executor {
     installations: Installations,
     memory: MemoryMonitor,
     actors: ActorHost,
+    leases: Leases,
+    /// When owners may next be asked whether the attempts that created stranded actors still count.
+    ask_about_creators_at: Time,
     ended_actors: EndedActors,
     results: ResultReporter,
     result_batcher: ResultBatcher,
@@ -138,6 +145,8 @@ impl Executor {
             installations: Installations::default(),
             memory: MemoryMonitor::default(),
             actors: ActorHost::default(),
+            leases: Leases::default(),
+            ask_about_creators_at: Time(0),
             ended_actors: EndedActors::default(),
             results: ResultReporter::default(),
             result_batcher: ResultBatcher::default(),
@@ -220,7 +229,7 @@ impl Executor {
             self.scheduler.on_task_left_worker(ctx.now(), job, attempt_id);
         }
         if self.workers.release_task(ctx.now(), worker, attempt_id, release) {
-            self.scheduler.release_slot(worker);
+            self.settle_slot(worker);
         }
     }
 
@@ -243,7 +252,7 @@ impl Executor {
     /// Returns the worker that will run a task, if that is settled and the worker has attached.
     fn input_recipient(&self, task: &Task) -> Option<OwnerId> {
         let worker = task.batch.call.map_or(task.worker(), |call| self.actors.worker_of(call.actor, call.epoch))?;
-        self.workers.get(worker).is_some_and(|worker| worker.is_attached).then_some(worker)
+        self.workers.get(worker).is_some_and(|worker| worker.is_attached()).then_some(worker)
     }
 
     pub fn on_inputs_streamed(&mut self, attempt_id: AttemptId, worker: OwnerId) {
@@ -345,11 +354,11 @@ impl Executor {
         }
         for id in self.workers.iter().map(|(id, _)| id).collect::<Vec<_>>() {
             let worker = self.workers.get(id).expect("the worker was just listed");
-            if !worker.is_attached {
+            if !worker.is_attached() {
                 self.workers.kill(ctx, id);
                 continue;
             }
-            if !worker.sent.is_empty() || worker.actor.is_some_and(|actor| self.actors.is_hosted_by(actor, id)) {
+            if !worker.sent.is_empty() || worker.actor().is_some_and(|actor| self.actors.is_hosted_by(actor, id)) {
                 ctx.send_to_owner(id, NodeToOwner::Halt);
             }
             self.workers.retire(ctx, id, RetirePolicy::OutOfTime);
@@ -358,34 +367,34 @@ impl Executor {
 
     /// Has the workers, which have been stopped, hand over what is saved and exit without waiting for anything else.
     pub fn abandon_unfinished_work(&mut self, ctx: &mut Context) {
-        for id in self.workers.iter().filter(|(_, it)| it.is_attached).map(|(id, _)| id).collect::<Vec<_>>() {
+        for id in self.workers.iter().filter(|(_, it)| it.is_attached()).map(|(id, _)| id).collect::<Vec<_>>() {
             self.workers.retire(ctx, id, RetirePolicy::BeforeItIsKilled);
         }
     }
 
     /// The workers that have nothing to hand over.
     pub fn workers_without_estate(&self) -> impl Iterator<Item = OwnerId> {
-        self.workers.iter().filter(|(_, worker)| worker.is_attached && !worker.has_estate).map(|(id, _)| id)
+        self.workers.iter().filter(|(_, worker)| worker.is_attached() && !worker.has_estate).map(|(id, _)| id)
     }
 
     /// Kills a worker that cannot be halted. Its tasks and its actor end as they would after a halt.
     pub fn kill_in_place_of_halt(&mut self, ctx: &mut Context, id: OwnerId) {
-        self.on_program_stopped(ctx, id);
+        self.on_program_stopped(ctx, id, true);
         self.workers.kill(ctx, id);
     }
 
     /// The number of attached workers that have no task and host no actor.
     pub fn idle_worker_count(&self) -> usize {
         let is_idle = |(id, worker): &(OwnerId, &Worker)| {
-            let hosts_an_actor = worker.actor.is_some_and(|actor| self.actors.is_hosted_by(actor, *id));
-            worker.is_attached && worker.sent.is_empty() && worker.unsent.is_empty() && !hosts_an_actor
+            let hosts_an_actor = worker.actor().is_some_and(|actor| self.actors.is_hosted_by(actor, *id));
+            worker.is_attached() && worker.sent.is_empty() && worker.unsent.is_empty() && !hosts_an_actor
         };
         self.workers.iter().filter(is_idle).count()
     }
 
     /// The number of workers that have attached, and so may own something.
     pub fn attached_worker_count(&self) -> usize {
-        self.workers.iter().filter(|(_, worker)| worker.is_attached).count()
+        self.workers.iter().filter(|(_, worker)| worker.is_attached()).count()
     }
 }
 
@@ -414,7 +423,7 @@ impl Executor {
     }
 
     pub fn attached_workers_of(&self, job: JobId) -> impl Iterator<Item = OwnerId> {
-        self.workers.iter().filter(move |(_, worker)| worker.job == job && worker.is_attached).map(|(id, _)| id)
+        self.workers.iter().filter(move |(_, worker)| worker.job == job && worker.is_attached()).map(|(id, _)| id)
     }
 
     /// Returns whether the process is one of this node's workers, and has not been sent any task.
@@ -507,30 +516,26 @@ impl Executor {
 
     /// Whether the job's end must wait, because an actor here may be winding down.
     pub fn may_have_actor_winding_down(&mut self, ctx: &Context, job: JobId, is_last_turn: bool) -> bool {
-        let workers = self.workers.iter().filter(|(_, it)| it.job == job && it.actor.is_some()).map(|(id, _)| id);
+        let workers = self.workers.iter().filter(|(_, it)| it.job == job && it.actor().is_some()).map(|(id, _)| id);
         self.jobs.definition(job).is_some() && self.ended_actors.answer(ctx.now(), job, workers.collect(), is_last_turn)
     }
 
     /// Whether a worker here has, or has had, an actor that this process created.
     pub fn has_actor_of(&self, creator: OwnerId) -> bool {
-        self.workers.iter().any(|(_, worker)| worker.actor.is_some_and(|actor| actor.owner == creator))
+        self.workers.iter().any(|(_, worker)| worker.actor().is_some_and(|actor| actor.owner == creator))
     }
 
     /// Says what an attempt is waiting for.
     pub fn explain(&self, ctx: &Context, attempt_id: AttemptId) -> Explanation {
         let Some(task) = self.tasks.get(attempt_id) else { return Explanation::of(PendingReason::InTransit) };
         let reason = match task.state {
-            _ if let Some(call) = task.batch.call.filter(|call| self.actors.is_paused(call.actor)) => {
-                let worker = self.actors.worker_of(call.actor, call.epoch);
-                let lent = worker.and_then(|worker| self.scheduler.resources_of(worker));
-                PendingReason::WaitingForResources(lent.cloned().unwrap_or_default())
-            }
             TaskState::Sent(worker) => {
                 return Explanation::of(PendingReason::SentOnward).see(Some(ExplainTarget::Worker(worker, attempt_id)));
             }
-            TaskState::Queued if task.batch.call.is_none() => {
-                PendingReason::WaitingForResources(task.resources().clone())
-            }
+            TaskState::Queued if task.batch.call.is_none() => match self.stranded_holder_of(task.resources()) {
+                Some(holder) => PendingReason::KeptDuringSilence(task.resources().clone(), holder.job),
+                None => PendingReason::WaitingForResources(task.resources().clone()),
+            },
             TaskState::AwaitingPackages(_) => PendingReason::InstallingPackages,
             _ if !task.has_inputs() => PendingReason::Fetching,
             TaskState::Queued => PendingReason::WaitingForEarlierCall,
@@ -563,7 +568,7 @@ impl Executor {
         self.tasks.check_invariants();
         self.workers.check_invariants(&self.tasks);
         self.installations.check_invariants(&self.tasks, |job| self.jobs.contains(job));
-        let installers = self.workers.iter().filter(|(_, worker)| worker.is_installing).map(|(id, _)| id);
+        let installers = self.workers.iter().filter(|(_, worker)| worker.is_installing()).map(|(id, _)| id);
         assert_eq!(Set::from_iter(installers), self.installations.workers().collect(), "an installation has no worker");
         self.memory.check_invariants(&self.workers);
         self.actors.check_invariants(&self.tasks, &self.workers);

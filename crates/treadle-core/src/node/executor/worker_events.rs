@@ -36,7 +36,7 @@ impl Executor {
         let Some(worker) = self.workers.on_attached(ctx.now(), id) else { return };
         if let Some(job) = self.jobs.definition(worker.job) {
             ctx.send_to_owner(id, NodeToOwner::DefineJob(job.clone()));
-            if worker.is_installing {
+            if worker.is_installing() {
                 ctx.send_to_owner(id, NodeToOwner::InstallPackages(worker.environment.clone()));
             }
         }
@@ -47,7 +47,7 @@ impl Executor {
     /// Queues the tasks that waited for the worker's installation, or fails them with its error.
     pub fn on_packages_installed(&mut self, ctx: &mut Context, id: OwnerId, result: Result<(), Blob>) {
         // A worker that is being killed is dealt with when it has exited.
-        if !self.workers.get(id).is_some_and(|worker| worker.is_installing && !worker.is_retiring) {
+        if !self.workers.get(id).is_some_and(|worker| worker.is_installing() && !worker.is_retiring()) {
             return;
         }
         self.workers.end_installing(ctx.now(), id);
@@ -75,7 +75,7 @@ impl Executor {
             return;
         };
         // A halt cancels the task's children, so the way in which the task ends afterwards means nothing.
-        if self.workers.get(worker).is_some_and(|worker| worker.stopping.is_some()) {
+        if self.workers.get(worker).is_some_and(|worker| worker.stopping().is_some()) {
             return;
         }
         let (job, kind, second_copy) = (task.job, task.batch.template.kind, task.batch.template.second_copy);
@@ -111,8 +111,8 @@ impl Executor {
                 Kind::Method,
             ) => {}
         }
+        self.workers.count_call(ctx, worker, &self.tasks[attempt_id].batch.template);
         let task = self.remove_task(ctx, attempt_id).expect("the task was just seen");
-        self.workers.count_call(ctx, worker, &task.batch.template);
         ctx.counters.tasks_finished += 1;
         task.complete_usage(&mut report.usage);
         self.jobs.count_if_failed(ctx, &task, &report.result);
@@ -191,7 +191,7 @@ impl Executor {
 
     /// Kills a worker whose killing was delayed, unless another task's result still waits for its records.
     pub fn kill_if_nothing_is_awaited(&mut self, ctx: &mut Context, id: OwnerId) {
-        let worker = self.workers.get(id).filter(|worker| worker.stopping.is_none());
+        let worker = self.workers.get(id).filter(|worker| worker.stopping().is_none());
         let stopped_task = worker.and_then(|worker| worker.killed_to_stop.as_ref()).map(|(task, _)| *task);
         if stopped_task.is_some_and(|task| self.results.tasks_awaiting_records_from(id).all(|other| other == task)) {
             self.stop_worker(ctx, id);
@@ -251,6 +251,9 @@ impl Executor {
 
     pub fn on_worker_has_dependents(&mut self, worker: OwnerId, has_any: bool) {
         self.workers.set_has_dependents(worker, has_any);
+        if self.workers.get(worker).is_some_and(|it| !it.has_work()) {
+            self.settle_slot(worker);
+        }
         self.scheduler.mark_dirty();
     }
 
@@ -262,18 +265,18 @@ impl Executor {
 /// These methods handle a worker that is stuck, must be stopped, or has died.
 impl Executor {
     /// A worker will run no more user code, but stays to hand over what it owns. Its tasks and its actor end as they would
-    /// with this node, and its slot comes free.
-    pub fn on_program_stopped(&mut self, ctx: &mut Context, id: OwnerId) {
-        self.workers.note_stopped(id);
+    /// with this node.
+    pub fn on_program_stopped(&mut self, ctx: &mut Context, id: OwnerId, is_halted: bool) {
+        self.workers.note_stopped(id, is_halted);
         let Some(worker) = self.workers.get(id) else { return };
-        match worker.stopping {
+        match worker.stopping() {
             // The tasks of a worker that is about to exit end when it has, since its memory is not free until then.
             Some(Stopping::ToExit) => return,
             Some(Stopping::ToStay) => return self.spare(ctx, id, None),
             Some(Stopping::ToShrink | Stopping::Shrunk { .. }) => return self.workers.note_shrunk(id, false),
             None => {}
         }
-        let (actor, sent) = (worker.actor, self.tasks.in_order_sent(&worker.sent));
+        let (actor, sent) = (worker.actor(), self.tasks.in_order_sent(&worker.sent));
         self.jobs.record_runs_cut_short(ctx, worker.job, id, self.tasks.begun(&sent, Some(0)));
         for attempt_id in sent {
             let template = &self.tasks[attempt_id].batch.template;
@@ -293,22 +296,22 @@ impl Executor {
             let reason = format!("node {} was drained", ctx.me());
             ctx.send_to_owner(actor.owner, NodeToOwner::ActorEnded { actor, epoch, reason, may_restart: true });
         }
-        self.scheduler.release_slot(id);
+        self.settle_slot(id);
     }
 
     /// Acts on a change in the health of a process. It does nothing unless `id` is one of this node's workers.
     ///
-    /// A frozen worker is not killed, because it may own objects or be an actor, and it may thaw. It gets no more
+    /// A frozen worker is not killed for that alone, because it may own objects or be an actor, and it may thaw. It gets no more
     /// tasks, and lends out its CPUs. A frozen actor keeps its slot and its calls, and its owner is told when the actor
     /// is given up on and when it answers again.
     pub fn on_worker_health(&mut self, ctx: &mut Context, id: OwnerId, health: Health) {
         let Some(worker) = self.workers.get(id) else { return };
-        if let Some(actor) = worker.actor {
+        if let Some(actor) = worker.actor() {
             // The callers of an actor that has ended were promised answers, which a frozen worker cannot give.
             if health == Health::GivenUp && !self.actors.is_hosted_by(actor, id) {
                 self.results.on_worker_exited(ctx, id, &AttemptResult::ActorGone { may_have_run: true });
                 self.ended_actors.stop_awaiting(id);
-                return self.on_program_stopped(ctx, id);
+                return self.on_program_stopped(ctx, id, true);
             }
             return self.actors.set_frozen(ctx, actor, id, health == Health::GivenUp);
         }
@@ -317,15 +320,13 @@ impl Executor {
             ctx.send_to_owner(generator.record.owner, NodeToOwner::WorkerThawed(generator));
         }
         // An installer owns no objects, and its lock would keep every node of its machine from installing the packages.
-        if worker.is_installing && health == Health::GivenUp {
+        if worker.is_installing() && health == Health::GivenUp {
             self.workers.kill(ctx, id);
         }
-        let is_active = self.workers.set_frozen(ctx.now(), id, is_frozen).is_active();
+        let is_active = self.workers.set_health(ctx.now(), id, health).is_active();
         if is_frozen {
             self.workers.allow_for_pause(id);
             self.move_tasks_off_frozen_worker(ctx, id, health == Health::GivenUp);
-        } else {
-            self.scheduler.set_on_loan(id, false);
         }
         self.scheduler.set_cpus_lent(id, !is_active);
         self.scheduler.mark_dirty();
@@ -342,12 +343,6 @@ impl Executor {
         let worker = self.workers.get(id).expect("a frozen worker has not exited");
         let (unsent, sent) = (worker.unsent.clone(), Vec::from_iter(worker.sent.iter().copied()));
         unsent.into_iter().for_each(|attempt_id| self.requeue(ctx, id, attempt_id));
-        // A second attempt may need the resources that the first holds. A frozen process keeps its GPUs' memory,
-        // though.
-        let may_run_twice = sent.iter().all(|&attempt_id| self.tasks[attempt_id].batch.template.allows_speculation());
-        if self.scheduler.gpus_of(id).is_some_and(|gpus| is_given_up || (may_run_twice && gpus.is_empty())) {
-            self.scheduler.set_on_loan(id, true);
-        }
         // A finished task is held up too if its result waits for this worker to supply the records of the refs inside.
         for attempt_id in sent.into_iter().chain(self.results.tasks_awaiting_records_from(id)).collect::<Set<_>>() {
             ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::WorkerFrozen { attempt_id, is_given_up });
@@ -369,7 +364,7 @@ impl Executor {
                 && (!matches!(task.inputs, Inputs::Coming) || reader.are_inputs_paused(ctx, attempt_id))
                 && ctx.now() - task.arrived_at >= DISK_UNUSABLE_AFTER
         };
-        let starting = self.workers.iter().filter(|(_, worker)| !worker.is_attached);
+        let starting = self.workers.iter().filter(|(_, worker)| !worker.is_attached());
         let held_up =
             starting.flat_map(|(id, worker)| worker.unsent.iter().copied().chain(self.installations.waiting_for(id)));
         for attempt_id in held_up.filter(may_move).collect::<Vec<_>>() {
@@ -386,7 +381,7 @@ impl Executor {
         while let Some((id, worker)) = self.workers.next_overdue(ctx.now()) {
             let timeout = |&attempt_id: &AttemptId| Some((attempt_id, self.tasks[attempt_id].batch.template.timeout?));
             match worker.sent.iter().find_map(timeout) {
-                _ if worker.stopping == Some(Stopping::ToShrink) => self.workers.kill_after_handover(ctx, id),
+                _ if worker.stopping() == Some(Stopping::ToShrink) => self.workers.kill_after_handover(ctx, id),
                 Some((attempt_id, timeout)) if worker.killed_to_stop.is_none() => {
                     self.kill_worker_to_stop(ctx, id, attempt_id, Failure::TimedOut(timeout))
                 }
@@ -440,7 +435,7 @@ impl Executor {
     }
 
     fn judge_shrunk_workers(&mut self, ctx: &mut Context, sample: &MemorySample) {
-        let stopping: Vec<_> = self.workers.iter().filter_map(|(id, worker)| Some((id, worker.stopping?))).collect();
+        let stopping: Vec<_> = self.workers.iter().filter_map(|(id, worker)| Some((id, worker.stopping()?))).collect();
         for (id, stopping) in stopping {
             let Stopping::Shrunk { has_been_sampled } = stopping else { continue };
             match self.memory.spare_if_there_is_room(id, sample) {
@@ -571,14 +566,14 @@ impl Executor {
         let crash =
             AttemptResult::Failed { failure: Failure::WorkerCrashed { reason: reason.to_owned() }, retryable: true };
         let lost_result =
-            if worker.actor.is_some() { AttemptResult::ActorGone { may_have_run: true } } else { crash.clone() };
+            if worker.actor().is_some() { AttemptResult::ActorGone { may_have_run: true } } else { crash.clone() };
         self.results.on_worker_exited(ctx, id, &lost_result);
         self.end_sent_tasks(ctx, id, &worker, &crash, memory_kill.as_ref());
         let unfit =
             AttemptResult::NodeUnfit { failure: Failure::WorkerCrashed { reason: reason.to_owned() }, retryable: true };
         // These tasks spend a retry, because an installation that always kills its worker would otherwise never end.
         for attempt_id in self.installations.end(id, false) {
-            self.end_task(ctx, attempt_id, if worker.is_attached { crash.clone() } else { unfit.clone() });
+            self.end_task(ctx, attempt_id, if worker.is_attached() { crash.clone() } else { unfit.clone() });
         }
         for &attempt_id in &worker.unsent {
             if let Some((_, failure)) = worker.killed_to_stop.as_ref().filter(|(stopped, _)| *stopped == attempt_id) {
@@ -589,13 +584,13 @@ impl Executor {
             }
             // A worker that never attached could not be started, and another worker would most likely fail in the same
             // way.
-            if worker.is_attached && self.jobs.contains(worker.job) {
+            if worker.is_attached() && self.jobs.contains(worker.job) {
                 self.requeue(ctx, id, attempt_id);
             } else {
                 self.end_task(ctx, attempt_id, unfit.clone());
             }
         }
-        if let Some(actor) = worker.actor
+        if let Some(actor) = worker.actor()
             && let Some(epoch) = self.hand_back_calls_to(ctx, actor, id)
         {
             let reason = format!("its process ended: {reason}");

@@ -14,9 +14,10 @@ use crate::node::context::Context;
 use crate::node::event::Effect;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, FunctionId, JobId, OwnerId, RecordId};
+use crate::protocol::member::Health;
 use crate::protocol::message::{ChildPolicy, NodeToOwner, RetirePolicy};
 use crate::protocol::resources::GPU;
-use crate::protocol::task::{Function, Kind, Template};
+use crate::protocol::task::{Function, Kind, Template, Tenure};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
     DISK_UNUSABLE_AFTER, HARMLESS_PAUSE, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER,
@@ -59,18 +60,16 @@ pub(super) struct Worker {
     pub job: JobId,
     /// The settings of the environment that the worker was started for. It gets no task with other settings.
     pub environment: Blob,
-    pub is_attached: bool,
-    /// The worker is installing its environment's packages, and gets no task until it has finished.
-    pub is_installing: bool,
+    pub program: Program,
+    role: Role,
+    course: Course,
+    /// A worker that is not healthy is *frozen*, and gets no tasks. That of an actor is kept by `actor_host` instead.
+    health: Health,
     /// The tasks that are assigned to the worker, and wait to be sent.
     pub unsent: Vec<AttemptId>,
     pub sent: Set<AttemptId>,
-    /// Once a worker has been sent a constructor, it serves only that actor until it exits.
-    pub actor: Option<RecordId>,
-    /// The worker has been told to exit or is being killed, so it gets no more tasks.
-    pub is_retiring: bool,
-    /// The worker will run no more user code.
-    pub has_stopped: bool,
+    /// The terms on which the worker's actor or generator has its resources.
+    pub tenure: Option<Tenure>,
     /// The task for whose sake the worker is being killed, and the failure that the task's owner will be told.
     pub killed_to_stop: Option<(AttemptId, Failure)>,
     pub idle_since: Time,
@@ -78,8 +77,6 @@ pub(super) struct Worker {
     pub has_ended_a_task: bool,
     /// The kernel has killed the worker for lack of memory.
     pub is_killed_by_kernel: bool,
-    /// The worker's code is being stopped. It is killed at its deadline, unless it has exited or been spared by then.
-    pub stopping: Option<Stopping>,
     /// The worker has created a record, or has a thread that may. That would be lost if the worker were killed to stop some later task.
     owns_records: bool,
     /// Something could be lost with the worker now. Unlike `owns_records`, this is known before any other process can know it.
@@ -90,8 +87,8 @@ pub(super) struct Worker {
     pub last_started: Option<u64>,
     /// The worker's task is waiting in `get` or `wait`.
     is_blocked: bool,
-    /// The worker has stopped answering, so it gets no tasks.
-    is_frozen: bool,
+    /// The worker's task is a generator, and waits for a reader that has been given up on.
+    pub has_silent_reader: bool,
     /// The GPUs that the worker's first task was given. CUDA reads its list of devices only once in each process, so
     /// the worker gets no task with other GPUs.
     gpus: Option<Vec<u32>>,
@@ -105,6 +102,39 @@ pub(super) struct Worker {
     function_bytes: usize,
     /// How often the worker has run each function that has a `max_calls`.
     calls: Map<FunctionId, u32>,
+}
+
+/// How far a worker's own code has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Program {
+    /// The process has not attached yet.
+    Starting,
+    Running,
+    /// The program has ended in good order, and the process stays for others' sake.
+    WoundDown,
+    /// The program was stopped where it was, so it has let go of nothing.
+    Halted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Role {
+    Functions,
+    /// The worker is installing its environment's packages, and gets no task until it has finished.
+    Installer,
+    /// Once a worker has been sent a constructor, it serves only that actor until it exits.
+    Actor(RecordId),
+}
+
+/// What the node means to do with a worker. No worker returns to `Serving`, and only there does it get tasks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Course {
+    Serving,
+    /// It has been told to exit, or will be killed once it has answered.
+    Retiring,
+    /// Its code is being stopped. It is killed at its deadline, unless it has exited or been spared by then.
+    Stopping(Stopping),
+    /// It is being killed. What it has reported until then still counts.
+    Killed,
 }
 
 /// How a worker that owns something is stopped instead of being killed at once.
@@ -132,24 +162,23 @@ impl Worker {
         Self {
             job,
             environment,
-            is_attached: false,
-            is_installing: false,
+            program: Program::Starting,
+            role: Role::Functions,
+            course: Course::Serving,
+            health: Health::Healthy,
             unsent: Vec::new(),
             sent: Set::default(),
-            actor: None,
-            is_retiring: false,
-            has_stopped: false,
+            tenure: None,
             killed_to_stop: None,
             idle_since: now,
             has_ended_a_task: false,
             is_killed_by_kernel: false,
-            stopping: None,
             owns_records: false,
             has_estate: false,
             has_dependents: false,
             last_started: None,
             is_blocked: false,
-            is_frozen: false,
+            has_silent_reader: false,
             gpus: None,
             deadline: None,
             has_extra_time: false,
@@ -160,26 +189,69 @@ impl Worker {
         }
     }
 
+    pub fn is_attached(&self) -> bool {
+        self.program != Program::Starting
+    }
+
+    pub fn is_installing(&self) -> bool {
+        self.role == Role::Installer
+    }
+
+    pub fn actor(&self) -> Option<RecordId> {
+        if let Role::Actor(actor) = self.role { Some(actor) } else { None }
+    }
+
+    pub fn is_retiring(&self) -> bool {
+        self.course != Course::Serving
+    }
+
+    pub fn stopping(&self) -> Option<Stopping> {
+        if let Course::Stopping(stopping) = self.course { Some(stopping) } else { None }
+    }
+
+    /// Whether the process will be gone within moments, whatever it does.
+    pub fn is_dying(&self) -> bool {
+        matches!(self.course, Course::Killed | Course::Stopping(Stopping::ToExit))
+    }
+
+    fn is_frozen(&self) -> bool {
+        self.health != Health::Healthy
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        self.health >= Health::GivenUp
+    }
+
+    /// Whether the GPUs and custom resources of the work that has ended here stay taken until the process exits. A program
+    /// that ends in good order, and has to stay for others, gives them back: those others may be waiting for them.
+    pub fn keeps_resources_until_exit(&self) -> bool {
+        match self.program {
+            Program::Halted => true,
+            Program::WoundDown | Program::Starting => false,
+            Program::Running => self.is_dying() || (self.is_retiring() && !self.has_dependents),
+        }
+    }
+
     pub fn has_work(&self) -> bool {
-        self.actor.is_some() || !self.sent.is_empty() || !self.unsent.is_empty() || self.is_installing
+        self.actor().is_some() || !self.sent.is_empty() || !self.unsent.is_empty() || self.is_installing()
     }
 
     pub fn may_own_earlier_tasks_records(&self) -> bool {
-        self.owns_records && self.has_ended_a_task && !self.is_frozen
+        self.owns_records && self.has_ended_a_task && !self.is_frozen()
     }
 
     /// Whether killing the worker would lose records that it cannot hand over just now.
     pub fn is_frozen_with_records(&self) -> bool {
-        self.owns_records && self.is_frozen
+        self.owns_records && self.is_frozen()
     }
 
     pub fn is_frozen_with_nothing_to_hand_over(&self) -> bool {
-        self.is_frozen && !self.owns_records && !self.has_estate && !self.has_dependents
+        self.is_frozen() && !self.owns_records && !self.has_estate && !self.has_dependents
     }
 
     /// Whether killing the worker would end tasks or actors that its earlier tasks have left running.
     pub fn has_live_dependents(&self) -> bool {
-        self.has_dependents && !self.is_frozen
+        self.has_dependents && !self.is_frozen()
     }
 
     pub fn has_been_used(&self) -> bool {
@@ -192,13 +264,17 @@ impl Worker {
             && !(self.owns_records && template.is_stopped_by_a_kill())
     }
 
-    /// Returns whether the worker can be using its CPUs, because it is neither blocked nor frozen.
+    /// Returns whether the worker can be using its CPUs, because it has work and is neither blocked nor frozen.
     pub fn is_active(&self) -> bool {
-        !self.is_blocked && !self.is_frozen
+        self.has_work()
+            && self.program != Program::Halted
+            && !self.is_blocked
+            && !self.is_frozen()
+            && !self.has_silent_reader
     }
 
     pub fn is_available(&self) -> bool {
-        !self.has_work() && !self.is_retiring && !self.is_frozen
+        !self.has_work() && !self.is_retiring() && !self.is_frozen()
     }
 }
 
@@ -275,7 +351,7 @@ impl WorkerPool {
     /// Notes that a worker has attached to this node, and returns the worker, unless `id` is some other process.
     pub fn on_attached(&mut self, now: Time, id: OwnerId) -> Option<&Worker> {
         let worker = self.workers.get_mut(&id)?;
-        worker.is_attached = true;
+        worker.program = Program::Running;
         self.starting -= 1;
         self.start_progress_at = now;
         self.dirty.push(id);
@@ -289,12 +365,12 @@ impl WorkerPool {
     }
 
     pub fn begin_installing(&mut self, id: OwnerId) {
-        self.known(id).is_installing = true;
+        self.known(id).role = Role::Installer;
     }
 
     pub fn end_installing(&mut self, now: Time, id: OwnerId) {
         let worker = self.workers.get_mut(&id).expect("the caller knows that the worker has not exited");
-        (worker.is_installing, worker.idle_since) = (false, now);
+        (worker.role, worker.idle_since) = (Role::Functions, now);
         if worker.is_available() {
             self.idle.push(now, worker.job, id);
         }
@@ -303,7 +379,7 @@ impl WorkerPool {
     pub fn assign(&mut self, id: OwnerId, attempt_ids: Vec<AttemptId>, gpus: Vec<u32>) {
         let worker = self.known(id);
         (worker.unsent, worker.is_blocked, worker.gpus) = (attempt_ids, false, Some(gpus));
-        worker.has_extra_time = false;
+        (worker.has_extra_time, worker.has_silent_reader, worker.tenure) = (false, false, None);
         self.mark_dirty(id);
     }
 
@@ -343,7 +419,17 @@ impl WorkerPool {
     }
 
     pub fn set_actor(&mut self, id: OwnerId, actor: RecordId) {
-        self.known(id).actor = Some(actor);
+        self.known(id).role = Role::Actor(actor);
+    }
+
+    pub fn set_tenure(&mut self, id: OwnerId, tenure: Tenure) {
+        self.known(id).tenure = Some(tenure);
+    }
+
+    pub fn set_reader_silent(&mut self, id: OwnerId, is_silent: bool) -> Option<&Worker> {
+        let worker = self.workers.get_mut(&id)?;
+        worker.has_silent_reader = is_silent;
+        Some(worker)
     }
 
     pub fn note_sent(&mut self, id: OwnerId, attempt_ids: &[AttemptId], tasks: &TaskTable) {
@@ -372,14 +458,14 @@ impl WorkerPool {
             self.dirty.push(id);
         }
         // A worker that hands a task back is busy with a long task, and would hand back the next task as well.
-        let is_on_last_task = worker.sent.len() == 1 && worker.actor.is_none() && release == Release::Ended;
+        let is_on_last_task = worker.sent.len() == 1 && worker.actor().is_none() && release == Release::Ended;
         let has_no_work = !worker.has_work();
         if has_no_work {
             worker.idle_since = now;
             if worker.is_available() {
                 self.idle.push(now, worker.job, id);
             }
-            if worker.killed_to_stop.is_none() && worker.stopping.is_none() {
+            if worker.killed_to_stop.is_none() && worker.stopping().is_none() {
                 self.set_deadline(id, None);
             }
         }
@@ -401,7 +487,7 @@ impl WorkerPool {
     /// Notes whether a worker's task is waiting in `get` or `wait`. Returns the worker, unless it is an actor or `id`
     /// is some other process. An actor never counts as blocked.
     pub fn set_blocked(&mut self, id: OwnerId, is_blocked: bool) -> Option<&Worker> {
-        let worker = self.workers.get_mut(&id).filter(|worker| worker.actor.is_none())?;
+        let worker = self.workers.get_mut(&id).filter(|worker| worker.actor().is_none())?;
         worker.is_blocked = is_blocked;
         Some(worker)
     }
@@ -422,12 +508,13 @@ impl WorkerPool {
         self.workers.entry(id).and_modify(|worker| worker.last_started = Some(fingerprint));
     }
 
-    pub fn set_frozen(&mut self, now: Time, id: OwnerId, is_frozen: bool) -> &Worker {
+    pub fn set_health(&mut self, now: Time, id: OwnerId, health: Health) -> &Worker {
+        let is_frozen = health != Health::Healthy;
         if is_frozen {
             self.on_last_task.remove(&id);
         }
         let worker = self.workers.get_mut(&id).expect("the caller knows that the worker has not exited");
-        worker.is_frozen = is_frozen;
+        worker.health = health;
         worker.stopped_at.take_if(|_| !is_frozen);
         self.idle.remove(worker.job, id);
         if worker.is_available() {
@@ -442,7 +529,9 @@ impl WorkerPool {
 impl WorkerPool {
     fn stop_using(&mut self, id: OwnerId) {
         if let Some(worker) = self.workers.get_mut(&id) {
-            worker.is_retiring = true;
+            if worker.course == Course::Serving {
+                worker.course = Course::Retiring;
+            }
             self.idle.remove(worker.job, id);
         }
     }
@@ -470,7 +559,7 @@ impl WorkerPool {
 
     fn retire_if_idle_for(&mut self, ctx: &mut Context, idle: Vec<(OwnerId, Time)>, least: Duration) {
         for (id, idle_since) in idle {
-            if self.workers[&id].is_attached && ctx.now() - idle_since >= least {
+            if self.workers[&id].is_attached() && ctx.now() - idle_since >= least {
                 self.retire(ctx, id, RetirePolicy::WhenUnneeded);
             }
         }
@@ -480,7 +569,7 @@ impl WorkerPool {
     /// stayed only to serve the objects that it owns, which it must not do once the node has begun to drain.
     pub fn begin_drain(&mut self, ctx: &mut Context) {
         self.is_draining = true;
-        for (id, _) in self.iter().filter(|(_, worker)| worker.is_retiring && worker.is_attached) {
+        for (id, _) in self.iter().filter(|(_, worker)| worker.is_retiring() && worker.is_attached()) {
             ctx.send_to_owner(id, NodeToOwner::Retire(RetirePolicy::BeforeItsNodeLeaves));
         }
     }
@@ -488,7 +577,9 @@ impl WorkerPool {
     pub fn kill(&mut self, ctx: &mut Context, id: OwnerId) {
         self.stop_using(id);
         // Nothing that the worker has yet to say can spare it now.
-        self.workers.entry(id).and_modify(|worker| worker.stopping = worker.stopping.and(Some(Stopping::ToExit)));
+        if let Some(worker) = self.workers.get_mut(&id) {
+            worker.course = worker.stopping().map_or(Course::Killed, |_| Course::Stopping(Stopping::ToExit));
+        }
         ctx.emit(Effect::KillWorker(id));
     }
 
@@ -501,13 +592,23 @@ impl WorkerPool {
         self.halt(ctx, id, Stopping::ToExit, RetirePolicy::BeforeItIsKilled);
     }
 
+    /// Ends a process because other work needs its resources. One that answers first hands over what is saved.
+    pub fn evict(&mut self, ctx: &mut Context, id: OwnerId) {
+        let worker = self.known(id);
+        if worker.has_estate && !worker.is_frozen() {
+            self.halt(ctx, id, Stopping::ToExit, RetirePolicy::BeforeItIsKilled);
+        } else {
+            self.kill(ctx, id);
+        }
+    }
+
     /// Stops a worker's code for good, but keeps its process for as long as its dependents are needed.
     pub fn halt_and_keep(&mut self, ctx: &mut Context, id: OwnerId) {
         self.halt(ctx, id, Stopping::ToStay, RetirePolicy::OutOfTime);
     }
 
     fn halt(&mut self, ctx: &mut Context, id: OwnerId, stopping: Stopping, policy: RetirePolicy) {
-        self.known(id).stopping = Some(stopping);
+        self.known(id).course = Course::Stopping(stopping);
         ctx.send_to_owner(id, NodeToOwner::Halt);
         self.retire(ctx, id, policy);
         self.set_deadline(id, Some(ctx.now() + SUSPECT_AFTER));
@@ -517,7 +618,7 @@ impl WorkerPool {
     /// they go on.
     pub fn interrupt_and_keep(&mut self, ctx: &mut Context, id: OwnerId) {
         let worker = self.known(id);
-        worker.stopping = Some(Stopping::ToShrink);
+        worker.course = Course::Stopping(Stopping::ToShrink);
         for &attempt_id in &worker.sent {
             ctx.send_to_owner(id, NodeToOwner::Interrupt { attempt_id, children: ChildPolicy::Orphaned });
         }
@@ -527,7 +628,7 @@ impl WorkerPool {
 
     /// From now on the samples of memory decide whether an interrupted worker is killed.
     pub fn note_shrunk(&mut self, id: OwnerId, has_been_sampled: bool) {
-        self.known(id).stopping = Some(Stopping::Shrunk { has_been_sampled });
+        self.known(id).course = Course::Stopping(Stopping::Shrunk { has_been_sampled });
         self.set_deadline(id, None);
     }
 
@@ -535,7 +636,7 @@ impl WorkerPool {
     pub fn spare(&mut self, id: OwnerId) -> Option<(AttemptId, Failure)> {
         self.set_deadline(id, None);
         let worker = self.known(id);
-        worker.stopping = None;
+        worker.course = Course::Retiring;
         worker.killed_to_stop.take()
     }
 
@@ -548,8 +649,9 @@ impl WorkerPool {
         is_first
     }
 
-    pub fn note_stopped(&mut self, id: OwnerId) {
-        self.workers.entry(id).and_modify(|worker| worker.has_stopped = true);
+    pub fn note_stopped(&mut self, id: OwnerId, is_halted: bool) {
+        let program = if is_halted { Program::Halted } else { Program::WoundDown };
+        self.workers.entry(id).and_modify(|worker| worker.program = program);
     }
 
     pub fn note_killed_by_kernel(&mut self, id: OwnerId) {
@@ -586,7 +688,7 @@ impl WorkerPool {
 
     /// A short pause must cause no error, so it puts off the timeout of the worker's task. That happens only once for a task.
     pub fn allow_for_pause(&mut self, id: OwnerId) {
-        let is_timed = |it: &&mut Worker| it.killed_to_stop.is_none() && it.stopping.is_none();
+        let is_timed = |it: &&mut Worker| it.killed_to_stop.is_none() && it.stopping().is_none();
         if let Some(worker) = self.workers.get_mut(&id).filter(is_timed)
             && let Some(deadline) = worker.deadline
             && !mem::replace(&mut worker.has_extra_time, true)
@@ -611,7 +713,7 @@ impl WorkerPool {
         self.stop_using(id);
         self.set_deadline(id, None);
         self.on_last_task.remove(&id);
-        self.workers.remove(&id).inspect(|worker| self.starting -= usize::from(!worker.is_attached))
+        self.workers.remove(&id).inspect(|worker| self.starting -= usize::from(!worker.is_attached()))
     }
 
     pub fn check_invariants(&self, tasks: &TaskTable) {
@@ -630,7 +732,7 @@ impl WorkerPool {
             }
             let is_forgotten = is_ready(worker, &self.idle, tasks) && !self.dirty.contains(&id);
             assert!(!is_forgotten, "a worker would never be sent its tasks: {id:?}");
-            starting += usize::from(!worker.is_attached);
+            starting += usize::from(!worker.is_attached());
             deadlines.extend(worker.deadline.map(|at| (at, id)));
         }
         assert_eq!(
@@ -654,7 +756,7 @@ impl WorkerPool {
 
 /// A worker whose job ended while the worker was starting has not been told of that job, and is about to be killed.
 fn is_ready(worker: &Worker, idle: &IdleWorkers, tasks: &TaskTable) -> bool {
-    worker.is_attached
+    worker.is_attached()
         && !worker.unsent.is_empty()
         && idle.has_job(worker.job)
         && worker.unsent.iter().all(|&attempt_id| tasks[attempt_id].has_inputs())

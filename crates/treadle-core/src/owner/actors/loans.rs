@@ -1,7 +1,7 @@
 //! The actors that may never be used again, because only dead or silent processes have handles to them.
 //!
 //! A silent process may come back, and a dead one may have passed its handle to a silent one, so such an actor is not ended.
-//! Its node is told instead to lend its resources, for as long as no live handle turns up. So does one that
+//! Its node is told instead to lend its CPUs, for as long as no live handle turns up. So does one that
 //! is kept only for its family's turns, if it holds nothing but CPUs.
 
 use super::Actors;

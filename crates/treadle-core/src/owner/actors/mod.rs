@@ -12,7 +12,7 @@
 //!
 //! **Where a new rule goes.** A rule about when an actor is restarted or ended goes in `lifecycle`. `leases` decides when a
 //! node's lease is renewed, and `isolation` whether a silence may be this process's own fault. `loans` finds the
-//! actors that should lend their resources. `names` is the driver's registry of names, together with every process's
+//! actors that should lend their CPUs. `names` is the driver's registry of names, together with every process's
 //! requests to it. `end_order` ends an actor's own actors in turn, and `wind_down` lets a driver wait for the actors that have
 //! yet to finish their files. `endings` is the driver's account of last calls. `cycles` finds the actors that only halted workers and their actors need.
 
@@ -41,7 +41,8 @@ use super::session::Context;
 use super::tasks::{Task, TaskState, Tasks};
 use crate::protocol::ids::{Attempt, Endpoint, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::ActorState;
+use crate::protocol::message::{ActorState, OwnerToNode};
+use crate::protocol::task::{Creator, Fate};
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
@@ -78,7 +79,7 @@ struct Actor {
     early_end: Option<InstanceEnd>,
     /// Since when only dead or silent processes have had handles.
     unreferenced_since: Option<Time>,
-    /// The instance whose node has been told to lend its resources.
+    /// The instance whose node has been told to lend its CPUs.
     on_loan: Option<Attempt>,
     subscribers: Set<OwnerId>,
     is_named: bool,
@@ -165,6 +166,25 @@ impl Actors {
     pub fn forget(&mut self, id: RecordId) {
         if !self.all.is_empty() {
             self.all.remove(&id);
+        }
+    }
+
+    /// Tells a node if this attempt of one of this process's tasks or actors no longer counts.
+    pub fn on_asked_if_superseded(
+        &self,
+        ctx: &mut Context,
+        objects: &Objects,
+        tasks: &Tasks,
+        node: NodeId,
+        creator: Creator,
+    ) {
+        let Creator { attempt_id, worker, is_actor } = creator;
+        let is_superseded = match is_actor {
+            true => !self.is_running(attempt_id.record, attempt_id.attempt) && !tasks.in_flight().contains(attempt_id),
+            false => matches!(tasks.fate_of(objects, attempt_id, worker).0, Fate::Lost | Fate::Raised),
+        };
+        if is_superseded {
+            ctx.send_to_node(node, OwnerToNode::Superseded(creator.into()));
         }
     }
 

@@ -1,6 +1,7 @@
 //! Sends an attempt to a node, together with whatever that node does not have yet, and removes the attempt when it has
 //! ended or is abandoned.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Tasks;
@@ -126,6 +127,9 @@ impl Tasks {
         }
         let is_list_ready = self.has_ready_list(ctx, objects, id, node);
         let task = &mut self.table[id];
+        if task.retries_left == 0 && task.template.tenure.as_ref().is_some_and(|it| it.is_replaceable) {
+            Arc::make_mut(&mut task.template).tenure.iter_mut().for_each(|it| it.is_replaceable = false);
+        }
         ctx.send_job(node);
         placement.before_sending(ctx, id.serial, &task.template, node);
         if let Target::Function(function) = &task.target {

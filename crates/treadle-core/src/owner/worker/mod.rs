@@ -45,7 +45,7 @@ use crate::protocol::message::{
 };
 use crate::protocol::piece::received_len;
 use crate::protocol::profile::Usage;
-use crate::protocol::task::{Function, Kind, Template};
+use crate::protocol::task::{Creator, Function, Kind, Template};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{LOSS_DEADLINE, SUSPECT_AFTER, TICK};
 use crate::protocol::wire::Blobs;
@@ -87,6 +87,8 @@ pub struct Worker {
     last_to_keep_refs: Option<AttemptId>,
     /// The process that created the actor which this worker hosts.
     creator: Option<OwnerId>,
+    /// The constructor of that actor.
+    instance: Option<AttemptId>,
     tasks_started: u64,
     last_started_at: Time,
     last_calls: LastCalls,
@@ -170,6 +172,9 @@ impl Worker {
         // The node ends these tasks when it hears that the program has stopped.
         if self.retirement.has_program_stopped() {
             return;
+        }
+        if batch.template.kind == Kind::Actor {
+            self.instance = executions.first().map(|constructor| constructor.attempt_id);
         }
         self.queue.push(ctx, batch, executions);
         self.unread_items.wake_generators_if_a_caller_is_silent(ctx);
@@ -400,6 +405,16 @@ impl Worker {
 
     pub fn running_attempt(&self, task: RecordId) -> AttemptId {
         AttemptId { record: task, attempt: self.running[&task].attempt }
+    }
+
+    /// Names what a task that is submitted now belongs to: this worker's actor, or else the running function `parent`.
+    pub fn as_creator(&self, ctx: &Context, parent: Option<RecordId>) -> Option<Creator> {
+        let function = || parent.filter(|it| self.running.contains_key(it)).map(|it| self.running_attempt(it));
+        Some(Creator {
+            attempt_id: self.instance.or_else(function)?,
+            worker: ctx.id(),
+            is_actor: self.instance.is_some(),
+        })
     }
 
     pub fn last_unread_input(&self, task: RecordId) -> ObjectId {

@@ -67,13 +67,13 @@ impl Retirement {
     pub fn halt(&mut self, ctx: &mut Context) {
         if !self.has_program_stopped() {
             ctx.emit(Effect::Halt);
-            self.report_stop(ctx);
+            self.report_stop(ctx, true);
         }
     }
 
-    fn report_stop(&mut self, ctx: &mut Context) {
+    fn report_stop(&mut self, ctx: &mut Context, is_halted: bool) {
         self.stage = Stage::Stopped;
-        ctx.send_to_own_node(OwnerToNode::ProgramStopped);
+        ctx.send_to_own_node(OwnerToNode::ProgramStopped { is_halted });
     }
 
     /// Takes the program towards its end. `is_needed` says whether the worker could not exit yet anyway.
@@ -88,7 +88,7 @@ impl Retirement {
             Stage::Running if is_urgent => self.stage = Stage::FinishingCalls(now),
             Stage::FinishingCalls(since) if self.is_killed && now - since >= KILLED_CALLS_LIMIT => self.halt(ctx),
             Stage::FinishingCalls(since) | Stage::WindingDown(since) if now - since >= limit => self.halt(ctx),
-            Stage::WoundDown(at) if now - at >= TICK => self.report_stop(ctx),
+            Stage::WoundDown(at) if now - at >= TICK => self.report_stop(ctx, false),
             _ => {}
         }
     }

@@ -14,7 +14,7 @@ use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, ObjectId, Opera
 use crate::protocol::member::MemberState;
 use crate::protocol::report::NodeReport;
 use crate::protocol::resources::Resources;
-use crate::protocol::task::{Constraint, Function, Job};
+use crate::protocol::task::{Constraint, Creator, Function, Job};
 use crate::protocol::time::Time;
 use crate::protocol::wire::{Blob, Blobs};
 
@@ -53,6 +53,9 @@ pub enum NodeToOwner {
     /// To the owner of actors that this node hosts: asks for permission to keep running them. `asked` is on the node's
     /// clock. Answered by `GrantLease`.
     RenewLease { asked: Time },
+    /// To the owner of an attempt whose worker is silent, and has left an actor or a generator on this node. Answered by
+    /// `Superseded` only if the attempt no longer counts.
+    AskIfSuperseded(Box<Creator>),
 
     /// To the owner of records that this node's processes are waiting for. Answered by `Outcomes`, as each record
     /// becomes ready.

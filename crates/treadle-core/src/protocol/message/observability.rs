@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::ids::{AttemptId, Endpoint, NodeId, OwnerId, RecordId};
+use crate::protocol::ids::{AttemptId, Endpoint, JobId, NodeId, OwnerId, RecordId};
 use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
 
@@ -52,6 +52,8 @@ pub enum PendingReason {
     Infeasible(Resources, LabelSelector),
     /// The task waits for these resources, in its owner's backlog or in its node's queue.
     WaitingForResources(Resources),
+    /// A process of this job keeps some of these resources during a silence, and may not be killed for them.
+    KeptDuringSilence(Resources, JobId),
     /// The task has been sent on, and the `next` endpoint knows more.
     SentOnward,
     /// The task's node is fetching its inputs.

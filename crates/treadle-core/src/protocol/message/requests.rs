@@ -15,7 +15,7 @@ use crate::protocol::member::Member;
 use crate::protocol::progress::Progress;
 use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
-use crate::protocol::task::{Constraint, Job};
+use crate::protocol::task::{Constraint, Creator, Job};
 use crate::protocol::time::Time;
 use crate::protocol::wire::{Blob, Blobs, DeduplicatedBlob};
 
@@ -62,10 +62,12 @@ pub enum OwnerToNode {
     /// is only sent `ActorKilled`.
     CrashActor { actor: RecordId, epoch: Attempt },
     /// From an actor's owner to its node: says that only dead or silent processes may still have a handle to the actor,
-    /// so that other work may use its resources, or that this is no longer so.
+    /// so that other work may use its CPUs, or that this is no longer so.
     ActorUnreferenced { actor: RecordId, epoch: Attempt, is_unreferenced: bool },
     /// From the owner of actors to their node, in answer to `RenewLease`. The lease runs from `asked`.
     GrantLease { asked: Time },
+    /// Answers `AskIfSuperseded`.
+    Superseded(Box<Creator>),
 
     /// From an owner to a holder: deletes everything that the holder stores of these attempts.
     DeleteReplicas(Arc<[AttemptId]>),
@@ -158,7 +160,7 @@ pub enum OwnerToNode {
     /// lends the task's CPUs to other tasks meanwhile.
     WorkerBlocked(bool),
     /// From a worker: says that its function has begun (`true`) or ceased (`false`) to be a generator that waits for a
-    /// reader who has been given up on. The node lends all the task's resources meanwhile.
+    /// reader who has been given up on. The node may then kill it for its resources, if it may be retried.
     ReaderSilent(bool),
     /// From a worker: asks to be told when this item of a generator, and all before it, have been reported to their owner.
     ConfirmItems(AttemptId),
@@ -188,5 +190,5 @@ pub enum OwnerToNode {
     WorkerHasDependents(bool),
     /// From a worker: says that it will run no more user code, and will not report on the tasks that it still has. It
     /// stays only to hand over what it owns.
-    ProgramStopped,
+    ProgramStopped { is_halted: bool },
 }

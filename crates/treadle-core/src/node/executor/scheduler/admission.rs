@@ -76,7 +76,10 @@ impl Admission {
         running_for: Duration,
     ) -> bool {
         let is_active = |other: &&Task| {
-            other.worker().and_then(|worker| workers.get(worker)).is_some_and(|it| it.is_active() && it.actor.is_none())
+            other
+                .worker()
+                .and_then(|worker| workers.get(worker))
+                .is_some_and(|it| it.is_active() && it.actor().is_none())
         };
         let lasting = self.admitted.iter().filter(|(_, since)| ctx.now() - **since >= running_for);
         let mut counted = Set::default();

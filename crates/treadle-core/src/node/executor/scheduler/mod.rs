@@ -306,7 +306,7 @@ impl Scheduler {
         let jobs = self.shares.in_turn().map(|(id, turn)| (&self.jobs[&id], turn));
         let jobs = jobs.filter(|(job, _)| !has_too_much_uncommitted(ctx, job));
         let heads = jobs.flat_map(|(job, turn)| job.heads().map(move |attempt_id| (turn, &tasks[attempt_id])));
-        let is_actor = |worker| workers.get(worker).is_some_and(|worker| worker.actor.is_some());
+        let is_actor = |worker| workers.get(worker).is_some_and(|worker| worker.actor().is_some());
         Reservation::choose(
             ctx,
             &self.slots,
@@ -438,20 +438,15 @@ impl Scheduler {
         job: JobId,
         worker: OwnerId,
     ) -> Option<AttemptId> {
-        let (_, grant) = self
-            .grants
-            .get(&worker)
-            .filter(|(its_job, grant)| *its_job == job && !grant.is_lent() && !grant.has_been_on_loan())?;
+        let (_, grant) = self.grants.get(&worker).filter(|(its_job, grant)| *its_job == job && !grant.is_lent())?;
         let (worker, job) = (workers.get(worker)?, &self.jobs[&job]);
-        if worker.is_retiring || job.queue_count() != 1 || has_too_much_uncommitted(ctx, job) {
+        if worker.is_retiring() || job.queue_count() != 1 || has_too_much_uncommitted(ctx, job) {
             return None;
         }
         let (&running, &next) = (worker.sent.iter().next()?, job.queue(grant.resources())?.values().next()?);
         // If a slot is free, the next task is only waiting for a worker to start, and should have that slot.
         let is_full = !self.slots.fits(grant.resources()) && job.cpu_used() <= ctx.member().resources.cpu;
-        // A slot that overcommits the node must come free, because an actor may be waiting to have its resources back.
-        let is_held_back = self.solo_retries.holds_back(tasks, workers, next, tasks[next].job)
-            || self.slots.are_in_conflict(grant, grant);
+        let is_held_back = self.solo_retries.holds_back(tasks, workers, next, tasks[next].job);
         (is_full && !is_held_back && tasks[next].may_follow(&tasks[running])).then_some(next)
     }
 
@@ -512,14 +507,14 @@ impl Scheduler {
         self.is_dirty = true;
         if let Some((job, grant)) = self.grants.remove(&worker) {
             self.extra_slots.release(worker);
-            let change = self.slots.give_back(grant);
+            let change = self.slots.give_back(&grant);
             self.count_cpus(job, change);
         }
     }
 
     /// Lets other tasks use the worker's CPUs while the worker is blocked or frozen, or takes those CPUs back.
     pub fn set_cpus_lent(&mut self, worker: OwnerId, is_lent: bool) {
-        let Some((job, grant)) = self.grants.get_mut(&worker) else { return };
+        let Some((job, grant)) = self.grants.get_mut(&worker).filter(|(_, it)| it.is_lent() != is_lent) else { return };
         let (job, change) = (*job, self.slots.set_lent(grant, is_lent));
         if is_lent {
             self.move_to_regular_slot(worker);
@@ -540,22 +535,34 @@ impl Scheduler {
         }
     }
 
-    /// Lets other tasks use all of a worker's resources, or takes them back even if that overcommits them.
-    pub fn set_on_loan(&mut self, worker: OwnerId, is_on_loan: bool) {
-        if let Some((job, grant)) = self.grants.get_mut(&worker).filter(|(_, it)| it.is_on_loan() != is_on_loan) {
-            let (job, change) = (*job, self.slots.set_on_loan(grant, is_on_loan));
-            self.count_cpus(job, change);
-        }
+    /// Whether the worker's slot has anything but CPUs.
+    pub fn has_named_resources(&self, worker: OwnerId) -> bool {
+        self.resources_of(worker).is_some_and(Resources::has_named)
     }
 
-    /// Returns whether a running task is using something that this worker has lent. An actor never ends, and a blocked task
-    /// may be waiting for this very worker, so neither of those counts.
-    pub fn has_running_borrower(&self, worker: OwnerId, workers: &WorkerPool) -> bool {
-        let Some((_, lender)) = self.grants.get(&worker).filter(|(_, it)| it.has_been_on_loan()) else { return false };
-        self.grants.iter().any(|(&other, (_, grant))| {
-            let is_running = |it: &Worker| it.actor.is_none() && it.is_active();
-            self.slots.are_in_conflict(lender, grant) && workers.get(other).is_some_and(is_running)
-        })
+    /// Chooses the `candidates`, earliest first, that must exit if a queued task is to have what it needs beside CPUs.
+    pub fn choose_evictions(&self, tasks: &TaskTable, workers: &WorkerPool, candidates: &[OwnerId]) -> Vec<OwnerId> {
+        let mut soon = self.slots.clone();
+        for (_, (_, grant)) in self.grants.iter().filter(|(id, _)| workers.get(**id).is_some_and(Worker::is_dying)) {
+            soon.give_back(grant);
+        }
+        let victims_for = |resources: &Resources| {
+            let fits_without = |victims: &[OwnerId]| {
+                let mut slots = soon.clone();
+                victims.iter().for_each(|victim| _ = slots.give_back(&self.grants[victim].1));
+                slots.fits_but_for_cpus(resources)
+            };
+            let mut victims = (!fits_without(&[]) && fits_without(candidates)).then(|| candidates.to_vec())?;
+            for position in (0..victims.len()).rev() {
+                let spared = victims.remove(position);
+                if !fits_without(&victims) {
+                    victims.insert(position, spared);
+                }
+            }
+            Some(victims)
+        };
+        let mut heads = self.jobs.values().flat_map(JobQueues::heads);
+        heads.find_map(|head| victims_for(tasks[head].resources())).unwrap_or_default()
     }
 
     /// Returns whether some queued task cannot start for as long as these workers keep their slots.
@@ -617,7 +624,9 @@ impl Scheduler {
         assert_eq!(in_extra_slots, self.extra_slots.occupants().collect(), "an extra slot has leaked");
         for &worker in self.grants.keys() {
             assert!(
-                workers.get(worker).is_some_and(Worker::has_work),
+                workers
+                    .get(worker)
+                    .is_some_and(|it| it.has_work() || (it.is_retiring() && self.has_named_resources(worker))),
                 "a worker with no work holds a slot: {worker:?}"
             );
         }

@@ -5,15 +5,13 @@ use std::cmp::Reverse;
 use crate::protocol::resources::{CPU, GPU, Resources, UNIT};
 use crate::protocol::time::Time;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Slots {
     total: Resources,
     /// The CPUs in use may exceed the total, because a task that wakes from `get` does not wait for its CPUs.
     used: Resources,
     /// The fraction of each GPU that is in use.
     gpus: Vec<u64>,
-    /// How many grants on loan have a share of each GPU. Their processes still fill its memory, and may use it again.
-    gpu_lenders: Vec<u64>,
 }
 
 /// The resources that one worker holds.
@@ -21,14 +19,10 @@ pub(super) struct Slots {
 pub(super) struct SlotGrant {
     resources: Resources,
     gpus: Vec<u32>,
-    /// The worker is blocked or frozen, so other tasks may use its CPUs meanwhile.
+    /// The worker is blocked, frozen or out of its users' reach, so other tasks may use its CPUs meanwhile.
     is_lent: bool,
     /// The job's driver has fallen silent, so other jobs may use these CPUs until the driver is back.
     is_surrendered: bool,
-    /// The worker is frozen or out of its users' reach, so other tasks may use all its resources meanwhile.
-    is_on_loan: bool,
-    /// Only such a grant can overcommit anything but CPUs, because a worker does not wait to have its resources back.
-    has_been_on_loan: bool,
     /// The grant is for one of the extra slots, which are counted apart from the node's CPUs.
     is_extra: bool,
     since: Time,
@@ -47,14 +41,6 @@ impl SlotGrant {
         self.is_lent
     }
 
-    pub fn is_on_loan(&self) -> bool {
-        self.is_on_loan
-    }
-
-    pub fn has_been_on_loan(&self) -> bool {
-        self.has_been_on_loan
-    }
-
     pub fn is_extra(&self) -> bool {
         self.is_extra
     }
@@ -65,7 +51,7 @@ impl SlotGrant {
 
     /// Returns what the grant takes from the node's resources just now.
     pub fn in_use(&self) -> Resources {
-        let mut in_use = if self.is_on_loan { Resources::default() } else { self.resources.clone() };
+        let mut in_use = self.resources.clone();
         in_use.cpu = self.cpu_of_node();
         in_use
     }
@@ -76,7 +62,7 @@ impl SlotGrant {
 
     /// Returns the CPUs that count against the grant's job just now, even if the slot is extra or is surrendered.
     pub fn cpu_of_job(&self) -> u64 {
-        if self.is_lent || self.is_on_loan { 0 } else { self.resources.cpu }
+        if self.is_lent { 0 } else { self.resources.cpu }
     }
 
     pub fn is_surrendered(&self) -> bool {
@@ -87,7 +73,7 @@ impl SlotGrant {
 impl Slots {
     pub fn new(total: Resources) -> Self {
         let gpus = vec![0; total.get(GPU).div_ceil(UNIT) as usize];
-        Self { gpu_lenders: gpus.clone(), gpus, total, used: Resources::default() }
+        Self { gpus, total, used: Resources::default() }
     }
 
     pub fn total(&self) -> &Resources {
@@ -132,21 +118,7 @@ impl Slots {
         resources.named().find(is_short).map_or(CPU, |(name, _)| name)
     }
 
-    /// Returns whether two grants both need something, other than CPUs, of which there is too little while `lender` has what
-    /// it was granted.
-    pub fn are_in_conflict(&self, lender: &SlotGrant, other: &SlotGrant) -> bool {
-        let lent = |amount| if lender.is_on_loan { amount } else { 0 };
-        let is_short = |(name, amount)| {
-            name != GPU && other.resources.get(name) > 0 && self.used.get(name) + lent(amount) > self.total.get(name)
-        };
-        let is_overfull = |gpu: &u32| {
-            other.gpus.contains(gpu) && self.gpus[*gpu as usize] + lent(lender.resources.get(GPU).min(UNIT)) > UNIT
-        };
-        lender.resources.named().any(is_short) || lender.gpus.iter().any(is_overfull)
-    }
-
-    /// A fraction of a GPU comes from a single GPU, which is the fullest one that has room for it. A GPU that is
-    /// on loan is the last resort.
+    /// A fraction of a GPU comes from a single GPU, which is the fullest one that has room for it.
     pub fn choose_gpus(&self, resources: &Resources) -> Option<Vec<u32>> {
         let wanted = resources.get(GPU);
         if wanted == 0 {
@@ -154,7 +126,7 @@ impl Slots {
         }
         let mut with_room: Vec<u32> = (0..self.gpus.len() as u32).collect();
         with_room.retain(|&gpu| self.gpus[gpu as usize] + wanted.min(UNIT) <= UNIT);
-        with_room.sort_by_key(|&gpu| (self.gpu_lenders[gpu as usize] > 0, Reverse(self.gpus[gpu as usize])));
+        with_room.sort_by_key(|&gpu| Reverse(self.gpus[gpu as usize]));
         with_room.get(..wanted.div_ceil(UNIT) as usize).map(<[u32]>::to_vec)
     }
 
@@ -166,8 +138,6 @@ impl Slots {
             gpus,
             is_lent: false,
             is_surrendered: false,
-            is_on_loan: false,
-            has_been_on_loan: false,
             is_extra,
             since: now,
         };
@@ -199,39 +169,21 @@ impl Slots {
     }
 
     /// Frees the grant's resources, and returns the change in the CPUs that the grant is using.
-    pub fn give_back(&mut self, mut grant: SlotGrant) -> i64 {
-        let change = if grant.is_on_loan { 0 } else { self.set_on_loan(&mut grant, true) };
-        grant.gpus.iter().for_each(|&gpu| self.gpu_lenders[gpu as usize] -= 1);
-        change
-    }
-
-    /// Begins or ends the loan of all the grant's resources, and returns the change in the CPUs that the grant is using.
-    pub fn set_on_loan(&mut self, grant: &mut SlotGrant, is_on_loan: bool) -> i64 {
-        let (cpu_before, share) = (grant.cpu_of_job(), grant.resources.get(GPU).min(UNIT) as i64);
+    pub fn give_back(&mut self, grant: &SlotGrant) -> i64 {
         self.used.subtract(&grant.in_use());
-        (grant.is_on_loan, grant.has_been_on_loan) = (is_on_loan, true);
-        self.used.add(&grant.in_use());
-        for &gpu in &grant.gpus {
-            let (used, lenders) = (&mut self.gpus[gpu as usize], &mut self.gpu_lenders[gpu as usize]);
-            *used = used.strict_add_signed(if is_on_loan { -share } else { share });
-            *lenders = if is_on_loan { *lenders + 1 } else { *lenders - 1 };
-        }
-        grant.cpu_of_job() as i64 - cpu_before as i64
+        grant.gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] -= grant.resources.get(GPU).min(UNIT));
+        -(grant.cpu_of_job() as i64)
     }
 
     pub fn check_invariants<'g>(&self, grants: impl Iterator<Item = &'g SlotGrant>) {
-        let (mut granted, mut never_lent) = (Resources::default(), Resources::default());
-        let mut gpus = vec![0; self.gpus.len()];
+        let (mut granted, mut gpus) = (Resources::default(), vec![0; self.gpus.len()]);
         for grant in grants {
             granted.add(&grant.in_use());
-            if !grant.has_been_on_loan {
-                never_lent.add(&grant.in_use());
-            }
             grant.gpus.iter().for_each(|&gpu| gpus[gpu as usize] += grant.in_use().get(GPU).min(UNIT));
         }
         for (name, total) in self.total.iter() {
             assert_eq!(self.used.get(name), granted.get(name), "a resource has leaked: {name}");
-            assert!(name == CPU || never_lent.get(name) <= total, "a resource is overcommitted: {name}");
+            assert!(name == CPU || granted.get(name) <= total, "a resource is overcommitted: {name}");
         }
         assert_eq!(gpus, self.gpus, "a share of a GPU has leaked");
     }
@@ -249,7 +201,7 @@ mod tests {
         assert_eq!(grants.each_ref().map(SlotGrant::gpus), [[0], [0], [1]]);
         assert!(slots.fits(&gpus(0.25)) && !slots.fits(&gpus(0.5)));
         slots.check_invariants(grants.iter());
-        grants.into_iter().for_each(|grant| _ = slots.give_back(grant));
+        grants.into_iter().for_each(|grant| _ = slots.give_back(&grant));
         assert!(slots.fits(&gpus(2.0)));
     }
 }

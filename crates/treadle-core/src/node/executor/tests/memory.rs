@@ -304,7 +304,7 @@ fn a_victim_with_dependents_is_killed_only_if_ending_its_task_has_not_freed_enou
         let worker = fixture.worker_of(0);
         fixture.executor.on_worker_has_dependents(worker, true);
         assert_eq!(fixture.measure(&[(0, 2000)]), []);
-        fixture.executor.on_program_stopped(&mut fixture.ctx, worker);
+        fixture.executor.on_program_stopped(&mut fixture.ctx, worker, false);
         assert_eq!(fixture.measure(&[(0, 2000)]), []);
         assert_eq!(fixture.measure(&[(0, mib_left)]), killed);
         wait(&mut fixture.ctx, Duration::from_secs(10));

@@ -1,0 +1,95 @@
+//! When a GPU or a custom resource comes free, and which process may be killed for it.
+//!
+//! CPUs can be lent, because a process that waits does not use them. Nothing else can: a GPU's memory, a licence or a lock
+//! stays with its process. So no other work is given those until that process has exited, or its code has ended in good
+//! order. While other work waits for them, the node ends a process that is halted, or whose work has been given up on and
+//! either may run again or has been superseded. Any other process keeps what it has.
+
+use super::Executor;
+use super::worker_pool::{Program, Worker};
+use crate::node::context::Context;
+use crate::protocol::ids::OwnerId;
+use crate::protocol::message::NodeToOwner;
+use crate::protocol::resources::Resources;
+use crate::protocol::task::{Creator, Tenure};
+use crate::protocol::timing::RENEW_LEASE_EVERY;
+
+impl Executor {
+    /// Frees the slot of a worker whose work has ended, or only its CPUs if the rest must wait for the worker's exit.
+    pub(super) fn settle_slot(&mut self, id: OwnerId) {
+        if self.workers.get(id).is_some_and(Worker::keeps_resources_until_exit)
+            && self.scheduler.has_named_resources(id)
+        {
+            self.scheduler.set_cpus_lent(id, true);
+        } else {
+            self.scheduler.release_slot(id);
+        }
+    }
+
+    /// Whether the worker, or the process that it works for, has been given up on.
+    fn is_stranded(&self, worker: &Worker) -> bool {
+        match worker.actor() {
+            Some(actor) => self.leases.has_lapsed(actor.owner) || self.actors.is_frozen(actor),
+            None => worker.is_given_up() || worker.has_silent_reader,
+        }
+    }
+
+    fn is_expendable(&self, worker: &Worker) -> bool {
+        let tasks = || worker.sent.iter().map(|&it| &self.tasks[it]);
+        match worker.tenure {
+            Some(Tenure { is_replaceable: true, .. }) => true,
+            _ if worker.actor().is_some() => false,
+            Some(_) => tasks().all(|task| task.is_cancelled),
+            None => tasks().all(|task| task.is_cancelled || task.batch.template.retries > 0),
+        }
+    }
+
+    fn holders(&self) -> impl Iterator<Item = (OwnerId, &Worker)> {
+        self.workers.iter().filter(|(id, worker)| !worker.is_dying() && self.scheduler.resources_of(*id).is_some())
+    }
+
+    pub(super) fn evict_for_waiting_work(&mut self, ctx: &mut Context) {
+        let (mut halted, mut stranded, mut creators) = (Vec::new(), Vec::new(), Vec::new());
+        for (id, worker) in self.holders() {
+            match worker.tenure {
+                _ if worker.program == Program::Halted => halted.push(id),
+                _ if !self.is_stranded(worker) => {}
+                _ if self.is_expendable(worker) => stranded.push(id),
+                tenure => creators.extend(tenure.and_then(|it| it.creator)),
+            }
+        }
+        if !creators.is_empty() && ctx.now() >= self.ask_about_creators_at {
+            self.ask_about_creators_at = ctx.now() + RENEW_LEASE_EVERY;
+            for creator in creators {
+                let asked = creator.attempt_id.record.owner;
+                if !ctx.is_dead(asked) {
+                    ctx.send_to_owner(asked, NodeToOwner::AskIfSuperseded(creator.into()));
+                } else if creator.is_actor {
+                    // An actor dies with its owner, whereas a function may have finished and passed the handle on.
+                    self.on_creator_superseded(creator);
+                }
+            }
+        }
+        let candidates = [halted, stranded].concat();
+        if !candidates.is_empty() {
+            for victim in self.scheduler.choose_evictions(&self.tasks, &self.workers, &candidates) {
+                self.workers.evict(ctx, victim);
+            }
+        }
+    }
+
+    pub fn on_creator_superseded(&mut self, creator: Creator) {
+        let created =
+            self.workers.iter().filter(|(_, worker)| worker.tenure.is_some_and(|it| it.creator == Some(creator)));
+        for id in created.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.workers.set_tenure(id, Tenure { is_replaceable: true, creator: None });
+        }
+    }
+
+    /// Returns a process that keeps one of these resources during a silence, and may not be killed for it.
+    pub(super) fn stranded_holder_of(&self, wanted: &Resources) -> Option<&Worker> {
+        let has_any = |held: &Resources| wanted.named().any(|(name, _)| held.get(name) > 0);
+        let holders = self.holders().filter(|&(id, _)| self.scheduler.resources_of(id).is_some_and(has_any));
+        holders.map(|(_, worker)| worker).find(|worker| self.is_stranded(worker) && !self.is_expendable(worker))
+    }
+}
