@@ -164,7 +164,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [pickling](pickling.md) | Picklers are reused, and a script's class is pickled once. | A dataclass takes 14 to 15 µs to return, against 119 to 169 µs. |
 | [partitioned-tables](partitioned-tables.md) | `treadle.tables` hashes keys by value, and cuts and merges tables with no Python object for each piece. | A shuffle of TPC-H rows costs 1.0 to 1.2 times its floor on four cores. |
 | [tables](tables.md) | Tables are stored in a canonical columnar form. | The job with pandas takes 27.4 s, against 97 s. |
-| [tables-in-groups](tables-in-groups.md) | A task exports and imports its small tables in groups. | A worker spends 16 µs on an Arrow piece, against 30. |
+| [tables-in-groups](tables-in-groups.md) | A task exports its small tables in groups. Importing them so was undone. | A worker spends 23 µs on an Arrow piece, against 30. |
 | [packed-tables](packed-tables.md) | A table under 1 MiB stores only the bytes that vary. | It halves TPC-H's rows, as LZ4 does, at no measurable cost. |
 | [workers-allocator](workers-allocator.md) | Small C++ objects come from mimalloc. | An Arrow job's workers take a tenth less time. |
 | [pool-snapshot](pool-snapshot.md) | A pool takes a snapshot of its script, and the driver judges what has changed since. | A `map` that uses a global of 200 MB takes 0.1 to 0.2 s, against 2 s. |

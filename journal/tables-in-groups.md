@@ -8,6 +8,8 @@ pandas [214 against 87](bugs/pandas-shuffle-had-nearly-doubled.md).
 
 ## The choice
 
+The slicing of inputs [was later removed](bugs/small-tables-arrived-as-slices.md), since a program could see it.
+
 - **Results.** The library joins up to 128 small tables. That one is exported, and cut by rows. The bytes are those of each table
   encoded alone, so a piece is still checked, moved and recomputed by itself.
 - **Inputs.** Consecutive pieces with one schema and equal dictionaries are [unpacked](packed-tables.md) into one batch of at most

@@ -12,7 +12,7 @@ from hypothesis import assume, given
 from hypothesis import strategies as st
 
 import treadle
-from support import KIB, ON_RAY, frames
+from support import ON_RAY, frames
 from support.frames import assert_same, generated
 from support.metrics import stored_bytes
 from support.tasks import echo
@@ -128,10 +128,24 @@ def test_a_table_keeps_its_chunks_among_others():
     assert returned([*[table] * PIECES, pa.concat_tables([table] * 3)])[-1]["a"].num_chunks == 3
 
 
-def test_small_tables_are_read_together_but_keeping_one_does_not_keep_all():
-    table = pa.table({"a": np.arange(256 * KIB)})
-    copies = returned([table[start : start + 256] for start in range(0, len(table), 256)])
-    assert copies[0].nbytes < max(copy.get_total_buffer_size() for copy in copies) <= 256 * KIB
+@pytest.mark.parametrize(
+    "convert",
+    [pa.table, pa.record_batch, pl.DataFrame, lambda columns: pa.table(columns).to_pandas(types_mapper=pd.ArrowDtype)],
+    ids=["table", "batch", "polars", "pandas"],
+)
+def test_a_table_that_is_read_among_others_has_the_buffers_that_it_has_alone(convert):
+    def columns(row):
+        numbers = pa.array([row, None, 1][: row % 4], pa.int64())
+        types = [pa.int8(), pa.bool_(), pa.float64(), pa.decimal128(30, 2), pa.timestamp("us", "UTC"), pa.time64("ns")]
+        names = pa.array([f"customer number {number}" for number in numbers], pa.string())
+        return {str(kind): numbers.cast(kind) for kind in types} | {"name": names, "bytes": names.cast(pa.binary())}
+
+    def buffers(value):
+        chunks = [chunk for column in pa.table(value).columns for chunk in column.chunks]
+        return [(chunk.offset, [bytes(buffer or b"") for buffer in chunk.buffers()]) for chunk in chunks]
+
+    refs = [treadle.put(convert(columns(row))) for row in range(50)]
+    assert [buffers(value) for value in treadle.get(refs)] == [buffers(treadle.get(ref)) for ref in refs]
 
 
 def test_the_values_of_a_list_that_was_read_with_others_are_its_own():

@@ -165,21 +165,13 @@ impl VerifiedPiece {
     }
 }
 
-/// Decodes one or more of the first pieces together, which is cheaper for tables. Returns `None` for other values.
+/// Decodes one or more of the first pieces together, which is cheaper for pandas frames. Returns `None` for other values.
 pub fn leading_run<'py>(
     py: Python<'py>,
     session: &Session,
     pieces: &[VerifiedPiece],
 ) -> PyResult<Option<Vec<Bound<'py, PyAny>>>> {
-    match pieces.first().map(|first| first.tag) {
-        Some(tag @ Tag::PackedTable) => table::decode_leading(py, leading_bodies(pieces, tag)).map(Some),
-        Some(Tag::Frame) => leading_frames(py, session, pieces).map(Some),
-        _ => Ok(None),
-    }
-}
-
-fn leading_bodies(pieces: &[VerifiedPiece], tag: Tag) -> impl Iterator<Item = &[u8]> + Clone {
-    pieces.iter().take_while(move |piece| piece.tag == tag).map(|piece| &piece.body[..])
+    pieces.first().is_some_and(|first| first.tag == Tag::Frame).then(|| leading_frames(py, session, pieces)).transpose()
 }
 
 fn leading_frames<'py>(
@@ -188,25 +180,18 @@ fn leading_frames<'py>(
     pieces: &[VerifiedPiece],
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
     let private_body = |position: usize, start| pieces[position].private_body(py, start);
-    dataframe::decode_leading(py, leading_bodies(pieces, Tag::Frame), private_body, |items| {
-        decode_items(py, session, items)
-    })
+    let bodies = pieces.iter().take_while(|piece| piece.tag == Tag::Frame).map(|piece| &piece.body[..]);
+    dataframe::decode_leading(py, bodies, private_body, |items| decode_items(py, session, items))
 }
 
 /// Decodes the same item of each of several frames.
 fn decode_items<'py>(py: Python<'py>, session: &Session, items: &[(Tag, Bytes)]) -> PyResult<Vec<Bound<'py, PyAny>>> {
-    let mut values = Vec::with_capacity(items.len());
-    while let rest @ [(tag, body), ..] = &items[values.len()..] {
-        match tag {
-            Tag::Array => values.push(array::decode(py, body, View::writable)?),
-            Tag::PackedTable => {
-                let bodies = rest.iter().take_while(|(each, _)| each == tag).map(|(_, body)| &body[..]);
-                values.extend(table::decode_leading(py, bodies)?);
-            }
-            _ => values.push(VerifiedPiece::inside_another(py, *tag, body.clone()).decode(py, session)?),
-        }
-    }
-    Ok(values)
+    let decode = |(tag, body): &(Tag, Bytes)| match tag {
+        Tag::Array => array::decode(py, body, View::writable),
+        Tag::PackedTable => table::decode_packed(py, body),
+        _ => VerifiedPiece::inside_another(py, *tag, body.clone()).decode(py, session),
+    };
+    items.iter().map(decode).collect()
 }
 
 /// Computes [`Header::of`], on several threads if the body is long.

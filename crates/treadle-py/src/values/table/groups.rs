@@ -1,11 +1,10 @@
 //! Crosses into a library once for many small tables. An export or an import costs more than copying a few dozen rows.
 //!
-//! The stored bytes are the same as if each table had been encoded alone. journal/tables-in-groups.md has the gains.
+//! The stored bytes and the decoded values are the same as if each table had been alone. journal/tables-in-groups.md has the gains.
 
 use std::iter;
 use std::sync::Arc;
 
-use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
@@ -13,19 +12,13 @@ use super::exported::{Exported, schema_of, store};
 use super::ffi::ArrowArray;
 use super::packed::read::{self as packed, Batch};
 use super::read::{self, cut_short};
-use super::schema::{Class, LastSchema, Layout, Schema};
+use super::schema::{Class, LastSchema, Schema};
 use crate::hooks;
-use crate::interpreter::call;
 use crate::values::format::{Tag, Tagged};
 use crate::values::view::{View, make_private};
 
-/// Tables that are read together share this much memory, besides their dictionaries. A program that keeps one of them
-/// keeps it all.
-const SHARED_BYTES: usize = 256 << 10;
-/// They share up to this much if [`LEAST_SLICES`] of them need it.
-const MOST_SHARED_BYTES: usize = 1 << 20;
-/// Slicing fewer tables than this out of one saves next to nothing.
-const LEAST_SLICES: usize = 8;
+/// Joining fewer tables than this saves next to nothing.
+const LEAST_JOINED: usize = 8;
 /// A merged batch stays well within what offsets of 32 bits can reach, even in a list of booleans.
 const MERGED_BYTES: usize = 128 << 20;
 
@@ -43,7 +36,7 @@ pub fn encode_together(values: &[Bound<'_, PyAny>], last: &mut LastSchema) -> Py
     let (py, first) = (values[0].py(), &values[0]);
     // The other classes are no cheaper to join than to export. Joining would unify dictionaries.
     let Some(class @ (Class::Table | Class::PolarsFrame)) = Class::of(first) else { return Ok(None) };
-    if values.len() < LEAST_SLICES || schema_of(first, class, last)?.is_none_or(|it| it.root.has_dictionary()) {
+    if values.len() < LEAST_JOINED || schema_of(first, class, last)?.is_none_or(|it| it.root.has_dictionary()) {
         return Ok(None);
     }
     let hook = if class.is_polars() { "join_polars" } else { "join_pyarrow" };
@@ -137,45 +130,11 @@ pub fn merge<'a>(py: Python<'_>, pieces: impl Iterator<Item = (Tag, &'a [u8])>) 
     merged.map(|mut merged| run.flush(&mut merged).map(|()| merged)).transpose()
 }
 
+/// Each table gets buffers of its own. A slice of a shared import is cheaper, but shows its neighbours' rows to `pickle` and
+/// to any code that reads its buffers.
 pub fn decode_packed<'py>(py: Python<'py>, body: &[u8]) -> PyResult<Bound<'py, PyAny>> {
     let table = packed::Table::parse(body).ok_or_else(cut_short)?;
     let schema = Schema::parse(table.schema)?;
     let batches = table.batches.iter().map(|&batch| packed::concatenate(&schema.root, &[batch]));
     Exported { batches: batches.collect::<Option<_>>().ok_or_else(cut_short)?, schema }.into_value(py)
-}
-
-/// Decodes the first of these packed tables, and as many of the next as can be slices of the same import.
-pub fn decode_leading<'a, 'py>(
-    py: Python<'py>,
-    bodies: impl Iterator<Item = &'a [u8]> + Clone,
-) -> PyResult<Vec<Bound<'py, PyAny>>> {
-    let (mut stored_schema, mut run) = (None, Run::default());
-    for table in bodies.clone().map_while(packed::Table::parse) {
-        let is_alike = *stored_schema.get_or_insert(table.schema) == table.schema;
-        let most_bytes = if run.batches.len() < LEAST_SLICES { MOST_SHARED_BYTES } else { SHARED_BYTES };
-        match table.batches[..] {
-            [batch] if is_alike && run.accepts(&batch, most_bytes) => run.push(batch),
-            _ => break,
-        }
-    }
-    let schema = Schema::parse(stored_schema.ok_or_else(cut_short)?)?;
-    if run.batches.len() < LEAST_SLICES || !may_be_slice(&schema) {
-        return bodies.take(run.batches.len().max(1)).map(|body| decode_packed(py, body)).collect();
-    }
-    let lengths = Vec::from_iter(run.batches.iter().map(|batch| batch.rows()));
-    let mut whole = Exported { schema, batches: Vec::new() };
-    run.flush(&mut whole)?;
-    let slice = whole.into_value(py)?.getattr(intern!(py, "slice"))?;
-    ends(lengths.iter().copied()).zip(&lengths).map(|(end, rows)| call(&slice, (end - rows, rows), None)).collect()
-}
-
-/// A sliced list's `values` are those of its neighbours too, and some releases of Polars export a sliced struct wrongly.
-/// pyarrow writes a slice of string views with all its neighbours' strings.
-fn may_be_slice(schema: &Schema) -> bool {
-    let columns = match schema.class {
-        Class::PandasFrame => return false,
-        Class::Table | Class::RecordBatch | Class::PolarsFrame => schema.root.children(),
-        Class::Array | Class::ChunkedArray | Class::PolarsSeries => std::slice::from_ref(&schema.root),
-    };
-    columns.iter().all(|it| it.children().is_empty() && (schema.class.is_polars() || it.layout != Layout::BinaryView))
 }

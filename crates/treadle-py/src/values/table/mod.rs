@@ -34,7 +34,7 @@ use pyo3::types::PyTuple;
 pub use self::exported::Exported;
 use self::exported::store;
 pub use self::groups::{cut, decoded_bytes, merge};
-pub(super) use self::groups::{decode_leading, decode_packed, encode_together};
+pub(super) use self::groups::{decode_packed, encode_together};
 pub use self::schema::{Class, LastSchema};
 use super::format::{Part, Tagged};
 use super::view::View;

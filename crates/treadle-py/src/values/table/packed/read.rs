@@ -39,12 +39,6 @@ impl<'a> Table<'a> {
     }
 }
 
-impl Batch<'_> {
-    pub fn rows(mut self) -> usize {
-        numbers::take_varint(&mut self.arrays).unwrap_or_default() as usize
-    }
-}
-
 /// Returns the rows of all the batches, which must have the same dictionaries.
 pub fn concatenate(root: &Field, batches: &[Batch<'_>]) -> Option<ArrowArray> {
     let sources = batches.iter().map(|batch| Source { rest: batch.arrays, rows: 0, nulls: 0 }).collect();
