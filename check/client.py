@@ -9,7 +9,7 @@ import itertools
 import random
 import time
 import zlib
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -78,18 +78,27 @@ def look(held: Mapping[str, Any]) -> None:
     recorder.note("looked", digests={name: digest(value) for name, value in held.items()}, writable=writable)
 
 
+def _timed(values: Iterable[Any], waits: list[tuple[float, float]]) -> Iterator[Any]:
+    """Yields the values, and notes when each was asked for and when it came."""
+    asked = now()
+    for value in values:
+        waits.append((asked, now()))
+        yield value
+        asked = now()
+
+
 @treadle.remote
 def _produce(plan: dict[str, Any], size: int, delay: float, *inputs: Any, rest: Any, padding: bytes) -> Any:
     names, start = plan["names"], now()
-    seen = dict(zip(plan["inputs"], map(digest, itertools.chain(inputs, rest)), strict=True))
-    streamed = {"streamed_until": now()} if rest != () else {}
+    waits: list[tuple[float, float]] = []
+    seen = dict(zip(plan["inputs"], map(digest, itertools.chain(inputs, _timed(rest, waits))), strict=True))
     recorder.note("started", names=names, digests=seen)
     time.sleep(delay)
     if plan["fails"]:
         raise PlannedError(names[0])
     values = make(names, size, "".join(seen.values()) if plan["pure"] else recorder.unique(), array=plan["array"])
     node = treadle.get_runtime_context().get_node_id()
-    recorder.note("ran", name=names[0], start=start, cpus=plan["cpus"], node=node, **streamed)
+    recorder.note("ran", name=names[0], start=start, cpus=plan["cpus"], node=node, waits=waits)
     return values if len(names) > 1 else values[0]
 
 

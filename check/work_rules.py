@@ -26,7 +26,7 @@ _VISIBLE_PARTITION_S = 2.9
 # A worker that is silent for this long gives up its slot.
 _SUSPECT_S = 2
 _PING_EVERY_S = 0.5
-# A task cannot have asked for its stream, and lent its CPUs while it waits, any sooner than this.
+# A task that asks for its stream's next value cannot have lent its CPUs any sooner than this.
 _BLOCKED_AFTER_S = 0.001
 
 
@@ -150,20 +150,22 @@ def cpus_are_a_limit(history: History) -> Findings:
 def _holds_cpus(history: History, run: Event) -> Iterator[tuple[float, float]]:
     """Yields the periods of the run, apart from those in which it may have counted as blocked or frozen."""
     noticed = (each for each in history.faults if each.kind == "freeze" and each.end - each.start > _SUSPECT_S)
-    freezes = (
-        each for each in noticed if process_of(run) in each.processes and each.overlaps(run["start"], run["time"])
-    )
+    lent = [
+        (each.start + _SUSPECT_S - _PING_EVERY_S, each.end)
+        for each in noticed
+        if process_of(run) in each.processes and each.overlaps(run["start"], run["time"])
+    ]
+    lent += [
+        (asked + _BLOCKED_AFTER_S, came)
+        for asked, came in run.get("waits", ())
+        if came > asked + _BLOCKED_AFTER_S
+        and any(each.overlaps(asked, came, lingering=HEAL_S) for each in history.faults)
+    ]
     since: float = run["start"]
-    streamed_until = run.get("streamed_until", since)
-    if streamed_until > since + _BLOCKED_AFTER_S and any(
-        each.overlaps(since, streamed_until, lingering=HEAL_S) for each in history.faults
-    ):
-        yield since, since + _BLOCKED_AFTER_S
-        since = streamed_until + SLOW_TO_WAKE_S
-    for freeze in sorted(freezes, key=lambda each: each.start):
-        if since < (until := min(freeze.start + _SUSPECT_S - _PING_EVERY_S, run["time"])):
+    for start, end in sorted(lent):
+        if since < (until := min(start, run["time"])):
             yield since, until
-        since = max(since, freeze.end + SLOW_TO_WAKE_S)
+        since = max(since, end + SLOW_TO_WAKE_S)
     if since < run["time"]:
         yield since, run["time"]
 

@@ -174,18 +174,23 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
     ),
     "a job takes the CPUs of a task that has long since read its stream": (
         work_rules.cpus_are_a_limit,
-        [ran(9, 20, 2) | {"streamed_until": 12}, fault("cut", 8, 12, "n1"), ran(10, 11, 2)],
+        [ran(9, 20, 2) | {"waits": [(9, 12)]}, fault("cut", 8, 12, "n1"), ran(10, 11, 2)],
         [ran(15, 16, 1)],
     ),
     "a job takes the CPUs of a task whose stream meets no fault": (
         work_rules.cpus_are_a_limit,
-        [ran(9, 20, 2) | {"streamed_until": 12}],
+        [ran(9, 20, 2) | {"waits": [(9, 12)]}],
         [ran(10, 11, 2)],
+    ),
+    "a job takes the CPUs of a task whose stream is prompt during a fault": (
+        work_rules.cpus_are_a_limit,
+        [ran(9, 30, 2) | {"waits": [(9, 9.0005), (20, 25)]}, fault("cut", 8, 25, "n1"), ran(21, 22, 2)],
+        [ran(15, 16, 1)],
     ),
     "a task that streams starts with no CPU free": (
         work_rules.cpus_are_a_limit,
         [ran(9, 20, 2)],
-        [ran(10, 12, 1) | {"streamed_until": 12}],
+        [ran(10, 12, 1) | {"waits": [(10, 12)]}],
     ),
     "a submission blocks for too long": (
         work_rules.submissions_return,
