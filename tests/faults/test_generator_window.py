@@ -1,5 +1,6 @@
 """A generator waits for its node to store its items, so that neither has to hold them all."""
 
+import os
 import time
 
 import psutil
@@ -47,6 +48,38 @@ def test_a_generator_runs_only_a_window_ahead_of_its_node(tmp_path, is_async):
                 time.sleep(0.5)
                 assert made() == WINDOW
             assert [treadle.get(ref)[0] for ref in stream] == list(range(ITEMS))
+
+
+def test_a_generator_runs_only_so_far_ahead_of_its_caller(tmp_path, gate):
+    count = 30_000
+
+    @treadle.remote
+    def numbers():
+        gate.hold()
+        for number in range(count):
+            if number % 1000 == 0:
+                (tmp_path / f"item-{number}").touch()
+            yield number
+
+    @treadle.remote(num_cpus=0)
+    class Caller:
+        def start(self):
+            self.stream = numbers.remote()
+            return os.getpid()
+
+        def finish(self):
+            return treadle.get(list(self.stream))
+
+    with treadle.init(num_cpus=1):
+        caller = Caller.remote()
+        process = psutil.Process(treadle.get(caller.start.remote()))
+        gate.wait_for()
+        with paused(process):
+            gate.open()
+            eventually((tmp_path / "item-8000").exists)
+            time.sleep(0.5)
+            assert not (tmp_path / "item-12000").exists()
+        assert treadle.get(caller.finish.remote()) == list(range(count))
 
 
 def test_a_generator_that_blocks_its_actors_loop_is_cancelled_while_it_waits(tmp_path):

@@ -210,8 +210,10 @@ impl Executor {
         self.backpressure.due_at()
     }
 
-    /// Tells the owners whose tasks have been queued for a while that this node is busy.
+    /// Tells the owners whose tasks have been queued for a while that this node is busy, and the generators whose callers
+    /// have caught up that they may go on.
     pub fn signal_backpressure(&mut self, ctx: &mut Context) {
+        self.results.item_receipts.confirm_delivered(ctx);
         let now = ctx.now();
         if self.backpressure.is_check_due(now) {
             self.signal_available(ctx);

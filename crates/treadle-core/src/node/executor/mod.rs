@@ -39,6 +39,7 @@ mod input_batches;
 mod input_size;
 mod installations;
 mod intake;
+mod item_receipts;
 mod jobs;
 mod leases;
 mod memory_monitor;

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use super::item_receipts::ItemReceipts;
 use super::worker_pool::WorkerPool;
 use crate::node::context::Context;
 use crate::node::replicator::{CommitRequest, NoRoom};
@@ -36,6 +37,7 @@ pub(super) struct ResultReporter {
     discarded: VecDeque<AttemptId>,
     /// For each task, the worker that waits to hear that a queued item has been reported, and that item.
     to_confirm: Map<AttemptId, (OwnerId, AttemptId)>,
+    pub item_receipts: ItemReceipts,
 }
 
 /// Says how a result is to be stored.
@@ -151,7 +153,7 @@ impl ResultReporter {
         if first.is_some_and(|first| (1..=item.record.item).contains(&first.attempt_id.record.item)) {
             self.to_confirm.insert(item.task(), (worker, item));
         } else {
-            ctx.send_to_owner(worker, NodeToOwner::ItemsConfirmed(item.task()));
+            self.item_receipts.confirm(ctx, worker, item.task());
         }
     }
 
