@@ -28,8 +28,8 @@ input list, placement, pinning and lineage did not change.
 - **The worker has one batch in hand and one on its way.** A task is admitted by that, or by three times its largest value.
 - **A miss becomes a `get`,** which already waits for repairs and reruns, lends its slot, and keeps the first miss's deadline.
 - **The owner tells the waiters of a loss.** A reader may not come to a lost input for an hour, and a call may be queued behind
-  a long one, so leaving it to the loop would break the 30 s. The price is that the owner does not know how far the task has read:
-  a final loss of an input that was read already still fails the task.
+  a long one, so leaving it to the loop would break the 30 s. After a loss the node
+  [tells the owner how far the task has read](bugs/stream-failed-for-an-input-that-it-had-read.md).
 
 ## The figures
 

@@ -13,6 +13,7 @@ if ON_RAY:
 
 from faultkit.corruption import flip_on_disk
 from support.fleets import connected_fleet
+from support.tasks import stays_pending
 from treadle.exceptions import ObjectLostError
 
 COUNT = 10
@@ -67,6 +68,30 @@ def test_waiters_hear_of_a_final_loss_that_the_reader_has_not_come_to(gate):
         with pytest.raises(ObjectLostError) as raised:
             treadle.get(reader, timeout=60)
         assert raised.value.is_final
+
+
+@pytest.mark.parametrize("unread", [0, COUNT])
+def test_a_reader_outlives_the_final_loss_of_what_it_has_read(gate, unread):
+    @treadle.remote(resources={"reader": 1})
+    def read_the_second_first(first, second):
+        sums = list(map(zlib.crc32, second))
+        gate.hold()
+        return [*sums, *map(zlib.crc32, first)]
+
+    with connected_fleet(1, resources="reader=1") as fleet:
+        [holder] = fleet.start(resources="holder=1")
+        doomed = [
+            treadle.remote(copies=1, max_retries=0, resources={"holder": 1})(blob).remote(n) for n in range(COUNT)
+        ]
+        safe = [treadle.put(blob(n)) for n in range(unread)]
+        reader = read_the_second_first.remote(treadle.stream(safe), treadle.stream(doomed))
+        gate.wait_for()
+        fleet.restart(holder)
+        with pytest.raises(ObjectLostError):
+            treadle.get(treadle.remote(len).options(resources={"holder": 1}).remote(doomed[0]), timeout=60)
+        assert stays_pending(reader)
+        gate.open()
+        assert treadle.get(reader, timeout=60) == EXPECTED + EXPECTED[:unread]
 
 
 @pytest.mark.parametrize("paused", ["holder", "reader"])

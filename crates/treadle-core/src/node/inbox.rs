@@ -189,7 +189,10 @@ impl Node {
             OwnerToNode::ForgetInputList(id) => executor.client(owner).forget_input_list(id),
             OwnerToNode::RunTasks { batch, specs } => executor.accept_tasks(ctx, store.parts(), owner, batch, specs),
             OwnerToNode::RecallIfUnstarted(attempt_id) => executor.recall_if_unstarted(ctx, attempt_id),
-            OwnerToNode::RecallAttempt(attempt_id) => executor.recall_attempt(ctx, attempt_id),
+            OwnerToNode::RecallAttempt(attempt_id) => {
+                executor.recall_attempt(ctx, attempt_id);
+                executor.report_unread_inputs(ctx, attempt_id);
+            }
             OwnerToNode::RecallQueuedTasks { resources, constraint, most } => {
                 executor.recall_queued_tasks(ctx, owner, resources, constraint, most)
             }
@@ -217,6 +220,7 @@ impl Node {
             OwnerToNode::ReadInputBatch { id, attempt_id, cursor, is_ahead } => {
                 executor.read_input_batch(ctx, store.parts(), (owner, id), attempt_id, cursor, is_ahead)
             }
+            OwnerToNode::InputsRead { attempt_id, positions } => executor.on_inputs_read(ctx, attempt_id, positions),
             OwnerToNode::ExitActor => executor.on_exit_actor(ctx, owner),
             OwnerToNode::ProgramStopped { is_halted } => executor.on_program_stopped(ctx, owner, is_halted),
             OwnerToNode::Superseded(creator) => executor.on_creator_superseded(*creator),

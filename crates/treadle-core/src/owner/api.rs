@@ -516,6 +516,12 @@ impl Owner {
         self.reads.read_input_batch(&mut self.ctx, reader, cursor, is_ahead)
     }
 
+    /// Says that a running task has these of its streamed inputs in hand, so that their loss can no longer fail it.
+    pub fn note_inputs_read(&mut self, task: RecordId, positions: std::ops::Range<u32>) {
+        let attempt_id = self.worker.running_attempt(task);
+        self.ctx.send_to_own_node(OwnerToNode::InputsRead { attempt_id, positions });
+    }
+
     /// A `get` of a batch that has missed, whose deadline does not begin again. The caller must have acquired the objects.
     pub fn get_after_miss(&mut self, spans: &[Span], outage: Outage) -> Step {
         self.worker.end_loan_if_asked_again(&mut self.ctx, spans);

@@ -149,6 +149,7 @@ impl Owner {
                 tasks.on_worker_frozen(ctx, objects, placement, attempt_id, is_given_up)
             }
             WorkerThawed(attempt_id) => tasks.on_worker_thawed(ctx, objects, placement, attempt_id),
+            InputsUnread { attempt_id, positions } => tasks.on_inputs_unread(attempt_id, positions),
             ResultStalled(attempt_id) => tasks.on_result_stalled(ctx, objects, placement, attempt_id),
             AttemptRestarted(attempt_id, worker) => tasks.on_attempt_restarted(ctx, attempt_id, worker),
             ResourcesBusy(resources) => placement.on_backpressure(node, &resources, true),

@@ -94,6 +94,7 @@ steps! {
         Questions,
         LongGets,
         Partitions,
+        UnreadInputs,
         LossDeadlines,
         /// This comes after `Partitions` and `LossDeadlines`, which may ask for it.
         Recheck,
@@ -351,6 +352,7 @@ impl Owner {
             Periodic::Questions => ctx.end_hopeless_questions(),
             Periodic::LongGets => reads.tick_long_gets(ctx),
             Periodic::Partitions => tasks.tick_partitions(ctx, objects),
+            Periodic::UnreadInputs => tasks.review_unread_inputs(ctx),
             Periodic::LossDeadlines => recovery.tick_deadlines(ctx, objects),
             Periodic::Recheck => {
                 if let Some(recheck) = objects.take_recheck() {
@@ -443,6 +445,7 @@ impl Owner {
             | Periodic::BorrowBarrier
             | Periodic::Questions
             | Periodic::LongGets
+            | Periodic::UnreadInputs
             | Periodic::Partitions
             | Periodic::LossDeadlines
             | Periodic::Recheck

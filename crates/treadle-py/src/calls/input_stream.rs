@@ -74,8 +74,7 @@ fn refill(py: Python<'_>, unread: &mut UnreadInputs) -> PyResult<()> {
                 _ => owner.get(&spans, retry.or(Some(Outage::default()))),
             })
         })?;
-        unread.cursor.advance(unread.batch.len(), unread.batch.received_bytes());
-        unread.read_ahead()?;
+        unread.pass_batch()?;
     }
     Ok(())
 }
@@ -95,7 +94,7 @@ impl InputStream {
         let mut unread = self.unread(py)?;
         refill(py, &mut unread)?;
         let session = unread.session().clone();
-        // Tables that are decoded together share buffers, and which ones arrive together differs in a rerun.
+        // Frames that are decoded together share objects, and which ones arrive together differs in a rerun.
         unread.batch.decode_next_of(py, &session, 1).transpose().map_err(|error| not_the_end(py, error))
     }
 

@@ -130,7 +130,11 @@ impl Script {
     /// Reads the next batch of the task's streamed inputs, or begins its work if there is none.
     pub(super) fn on_inputs_read(&mut self, ctx: &mut Context, stamps: Vec<u64>) {
         let running = self.running_mut().expect("only a task has inputs");
+        let start = running.cursor.next;
         running.cursor.advance(stamps.len(), 0);
+        if stamps.len() < running.inputs.len() {
+            ctx.owner.note_inputs_read(running.id, start..running.cursor.next);
+        }
         running.stamps.extend(stamps);
         if !running.cursor.is_at_end() {
             let unread = running.inputs[running.stamps.len()..].to_vec();

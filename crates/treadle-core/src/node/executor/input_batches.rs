@@ -1,5 +1,7 @@
 //! Serves a running task the next batch of its streamed inputs.
 
+use std::ops::Range;
+
 use super::{Executor, ExecutorEvent};
 use crate::node::context::Context;
 use crate::node::store::PartTable;
@@ -29,5 +31,18 @@ impl Executor {
             input_indices,
             verify: false,
         });
+    }
+
+    pub fn on_inputs_read(&mut self, ctx: &mut Context, attempt_id: AttemptId, positions: Range<u32>) {
+        if let Some(inputs) = self.tasks.streamed_inputs_mut(attempt_id) {
+            inputs.note_read(ctx, attempt_id, positions);
+        }
+    }
+
+    /// Keeps the attempt's owner informed, from now on, of which streamed inputs the attempt still needs.
+    pub fn report_unread_inputs(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
+        if let Some(inputs) = self.tasks.streamed_inputs_mut(attempt_id) {
+            inputs.start_reporting(ctx, attempt_id);
+        }
     }
 }

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use super::clients::InputList;
 use super::input_size::{InputSize, Piece};
+use crate::node::context::Context;
 use crate::node::reader::BULK_FROM_BYTES;
 use crate::node::store::PartTable;
-use crate::protocol::ids::ObjectId;
-use crate::protocol::message::{InputCursor, InputIndices, Sources};
+use crate::protocol::ids::{AttemptId, ObjectId};
+use crate::protocol::message::{InputCursor, InputIndices, NodeToOwner, Sources};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::scale::Scale;
 
@@ -25,6 +26,10 @@ pub(super) struct StreamedInputs {
     indices: InputIndices,
     /// How many of them go with the task.
     given: usize,
+    /// The positions of the others, less those that the task has read. A task may read its several streams in any order.
+    unread: Vec<Range<u32>>,
+    /// Whether the owner has lost some input, and so needs to know which are unread.
+    is_reporting: bool,
 }
 
 impl StreamedInputs {
@@ -36,11 +41,13 @@ impl StreamedInputs {
         from: u32,
     ) -> Option<Box<Self>> {
         let (list, indices) = inputs.clone()?;
-        let (count, mut all) = (list.sources.0.len(), Self { list, indices, given: 0 });
+        let (count, mut all) =
+            (list.sources.0.len(), Self { list, indices, given: 0, unread: Vec::new(), is_reporting: false });
         all.given = all.next_batch(scale, parts, InputCursor::over(from..count as u32), true).end;
         if all.given == count {
             return None;
         }
+        all.unread.push(all.given as u32..count as u32);
         // The reader takes `Same` for a column of the whole list that has this id.
         let each = InputIndices::Each((0..all.given).map(|position| all.indices.at(position)).collect());
         *inputs = (all.given > 0).then(|| (Arc::new(InputList::new(all.list.id, all.slice(0..all.given).0)), each));
@@ -68,6 +75,25 @@ impl StreamedInputs {
             }
         };
         start..(start..end).find(is_too_much).unwrap_or(end)
+    }
+
+    pub fn note_read(&mut self, ctx: &mut Context, attempt_id: AttemptId, read: Range<u32>) {
+        let around = |it: &Range<u32>| [it.start..it.end.min(read.start), it.start.max(read.end)..it.end];
+        self.unread = self.unread.iter().flat_map(around).filter(|it| !it.is_empty()).collect();
+        if self.is_reporting {
+            self.report(ctx, attempt_id);
+        }
+    }
+
+    pub fn start_reporting(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
+        if !std::mem::replace(&mut self.is_reporting, true) {
+            self.report(ctx, attempt_id);
+        }
+    }
+
+    fn report(&self, ctx: &mut Context, attempt_id: AttemptId) {
+        let positions = self.unread.clone();
+        ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::InputsUnread { attempt_id, positions });
     }
 
     pub fn last(&self) -> ObjectId {

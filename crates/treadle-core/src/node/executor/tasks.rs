@@ -384,6 +384,10 @@ impl TaskTable {
         Some(task.state)
     }
 
+    pub fn streamed_inputs_mut(&mut self, attempt_id: AttemptId) -> Option<&mut StreamedInputs> {
+        self.tasks.get_mut(&attempt_id)?.streamed_inputs.as_deref_mut()
+    }
+
     pub fn end_window_with(&mut self, attempt_id: AttemptId) {
         self.known(attempt_id).ends_window = true;
     }

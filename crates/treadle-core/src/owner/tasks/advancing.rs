@@ -84,7 +84,8 @@ impl Tasks {
             Some(actor) => self.loss_of_actor(ctx, objects, actor, id),
             None => self.loss_of_source(id).or_else(|| self.loss_behind_silent_nodes(ctx, objects, id)),
         };
-        let loss = match self.loss_of_streamed_input(objects, &self.table[id]) {
+        let cannot_get_inputs = self.cannot_get_inputs(ctx, objects, placement, id);
+        let loss = match cannot_get_inputs.then(|| self.loss_of_unread_input(ctx, objects, id)).flatten() {
             Some(loss) if !loss.is_transient() => return self.fail(ctx, objects, placement, id, loss),
             of_input => loss.or(of_input),
         };
@@ -92,29 +93,19 @@ impl Tasks {
             return self.fail_as_cancelled(ctx, objects, placement, id);
         }
         self.set_blocked_by(ctx, objects, id, loss.as_ref());
-        let task = &self.table[id];
-        let Some(list) = task.input_list() else { return };
-        let cannot_get_inputs = match self.input_lists.state(list) {
-            _ if self.lost_piece_among_inputs(objects, task).is_some() => true,
-            InputState::Ready => self.input_beyond_partition(ctx, objects, placement, id).is_some(),
-            InputState::Pending => false,
-            InputState::Blocked(..) | InputState::Failed(..) => true,
-        };
         for attempt in self.in_flight.of(id.serial).iter().filter(|_| cannot_get_inputs) {
             ctx.send_to_node(attempt.node, OwnerToNode::RecallAttempt(attempt.attempt_id(id)));
         }
     }
 
-    /// A task needs its streamed inputs until it ends. It may not come to a lost one for hours, so its waiters are told from here.
-    fn loss_of_streamed_input(&self, objects: &Objects, task: &Task) -> Option<Arc<Failure>> {
-        let list = task.template.streams_inputs_from.and(task.input_list())?;
-        let of_record = match self.input_lists.state(list) {
-            InputState::Blocked(record, loss) | InputState::Failed(record, loss) => {
-                Some(self.failure_of_input(task, record, loss))
-            }
-            InputState::Ready | InputState::Pending => None,
-        };
-        of_record.into_iter().chain(self.lost_piece_among_inputs(objects, task)).min_by_key(|loss| loss.is_transient())
+    fn cannot_get_inputs(&self, ctx: &Context, objects: &Objects, placement: &Placement, id: RecordId) -> bool {
+        let task = &self.table[id];
+        task.input_list().is_some_and(|list| match self.input_lists.state(list) {
+            _ if self.lost_piece_among_inputs(objects, task).is_some() => true,
+            InputState::Ready => self.input_beyond_partition(ctx, objects, placement, id).is_some(),
+            InputState::Pending => false,
+            InputState::Blocked(..) | InputState::Failed(..) => true,
+        })
     }
 
     /// The transient loss of an input, if the task cannot be recalled. Its waiters must not wait for its node to be given up

@@ -60,6 +60,7 @@ mod streaming;
 mod submission;
 #[cfg(test)]
 mod tests;
+mod unread_inputs;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -135,6 +136,7 @@ pub struct Tasks {
     silent_sources: Map<AttemptId, Silence>,
     /// The serials of the tasks that were blocked only because their nodes did not answer.
     blocked_on_silent_nodes: Set<u64>,
+    unread_inputs: unread_inputs::UnreadInputs,
     partitions: Partitions,
     functions: SentFunctions,
     /// The serials of the tasks whose inputs or actors have changed since they were last advanced.
@@ -171,6 +173,7 @@ impl Tasks {
             streams: Default::default(),
             silent_sources: Default::default(),
             blocked_on_silent_nodes: Default::default(),
+            unread_inputs: Default::default(),
             partitions: Default::default(),
             functions: Default::default(),
             to_advance: VecDeque::new(),

@@ -111,6 +111,9 @@ pub enum NodeToOwner {
     /// Says which objects the `ReadResult` of a `ReadInputBatch` is for. There are none if the next is too large to be read
     /// ahead, or if the attempt has ended.
     InputBatchChosen { id: RequestId, objects: Vec<ObjectId> },
+    /// Answers `RecallAttempt` for an attempt that streams its inputs and is not handed back, with the positions of those that
+    /// it has yet to read. It is sent again whenever they change.
+    InputsUnread { attempt_id: AttemptId, positions: Vec<std::ops::Range<u32>> },
     /// Answers `CheckRead`, behind any pieces of that read which have been sent.
     ReadChecked { id: RequestId, is_under_way: bool },
     /// To a process that has a large read under way: sends some of the pieces ahead. The message that completes the

@@ -177,6 +177,8 @@ pub enum OwnerToNode {
     /// From a worker: asks for the next batch of this attempt's streamed inputs. `is_ahead` means that the task is still
     /// busy with the batch before. Answered by `InputBatchChosen`, and by `ReadResult`.
     ReadInputBatch { id: RequestId, attempt_id: AttemptId, cursor: super::InputCursor, is_ahead: bool },
+    /// From a worker: says that this attempt has the streamed inputs at these positions in hand, verified.
+    InputsRead { attempt_id: AttemptId, positions: std::ops::Range<u32> },
     /// From a worker: says that its actor asks to end for good, whether or not a call is running.
     ExitActor,
     /// From a worker: says that it has interrupted a task that no user had cancelled, and so will run no other.

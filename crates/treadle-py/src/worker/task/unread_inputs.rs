@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use treadle_core::protocol::ids::OperationId;
+use treadle_core::owner::Owner;
+use treadle_core::protocol::ids::{OperationId, RecordId};
 use treadle_core::protocol::message::InputCursor;
 
 use super::Task;
@@ -34,7 +35,7 @@ impl UnreadInputs {
         static INPUT_STREAM: Cached<Py<PyAny>> = Cached::new();
         let mut unread = Self { task: task.clone().unbind(), batch, cursor: InputCursor::over(rest), ahead: None };
         // A task's other streams take no memory until it begins on them.
-        if unread.batch.len() > 0 {
+        if unread.batch.len() > 0 && !unread.cursor.is_at_end() {
             unread.read_ahead()?;
         }
         INPUT_STREAM.import(task.py(), "treadle._native", "InputStream")?.call1((unread,))
@@ -49,17 +50,29 @@ impl UnreadInputs {
     }
 
     pub fn begin_read(&self, is_ahead: bool) -> PyResult<OperationId> {
+        self.tell_owner(|owner, task| owner.read_input_batch(task, self.cursor, is_ahead))
+    }
+
+    fn tell_owner<T>(&self, tell: impl FnOnce(&mut Owner, RecordId) -> T) -> PyResult<T> {
         let (task, mut state) = (self.task.get(), self.session().state()?);
         // A task is marked as ended before its owner is told, which takes this lock.
         self.check_task_is_running()?;
-        Ok(state.owner.read_input_batch(task.record, self.cursor, is_ahead))
+        Ok(tell(&mut state.owner, task.record))
     }
 
-    pub fn read_ahead(&mut self) -> PyResult<()> {
+    /// Moves the cursor past the batch that has just been verified.
+    pub fn pass_batch(&mut self) -> PyResult<()> {
+        let start = self.cursor.next;
+        self.cursor.advance(self.batch.len(), self.batch.received_bytes());
+        self.tell_owner(|owner, task| owner.note_inputs_read(task, start..self.cursor.next))?;
+        self.read_ahead()
+    }
+
+    fn read_ahead(&mut self) -> PyResult<()> {
         if !self.cursor.is_at_end() {
             self.ahead = Some(self.begin_read(true)?);
-            self.session().flush();
         }
+        self.session().flush();
         Ok(())
     }
 }
