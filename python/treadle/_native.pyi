@@ -541,6 +541,17 @@ class TableBatches:
 
 # ---- Running tasks
 
+def note_own_descriptor(descriptor: int) -> None:
+    """Says that Treadle keeps this file open for writing until the process ends, so that it counts against no task."""
+
+@final
+class EffectWatch:
+    """Has the kernel watch this worker for side effects from now on, as it does for each attempt that may be adopted."""
+
+    def __new__(cls) -> EffectWatch: ...
+    def describe(self) -> str | None:
+        """Says what effect there may have been so far. Calls to Treadle are not covered, since the owner sees those."""
+
 @final
 class Task:
     """One attempt at a task, in a worker. End it exactly once, with `run`, `finish` or `fail`."""

@@ -20,6 +20,8 @@ import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 
+from treadle import _native
+
 _LOCKS = "locks"
 _POLL_SECONDS = 0.02
 _BYTES_PER_TURN = 2 << 32
@@ -42,6 +44,7 @@ class FolderCache:
         if self._locks is None:
             os.makedirs(self.path, exist_ok=True)
             self._locks = self._open_locks()
+            _native.note_own_descriptor(self._locks)
         using, folder = _byte_of(digest), os.path.join(self.path, digest)
         _lock(self._locks, fcntl.LOCK_SH, using, deadline)
         self._bytes_in_use.add(using)

@@ -12,6 +12,8 @@ import os
 import sys
 from collections.abc import Sequence
 
+from treadle import _native
+
 _STDOUT, _STDERR = 1, 2
 _PIPE_BYTES = 1 << 20
 _QUOTED_CHARACTERS = 500
@@ -48,6 +50,7 @@ class OutputPipes:
         Returns the reading ends of the two pipes, and the node's log.
         """
         log = os.dup(_STDOUT)
+        _native.note_own_descriptor(log)
         for writer, standard in zip(self._writers, (_STDOUT, _STDERR), strict=True):
             os.dup2(writer, standard)
         kept = sorted([_STDERR, log, *self._readers])

@@ -16,6 +16,7 @@ pub enum SideEffect {
     Unknown,
     WroteFile,
     StartedProcess,
+    LeftThread,
     CalledTreadle,
 }
 
@@ -24,7 +25,8 @@ impl SideEffect {
         match self {
             Self::Unknown => "its worker could not tell whether it had an effect",
             Self::WroteFile => "it changed a file, or its worker had one open for writing",
-            Self::StartedProcess => "it started or signalled a process, or its worker had one running",
+            Self::StartedProcess => "it started a process, or its worker had one running",
+            Self::LeftThread => "its worker had a thread that was still to finish",
             Self::CalledTreadle => "it submitted or cancelled a task, used an actor, or pickled a ref",
         }
     }

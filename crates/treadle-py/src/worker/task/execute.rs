@@ -25,6 +25,7 @@ use crate::sync::lock;
 use crate::values::arguments::{self, Call};
 use crate::values::decode::MOST_REREADS;
 use crate::values::piece_list::PieceList;
+use crate::worker::effects::EffectWatch;
 use crate::worker::functions;
 
 impl Task {
@@ -32,6 +33,9 @@ impl Task {
         let py = slf.py();
         let undecoded = lock(&self.undecoded).take();
         let (row, inputs) = undecoded.ok_or_else(|| PyRuntimeError::new_err("The arguments were already taken."))?;
+        if self.template.watches_effects() {
+            _ = self.effect_watch.set(EffectWatch::begin(py));
+        }
         *lock(&self.started) = Some(clock::now());
         if self.template.kind == Kind::Function {
             functions::put_members_back(py, self.template.function)?;

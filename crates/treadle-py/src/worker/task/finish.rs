@@ -10,7 +10,6 @@ use pyo3::prelude::*;
 use pyo3::types::{PyList, PyTuple, PyType};
 use smallvec::{SmallVec, smallvec};
 use treadle_core::owner::{Ending, Output, Owner};
-use treadle_core::protocol::effects::SideEffect;
 use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::wire::{self, Blob};
@@ -105,7 +104,9 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     if !task.session.with(|owner| owner.next_task_is_brief())? {
         drain_output(py);
     }
-    if task.template.kind == Kind::Function && has_other_threads(py) {
+    let has_other_threads = task.template.kind == Kind::Function && has_other_threads(py);
+    let effect = task.effect_watch.get().and_then(|watch| watch.effect(py, has_other_threads));
+    if has_other_threads {
         super::running::note_leftover_threads(py, task.record);
         task.session.with(Owner::announce_leftover_thread)?;
     }
@@ -116,8 +117,8 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         let was_full = !state.concurrency.has_room_for(&task.template);
         state.concurrency.on_ended(&task.template);
         state.running.remove(&task.record);
-        state.owner.note_effect(SideEffect::Unknown);
         new_peak.into_iter().for_each(|bytes| state.owner.note_peak_memory(task.record, bytes));
+        effect.into_iter().for_each(|effect| state.owner.note_effect(effect));
         state.owner.finish(now, task.record, ending, took);
         (was_full, state.owner.next_task_is_brief())
     };

@@ -1,0 +1,92 @@
+//! The seccomp filter, which has the kernel hold each watched call until the listener has seen it.
+
+use std::io;
+use std::mem::offset_of;
+use std::os::fd::{FromRawFd, OwnedFd, RawFd};
+
+use libc::{BPF_JEQ, BPF_JGE, BPF_JSET, seccomp_data, sock_filter};
+
+use super::calls::{Call, FIRST_UNREVIEWED, HARMLESS_IOCTLS, WATCHED, WRITING_FLAGS};
+
+/// The kernel's `AUDIT_ARCH` for each processor whose calls have been reviewed.
+const ARCHITECTURE: Option<u32> = match (cfg!(target_arch = "x86_64"), cfg!(target_arch = "aarch64")) {
+    (true, _) => Some(0xc000_003e),
+    (_, true) => Some(0xc000_00b7),
+    _ => None,
+};
+/// The listener is under the filter too, and must not wait for itself.
+const LISTENERS_IOCTLS: u8 = b'!';
+
+const ALLOW: sock_filter = statement(libc::BPF_RET, libc::SECCOMP_RET_ALLOW);
+const NOTIFY: sock_filter = statement(libc::BPF_RET, libc::SECCOMP_RET_USER_NOTIF);
+
+const fn statement(code: u32, k: u32) -> sock_filter {
+    sock_filter { code: code as u16, jt: 0, jf: 0, k }
+}
+
+fn load(offset: usize) -> sock_filter {
+    statement(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, offset as u32)
+}
+
+/// Loads the lower half of an argument.
+fn load_argument(position: usize) -> sock_filter {
+    load(offset_of!(seccomp_data, args) + 8 * position)
+}
+
+/// Runs `then`, which must return, if the loaded value passes the test.
+fn when(test: u32, value: u32, then: &[sock_filter]) -> Vec<sock_filter> {
+    [&[sock_filter { jf: then.len() as u8, ..statement(libc::BPF_JMP | test, value) }], then].concat()
+}
+
+fn verdict(call: Call) -> Vec<sock_filter> {
+    match call {
+        Call::Open { path } => {
+            [vec![load_argument(path + 1)], when(BPF_JSET, WRITING_FLAGS, &[NOTIFY]), vec![ALLOW]].concat()
+        }
+        Call::Ioctl => {
+            let family = [load_argument(1), statement(libc::BPF_ALU | libc::BPF_AND, 0xff00)];
+            let harmless = HARMLESS_IOCTLS.into_iter().chain([LISTENERS_IOCTLS]);
+            let tests = harmless.flat_map(|it| when(BPF_JEQ, u32::from(it) << 8, &[ALLOW]));
+            family.into_iter().chain(tests).chain([NOTIFY]).collect()
+        }
+        _ => vec![NOTIFY],
+    }
+}
+
+fn program(architecture: u32) -> Vec<sock_filter> {
+    // A program for another architecture is another process, whose start has counted already.
+    let skip_if_native = sock_filter { jt: 1, ..statement(libc::BPF_JMP | BPF_JEQ, architecture) };
+    let mut program = vec![load(offset_of!(seccomp_data, arch)), skip_if_native, ALLOW];
+    program.push(load(offset_of!(seccomp_data, nr)));
+    program.extend(WATCHED.iter().flat_map(|&(number, call)| when(BPF_JEQ, number as u32, &verdict(call))));
+    program.extend(when(BPF_JGE, FIRST_UNREVIEWED, &[NOTIFY]));
+    program.push(ALLOW);
+    program
+}
+
+/// Puts every thread and every future descendant of this process under the filter, for good. This needs Linux 5.7. The caller
+/// must serve the returned descriptor from now on.
+pub fn install() -> io::Result<OwnedFd> {
+    let mut program = program(ARCHITECTURE.ok_or(io::ErrorKind::Unsupported)?);
+    let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+    // Without the last flag, some kernels take a filter for a sandbox, and slow its process with mitigations of Spectre.
+    let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER
+        | libc::SECCOMP_FILTER_FLAG_TSYNC
+        | libc::SECCOMP_FILTER_FLAG_TSYNC_ESRCH
+        | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    // SAFETY: the kernel copies the program, and returns a new descriptor that nothing else owns.
+    let install = || unsafe {
+        match libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) {
+            ..0 => Err(io::Error::last_os_error()),
+            listener => Ok(OwnedFd::from_raw_fd(listener as RawFd)),
+        }
+    };
+    match install() {
+        // This stops `sudo` from working in tasks, so it is done only where the kernel demands it.
+        Err(error) if error.raw_os_error() == Some(libc::EACCES) => {
+            rustix::thread::set_no_new_privs(true)?;
+            install()
+        }
+        result => result,
+    }
+}

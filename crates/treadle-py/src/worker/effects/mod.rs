@@ -1,0 +1,125 @@
+//! Finds out from the kernel whether an attempt may have changed a file or started a process, on any thread and in any language.
+//!
+//! A file can be changed only by one of a few `calls`, or through something that one of those has opened. The `filter` shows those
+//! calls to the `listener`, and `holdings` finds what is still open when an attempt begins. So `write` itself is never held up, and a
+//! worker that has had no effect since it last looked need not look again. See journal/watching-effects.md.
+
+mod calls;
+mod filter;
+mod holdings;
+mod listener;
+
+use std::fs::File;
+use std::mem;
+use std::os::fd::RawFd;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, OnceLock};
+
+use pyo3::prelude::*;
+use treadle_core::protocol::effects::SideEffect;
+
+use self::calls::Classifier;
+use self::listener::Seen;
+use crate::sync::lock;
+
+/// This holds `None` if the kernel has refused the filter.
+static SEEN: OnceLock<Option<&Mutex<Seen>>> = OnceLock::new();
+/// The count of effects at which this process was last found to hold no file that it could write.
+static HELD_NOTHING_AT: AtomicU64 = AtomicU64::new(u64::MAX);
+static OWN_DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
+
+#[pyfunction]
+pub fn note_own_descriptor(descriptor: RawFd) {
+    lock(&OWN_DESCRIPTORS).push(descriptor);
+}
+
+fn seen(py: Python<'_>) -> Option<&'static Mutex<Seen>> {
+    if let Some(&seen) = SEEN.get() {
+        return seen;
+    }
+    let prefix = py.import("sys").and_then(|sys| sys.getattr("pycache_prefix")?.extract::<Option<PathBuf>>());
+    let bytecode_folder = prefix.ok().flatten();
+    let start = || listener::start(Classifier { memory: File::open("/proc/self/mem")?, bytecode_folder });
+    *SEEN.get_or_init(|| start().ok())
+}
+
+/// Watches this whole process from the moment at which it is made.
+#[pyclass(frozen, module = "treadle._native")]
+#[derive(Debug)]
+pub struct EffectWatch(Result<CleanStart, SideEffect>);
+
+#[derive(Clone, Copy, Debug)]
+struct CleanStart {
+    seen: &'static Mutex<Seen>,
+    count: u64,
+    faults_of_children: i64,
+}
+
+impl CleanStart {
+    fn now(py: Python<'_>) -> Result<Self, SideEffect> {
+        let seen = seen(py).ok_or(SideEffect::Unknown)?;
+        // A child that is living now will be living or reaped at the end.
+        let faults_of_children = holdings::faults_of_reaped_children();
+        let count = lock(seen).count;
+        if HELD_NOTHING_AT.load(Ordering::Relaxed) != count {
+            check_holds_no_file(seen)?;
+            HELD_NOTHING_AT.store(count, Ordering::Relaxed);
+        }
+        Ok(Self { seen, count, faults_of_children })
+    }
+
+    fn effect_since(self) -> Option<SideEffect> {
+        if holdings::has_children() || holdings::faults_of_reaped_children() != self.faults_of_children {
+            return Some(SideEffect::StartedProcess);
+        }
+        let seen = lock(self.seen);
+        seen.latest.filter(|_| seen.count != self.count)
+    }
+}
+
+fn check_holds_no_file(seen: &Mutex<Seen>) -> Result<(), SideEffect> {
+    // A call is counted before it runs, so another thread may be about to get its descriptor.
+    let mut under_way = mem::take(&mut lock(seen).under_way);
+    under_way.retain(|&(thread, call)| !holdings::has_returned(thread, call));
+    if !under_way.is_empty() {
+        lock(seen).under_way.extend(under_way);
+        return Err(SideEffect::Unknown);
+    }
+    let has_descriptor = holdings::has_writable_descriptor(&lock(&OWN_DESCRIPTORS));
+    match has_descriptor.and_then(|has_any| Ok(has_any || holdings::has_writable_mapping()?)) {
+        Ok(false) => Ok(()),
+        Ok(true) => Err(SideEffect::WroteFile),
+        Err(_) => Err(SideEffect::Unknown),
+    }
+}
+
+/// A worker waits for such a thread before it exits, so a program may count on what it has yet to do.
+fn has_thread_that_is_no_daemon(py: Python<'_>) -> PyResult<bool> {
+    let mut count = 0;
+    for thread in py.import("threading")?.call_method0("enumerate")?.try_iter()? {
+        count += usize::from(!thread?.getattr("daemon")?.is_truthy()?);
+    }
+    Ok(count > 1)
+}
+
+impl EffectWatch {
+    pub fn effect(&self, py: Python<'_>, has_other_threads: bool) -> Option<SideEffect> {
+        // This comes first, because a thread may have its effect and end at any moment.
+        let has_left_thread = has_other_threads && has_thread_that_is_no_daemon(py).unwrap_or(true);
+        self.0.map_or_else(Some, CleanStart::effect_since).or(has_left_thread.then_some(SideEffect::LeftThread))
+    }
+}
+
+#[pymethods]
+impl EffectWatch {
+    /// Only the main thread may call this.
+    #[new]
+    pub fn begin(py: Python<'_>) -> Self {
+        Self(CleanStart::now(py))
+    }
+
+    fn describe(&self, py: Python<'_>) -> Option<&'static str> {
+        self.effect(py, true).map(SideEffect::describe)
+    }
+}
