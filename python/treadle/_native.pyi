@@ -546,7 +546,7 @@ def note_own_descriptor(descriptor: int) -> None:
 
 @final
 class EffectWatch:
-    """Has the kernel watch this worker for side effects from now on, as it does for each attempt that may be adopted."""
+    """Has the kernel watch this worker for side effects from now on, as for an attempt that may be adopted."""
 
     def __new__(cls) -> EffectWatch: ...
     def describe(self) -> str | None:

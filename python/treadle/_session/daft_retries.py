@@ -52,16 +52,18 @@ async def _meets_a_silent_actor(ref: _native.ObjectRef[Any]) -> bool:
     """Waits for a call. The job's patience does not apply, since a worker can be replaced without waiting for it."""
     import asyncio  # Daft has imported it already, and other libraries need not pay for it.
 
-    from treadle._objects.asyncio_futures import readiness
+    async def wait() -> None:
+        with contextlib.suppress(Exception):  # Daft reads the outcome again, and deals with any error.
+            await ref
 
-    ready = readiness(ref)
+    ready = asyncio.create_task(wait())
     try:
         while True:
             await asyncio.wait([ready], timeout=_LOOK_EVERY_SECONDS)
             failure = _native.failure_of(ref)
             if failure is not None and failure.loss in ("actor_silent", "actor_owner_silent"):
                 return True
-            if ready.done():  # Daft reads the outcome, and deals with any error.
+            if ready.done():
                 return False
     finally:
         ready.cancel()
