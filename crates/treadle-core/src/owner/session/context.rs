@@ -11,18 +11,19 @@ use super::cluster_health::ClusterHealth;
 use super::link::Lag;
 use super::operations::Operations;
 use super::outbox::{Outbox, OutgoingTask};
-use super::setbacks::Setbacks;
+use super::setbacks::{Setbacks, awaited};
 use crate::Set;
 use crate::owner::types::{Answer, Effect};
-use crate::protocol::failure::Loss;
+use crate::protocol::failure::{Failure, Loss};
 use crate::protocol::ids::{AttemptId, Endpoint, JobId, NodeId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::{Health, Member, MemberStatus};
 use crate::protocol::message::{Inheritance, Message, OwnerToNode, OwnerToOwner, RequestId};
+use crate::protocol::patience::Patience;
 use crate::protocol::scale::Scale;
 use crate::protocol::share::Claim;
 use crate::protocol::task::Job;
 use crate::protocol::time::{RunningClock, Time};
-use crate::protocol::timing::{FORGET_AFTER, LOSS_DEADLINE, SMALL_READ_DEADLINE};
+use crate::protocol::timing::{FORGET_AFTER, LOSS_DEADLINE, PROMISED_LIMIT, SMALL_READ_DEADLINE};
 use crate::transport::Receipt;
 
 #[derive(Debug)]
@@ -451,5 +452,48 @@ impl Context {
     /// Whether every node that may be alive is in touch. A node that is not may have what seems to be lost.
     pub fn every_node_may_answer(&self) -> bool {
         self.cluster.known_nodes().all(|node| !self.may_be_alive(node) || self.may_answer(node))
+    }
+}
+
+/// These methods decide whether a waiter is given an error that is not final. Whatever hands a loss to a waiter asks here.
+impl Context {
+    fn patience(&self) -> Patience {
+        self.job().map(|job| job.origin.patience).unwrap_or_default()
+    }
+
+    pub fn has_patience(&self) -> bool {
+        !self.patience().0.is_zero()
+    }
+
+    /// What [`Self::sits_out`] would return.
+    pub fn would_sit_out(&self, failure: &Failure) -> bool {
+        matches!(*failure, Failure::Lost { object, cause }
+            if !cause.is_final() && self.setbacks.age(self.now(), object.record) < self.patience().0)
+    }
+
+    /// A waiter has met this failure. Returns whether it must go on waiting, and ask again for as long as the failure lasts.
+    pub fn sits_out(&mut self, failure: &Failure) -> bool {
+        let Failure::Lost { object, cause } = *failure else { return false };
+        if cause.is_final() || !self.has_patience() {
+            return false;
+        }
+        let (now, is_patient) = (self.now(), self.would_sit_out(failure));
+        self.setbacks.meet(now, object.record);
+        // Hundreds of workers may wait for one object, so each speaks only once.
+        let interval = if self.is_driver() { PROMISED_LIMIT } else { Duration::MAX };
+        if is_patient && self.setbacks.take_turn_to_announce(now, interval) {
+            let (waited, patience) = (self.setbacks.age(now, object.record).as_secs(), self.patience());
+            let who = if self.is_driver() { "The driver" } else { "A task or an actor" };
+            self.warn(format!("{who} is waiting for {} ({waited} s of patience={patience}).", awaited(object, cause)));
+        }
+        is_patient
+    }
+
+    pub fn has_setbacks(&self) -> bool {
+        !self.setbacks.is_empty()
+    }
+
+    pub fn tick_setbacks(&mut self) {
+        self.setbacks.tick(self.now);
     }
 }

@@ -24,7 +24,6 @@ mod link;
 mod operations;
 mod outbox;
 mod packet_loss;
-mod patience;
 mod setbacks;
 #[cfg(test)]
 mod testing;

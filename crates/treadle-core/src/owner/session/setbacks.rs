@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use crate::Map;
-use crate::protocol::ids::RecordId;
+use crate::protocol::failure::Loss;
+use crate::protocol::ids::{ObjectId, RecordId};
 use crate::protocol::time::Time;
 use crate::protocol::timing::PROMISED_LIMIT;
 
@@ -60,6 +61,19 @@ impl Setbacks {
                 *self = Self::default();
             }
             self.pruned_at = now;
+        }
+    }
+}
+
+/// Names what a waiter that sits out this loss is waiting for.
+pub fn awaited(object: ObjectId, cause: Loss) -> String {
+    match cause {
+        Loss::RerunTooSlow => format!("object {object} to be computed again"),
+        Loss::OwnerSilent => format!("the process that created object {object} to answer"),
+        Loss::ActorSilent => format!("actor {} to answer", object.record),
+        Loss::ActorOwnerSilent => format!("the process that created actor {} to answer", object.record),
+        Loss::Unreachable | Loss::OwnerDied | Loss::NoCopy | Loss::Freed => {
+            format!("a copy of object {object} to come within reach")
         }
     }
 }
