@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::io::Write as _;
 use std::ops::Range;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
@@ -43,6 +43,9 @@ enum Command {
         nodes: usize,
         #[arg(long, default_value_t = 0)]
         seed: u64,
+        /// A tenth of the machines vanish this many seconds into the night, and are replaced 30 s later.
+        #[arg(long)]
+        wave: Option<u64>,
     },
 }
 
@@ -57,8 +60,8 @@ fn main() -> ExitCode {
             println!("{}", serde_json::json!(treadle_sim::shuffle(nodes, size)));
             true
         }
-        Command::Night { night, nodes, seed } => {
-            println!("{}", serde_json::json!(treadle_sim::night(night, nodes, seed)));
+        Command::Night { night, nodes, seed, wave } => {
+            println!("{}", serde_json::json!(treadle_sim::night(night, nodes, seed, wave.map(Duration::from_secs))));
             true
         }
         Command::Search { count, from, fault_profile, first } => {

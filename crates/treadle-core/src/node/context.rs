@@ -7,12 +7,13 @@ use std::sync::Arc;
 use crate::node::event::Effect;
 use crate::node::incident::{Incident, IncidentLog};
 use crate::node::memory_gauge::MemoryGauge;
-use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
+use crate::protocol::ids::{AttemptId, Endpoint, NodeId, OwnerId};
 use crate::protocol::member::Member;
 use crate::protocol::message::{Message, NodeToNode, NodeToOwner, RequestId};
 use crate::protocol::report::Counters;
 use crate::protocol::resources::UNIT;
 use crate::protocol::scale::Scale;
+use crate::protocol::segment::Segment;
 use crate::protocol::time::{RunningClock, Time};
 use crate::transport::Transport;
 
@@ -30,6 +31,8 @@ pub(crate) struct Context {
     pub transport: Transport,
     pub counters: Counters,
     pub memory: MemoryGauge,
+    /// See `Node::with_hollow_pieces`.
+    pub has_hollow_pieces: bool,
 }
 
 impl Context {
@@ -44,6 +47,7 @@ impl Context {
             transport: Transport::new(member.id.into()),
             counters: Counters::default(),
             memory: MemoryGauge::default(),
+            has_hollow_pieces: false,
             member,
         }
     }
@@ -63,6 +67,10 @@ impl Context {
 
     pub fn cpus(&self) -> usize {
         self.member.resources.cpu.div_ceil(UNIT) as usize
+    }
+
+    pub fn is_intact(&self, segment: &Segment, attempt_id: AttemptId) -> bool {
+        self.has_hollow_pieces || segment.is_intact(attempt_id.record)
     }
 
     pub fn is_on_this_machine(&self, node: NodeId) -> bool {

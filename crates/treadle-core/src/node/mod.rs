@@ -112,6 +112,12 @@ impl Node {
         self
     }
 
+    /// Lets a model of terabytes repair pieces that have sizes, but no contents and so no checksums.
+    pub fn with_hollow_pieces(mut self) -> Self {
+        self.ctx.has_hollow_pieces = true;
+        self
+    }
+
     pub fn with_scale(mut self, scale: Scale) -> Self {
         self.ctx.transport.scale = scale;
         self

@@ -55,6 +55,7 @@ const TIME_LIMIT: Duration = Duration::from_secs(120);
 struct LockstepCluster {
     nodes_per_machine: usize,
     store_bytes: u64,
+    has_hollow_pieces: bool,
     members: Vec<Arc<Member>>,
     hosts: Vec<Host>,
     /// The frames that wait for their sender or receiver to be reachable again, each after its sender and receiver.
@@ -85,8 +86,11 @@ impl LockstepCluster {
         Self::grow(Self { nodes_per_machine, store_bytes: 1 << 30, ..Self::default() }, nodes)
     }
 
-    fn start_with_stores_of(store_bytes: u64, nodes: usize) -> Self {
-        Self::grow(Self { nodes_per_machine: 1, store_bytes, ..Self::default() }, nodes)
+    fn start_for_a_night(nodes: usize) -> Self {
+        Self::grow(
+            Self { nodes_per_machine: 1, store_bytes: 1 << 40, has_hollow_pieces: true, ..Self::default() },
+            nodes,
+        )
     }
 
     /// Starts nodes at a thousand a second, all joining through the first. Returns when every node knows every other.
@@ -120,7 +124,9 @@ impl LockstepCluster {
             loopback: None,
         };
         self.members.push(Arc::new(member.clone()));
-        let mut host = Host::new(Node::new(member, number.into(), self.now), self.members[number as usize].clone());
+        let node = Node::new(member, number.into(), self.now);
+        let node = if self.has_hollow_pieces { node.with_hollow_pieces() } else { node };
+        let mut host = Host::new(node, self.members[number as usize].clone());
         host.inbox.push(Event::JoinThrough(self.members[0].clone()));
         self.hosts.push(host);
     }

@@ -13,6 +13,7 @@ use super::night_job::{NightDriver, NightJob};
 use super::shuffle::SETTLE_FOR;
 use super::{LockstepCluster, STEPS_PER_HEARTBEAT, place};
 
+const BUSY_SAMPLE: Duration = Duration::from_secs(5);
 const LONGEST_NIGHT: Duration = Duration::from_secs(600);
 
 /// The nights of bench/night.
@@ -24,6 +25,9 @@ pub enum Night {
     Quarter,
     Heavy,
 }
+
+/// A tenth of the machines vanish at once with all that they hold, and are replaced this much later.
+const REPLACED_AFTER: Duration = Duration::from_secs(30);
 
 impl Night {
     fn jobs(self, nodes: usize, rng: &mut fastrand::Rng) -> Vec<NightJob> {
@@ -47,23 +51,32 @@ pub struct NightReport {
     pub mean_job_s: f64,
     pub jobs_s: Vec<f64>,
     pub mean_busy_s: f64,
+    /// How many cores were busy in each period of `BUSY_SAMPLE`.
+    pub busy_cores: Vec<u32>,
     pub bytes_sent_over_data: f64,
     pub fullest_over_mean: f64,
     pub mean_peers: f64,
     pub mean_workers: f64,
 }
 
-pub fn night(night: Night, nodes: usize, seed: u64) -> NightReport {
+pub fn night(night: Night, nodes: usize, seed: u64, wave_at: Option<Duration>) -> NightReport {
     let mut rng = fastrand::Rng::with_seed(seed);
     // The standard deviation is a sixth, so the fastest machine of a hundred has twice the speed of the slowest.
     let speed = |_| 0.5 + (rng.f64() + rng.f64() + rng.f64()) / 3.0;
     let speeds: Vec<f64> = (0..nodes).map(speed).collect();
-    run(&night.jobs(nodes, &mut rng), &speeds)
+    let jobs = night.jobs(nodes, &mut rng);
+    let wave = wave_at.map(|at| Wave { at, lost: rng.choose_multiple(jobs.len()..nodes, nodes / 10) });
+    run(&jobs, &speeds, wave)
+}
+
+struct Wave {
+    at: Duration,
+    lost: Vec<usize>,
 }
 
 /// The driver of each job is on the machine that has the job's number.
-fn run(jobs: &[NightJob], speeds: &[f64]) -> NightReport {
-    let mut cluster = LockstepCluster::start_with_stores_of(1 << 40, speeds.len());
+fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>) -> NightReport {
+    let mut cluster = LockstepCluster::start_for_a_night(speeds.len());
     cluster.run_for(SETTLE_FOR);
     let mut machines: Vec<Machine> = speeds.iter().copied().map(Machine::new).collect();
     let mut drivers: Vec<NightDriver> = jobs.iter().map(|_| NightDriver::default()).collect();
@@ -74,12 +87,24 @@ fn run(jobs: &[NightJob], speeds: &[f64]) -> NightReport {
         let from = started + Duration::from_secs(20) * (1 + nth % 5);
         machine.slow_spell = from..from + Duration::from_secs(40);
     }
+    let mut busy_so_far = Vec::new();
     while ends.contains(&None) {
         let elapsed = cluster.now - started;
         assert!(elapsed < LONGEST_NIGHT, "the night has not ended");
+        for (at, &nth) in wave.iter().flat_map(|wave| wave.lost.iter().map(|nth| (wave.at, nth))) {
+            if elapsed == at {
+                cluster.hosts[nth].unreachable_until = started + LONGEST_NIGHT;
+            } else if elapsed == at + REPLACED_AFTER {
+                cluster.start_node();
+                machines.push(Machine::new(speeds[nth]));
+            }
+        }
         let is_submitting = |nth: usize| {
             jobs.get(nth).is_some_and(|job| elapsed >= job.starts_after && drivers[nth].is_submitting(job))
         };
+        if elapsed.as_millis().is_multiple_of(BUSY_SAMPLE.as_millis()) {
+            busy_so_far.push(machines.iter().map(|machine| machine.busy_s).sum::<f64>());
+        }
         let for_drivers = cluster.step_with_costs(&mut machines, jobs, is_submitting);
         for (nth, job) in jobs.iter().enumerate() {
             if drivers[nth].run(cluster.hosts[nth].driver(cluster.now), job, for_drivers[nth]) {
@@ -98,6 +123,7 @@ fn run(jobs: &[NightJob], speeds: &[f64]) -> NightReport {
         mean_job_s: mean(jobs_s.iter().copied()),
         jobs_s,
         mean_busy_s: mean(machines.iter().map(|machine| machine.busy_s)),
+        busy_cores: busy_so_far.windows(2).map(|it| ((it[1] - it[0]) / BUSY_SAMPLE.as_secs_f64()) as u32).collect(),
         bytes_sent_over_data: sent as f64 / data as f64,
         fullest_over_mean: stored().fold(0.0, f64::max) / mean(stored()),
         mean_peers: cluster.mean(|host| host.linked.len()),
@@ -119,11 +145,17 @@ impl LockstepCluster {
         is_submitting: impl Fn(usize) -> bool + Sync,
     ) -> Vec<f64> {
         (self.now, self.steps) = (self.now + super::STEP, self.steps + 1);
+        let is_lost = Vec::from_iter(self.hosts.iter().map(|host| self.now < host.unreachable_until));
         let hosts = self.hosts.par_iter_mut().zip(&mut *machines).enumerate();
         let for_drivers = hosts.map(|(nth, (host, machine))| {
+            if is_lost[nth] {
+                machine.arrived.clear();
+                return 0.0;
+            }
             if (self.steps + nth).is_multiple_of(STEPS_PER_HEARTBEAT) {
                 machine.charge_heartbeats(host.watched.len());
-                host.inbox.push(Event::Heartbeats(host.watched.iter().map(|&node| (node, Duration::ZERO)).collect()));
+                let answered = host.watched.iter().filter(|&&node| !is_lost[place(node, 1)]);
+                host.inbox.push(Event::Heartbeats(answered.map(|&node| (node, Duration::ZERO)).collect()));
             }
             host.turn(self.now, false);
             machine.step(self.now, host, jobs, is_submitting(nth))
@@ -152,14 +184,14 @@ mod tests {
 
     #[test]
     fn large_stripes_make_one_hop_on_a_large_cluster_and_hot_indices_have_nodes_of_their_own() {
-        let report = run(&[job(400, 64 << 10)], &[1.0; 70]);
+        let report = run(&[job(400, 64 << 10)], &[1.0; 70], None);
         // A hot index has over three times a node's due. Half of what a node stores is first replicas.
         assert!(report.bytes_sent_over_data < 1.1 && report.fullest_over_mean < 2.2, "{report:?}");
     }
 
     #[test]
     fn a_slow_machine_does_not_set_the_pace_of_a_shuffle() {
-        let report = run(&[job(600, 8 << 10)], &[1.0, 1.0, 1.0, 1.0, 1.0, 0.25]);
+        let report = run(&[job(600, 8 << 10)], &[1.0, 1.0, 1.0, 1.0, 1.0, 0.25], None);
         assert!(report.last_end_s < 1.5 * report.mean_busy_s && report.bytes_sent_over_data < 1.1, "{report:?}");
     }
 }

@@ -466,7 +466,9 @@ impl Push {
         holders: Holders,
         set: &ReplicaSet,
     ) -> Self {
-        let was_intact = replica.segment.is_intact(replica.stripe.attempt_id.record);
+        // The repairer has just verified what it pushes.
+        let was_intact =
+            matches!(reason, PushReason::Repair(_)) || ctx.is_intact(&replica.segment, replica.stripe.attempt_id);
         let mut gaps = store.parts().gaps_in(&replica.stripe);
         gaps.retain(|&index| replica.segment.contents.find(index).is_none());
         let origin = RepairOrigin {

@@ -36,7 +36,7 @@ impl Receiver {
             PushOrigin::Repair(repair) => repair.was_intact,
             PushOrigin::Commit => peers.membership().member_state(from).is_some_and(|state| state.has_begun_to_drain()),
         };
-        let is_damaged = was_intact && !replica.segment.is_intact(replica.stripe.attempt_id.record);
+        let is_damaged = was_intact && !ctx.is_intact(&replica.segment, replica.stripe.attempt_id);
         ctx.counters.corrupt_copies += u64::from(is_damaged);
         // Owners take all the stripes on a failing disk to be out of reach, so new pieces would be of no use to one.
         let is_on_failing_disk =

@@ -147,7 +147,7 @@ impl Repairer {
         read: IoResult,
     ) -> Option<Replica> {
         match read.map(|data| Segment { contents, data: data.into() }) {
-            Ok(segment) if segment.is_intact(stripe.attempt_id.record) => Some(Replica { stripe, segment }),
+            Ok(segment) if ctx.is_intact(&segment, stripe.attempt_id) => Some(Replica { stripe, segment }),
             _ => {
                 store.doubt(ctx, &stripe);
                 self.planner.finished(ctx.now(), &stripe, true);
