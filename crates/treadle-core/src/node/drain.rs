@@ -390,7 +390,14 @@ mod tests {
             let (mut store, mut replicator, mut drain) = (Store::default(), Replicator::default(), Drain::default());
             let replica = Replica { stripe: StripeId { attempt_id: attempt(0), indices: 0..1 }, segment: output(0, 1) };
             let (peers, id) = (cluster.peers_mut(), RequestId(1));
-            replicator.on_push(&mut ctx, peers, &mut store, (node(1), id), replica, PushOrigin::Commit);
+            replicator.on_push(
+                &mut ctx,
+                peers,
+                &mut store,
+                (node(1), id),
+                replica,
+                PushOrigin::Commit { is_recomputable: false },
+            );
             replicator.on_admission_decided(&mut ctx, peers, &store, ReplyTo::Push(node(1), id), Admission::Admitted);
             let mut executor = Executor::new(ctx.member());
             drain.begin(&mut ctx, &mut cluster, &mut replicator, &mut executor, Duration::ZERO);

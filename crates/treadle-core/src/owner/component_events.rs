@@ -105,6 +105,7 @@ impl Owner {
         self.tasks.review_stand_ins(&mut self.ctx, &mut self.objects, &mut self.placement);
         if changes.nodes {
             self.placement.update_candidates(&mut self.ctx);
+            self.tasks.note_lost_holders(&self.ctx, &self.objects);
             self.tasks.on_node_health_changed(&mut self.ctx, &mut self.objects, &mut self.placement);
             // An actor whose constructor has just failed must end before the state of any actor is published.
             self.route_component_events();

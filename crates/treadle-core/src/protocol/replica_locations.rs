@@ -28,7 +28,7 @@ pub struct ReplicaLocations {
     /// The node that made the record, which holds the first replica of every stripe that is not in `moved`.
     pub home: NodeId,
     pub striping: Striping,
-    /// The stripes whose holders are not the ones that `home` and `striping` imply.
+    /// The stripes whose holders are not the ones that `home` and `striping` imply, in ascending order.
     pub moved: Vec<(u32, Holders)>,
 }
 
@@ -57,9 +57,14 @@ impl ReplicaLocations {
 
     /// Returns the nodes that were given this stripe, with the best one to read from first. Some may have died since.
     pub fn holders(&self, stripe: u32) -> Holders {
-        if let Some((_, holders)) = self.moved.iter().find(|(moved, _)| *moved == stripe) {
-            return holders.clone();
+        match self.moved.binary_search_by_key(&stripe, |&(moved, _)| moved) {
+            Ok(position) => self.moved[position].1.clone(),
+            Err(_) => self.implied_holders(stripe),
         }
+    }
+
+    /// Returns the holders that a stripe has unless it is in `moved`.
+    pub fn implied_holders(&self, stripe: u32) -> Holders {
         match self.second_holder(stripe) {
             Some(second) if Some(second) == self.striping.node_of(stripe) => smallvec![second, self.home],
             Some(second) => smallvec![self.home, second],
@@ -82,8 +87,10 @@ impl ReplicaLocations {
     }
 
     pub fn set_holders(&mut self, stripe: u32, holders: Holders) {
-        self.moved.retain(|(moved, _)| *moved != stripe);
-        self.moved.push((stripe, holders));
+        match self.moved.binary_search_by_key(&stripe, |&(moved, _)| moved) {
+            Ok(position) => self.moved[position].1 = holders,
+            Err(position) => self.moved.insert(position, (stripe, holders)),
+        }
     }
 
     pub fn is_held_by(&self, node: NodeId) -> bool {

@@ -272,6 +272,8 @@ const _: () = assert!(fit_within(
     &[SEARCH_FOR_ROOM_FOR.saturating_mul(4), OWNERS_MAKE_ROOM_WITHIN.saturating_mul(4)],
     PROMISED_LIMIT
 ));
+/// For this long after one of its holders is lost, an owner keeps the inputs of a stage until the next stage has ended.
+pub const EXPECT_MORE_LOSSES_FOR: Duration = Duration::from_secs(300);
 /// How long a draining co-holder may make no progress with a repair before it is no longer counted on.
 pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
 /// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.

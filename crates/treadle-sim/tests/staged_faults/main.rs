@@ -23,3 +23,4 @@ mod stranded;
 mod streams;
 mod unstored_puts;
 mod vanished_owners;
+mod waves;

@@ -213,8 +213,7 @@ impl Executor {
         let job = self.workers.get(attempt_id.record.owner).map(|worker| worker.job);
         let output =
             TaskOutput { body: OutputBody::Inline(segment), digest: 0, nested: None, rerun_note: None, effect: None };
-        let storage =
-            Storage { inline_bytes: 0, second_copy, is_already_saved, job, charged_job: None, stored_as: None };
+        let storage = Storage { second_copy, is_already_saved, job, ..Storage::default() };
         self.report_output(ctx, AttemptReport::new(attempt_id, AttemptResult::Succeeded(output)), storage);
     }
 }

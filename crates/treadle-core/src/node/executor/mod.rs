@@ -72,7 +72,7 @@ use self::worker_pool::{Release, Worker, WorkerPool};
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::reader::{InputRequest, Reader};
-use crate::node::replicator::{CommitRequest, NoRoom, Replicator};
+use crate::node::replicator::{CommitRequest, Committed, NoRoom, Replicator};
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::job::JobStats;
@@ -81,7 +81,6 @@ use crate::protocol::message::{
     AttemptReport, AttemptResult, ExplainTarget, Explanation, HistoryPage, InputIndices, InputPieces, NodeToOwner,
     PendingReason, ReadMiss, RequestId, RetirePolicy, Sources,
 };
-use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::resources::{CPU, Resources};
 use crate::protocol::task::{Strategy, Template};
 use crate::protocol::time::Time;
@@ -282,8 +281,9 @@ impl Executor {
 
     /// Reports a result to its owner, after a commit if the result is too large to go in the report.
     fn report_output(&mut self, ctx: &mut Context, report: AttemptReport, storage: Storage) {
+        let charged_job = storage.charged_job;
         if let Some(request) = self.results.report_output(ctx, report, storage) {
-            if let Some(job) = storage.charged_job {
+            if let Some(job) = charged_job {
                 self.scheduler.count_uncommitted(job, request.segment.contents.bytes() as i64);
             }
             self.events.push_back(ExecutorEvent::CommitNeeded(request));
@@ -294,12 +294,7 @@ impl Executor {
         self.results.confirm_items(ctx, worker, item);
     }
 
-    pub fn on_commit_ended(
-        &mut self,
-        ctx: &mut Context,
-        attempt_id: AttemptId,
-        result: Result<ReplicaLocations, NoRoom>,
-    ) {
+    pub fn on_commit_ended(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: Result<Committed, NoRoom>) {
         if let Some((job, bytes)) = self.results.on_commit_ended(ctx, attempt_id, result) {
             self.scheduler.count_uncommitted(job, -(bytes as i64));
         }

@@ -10,11 +10,12 @@ use std::sync::Arc;
 use super::item_receipts::ItemReceipts;
 use super::worker_pool::WorkerPool;
 use crate::node::context::Context;
-use crate::node::replicator::{CommitRequest, NoRoom};
+use crate::node::replicator::{CommitRequest, Committed, NoRoom};
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
-use crate::protocol::message::{AttemptReport, AttemptResult, NodeToOwner, OutputBody, SavedRecord, TaskOutput};
-use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::message::{
+    AttemptReport, AttemptResult, LostStripes, NodeToOwner, OutputBody, SavedRecord, TaskOutput,
+};
 use crate::protocol::time::Time;
 use crate::protocol::timing::GIVE_UP_AFTER;
 use crate::{Map, Set};
@@ -41,7 +42,7 @@ pub(super) struct ResultReporter {
 }
 
 /// Says how a result is to be stored.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Storage {
     /// A result up to this size goes to its owner inside the report, and is not stored.
     pub inline_bytes: u32,
@@ -54,6 +55,8 @@ pub(super) struct Storage {
     pub charged_job: Option<JobId>,
     /// The id under which the result is stored, if that is not its attempt's.
     pub stored_as: Option<AttemptId>,
+    pub is_recomputable: bool,
+    pub restores: Option<Arc<LostStripes>>,
 }
 
 impl ResultReporter {
@@ -82,7 +85,7 @@ impl ResultReporter {
         storage: Storage,
     ) -> Option<CommitRequest> {
         let (attempt_id, mut request) = (report.attempt_id, None);
-        if let AttemptResult::Succeeded(TaskOutput { body, nested, .. }) = &report.result {
+        if let AttemptResult::Succeeded(TaskOutput { body, nested, digest, .. }) = &report.result {
             if let Some(nested) = nested.as_ref().filter(|nested| nested.records.is_none()) {
                 self.awaiting_records.insert(attempt_id, nested.worker);
                 self.queues.entry(attempt_id.task()).or_default();
@@ -94,10 +97,18 @@ impl ResultReporter {
                 self.replacements.extend(storage.stored_as.map(|stored_as| (stored_as, attempt_id)));
                 self.committing.insert(attempt_id, storage.charged_job.map(|job| (job, segment.contents.bytes())));
                 self.queues.entry(attempt_id.task()).or_default();
-                let Storage { second_copy, is_already_saved, job, .. } = storage;
+                let Storage { second_copy, is_already_saved, job, is_recomputable, .. } = storage;
+                let (segment, restores) = (segment.clone(), storage.restores.filter(|lost| lost.digest == *digest));
                 let attempt_id = storage.stored_as.unwrap_or(attempt_id);
-                request =
-                    Some(CommitRequest { attempt_id, segment: segment.clone(), second_copy, is_already_saved, job });
+                request = Some(CommitRequest {
+                    attempt_id,
+                    segment,
+                    second_copy,
+                    is_already_saved,
+                    job,
+                    is_recomputable,
+                    restores,
+                });
             }
         }
         if storage.charged_job.is_some() && self.queues.get(&attempt_id.task()).is_some_and(VecDeque::is_empty) {
@@ -115,12 +126,15 @@ impl ResultReporter {
         &mut self,
         ctx: &mut Context,
         attempt_id: AttemptId,
-        result: Result<ReplicaLocations, NoRoom>,
+        result: Result<Committed, NoRoom>,
     ) -> Option<(JobId, u64)> {
         let attempt_id = self.replacements.remove(&attempt_id).unwrap_or(attempt_id);
         let charge = self.committing.remove(&attempt_id).expect("each commit ends once");
         match result {
-            Ok(locations) => self.queued_output(attempt_id).body = OutputBody::Stored(Arc::new(locations)),
+            Ok(Committed::Restored) => self.queued_output(attempt_id).body = OutputBody::Restored,
+            Ok(Committed::At(locations)) => {
+                self.queued_output(attempt_id).body = OutputBody::Stored(Arc::new(locations))
+            }
             Err(NoRoom) => self.fail(attempt_id, lack_of_room(ctx)),
         }
         self.send_ready(ctx, attempt_id.task());

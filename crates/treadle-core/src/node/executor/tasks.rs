@@ -83,11 +83,12 @@ pub(super) struct Task {
     prefetch_bytes: u64,
 }
 
-/// The order in which one job's tasks get slots: the most deeply nested first, and then oldest first. A blocked task
-/// keeps its process, so a tree of tasks must be run depth first.
+/// The order in which one job's tasks get slots: the most deeply nested first, then reruns, and then oldest first. A
+/// blocked task keeps its process, so a tree of tasks must be run depth first. A rerun has readers that already wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     pub depth: Reverse<u16>,
+    pub is_rerun: Reverse<bool>,
     pub arrival: u64,
 }
 
@@ -128,13 +129,14 @@ impl Task {
         let streamed_inputs = batch.template.streams_inputs_from.and_then(split_off);
         let mut input_size = input_list.as_ref().map(measure).unwrap_or_default();
         streamed_inputs.iter().for_each(|inputs| inputs.add_budget(ctx.scale(), parts, &mut input_size));
+        let rank = Rank { depth: Reverse(spec.depth), is_rerun: Reverse(batch.restarted), arrival: ctx.new_id() };
         Self {
             input_size,
             streamed_inputs,
             job,
             batch,
             function,
-            rank: Rank { depth: Reverse(spec.depth), arrival: ctx.new_id() },
+            rank,
             arrived_at: ctx.now(),
             may_spill_back: spec.may_spill_back,
             is_cancelled: false,

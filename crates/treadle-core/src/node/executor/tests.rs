@@ -15,6 +15,7 @@ use crate::protocol::job::JobOrigin;
 use crate::protocol::member::Health;
 use crate::protocol::message::{ActorCall, Batch, ChildPolicy, OutputBody, TaskOutput, TaskSpec};
 use crate::protocol::outcome::Outcome;
+use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::task::{Environment, Job, Kind};
 use crate::protocol::wire;
 use crate::protocol::wire::Blob;
@@ -34,7 +35,15 @@ struct Fixture {
 }
 
 fn batch(template: Template) -> Batch {
-    Batch { template: template.into(), estimate: None, short: false, inline_bytes: 100, call: None, restarted: false }
+    Batch {
+        template: template.into(),
+        estimate: None,
+        short: false,
+        inline_bytes: 100,
+        call: None,
+        restarted: false,
+        restores: None,
+    }
 }
 
 fn needing_cpus(cpus: u64) -> Batch {
@@ -255,7 +264,7 @@ fn a_large_result_is_reported_only_after_its_commit() {
         fixture.executor.on_commit_ended(
             &mut fixture.ctx,
             attempt(0),
-            if is_stored { Ok(locations(1)) } else { Err(NoRoom) },
+            if is_stored { Ok(Committed::At(locations(1))) } else { Err(NoRoom) },
         );
         fixture.poll();
         match &fixture.results[..] {
@@ -281,7 +290,7 @@ fn a_shortage_of_memory_holds_tasks_back_for_fewer_uncommitted_results() {
         );
         fixture.submit(needing_cpus(1), 1..2);
         assert_eq!(fixture.poll().len(), started);
-        fixture.executor.on_commit_ended(&mut fixture.ctx, attempt(0), Ok(locations(1)));
+        fixture.executor.on_commit_ended(&mut fixture.ctx, attempt(0), Ok(Committed::At(locations(1))));
         assert_eq!(fixture.poll().len(), 1 - started);
     }
 }

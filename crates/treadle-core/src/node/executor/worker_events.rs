@@ -86,6 +86,8 @@ impl Executor {
             job: Some(job),
             charged_job: Some(job),
             stored_as: task.batch.template.replaces.map(|_| task.batch.template.stored_as(report.attempt_id)),
+            is_recomputable: task.batch.template.may_be_rerun(),
+            restores: task.batch.restores.clone(),
         };
         if report.attempt_id != attempt_id {
             self.tasks.note_yielded(attempt_id);

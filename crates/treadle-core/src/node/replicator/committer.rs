@@ -6,6 +6,7 @@
 //! the disk. If the disk is full, the store is asked to make room at the cost of lineage, and is tried once more.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use super::pusher::{EndedPush, PushReason, Pusher, Replica};
 use super::replica_table::ReplicaSet;
@@ -13,6 +14,7 @@ use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId};
 use crate::protocol::ids::{AttemptId, JobId};
+use crate::protocol::message::LostStripes;
 use crate::protocol::replica_locations::{Holders, ReplicaLocations};
 use crate::protocol::segment::Segment;
 use crate::protocol::striping::{StagePlan, Striping};
@@ -32,6 +34,17 @@ pub(crate) struct CommitRequest {
     pub is_already_saved: bool,
     /// The job of the process that created the result's record, if that is known.
     pub job: Option<JobId>,
+    /// The result is from a task that may be run again.
+    pub is_recomputable: bool,
+    /// The result repeats an earlier one, of which only these stripes need to be stored.
+    pub restores: Option<Arc<LostStripes>>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Committed {
+    At(ReplicaLocations),
+    /// The stripes of [`CommitRequest::restores`] are stored here, and their owner has been told.
+    Restored,
 }
 
 /// A commit has failed because this node and the nodes that it tried were full.
@@ -59,6 +72,7 @@ struct Commit {
     segment: Option<Segment>,
     second_copy: bool,
     is_already_saved: bool,
+    is_recomputable: bool,
 }
 
 /// What has become of the replica that this node should keep.
@@ -132,7 +146,7 @@ impl Commit {
         (attempt_id, stripe): (AttemptId, u32),
     ) {
         let replica = Replica::slice(attempt_id, self.refused_segment(), self.locations.indices_of(stripe));
-        let set = ReplicaSet::new(self.other_holders(stripe), self.second_copy);
+        let set = ReplicaSet::new(self.other_holders(stripe), self.second_copy).recomputable_if(self.is_recomputable);
         pusher.push_first_replica(ctx, peers, store, replica, (stripe, self.is_already_saved), &set);
         self.pushes += 1;
     }
@@ -159,7 +173,7 @@ impl Committer {
         peers: &mut Peers,
         store: &mut Store,
         pusher: &mut Pusher,
-        CommitRequest { attempt_id, segment, second_copy, is_already_saved, job }: CommitRequest,
+        CommitRequest { attempt_id, segment, second_copy, is_already_saved, job, is_recomputable, .. }: CommitRequest,
         plan: StagePlan,
     ) -> Option<(StripeId, ReplicaSet)> {
         store.note_job_of(ctx, attempt_id, job);
@@ -190,17 +204,26 @@ impl Committer {
             segment: Some(segment.clone()),
             second_copy,
             is_already_saved,
+            is_recomputable,
         };
         self.under_way.insert(attempt_id, commit);
         let whole = StripeId { attempt_id, indices: 0..pieces };
         store.insert(ctx, whole.clone(), segment.clone(), role, ReplyTo::Commit(attempt_id));
-        let unstriped = stripes.is_empty().then(|| (whole, ReplicaSet::new([], second_copy)));
+        let unstriped =
+            stripes.is_empty().then(|| (whole, ReplicaSet::new([], second_copy).recomputable_if(is_recomputable)));
         // If every node began with the first stripe, the last stripe's node would always seem to be late.
         let first = if is_of_stage { ctx.rng.usize(..=stripes.len()) } else { 0 };
         stripes.rotate_left(first);
         for (stripe, indices, target) in stripes {
             let replica = Replica::slice(attempt_id, &segment, indices);
-            pusher.push_second_replica(ctx, peers, store, replica, (stripe, target), is_already_saved);
+            pusher.push_second_replica(
+                ctx,
+                peers,
+                store,
+                replica,
+                (stripe, target),
+                (is_already_saved, is_recomputable),
+            );
         }
         unstriped
     }
@@ -354,7 +377,7 @@ impl Committer {
                 let others = commit.other_holders(stripe);
                 commit.locations.set_holders(stripe, others.iter().copied().chain([ctx.me()]).collect());
                 let id = StripeId { attempt_id, indices: commit.locations.indices_of(stripe) };
-                stripes.push((id, ReplicaSet::new(others, commit.second_copy)));
+                stripes.push((id, ReplicaSet::new(others, commit.second_copy).recomputable_if(commit.is_recomputable)));
             }
             let whole = StripeId { attempt_id, indices: 0..commit.locations.pieces };
             store.insert(ctx, whole, commit.refused_segment().clone(), Role::Primary, ReplyTo::Commit(attempt_id));

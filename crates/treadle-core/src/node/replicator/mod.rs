@@ -17,6 +17,8 @@
 //! - `pusher` sends one replica until some node keeps it, and `receiver` takes in the replicas that other nodes send.
 //! - `replica_table` lists the other holders of each stripe, and `repair_planner` decides from that list what to copy.
 //!   A new reason to copy a stripe belongs in the planner. `repairer` carries the plan out.
+//! - `early_repairs` limits what is copied while a holder is only suspect.
+//! - `restorer` stores the lost stripes of a result that has been computed again.
 //! - `gaps` knows which pieces each holder cannot serve, so that a replica with gaps is kept but not counted.
 //! - `spare_requests` tells owners when results have the spare replicas that stand in for their lineage, and `spares` gives
 //!   those up when their room is needed.
@@ -29,6 +31,7 @@
 mod catch_up;
 mod co_holder_verification;
 mod committer;
+mod early_repairs;
 mod gaps;
 mod job_records;
 mod pusher;
@@ -37,6 +40,7 @@ mod repair_planner;
 mod repair_waiters;
 mod repairer;
 mod replica_table;
+mod restorer;
 mod scrub_planner;
 mod scrubber;
 mod spare_requests;
@@ -53,7 +57,7 @@ use std::time::Duration;
 use self::catch_up::{CatchUp, Question};
 use self::co_holder_verification::CoHolderVerification;
 use self::committer::Committer;
-pub(super) use self::committer::{CommitRequest, NoRoom};
+pub(super) use self::committer::{CommitRequest, Committed, NoRoom};
 use self::gaps::Gaps;
 use self::job_records::JobRecords;
 pub(super) use self::pusher::Replica;
@@ -63,6 +67,7 @@ use self::repair_planner::Shortfall;
 use self::repair_waiters::RepairWaiters;
 use self::repairer::Repairer;
 use self::replica_table::{ReplicaSet, ReplicaTable};
+use self::restorer::{Progress, Restorer};
 use self::scrubber::Scrubber;
 use self::spare_requests::SpareRequests;
 use self::spares::Spares;
@@ -75,7 +80,6 @@ use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId, StripeSet};
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RequestId};
-use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::report::Obstacle;
 use crate::protocol::striping::StagePlan;
 use crate::protocol::time::Time;
@@ -88,6 +92,9 @@ pub(crate) struct Replicator {
     receiver: Receiver,
     committer: Committer,
     stage_plans: StagePlans,
+    restorer: Restorer,
+    /// The reruns whose stripes have been restored, and that have yet to be reported.
+    restored: Vec<AttemptId>,
     repairer: Repairer,
     scrubber: Scrubber,
     spares: Spares,
@@ -101,17 +108,22 @@ pub(crate) struct Replicator {
 #[derive(Debug)]
 pub(crate) enum ReplicatorEvent {
     /// The commit of this attempt's output has ended, and this is where the output's replicas are.
-    CommitEnded(AttemptId, Result<ReplicaLocations, NoRoom>),
+    CommitEnded(AttemptId, Result<Committed, NoRoom>),
 }
 
 /// These methods make the first two replicas of a result, and take in the replicas that other nodes push here.
 impl Replicator {
     pub fn next_event(&mut self) -> Option<ReplicatorEvent> {
-        self.committer.next_ended().map(|(attempt_id, result)| ReplicatorEvent::CommitEnded(attempt_id, result))
+        if let Some(rerun) = self.restored.pop() {
+            return Some(ReplicatorEvent::CommitEnded(rerun, Ok(Committed::Restored)));
+        }
+        let (attempt_id, result) = self.committer.next_ended()?;
+        Some(ReplicatorEvent::CommitEnded(attempt_id, result.map(Committed::At)))
     }
 
     /// Stores a result here and pushes its stripes to other nodes. [`ReplicatorEvent::CommitEnded`] gives the outcome.
     pub fn commit(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store, request: CommitRequest) {
+        let Some(request) = self.restorer.start(ctx, peers, store, request) else { return };
         self.stage_plans.add(ctx, request);
         self.start_commits(ctx, peers, store);
     }
@@ -143,11 +155,12 @@ impl Replicator {
     }
 
     pub fn has_commits(&self) -> bool {
-        !self.committer.is_empty() || self.stage_plans.held().next().is_some()
+        !self.committer.is_empty() || self.stage_plans.held().chain(self.restorer.under_way()).next().is_some()
     }
 
     pub fn is_committing(&self, attempt_id: AttemptId) -> bool {
-        self.committer.contains(attempt_id) || self.stage_plans.held().any(|held| held == attempt_id)
+        self.committer.contains(attempt_id)
+            || self.stage_plans.held().chain(self.restorer.under_way()).any(|held| held == attempt_id)
     }
 
     /// From now on the job's second replicas stay on these nodes. If there are none, they follow the grid.
@@ -175,6 +188,19 @@ impl Replicator {
             ReplyTo::Commit(attempt_id) => {
                 self.committer.on_first_replica_decided(ctx, peers, store, &mut self.pusher, attempt_id, admission);
                 self.handle_ended_pushes(ctx, peers, store);
+            }
+            ReplyTo::Restoration(rerun, nth) => {
+                let (kept, progress) = self.restorer.on_decided(rerun, nth, admission);
+                if let Some(stripe) = kept.filter(|it| self.table.get(it).is_none() && store.parts().bytes_of(it) > 0) {
+                    self.track(ctx, peers, store, stripe.clone(), ReplicaSet::new([], true).recomputable_if(true));
+                    store.report_added(ctx, stripe);
+                }
+                match progress {
+                    Progress::UnderWay => {}
+                    Progress::Restored => self.restored.push(rerun),
+                    // The commit starts at the next tick.
+                    Progress::Refused(request) => self.stage_plans.add(ctx, request),
+                }
             }
             ReplyTo::Push(node, id) => self.answer_push(ctx, peers, store, (node, id), admission),
         }
@@ -272,7 +298,8 @@ impl Replicator {
             match ended.reason {
                 PushReason::SecondReplica { .. } => {
                     self.stage_plans.note_taker(ctx.now(), ended.stripe.attempt_id, ended.holder);
-                    self.track(ctx, peers, store, ended.stripe.clone(), ReplicaSet::new(ended.holder, true));
+                    let set = ReplicaSet::new(ended.holder, true).recomputable_if(ended.is_recomputable);
+                    self.track(ctx, peers, store, ended.stripe.clone(), set);
                     self.committer.on_push_ended(ctx, peers, store, &mut self.pusher, ended);
                 }
                 PushReason::FirstReplica { .. } => {

@@ -74,6 +74,7 @@ pub(super) struct EndedPush {
     /// The node that keeps the replica, if any node does.
     pub holder: Option<NodeId>,
     pub met_full_nodes: bool,
+    pub is_recomputable: bool,
 }
 
 #[derive(Debug)]
@@ -150,11 +151,11 @@ impl Pusher {
         store: &Store,
         replica: Replica,
         (stripe, intended): (u32, NodeId),
-        is_optional: bool,
+        (is_optional, is_recomputable): (bool, bool),
     ) {
         let (reason, except) =
             (PushReason::SecondReplica { stripe, intended, is_optional }, Holders::from_elem(ctx.me(), 1));
-        let push = Push::new(replica, reason, PushOrigin::Commit, except);
+        let push = Push::new(replica, reason, PushOrigin::Commit { is_recomputable }, except);
         if may_push_to(ctx, peers, intended) && push.machine_to_avoid(ctx, peers) != Some(intended.machine()) {
             let to = self.faster_target(ctx, peers, store, &push, intended).unwrap_or(intended);
             self.send(ctx, peers, store, push, Some(to));
@@ -306,9 +307,9 @@ impl Pusher {
         self.next_target(ctx, peers, store, push, is_allowed).filter(|&node| !peers.is_slow(ctx, node))
     }
 
-    fn end(&mut self, Push { replica, reason, refused_by, .. }: Push, holder: Option<NodeId>) {
-        let met_full_nodes = !refused_by.is_empty();
-        self.ended.push_back(EndedPush { stripe: replica.stripe, reason, holder, met_full_nodes });
+    fn end(&mut self, Push { replica, reason, origin, refused_by, .. }: Push, holder: Option<NodeId>) {
+        let (met_full_nodes, is_recomputable) = (!refused_by.is_empty(), origin.is_recomputable());
+        self.ended.push_back(EndedPush { stripe: replica.stripe, reason, holder, met_full_nodes, is_recomputable });
     }
 
     pub fn on_pushed(
@@ -387,7 +388,7 @@ impl Pusher {
     fn abandon(&mut self, id: RequestId) -> Push {
         let Outgoing { push, to, .. } = self.outgoing.remove(&id).expect("the push was just listed");
         // The receiver of any other push announces itself.
-        if let (Some(to), PushOrigin::Commit) = (to, &push.origin) {
+        if let (Some(to), PushOrigin::Commit { .. }) = (to, &push.origin) {
             self.abandoned.insert(id, AbandonedPush { to, stripe: push.replica.stripe.clone(), is_stored: false });
         }
         push
@@ -408,7 +409,7 @@ enum NextStep {
 }
 
 fn is_spare(reason: PushReason) -> bool {
-    matches!(reason, PushReason::Repair(Goal::SpareReplica { .. }))
+    matches!(reason, PushReason::Repair(Goal::SpareReplica { .. } | Goal::EarlyReplica))
 }
 
 impl Push {
@@ -476,6 +477,7 @@ impl Push {
             second_copy: set.second_copy(),
             wants_spare: set.wants_spare(),
             is_spare: is_spare(reason),
+            is_recomputable: set.is_recomputable(),
             was_intact,
             gaps,
         };
@@ -499,7 +501,7 @@ impl Push {
         match (self.reason, &self.origin) {
             (PushReason::Repair(Goal::AnotherMachine { than }), _) => Some(than),
             _ if peers.membership().other_machines() == 0 => None,
-            (_, PushOrigin::Commit) => Some(ctx.me().machine()),
+            (_, PushOrigin::Commit { .. }) => Some(ctx.me().machine()),
             (_, PushOrigin::Repair(origin)) => {
                 origin.holders.iter().copied().rfind(is_staying).or(origin.holders.last().copied()).map(NodeId::machine)
             }

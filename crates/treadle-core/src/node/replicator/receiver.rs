@@ -34,7 +34,9 @@ impl Receiver {
         // destroy the source as soon as the push is acknowledged.
         let was_intact = match &origin {
             PushOrigin::Repair(repair) => repair.was_intact,
-            PushOrigin::Commit => peers.membership().member_state(from).is_some_and(|state| state.has_begun_to_drain()),
+            PushOrigin::Commit { .. } => {
+                peers.membership().member_state(from).is_some_and(|state| state.has_begun_to_drain())
+            }
         };
         let is_damaged = was_intact && !ctx.is_intact(&replica.segment, replica.stripe.attempt_id);
         ctx.counters.corrupt_copies += u64::from(is_damaged);
@@ -81,7 +83,7 @@ impl Receiver {
         };
         if push_result == PushResult::Stored {
             let (holders, second_copy) = match &origin {
-                PushOrigin::Commit => (&[from][..], true),
+                PushOrigin::Commit { .. } => (&[from][..], true),
                 PushOrigin::Repair(repair) => (&repair.holders[..], repair.second_copy),
             };
             let known = table.get(&stripe).map_or(&[][..], |(_, set)| set.co_holders());
@@ -90,7 +92,8 @@ impl Receiver {
             let is_spare = table.get(&stripe).map_or(origin.is_spare(), |(_, set)| set.is_spare());
             let wants_spare = table.get(&stripe).is_some_and(|(_, set)| set.wants_spare())
                 || matches!(&origin, PushOrigin::Repair(repair) if repair.wants_spare);
-            table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set.spare_if(is_spare));
+            let set = set.spare_if(is_spare).recomputable_if(origin.is_recomputable());
+            table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set);
             if wants_spare {
                 table.want_spare(&stripe);
             }
@@ -106,7 +109,7 @@ impl Receiver {
         }
         let reply = NodeToNode::Pushed { id, push_result };
         match (origin, push_result) {
-            (PushOrigin::Commit, PushResult::Stored) => {
+            (PushOrigin::Commit { .. }, PushResult::Stored) => {
                 ctx.transport.send_reply(from.into(), Message::NodeToNode(reply))
             }
             _ => ctx.send_to_node(from, reply),

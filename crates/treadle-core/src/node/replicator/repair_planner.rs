@@ -5,6 +5,8 @@
 //! and not to events: at each tick it compares the [`ReplicaTable`] with a [`ClusterView`]. A death, a drain, a corrupt
 //! replica and a new node are therefore all handled by the same rule, and no notification can be missed.
 //!
+//! The most endangered stripes go first. Copying begins when a holder is suspect, within the limit of `early_repairs`.
+//!
 //! The planner never removes a replica. A replica that became surplus when a partition healed is kept until its object
 //! is freed, because two holders that each removed their own replica on the strength of the other's would lose the
 //! object.
@@ -12,10 +14,12 @@
 //! Reading the bytes is left to the `repairer`, and choosing the target to the `pusher`.
 
 use std::mem;
+use std::ops::Range;
 
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
+use super::early_repairs::EarlyRepairs;
 use super::replica_table::{ReplicaSet, ReplicaTable};
 use crate::node::store::StripeId;
 use crate::protocol::ids::NodeId;
@@ -50,7 +54,9 @@ pub(super) struct ClusterView {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CoHolder {
+    /// A holder that cannot read its replicas is suspect too, although it is not silent.
     pub health: Health,
+    pub is_silent: bool,
     pub is_draining: bool,
 }
 
@@ -68,6 +74,8 @@ impl ClusterView {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Goal {
     AnotherReplica,
+    /// Another holder is suspect. It may come back, so the new replica takes only room that nothing else needs.
+    EarlyReplica,
     /// The stripe has the replicas that it asked for, and gets another only where there is room already. A third replica
     /// is not put on the machines of the first two, unless the cluster has only one.
     SpareReplica {
@@ -82,7 +90,7 @@ pub(super) enum Goal {
 impl Goal {
     pub fn accepts(self, target: NodeId) -> bool {
         match self {
-            Self::AnotherReplica => true,
+            Self::AnotherReplica | Self::EarlyReplica => true,
             Self::SpareReplica { not_on } => not_on.is_none_or(|machines| !machines.contains(&target.machine())),
             Self::AnotherMachine { than } => than != target.machine(),
         }
@@ -105,10 +113,11 @@ pub(crate) struct Shortfall {
 
 #[derive(Debug, Default)]
 pub(super) struct RepairPlanner {
-    /// The groups of the table that lack a replica which some node could take.
+    /// The groups of the table that lack a replica which some node could take, the most urgent first.
     shortages: IndexMap<ReplicaSet, Shortage, FxBuildHasher>,
-    /// The position in `shortages` whose turn is next.
+    /// Says which of the equally urgent shortages has the next turn.
     turn: usize,
+    early: EarlyRepairs,
     running: Map<StripeId, Running>,
     charged_from_memory: u64,
     charged_from_disk: u64,
@@ -118,9 +127,18 @@ pub(super) struct RepairPlanner {
     shortfall: Shortfall,
 }
 
+/// The least goes first. Where two differ in several fields, the earlier field decides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Safety {
+    has_another_healthy_replica: bool,
+    is_recomputable: bool,
+    may_need_no_copy: bool,
+}
+
 #[derive(Debug)]
 struct Shortage {
     goal: Goal,
+    safety: Safety,
     /// The stripe of the group that was considered last.
     cursor: Option<StripeId>,
     /// While a draining co-holder is expected to make the copies itself, this holds the group's size and when that size
@@ -131,6 +149,13 @@ struct Shortage {
     /// The latest copy was taken by no node.
     has_found_no_room: bool,
     retry_at: Time,
+}
+
+/// Whether copies may start from each place.
+#[derive(Clone, Copy)]
+struct Sources {
+    memory: bool,
+    disk: bool,
 }
 
 #[derive(Debug)]
@@ -168,15 +193,22 @@ impl RepairPlanner {
             if need == Need::Nothing || !view.has_target(set, goal) {
                 continue;
             }
+            let is_dependable = |it: CoHolder| it.health == Health::Healthy && !it.is_draining;
+            let safety = Safety {
+                has_another_healthy_replica: view.co_holders_where(set, is_dependable).next().is_some(),
+                is_recomputable: set.is_recomputable() && !set.wants_spare(),
+                may_need_no_copy: matches!(goal, Goal::EarlyReplica | Goal::SpareReplica { .. }),
+            };
             let fresh = Shortage {
                 goal,
+                safety,
                 cursor: None,
                 left_to_co_holder: None,
                 has_failed: false,
                 has_found_no_room: false,
                 retry_at: now,
             };
-            let mut shortage = Shortage { goal, ..known.swap_remove(set).unwrap_or(fresh) };
+            let mut shortage = Shortage { goal, safety, ..known.swap_remove(set).unwrap_or(fresh) };
             shortage.left_to_co_holder = match shortage.left_to_co_holder {
                 _ if need != Need::CopyByCoHolder => None,
                 Some(seen) if seen.0 == group.bytes || shortage.should_this_node_copy(now) => Some(seen),
@@ -184,6 +216,9 @@ impl RepairPlanner {
             };
             self.shortages.insert(set.clone(), shortage);
         }
+        self.shortages.sort_by_key(|_, shortage| shortage.safety);
+        let suspects = view.co_holders.iter().filter(|(_, it)| it.is_silent && it.health == Health::Suspect);
+        self.early.review(now, view.me, suspects.map(|(&node, _)| node));
         (self.may_start, self.has_ticked) = (true, true);
     }
 
@@ -198,8 +233,7 @@ impl RepairPlanner {
                 && view.co_holders_where(set, test).all(|node| node.machine() == view.me.machine() && view.me < node)
         };
         let is_short = 1 + view.co_holders_where(set, is_reachable).count() < wanted;
-        // A suspect's replica is not replaced yet. But an operator who asks whether it is safe to go on must not count
-        // on that replica.
+        // An operator who asks whether it is safe to go on must not count on a suspect's replica.
         let is_at_risk = 1 + view.co_holders_where(set, is_healthy).count() < wanted
             || (view.spans_machines && is_confined(&is_healthy));
         self.shortfall.under_replicated += if is_at_risk { bytes } else { 0 };
@@ -224,6 +258,8 @@ impl RepairPlanner {
         let is_staying = |co_holder: CoHolder| is_reachable(co_holder) && !co_holder.is_draining;
         if is_short {
             Need::Copy(Goal::AnotherReplica)
+        } else if 1 + view.co_holders_where(set, |it| !it.is_silent).count() < wanted {
+            Need::Copy(Goal::EarlyReplica)
         } else if 1 + view.co_holders_where(set, is_staying).count() < wanted {
             Need::CopyByCoHolder
         } else if view.spans_machines && is_confined(&is_staying) {
@@ -251,13 +287,36 @@ impl RepairPlanner {
         if !mem::take(&mut self.may_start) {
             return started;
         }
+        let misfits = if mem::take(&mut self.has_ticked) { BUDGET } else { MISFITS_AFTER_A_COPY };
+        let (mut from, mut open) = (0, Sources { memory: true, disk: self.charged_from_disk <= BUDGET_BYTES / 2 });
+        while let Some((_, &Shortage { safety, .. })) = self.shortages.get_index(from) {
+            let to = self.shortages.partition_point(|_, shortage| shortage.safety <= safety);
+            started.extend(self.start_among(now, table, (from..to, misfits), &mut open, &is_on_disk, &neighbours));
+            from = to;
+        }
+        started
+    }
+
+    /// Starts copies for equally urgent shortages, and closes each source whose budget one of them has to wait for.
+    fn start_among(
+        &mut self,
+        now: Time,
+        table: &ReplicaTable,
+        (positions, mut misfits_left): (Range<usize>, usize),
+        open: &mut Sources,
+        is_on_disk: impl Fn(&StripeId) -> bool,
+        neighbours: impl Fn(&StripeId) -> Vec<StripeId>,
+    ) -> Vec<(StripeId, Goal)> {
+        let mut started = Vec::new();
         // The groups take turns, one stripe at a time. No stripe need be looked at twice in one call.
-        let sizes = self.shortages.keys().filter_map(|set| table.group(set)).map(|group| group.stripes.len());
-        let steps = sizes.max().unwrap_or(0) * self.shortages.len();
-        let (first, may_read_disk) = (self.turn, self.charged_from_disk <= BUDGET_BYTES / 2);
-        let mut misfits_left = if mem::take(&mut self.has_ticked) { BUDGET } else { MISFITS_AFTER_A_COPY };
+        let sizes = self.shortages[positions.clone()]
+            .keys()
+            .filter_map(|set| table.group(set))
+            .map(|group| group.stripes.len());
+        let steps = sizes.max().unwrap_or(0) * positions.len();
+        let (first, was_open) = (self.turn, *open);
         for step in 0..steps.min(BUDGET) {
-            let turn = (first + step) % self.shortages.len();
+            let turn = positions.start + (first + step) % positions.len();
             let (set, shortage) = self.shortages.get_index_mut(turn).expect("the turn is within the list");
             let Some(group) =
                 table.group(set).filter(|_| shortage.should_this_node_copy(now) && now >= shortage.retry_at)
@@ -271,7 +330,11 @@ impl RepairPlanner {
                 continue;
             }
             let from_disk = is_on_disk(&stripe);
-            if (from_disk && !may_read_disk) || !self.try_to_start(table, &stripe, from_disk) {
+            let (is_open, stays_open) =
+                if from_disk { (was_open.disk, &mut open.disk) } else { (was_open.memory, &mut open.memory) };
+            if !is_open || !self.try_to_start(table, (&stripe, goal), from_disk) {
+                // An early replica may be waiting for its allowance, which is no reason to hold up others.
+                *stays_open &= goal == Goal::EarlyReplica;
                 misfits_left -= 1;
                 if misfits_left == 0 {
                     break;
@@ -279,7 +342,7 @@ impl RepairPlanner {
                 continue;
             }
             started.push((stripe.clone(), goal));
-            self.turn = turn + 1;
+            self.turn = first + step + 1;
             // After a failure, single stripes test whether copying works again.
             if self.shortages[turn].has_failed {
                 self.shortages[turn].retry_at = now + RETRY_REPAIR_AFTER;
@@ -293,16 +356,17 @@ impl RepairPlanner {
     fn start_neighbour(&mut self, now: Time, table: &ReplicaTable, stripe: StripeId) -> Option<(StripeId, Goal)> {
         let shortage = self.shortages.get(table.get(&stripe)?.1)?;
         let (goal, is_due) = (shortage.goal, shortage.should_this_node_copy(now) && !shortage.has_failed);
-        (is_due && !self.running.contains_key(&stripe) && self.try_to_start(table, &stripe, true))
+        (is_due && !self.running.contains_key(&stripe) && self.try_to_start(table, (&stripe, goal), true))
             .then_some((stripe, goal))
     }
 
-    fn try_to_start(&mut self, table: &ReplicaTable, stripe: &StripeId, from_disk: bool) -> bool {
+    fn try_to_start(&mut self, table: &ReplicaTable, (stripe, goal): (&StripeId, Goal), from_disk: bool) -> bool {
         let (bytes, set) = table.get(stripe).expect("only a stripe that is in the table is started");
-        let (charge, charged) = (bytes.max(LEAST_CHARGE_BYTES), self.charged(from_disk));
-        let fits = *charged == 0 || *charged + charge <= BUDGET_BYTES;
+        let (charge, charged) = (bytes.max(LEAST_CHARGE_BYTES), *self.charged(from_disk));
+        let fits = (charged == 0 || charged + charge <= BUDGET_BYTES)
+            && (goal != Goal::EarlyReplica || self.early.try_to_spend(charge));
         if fits {
-            *charged += charge;
+            *self.charged(from_disk) += charge;
             let running = Running { set: set.clone(), charge, from_disk };
             self.running.insert(stripe.clone(), running);
         }

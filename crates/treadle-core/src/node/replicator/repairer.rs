@@ -208,7 +208,10 @@ fn cluster_view(ctx: &Context, peers: &Peers, table: &ReplicaTable) -> ClusterVi
         // silence. If the holder does come back, the surplus replica does no harm.
         let others_have_given_up = health == Health::Suspect && state.status == MemberStatus::Silent;
         let health = if others_have_given_up { Health::GivenUp } else { health };
-        (health != Health::Dead).then_some((node, CoHolder { health, is_draining: state.has_begun_to_drain() }))
+        (health != Health::Dead).then_some((
+            node,
+            CoHolder { health, is_silent: health != Health::Healthy, is_draining: state.has_begun_to_drain() },
+        ))
     };
     let has_replicas = table.groups().next().is_some();
     let spans_machines = peers.membership().other_machines() > 0;

@@ -30,6 +30,8 @@ pub(super) struct ReplicaSet {
     wants_spare: bool,
     /// This node's replica came to it as a spare one.
     is_spare: bool,
+    /// The stripe is from a task that may be run again.
+    is_recomputable: bool,
 }
 
 impl ReplicaSet {
@@ -37,7 +39,14 @@ impl ReplicaSet {
         let mut co_holders: Holders = co_holders.into_iter().collect();
         co_holders.sort_unstable();
         co_holders.dedup();
-        Self { co_holders, lacking: Holders::new(), second_copy, wants_spare: false, is_spare: false }
+        Self {
+            co_holders,
+            lacking: Holders::new(),
+            second_copy,
+            wants_spare: false,
+            is_spare: false,
+            is_recomputable: false,
+        }
     }
 
     pub fn co_holders(&self) -> &[NodeId] {
@@ -67,6 +76,14 @@ impl ReplicaSet {
 
     pub fn spare_if(self, is_spare: bool) -> Self {
         Self { is_spare, ..self }
+    }
+
+    pub fn is_recomputable(&self) -> bool {
+        self.is_recomputable
+    }
+
+    pub fn recomputable_if(self, is_recomputable: bool) -> Self {
+        Self { is_recomputable, ..self }
     }
 
     pub fn copies_wanted(&self) -> usize {
@@ -132,12 +149,8 @@ impl ReplicaTable {
     pub fn update_co_holders(&mut self, id: &StripeId, added: Option<NodeId>, keep: impl Fn(NodeId) -> bool) {
         if let Some((bytes, set)) = self.remove(id) {
             let kept = set.co_holders.iter().copied().filter(|&node| keep(node));
-            let updated = ReplicaSet::new(kept.chain(added), set.second_copy);
-            self.insert(
-                id.clone(),
-                bytes,
-                ReplicaSet { wants_spare: set.wants_spare, is_spare: set.is_spare, ..updated },
-            );
+            let ReplicaSet { co_holders, lacking, .. } = ReplicaSet::new(kept.chain(added), set.second_copy);
+            self.insert(id.clone(), bytes, ReplicaSet { co_holders, lacking, ..set });
         }
     }
 

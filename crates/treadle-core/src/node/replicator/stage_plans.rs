@@ -137,6 +137,8 @@ mod tests {
             second_copy: true,
             is_already_saved: false,
             job: None,
+            is_recomputable: true,
+            restores: None,
         };
         plans.set((driver(), 4), StagePlan::Pending);
         plans.add(&mut ctx, request(1));

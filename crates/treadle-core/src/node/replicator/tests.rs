@@ -27,6 +27,8 @@ impl Fixture {
     fn commit(&mut self, pieces: u32, has_room: bool) {
         let Self { ctx, cluster, store, replicator } = self;
         let request = CommitRequest {
+            is_recomputable: false,
+            restores: None,
             attempt_id: attempt(0),
             segment: output(0, pieces),
             second_copy: true,
@@ -60,7 +62,10 @@ impl Fixture {
     /// Returns the holders of the first stripe, if the commit has ended.
     fn outcome(&mut self) -> Option<Result<Set<NodeId>, NoRoom>> {
         let ReplicatorEvent::CommitEnded(_, result) = self.replicator.next_event()?;
-        Some(result.map(|locations| locations.holders(0).into_iter().collect()))
+        Some(result.map(|committed| match committed {
+            Committed::At(locations) => locations.holders(0).into_iter().collect(),
+            Committed::Restored => panic!("no rerun was committed"),
+        }))
     }
 
     fn review_pushes(&mut self) {
@@ -163,6 +168,7 @@ fn a_repair_that_was_damaged_on_its_way_is_not_kept() {
         data[40] ^= u8::from(is_damaged);
         let replica = Replica { stripe: stripe(), segment: Segment::single(data.into()) };
         let origin = RepairOrigin {
+            is_recomputable: false,
             wants_spare: false,
             is_spare: false,
             holders: [node(1)].into_iter().collect(),
@@ -180,7 +186,14 @@ fn a_repair_that_was_damaged_on_its_way_is_not_kept() {
 fn a_replica_is_declined_if_the_node_began_to_drain_while_the_store_made_room() {
     let Fixture { mut ctx, mut cluster, mut store, mut replicator } = Fixture::with_other_nodes(1);
     let (replica, id) = (Replica { stripe: stripe(), segment: output(0, 1) }, RequestId(1));
-    replicator.on_push(&mut ctx, cluster.peers_mut(), &mut store, (node(1), id), replica, PushOrigin::Commit);
+    replicator.on_push(
+        &mut ctx,
+        cluster.peers_mut(),
+        &mut store,
+        (node(1), id),
+        replica,
+        PushOrigin::Commit { is_recomputable: false },
+    );
     cluster.publish_own_status(&ctx, MemberStatus::Draining);
     replicator.on_admission_decided(
         &mut ctx,
@@ -198,7 +211,15 @@ fn only_a_value_that_is_not_saved_yet_waits_for_a_stalled_disk() {
         let mut fixture = Fixture::with_other_nodes(0);
         let Fixture { ctx, cluster, store, replicator } = &mut fixture;
         let (attempt_id, segment) = (attempt(0), output(0, 1));
-        let request = CommitRequest { attempt_id, segment, second_copy: true, is_already_saved, job: None };
+        let request = CommitRequest {
+            attempt_id,
+            segment,
+            second_copy: true,
+            is_already_saved,
+            job: None,
+            is_recomputable: false,
+            restores: None,
+        };
         replicator.commit(ctx, cluster.peers_mut(), store, request);
         replicator.on_admission_decided(
             ctx,
@@ -216,8 +237,15 @@ fn with_a_spare_replica() -> Fixture {
     let mut fixture = Fixture::with_other_nodes(2);
     let Fixture { ctx, cluster, store, replicator } = &mut fixture;
     let (holders, gaps) = ([node(1)].into_iter().collect(), Vec::new());
-    let origin =
-        RepairOrigin { holders, second_copy: false, wants_spare: true, is_spare: true, was_intact: true, gaps };
+    let origin = RepairOrigin {
+        holders,
+        second_copy: false,
+        wants_spare: true,
+        is_spare: true,
+        is_recomputable: false,
+        was_intact: true,
+        gaps,
+    };
     let (replica, id) = (Replica { stripe: stripe(), segment: output(0, 1) }, RequestId(1));
     replicator.on_push(ctx, cluster.peers_mut(), store, (node(1), id), replica, PushOrigin::Repair(origin.into()));
     replicator.on_admission_decided(ctx, cluster.peers_mut(), store, ReplyTo::Push(node(1), id), Admission::Admitted);

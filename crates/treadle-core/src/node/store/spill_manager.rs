@@ -107,6 +107,8 @@ pub(crate) enum ReplyTo {
     Commit(AttemptId),
     /// The part came in this push from another node.
     Push(NodeId, RequestId),
+    /// The part is one of the lost stripes that this rerun has made again, by its position among them.
+    Restoration(AttemptId, u32),
 }
 
 /// What the store has decided about a new part.

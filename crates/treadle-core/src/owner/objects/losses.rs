@@ -220,9 +220,9 @@ impl Objects {
 
 /// `recovery` uses these methods to keep each record's list of holders true.
 impl Objects {
+    /// The caller has the record examined, if that may find a change.
     pub fn set_holders(&mut self, id: RecordId, stripe: u32, holders: Holders) {
         self.table.set_holders(id, stripe, holders);
-        self.unavailable.examine_soon(id);
     }
 
     /// Has this process's node watch the holders of a record that this process judges but does not own.
@@ -230,10 +230,10 @@ impl Objects {
         self.table.watch_holders_of(id);
     }
 
-    /// Tells the holders again which pieces they may delete, if any of the record's pieces have been freed.
-    pub fn repeat_trim(&mut self, id: RecordId) {
+    /// Tells a new holder which pieces it may delete, if any of the record's pieces have been freed.
+    pub fn repeat_trim(&mut self, id: RecordId, new_holder: NodeId) {
         if self.table[id].has_trimmed_any() {
-            self.table.trim_at_next_tick(id);
+            self.table.repeat_trim_at_next_tick(id, new_holder);
         }
     }
 

@@ -283,11 +283,11 @@ impl Objects {
     /// stays, and the refs inside it become weak in their turn.
     pub fn trim_records(&mut self, ctx: &mut Context) {
         let mut compactions = Compactions::default();
-        for id in self.table.take_records_to_trim() {
+        for (id, only_on) in self.table.take_records_to_trim() {
             if !self.table.get(id).is_some_and(Record::has_refs) {
                 continue;
             }
-            let has_released_any = self.table.trim(id, &mut compactions);
+            let has_released_any = self.table.trim(id, only_on, &mut compactions);
             let weakened = self.table[id].weaken_nested_refs();
             self.weaken(ctx, &weakened);
             if has_released_any || !weakened.is_empty() {

@@ -211,6 +211,7 @@ impl Objects {
             self.count_nested_refs(ctx, UncountedRefs::new(id, attempt_id, worker, by_piece));
         }
         match output.body {
+            OutputBody::Restored => unreachable!("restored stripes join the result that has been accepted"),
             OutputBody::Stored(locations) => RecordState::Stored(locations),
             OutputBody::Inline(segment) if segment.contents.count() == 1 => RecordState::Value(segment.data.0),
             OutputBody::Inline(segment) => {

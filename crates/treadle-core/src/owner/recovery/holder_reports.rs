@@ -19,6 +19,9 @@ use crate::protocol::replica_locations::ReplicaLocations;
 pub(super) struct HolderReports {
     /// The reports that overtook the result which they are about. Each is applied once that result has arrived.
     early: Set<(NodeId, AttemptId, Range<u32>)>,
+    /// The unavailable records with a new holder for a stripe that had a healthy one. After a wave there are hundreds of such
+    /// reports for each record, so they share one examination at the next tick.
+    reinforced: Set<RecordId>,
 }
 
 /// Where an attempt's replicas are, if this is the attempt that counts.
@@ -40,7 +43,7 @@ impl HolderReports {
         let id = attempt_id.record;
         let is_named_by_standby_record = objects.add_standby_holder(node, attempt_id, indices.clone());
         if let Some(locations) = locations_of(objects, attempt_id) {
-            add_holder(ctx, objects, id, &locations, node, indices);
+            self.add_holder(ctx, objects, id, &locations, node, indices);
             // The driver may know where a dead worker's replicas are only because it once read them as a borrower.
             return is_named_by_standby_record || objects.owns(id) || !ctx.is_dead(id.owner);
         }
@@ -48,6 +51,10 @@ impl HolderReports {
             self.early.insert((node, attempt_id, indices));
         }
         is_named_by_standby_record || is_expected
+    }
+
+    pub fn examine_reinforced(&mut self, objects: &mut Objects) {
+        self.reinforced.drain().for_each(|id| objects.examine_soon(id));
     }
 
     pub fn take_early_reports(&mut self) -> Set<(NodeId, AttemptId, Range<u32>)> {
@@ -72,6 +79,7 @@ impl HolderReports {
             let holders = locations.holders(stripe);
             if holders.contains(&node) {
                 objects.set_holders(attempt_id.record, stripe, holders.into_iter().filter(|&it| it != node).collect());
+                objects.examine_soon(id);
             }
         }
     }
@@ -80,27 +88,33 @@ impl HolderReports {
         let is_own = |(_, attempt_id, _): &(_, AttemptId, _)| attempt_id.record.owner == ctx.id() || ctx.is_driver();
         assert!(self.early.iter().all(is_own), "a result is expected for another process's record");
     }
-}
 
-fn add_holder(
-    ctx: &Context,
-    objects: &mut Objects,
-    id: RecordId,
-    locations: &ReplicaLocations,
-    node: NodeId,
-    indices: Range<u32>,
-) {
-    if node == locations.home && locations.moved.is_empty() {
-        return;
-    }
-    for stripe in locations.stripes_with(indices) {
-        let mut holders = locations.holders(stripe);
-        if !holders.contains(&node) {
-            holders.retain(|&mut holder| ctx.health(holder) != Health::Dead);
-            holders.push(node);
-            objects.set_holders(id, stripe, holders);
-            // The new holder was not among those who were told to delete the pieces that have been freed.
-            objects.repeat_trim(id);
+    fn add_holder(
+        &mut self,
+        ctx: &Context,
+        objects: &mut Objects,
+        id: RecordId,
+        locations: &ReplicaLocations,
+        node: NodeId,
+        indices: Range<u32>,
+    ) {
+        if node == locations.home && locations.moved.is_empty() {
+            return;
+        }
+        for stripe in locations.stripes_with(indices) {
+            let mut holders = locations.holders(stripe);
+            if !holders.contains(&node) {
+                if holders.iter().all(|&holder| ctx.health(holder) != Health::Healthy) {
+                    objects.examine_soon(id);
+                } else if objects.unavailable().contains(id) {
+                    self.reinforced.insert(id);
+                }
+                holders.retain(|&mut holder| ctx.health(holder) != Health::Dead);
+                holders.push(node);
+                objects.set_holders(id, stripe, holders);
+                // The new holder was not among those who were told to delete the pieces that have been freed.
+                objects.repeat_trim(id, node);
+            }
         }
     }
 }

@@ -278,6 +278,7 @@ impl Recovery {
             let is_expected = is_result_expected(ctx, objects, tasks, inheritance, attempt_id);
             self.holder_reports.on_replica(ctx, objects, node, (attempt_id, indices), is_expected);
         }
+        self.holder_reports.examine_reinforced(objects);
         self.damaged_pieces.prune(objects);
         self.unreadable.prune(ctx.now(), objects);
         // A blackout has used up some of these records' deadlines, and their holders may not be given up on in time for a search.
@@ -333,6 +334,9 @@ impl Recovery {
             return;
         }
         let Some(health) = self.stripes(ctx, objects, id).worst_health() else { return };
+        if health != Health::Healthy && tasks.stop_keeping(objects, id) {
+            return objects.examine_soon(id);
+        }
         let search = self.search.result_for(ctx, objects, id, health);
         if health != Health::Healthy || objects[id].lacks_wanted_pieces() {
             tasks.forget_if_its_refs_are_gone(ctx, objects, id.task());

@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::owner::types::Effect;
 use crate::protocol::frame::Frame;
 use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId};
-use crate::protocol::message::{ActorCall, Batch, Message, OwnerToNode, OwnerToOwner, TaskSpec};
+use crate::protocol::message::{ActorCall, Batch, LostStripes, Message, OwnerToNode, OwnerToOwner, TaskSpec};
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
 use crate::transport::Transport;
@@ -29,6 +29,7 @@ pub struct OutgoingTask<'a> {
     pub inline_bytes: u32,
     pub call: Option<ActorCall>,
     pub restarted: bool,
+    pub restores: Option<Arc<LostStripes>>,
     /// Whether the task has spent a retry. The node is not told this. It only has the node asked to acknowledge at
     /// once.
     pub is_retry: bool,
@@ -38,6 +39,7 @@ impl OutgoingTask<'_> {
     fn fits(&self, batch: &Batch) -> bool {
         Arc::ptr_eq(&batch.template, self.template)
             && (batch.inline_bytes, batch.call, batch.restarted) == (self.inline_bytes, self.call, self.restarted)
+            && batch.restores == self.restores
     }
 }
 
@@ -116,9 +118,9 @@ impl Outbox {
         if let Some(specs) = batch_to_join(batches, &task) {
             return specs.push(task.spec);
         }
-        let (OutgoingTask { spec, template, inline_bytes, call, restarted, .. }, (estimate, short)) =
+        let (OutgoingTask { spec, template, inline_bytes, call, restarted, restores, .. }, (estimate, short)) =
             (task, estimate());
-        let batch = Batch { template: template.clone(), estimate, short, inline_bytes, call, restarted };
+        let batch = Batch { template: template.clone(), estimate, short, inline_bytes, call, restarted, restores };
         batches.push((Arc::new(batch), vec![spec]));
     }
 

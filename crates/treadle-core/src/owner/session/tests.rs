@@ -26,7 +26,8 @@ fn send_task(ctx: &mut Context, serial: u64, template: &Arc<Template>) {
         arguments,
         inputs: None,
     };
-    let task = OutgoingTask { spec, template, inline_bytes: 0, call: None, restarted: false, is_retry: false };
+    let task =
+        OutgoingTask { spec, template, inline_bytes: 0, call: None, restarted: false, restores: None, is_retry: false };
     ctx.send_task(sample_node(2), task, || (None, false));
 }
 

@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use super::Tasks;
-use super::state::input_lists::InputState;
+use super::state::input_lists::{InputState, Inputs};
 use super::state::table::{Task, TaskState};
 use crate::owner::objects::{Objects, Readability, Recheck, Record, RecordScan, Watcher};
 use crate::owner::placement::Placement;
@@ -12,7 +12,7 @@ use crate::owner::session::Context;
 use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{InputListId, ObjectId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::OwnerToNode;
+use crate::protocol::message::{InputIndices, OwnerToNode};
 
 pub(super) fn watch_inline_input(ctx: &Context, objects: &mut Objects, task: RecordId, input: RecordId) {
     if matches!(objects.readability_as_input(ctx, input.object(0)), Readability::Pending) {
@@ -147,9 +147,18 @@ impl Tasks {
 
     /// The loss of an input whose record is only partly lost, which an input list cannot see. A final loss comes first.
     fn lost_piece_among_inputs(&self, objects: &Objects, task: &Task) -> Option<Arc<Failure>> {
-        let inputs = objects.unavailable().has_partial_losses().then(|| self.inputs(task))?;
-        let losses = inputs.flat_map(|input| objects.lost_parts(input.span())).map(|(_, loss)| loss);
-        losses.min_by_key(|loss| loss.is_transient())
+        let unavailable = objects.unavailable();
+        let inputs = unavailable.has_partial_losses().then(|| self.input_lists.inputs_of(task))?;
+        // Every reader of a shuffle is asked whenever a loss changes, so few of them may look at all their inputs.
+        if matches!(inputs, Inputs::Listed(_, &InputIndices::Same(index)) if !unavailable.has_lost_index(index)) {
+            return None;
+        }
+        let mut losses = inputs.iter().flat_map(|input| objects.lost_parts(input.span())).map(|(_, loss)| loss);
+        if unavailable.has_final_partial_losses() {
+            losses.min_by_key(|loss| loss.is_transient())
+        } else {
+            losses.next()
+        }
     }
 
     /// An input of a rerun that has been freed and cannot be computed again. Such a rerun must not be sent, because a node

@@ -9,13 +9,14 @@ use super::list_readers::{Turn, if_long};
 use super::state::in_flight::AttemptInFlight;
 use super::state::input_lists::{InputState, Inputs};
 use super::state::table::{Task, TaskState};
-use crate::owner::objects::{Objects, RecordState, inline_limit};
+use crate::owner::objects::{Objects, Record, RecordState, inline_limit};
 use crate::owner::placement::{DispatchOptions, Placement, ReadyTask};
 use crate::owner::session::{Context, OutgoingTask};
 use crate::owner::types::Target;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, ObjectId, RecordId};
-use crate::protocol::message::{ActorCall, ChildPolicy, OwnerToNode, TaskSpec};
+use crate::protocol::member::Health;
+use crate::protocol::message::{ActorCall, ChildPolicy, LostStripes, OwnerToNode, TaskSpec};
 use crate::protocol::progress::Repeat;
 use crate::protocol::task::Kind;
 
@@ -58,6 +59,18 @@ fn refusal_of_function(ctx: &Context, task: &Task, node: NodeId) -> Option<Failu
     let what =
         format!("{}(), which has captured {} MiB that it could be given with put()", task.template.name, bytes >> 20);
     Some(Failure::no_memory_for(&what, node))
+}
+
+/// Returns the stripes that a rerun must store, unless it is to replace its whole result.
+fn lost_stripes(ctx: &Context, record: &Record, task: &Task) -> Option<Arc<LostStripes>> {
+    let is_plain = task.template.replaces.is_none() && !task.template.returns.yields_items();
+    let locations =
+        record.locations().filter(|_| is_plain && !record.has_refs_inside() && !record.lacks_wanted_pieces())?;
+    let is_lost = |&stripe: &u32| locations.holders(stripe).iter().all(|&node| ctx.health(node) != Health::Healthy);
+    let lost = (0..locations.stripes()).filter(is_lost).map(|stripe| locations.indices_of(stripe));
+    let stripes = Vec::from_iter(lost.filter(|indices| record.wants_kept_pieces(indices.clone())));
+    let is_partly_lost = (1..locations.stripes() as usize).contains(&stripes.len());
+    is_partly_lost.then(|| Arc::new(LostStripes { attempt: locations.attempt, digest: task.digest, stripes }))
 }
 
 impl Tasks {
@@ -154,7 +167,8 @@ impl Tasks {
         self.in_flight.add(id.serial, spec.attempt, node, room, bytes);
         let (template, restarted, is_retry) =
             (&task.template, is_rerun || task.has_constructed(), task.has_spent_a_retry());
-        let outgoing = OutgoingTask { spec, template, inline_bytes, call, restarted, is_retry };
+        let restores = if is_rerun { lost_stripes(ctx, &objects[id], task) } else { None };
+        let outgoing = OutgoingTask { spec, template, inline_bytes, call, restarted, restores, is_retry };
         ctx.send_task(node, outgoing, || placement.estimate(template.function));
     }
 

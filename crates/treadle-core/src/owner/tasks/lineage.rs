@@ -89,6 +89,9 @@ impl Tasks {
         needs.holds_nested_refs = !nested.is_empty() && is_harmless(objects, nested);
         needs.held.extend(nested.iter().filter(|_| !needs.holds_nested_refs));
         needs.weak = needs.held.extract_if(.., |span| !is_harmless(objects, &[*span])).map(Span::weak).collect();
+        if let Some(list) = task.input_list().filter(|_| is_stored) {
+            self.kept_stages.on_result(ctx, objects, id, list, self.input_lists.records(list));
+        }
         self.hold(ctx, objects, id, needs);
         let needs = self.lineage.get(id.serial).expect("it was just entered");
         let nested = if needs.holds_nested_refs { self.table[id].nested_refs() } else { &[] };
@@ -147,6 +150,15 @@ impl Tasks {
         objects.weaken(ctx, &weakened);
     }
 
+    pub fn note_lost_holders(&mut self, ctx: &Context, objects: &Objects) {
+        self.kept_stages.on_node_health_changed(ctx, objects);
+    }
+
+    /// Returns whether the record was kept in case a finished task has to be run again. It is not any more.
+    pub fn stop_keeping(&mut self, objects: &mut Objects, id: RecordId) -> bool {
+        self.kept_stages.release(objects, id)
+    }
+
     pub fn in_lineage(&self) -> impl Iterator<Item = RecordId> {
         self.table.iter().filter(|(_, task)| !task.is_unfinished()).map(|(id, _)| id).chain(self.inherited.tasks())
     }
@@ -170,7 +182,8 @@ impl Tasks {
     pub fn tick_lineage(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.break_cycles(ctx, objects);
         self.tick_budgets(ctx, objects);
-        if self.lineage.holding().len() > 0 || self.inherited.len() > 0 {
+        self.kept_stages.tick(objects);
+        if !self.kept_stages.is_empty() || self.lineage.holding().len() > 0 || self.inherited.len() > 0 {
             self.announce_lineage(ctx, objects);
         }
         if self.lineage.is_incomplete() {
@@ -201,6 +214,9 @@ impl Tasks {
     /// A node's disk is full. Of the tasks that may keep something alive on it, forgets the older half, or all of them
     /// if `is_urgent`. A task stays if a result that has no readable replica needs it.
     pub fn make_room_on_disk(&mut self, ctx: &mut Context, objects: &mut Objects, node: NodeId, is_urgent: bool) {
+        if self.kept_stages.give_way(objects) && !is_urgent {
+            return;
+        }
         let mut known = Map::default();
         let mut may_be_on_node = |span: &Span| {
             *known.entry(span.record).or_insert_with(|| {

@@ -35,6 +35,9 @@ impl Tasks {
         miss: ReadMiss,
     ) {
         let ReadMiss { object, sought_for, cut_off, .. } = miss;
+        if let Some(list) = self.table[id].input_list() {
+            self.input_lists.on_input_missed(ctx, objects, list, object);
+        }
         if cut_off {
             for source in objects.outcome_of(object.record).sources(object) {
                 self.partitions.add_miss(ctx.now(), node, source, object.record, sought_for);

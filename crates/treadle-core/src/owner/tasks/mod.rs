@@ -82,6 +82,7 @@ use self::state::held::HeldRecords;
 use self::state::in_flight::InFlight;
 use self::state::inherited::InheritedTasks;
 use self::state::input_lists::InputLists;
+use self::state::kept_stages::KeptStages;
 use self::state::lineage::Lineage;
 use self::state::losers::Losers;
 use self::state::parked::ParkedTasks;
@@ -119,6 +120,7 @@ pub struct Tasks {
     input_lists: InputLists,
     lineage: Lineage,
     held: HeldRecords,
+    kept_stages: KeptStages,
     cut: Option<Box<Cut>>,
     bequeathed: BequeathedTasks,
     inherited: InheritedTasks,
@@ -158,6 +160,7 @@ impl Tasks {
             input_lists: Default::default(),
             lineage: Default::default(),
             held: Default::default(),
+            kept_stages: Default::default(),
             cut: None,
             bequeathed: Default::default(),
             inherited: Default::default(),

@@ -11,7 +11,7 @@ use crate::owner::placement::{Placement, release_from_quarantine};
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
-use crate::protocol::message::{AttemptReport, AttemptResult, ErrorItem, TaskOutput};
+use crate::protocol::message::{AttemptReport, AttemptResult, ErrorItem, OutputBody, TaskOutput};
 use crate::protocol::task::{Fate, Kind, Strategy};
 
 /// A task that has been handed back this often stops looking for a fit node, because every node may be unfit.
@@ -249,10 +249,15 @@ impl Tasks {
     ) {
         let id = attempt_id.record;
         let is_same = output.digest == self.table[id].digest;
-        if is_same && (objects.unavailable().contains(id) || objects[id].lacks_wanted_pieces()) {
+        let is_whole = !matches!(output.body, OutputBody::Restored);
+        if is_same && is_whole && (objects.unavailable().contains(id) || objects[id].lacks_wanted_pieces()) {
             objects.accept_recomputed_output(ctx, id, attempt_id, output);
         } else {
             objects.discard_result(ctx, attempt_id, AttemptResult::Succeeded(output));
+        }
+        if !is_whole {
+            // A stripe that has been lost since the rerun was sent has not been searched for.
+            objects.set_search_result(id, None);
         }
         self.finish(ctx, objects, placement, id, is_same);
         objects.examine_soon(id);

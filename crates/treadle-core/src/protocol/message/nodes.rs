@@ -112,12 +112,19 @@ pub enum NodeToNode {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PushOrigin {
     /// The push is the second replica of a new result. The sender has the first, and will tell the owner of both.
-    Commit,
+    Commit { is_recomputable: bool },
     /// The push is any later replica. The receiver tells the owner and the other holders that it has the replica.
     Repair(Box<RepairOrigin>),
 }
 
 impl PushOrigin {
+    pub fn is_recomputable(&self) -> bool {
+        match self {
+            Self::Commit { is_recomputable } => *is_recomputable,
+            Self::Repair(repair) => repair.is_recomputable,
+        }
+    }
+
     pub fn is_spare(&self) -> bool {
         matches!(self, Self::Repair(repair) if repair.is_spare)
     }
@@ -134,6 +141,8 @@ pub struct RepairOrigin {
     pub wants_spare: bool,
     /// Whether this is such a replica, which nothing depends on.
     pub is_spare: bool,
+    /// Whether the stripe is from a task that may be run again.
+    pub is_recomputable: bool,
     /// Whether every piece passed its checksum at the sender.
     pub was_intact: bool,
     /// The pieces that are left out because the sender's are damaged or unreadable.

@@ -1,5 +1,6 @@
 //! The payloads of the messages that carry a task to its worker, and that report how the attempt ended.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,16 @@ pub struct Batch {
     pub call: Option<ActorCall>,
     /// Whether a constructor's actor has run before, or a function is run again because its result was lost.
     pub restarted: bool,
+    pub restores: Option<Arc<LostStripes>>,
+}
+
+/// The stripes for whose sake a task is run again, while the rest of its result is within reach.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostStripes {
+    /// The attempt that made the result, and the result's digest. Only a rerun with the same digest may add to it.
+    pub attempt: Attempt,
+    pub digest: u64,
+    pub stripes: Vec<Range<u32>>,
 }
 
 impl Batch {
@@ -246,6 +257,8 @@ pub type RefsByPiece = Vec<(u32, Vec<Span>)>;
 pub enum OutputBody {
     Inline(Segment),
     Stored(Arc<ReplicaLocations>),
+    /// A rerun has stored its [`LostStripes`], and nothing under its own id. Its node has reported them as replicas.
+    Restored,
 }
 
 /// The state of an actor, as its owner tells it to the actor's callers.

@@ -45,7 +45,7 @@ impl Holder {
     }
 
     fn set_co_holder(&mut self, co_holder: NodeId, health: Health, is_draining: bool) {
-        self.view.co_holders.insert(co_holder, CoHolder { health, is_draining });
+        self.view.co_holders.insert(co_holder, CoHolder { health, is_silent: health != Health::Healthy, is_draining });
     }
 
     fn tick_after(&mut self, wait: Duration) -> Vec<(StripeId, Goal)> {
@@ -91,12 +91,47 @@ impl Holder {
 }
 
 #[test]
-fn a_stripe_is_copied_once_its_co_holder_is_given_up_on_and_not_while_that_is_only_suspect() {
-    let mut holder = Holder::with_stripes(1, MIB, &[node(2, 0)], true);
-    for (health, copies, at_risk) in [(Health::Healthy, 0, 0), (Health::Suspect, 0, MIB), (Health::GivenUp, 1, MIB)] {
+fn a_stripe_is_copied_as_soon_as_its_co_holder_is_suspect_but_may_make_room_only_once_that_is_given_up_on() {
+    use {Goal::*, Health::*};
+    for (health, goal, at_risk) in
+        [(Healthy, None, 0), (Suspect, Some(EarlyReplica), MIB), (GivenUp, Some(AnotherReplica), MIB)]
+    {
+        let mut holder = Holder::with_stripes(1, MIB, &[node(2, 0)], true);
         holder.set_co_holder(node(2, 0), health, false);
-        assert_eq!(holder.tick().len(), copies, "{health:?}");
+        assert_eq!(holder.tick(), Vec::from_iter(goal.map(|goal| (stripe(0, 0..1), goal))));
         assert_eq!(holder.planner.shortfall().under_replicated, at_risk);
+    }
+}
+
+#[test]
+fn early_copies_double_each_second_for_one_machine_and_stay_few_for_several() {
+    for (other, copies) in [(node(2, 1), [8, 8, 16, 32]), (node(4, 0), [8, 0, 0, 0])] {
+        let mut holder = Holder::with_stripes(100, MIB, &[node(2, 0), other], true);
+        [node(2, 0), other].into_iter().for_each(|it| holder.set_co_holder(it, Health::Suspect, false));
+        for expected in copies {
+            let running = holder.tick_after(Duration::from_secs(1));
+            assert_eq!(holder.copy_all(running), expected);
+        }
+        [node(2, 0), other].into_iter().for_each(|it| holder.set_co_holder(it, Health::GivenUp, false));
+        let running = holder.tick();
+        assert_eq!(holder.copy_all(running), 100 - copies.iter().sum::<usize>());
+    }
+}
+
+#[test]
+fn last_copies_go_first_and_among_them_those_that_cannot_be_computed_again() {
+    let mut holder = Holder::with_stripes(0, MIB, &[node(2, 0)], true);
+    holder.view.is_draining = true;
+    for serial in 0..8 {
+        let set = ReplicaSet::new((serial < 4).then_some(node(2, 0)), serial < 4).recomputable_if(serial % 4 < 2);
+        holder.table.insert(stripe(serial, 0..1), BUDGET_BYTES, set);
+    }
+    let mut running = holder.tick();
+    for kind in [3, 3, 2, 2, 1, 1, 0, 0] {
+        let [(stripe, _)] = &running[..] else { panic!("{running:?}") };
+        assert_eq!(stripe.attempt_id.record.serial / 2, kind);
+        holder.succeed(stripe, node(3, 0));
+        running = holder.start();
     }
 }
 

@@ -12,6 +12,7 @@ use crate::owner::outage::Outage;
 use crate::protocol::failure::Loss;
 use crate::protocol::ids::{OwnerId, RecordId, Span};
 use crate::protocol::time::Time;
+use crate::ref_counts::RefCounts;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -20,6 +21,9 @@ pub struct UnavailableRecords {
     deadlines: LossDeadlines,
     /// How many of the records are declared partly lost.
     partly_lost: usize,
+    /// How many of those have lost each index, and how many have lost it for good.
+    lost_indices: RefCounts,
+    finally_lost_indices: RefCounts,
     /// The records whose replicas `recovery` should examine.
     to_examine: VecDeque<RecordId>,
     recheck: Option<Recheck>,
@@ -72,6 +76,15 @@ impl UnavailableRecords {
 
     pub fn has_partial_losses(&self) -> bool {
         self.partly_lost > 0
+    }
+
+    /// Whether some partly lost record has lost the piece with this index.
+    pub fn has_lost_index(&self, index: u32) -> bool {
+        self.lost_indices.contains(index)
+    }
+
+    pub fn has_final_partial_losses(&self) -> bool {
+        !self.finally_lost_indices.is_empty()
     }
 
     pub fn is_partly_lost(&self, id: RecordId) -> bool {
@@ -147,6 +160,15 @@ impl UnavailableRecords {
     fn set_declared(&mut self, id: RecordId, declared: Option<DeclaredLoss>) {
         let (was_partial, is_partial) = (self.is_partly_lost(id), matches!(declared, Some(DeclaredLoss::Pieces(_))));
         let Some(record) = self.all.get_mut(&id).filter(|record| record.declared != declared) else { return };
+        for (declared, is_new) in [(&declared, true), (&record.declared, false)] {
+            let Some(DeclaredLoss::Pieces(pieces)) = declared else { continue };
+            for (indices, cause) in pieces {
+                let if_final = cause.is_final().then_some(&mut self.finally_lost_indices);
+                for counts in if_final.into_iter().chain([&mut self.lost_indices]) {
+                    if is_new { counts.add(indices.clone()) } else { counts.subtract(indices.clone(), 1) }
+                }
+            }
+        }
         record.declared = declared;
         self.partly_lost = self.partly_lost + usize::from(is_partial) - usize::from(was_partial);
         self.recheck.get_or_insert_default().partial_losses_changed |= was_partial || is_partial;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
+use super::abridging::{abridge, can_be_left_out};
 use super::release_timer::ReleaseTimer;
 use super::table::{Task, TaskTable};
 use crate::owner::objects::{Objects, Readability, Record, Watcher};
@@ -89,6 +90,8 @@ struct InputList {
     is_examination_due: bool,
     /// The records' outcomes, as they were last sent to a node.
     encoded: Option<DeduplicatedBlob>,
+    /// A reader has missed a stripe whose new holders it may not have been told of, so none is left out any more.
+    is_unabridged: bool,
     /// The nodes that have been sent `encoded`.
     current_on: Set<NodeId>,
     /// The nodes that were sent an earlier version.
@@ -261,14 +264,22 @@ impl InputLists {
 
     /// Sends a list whose records are all ready to a node, unless the node has its present version.
     pub fn send(&mut self, ctx: &mut Context, objects: &Objects, id: InputListId, node: NodeId) {
-        let InputList { records, encoded, current_on, .. } = self.list(id);
+        let InputList { records, encoded, current_on, is_unabridged, .. } = self.list(id);
         if current_on.insert(node) {
             let sources = encoded.get_or_insert_with(|| {
-                let sources = Sources(records.iter().map(|&record| (record, objects.outcome_of(record))).collect());
+                let mut sources = Sources(records.iter().map(|&record| (record, objects.outcome_of(record))).collect());
+                if !*is_unabridged {
+                    abridge(ctx, &mut sources);
+                }
                 DeduplicatedBlob(wire::to_bytes(&sources).into())
             });
             ctx.send_to_node(node, OwnerToNode::DefineInputList { id, sources: sources.clone() });
         }
+    }
+
+    pub fn on_input_missed(&mut self, ctx: &Context, objects: &Objects, id: InputListId, input: ObjectId) {
+        let locations = objects.get(input.record).and_then(Record::locations);
+        self.list(id).is_unabridged |= locations.is_some_and(|it| can_be_left_out(ctx, it, it.stripe_of(input.index)));
     }
 
     pub fn check_invariants(&self, objects: &Objects, table: &TaskTable) {

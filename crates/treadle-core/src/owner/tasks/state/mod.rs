@@ -1,6 +1,7 @@
 //! The data structures that hold the state of the `tasks` component. Each keeps its fields private, and can be tested
 //! alone. `table` holds the tasks themselves, and the others are passed the table when they need it.
 
+mod abridging;
 pub mod bequeathed;
 pub mod call_queues;
 pub mod counter;
@@ -12,6 +13,7 @@ pub mod held;
 pub mod in_flight;
 pub mod inherited;
 pub mod input_lists;
+pub mod kept_stages;
 pub mod lineage;
 pub mod losers;
 pub mod parked;

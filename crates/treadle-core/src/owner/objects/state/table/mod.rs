@@ -25,10 +25,10 @@ use self::replicas::OwnedReplicas;
 pub use self::trimming::{Compactions, EarlyRelease};
 use crate::owner::session::Context;
 use crate::protocol::failure::{Loss, lost};
-use crate::protocol::ids::{ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::ids::{NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::replica_locations::{Holders, ReplicaLocations};
 use crate::ref_counts::RefCounts;
-use crate::{BUDGET, Set};
+use crate::{BUDGET, Map};
 
 /// A shorter list of watchers is never searched for those that are no longer wanted.
 const PRUNE_FROM_WATCHERS: usize = 4;
@@ -47,8 +47,9 @@ pub struct ObjectTable {
     to_unpin: Vec<RecordId>,
     /// The records that may have lost their last ref.
     to_collect: VecDeque<RecordId>,
-    /// The owned records that have lost some of their refs, but not all.
-    to_trim: Set<RecordId>,
+    /// The owned records that have lost some of their refs, but not all. If only some new holders must be told, these are
+    /// listed.
+    to_trim: Map<RecordId, Option<Vec<NodeId>>>,
 }
 
 /// What a new ref to another process's record means for the borrows that this process has registered.
@@ -79,7 +80,7 @@ impl ObjectTable {
             to_release: Vec::new(),
             to_unpin: Vec::new(),
             to_collect: VecDeque::new(),
-            to_trim: Set::default(),
+            to_trim: Map::default(),
         }
     }
 
@@ -214,9 +215,10 @@ impl ObjectTable {
 
     pub fn set_holders(&mut self, id: RecordId, stripe: u32, holders: Holders) {
         self.replicas.watch(holders.iter().copied());
+        let has_original = self[id].rare.as_ref().is_some_and(|rare| rare.original.is_some());
         if let RecordState::Stored(locations) = &mut self[id].state {
             Arc::make_mut(locations).set_holders(stripe, holders);
-            if locations.has_second_replicas() {
+            if has_original && locations.has_second_replicas() {
                 self.take_original(id);
             }
         }
@@ -404,16 +406,20 @@ impl ObjectTable {
     }
 
     pub fn trim_at_next_tick(&mut self, id: RecordId) {
-        self.to_trim.insert(id);
+        self.to_trim.insert(id, None);
     }
 
-    pub fn take_records_to_trim(&mut self) -> Set<RecordId> {
+    pub fn repeat_trim_at_next_tick(&mut self, id: RecordId, new_holder: NodeId) {
+        self.to_trim.entry(id).or_insert(Some(Vec::new())).iter_mut().for_each(|nodes| nodes.push(new_holder));
+    }
+
+    pub fn take_records_to_trim(&mut self) -> Map<RecordId, Option<Vec<NodeId>>> {
         mem::take(&mut self.to_trim)
     }
 
     /// Frees the pieces that nobody refers to, in an owned record that still has some refs. Returns whether that released
     /// any refs inside those pieces.
-    pub fn trim(&mut self, id: RecordId, compactions: &mut Compactions) -> bool {
+    pub fn trim(&mut self, id: RecordId, only_on: Option<Vec<NodeId>>, compactions: &mut Compactions) -> bool {
         let refs = &self[id].kept().into_owned();
         let Record { state, lineage_refs, rare, .. } = self.records.get_mut(id).expect("the caller has seen it");
         let is_unreferenced = |(index, _): &mut (u32, Vec<Span>)| !refs.contains(*index);
@@ -427,8 +433,10 @@ impl ObjectTable {
                 self.value_bytes -= free_unreferenced_pieces(&mut Arc::make_mut(pieces).0, refs);
             }
             RecordState::Stored(locations) if locations.pieces > 1 => {
-                let (output, trimmed) =
-                    ((locations.attempt_id(id), locations.all_holders()), &mut rare.get_or_insert_default().trimmed);
+                let (output, trimmed) = (
+                    (locations.attempt_id(id), only_on.unwrap_or_else(|| locations.all_holders())),
+                    &mut rare.get_or_insert_default().trimmed,
+                );
                 compactions.add(output, (locations.pieces, refs), trimmed, has_nested);
             }
             _ => {}

@@ -220,6 +220,10 @@ impl Record {
         self.pins > 0
     }
 
+    pub fn pin_count(&self) -> u32 {
+        self.pins
+    }
+
     pub fn is_in_lineage(&self) -> bool {
         self.lineage_refs > 0
     }

@@ -1,0 +1,99 @@
+//! Several machines are lost, at once or one after another.
+
+use treadle_core::owner::{Answer, Ending};
+use treadle_core::protocol::ids::{ObjectId, RecordId};
+use treadle_core::protocol::task::Returns;
+
+use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
+
+const PIECES: u32 = 6;
+
+fn submit(cluster: &mut Cluster, machine: usize, pieces: u32, inputs: &[ObjectId]) -> RecordId {
+    let template = cluster.template(machine, Returns::Fixed(pieces));
+    cluster.submit_with_arguments(cluster.driver, template, inputs, &[])
+}
+
+fn run(cluster: &mut Cluster, task: RecordId, pieces: u32, bytes: usize) {
+    let worker = cluster.start_attempt(task);
+    cluster.finish(worker, task, Ending::Returned(output(task, pieces, bytes, &[])));
+    cluster.run_for(seconds(1));
+}
+
+fn holders(cluster: &Cluster, object: ObjectId) -> Vec<usize> {
+    cluster.replicas(object).into_iter().map(|(machine, _)| machine).collect()
+}
+
+fn destroy(cluster: &mut Cluster, machines: &[usize]) {
+    machines.iter().for_each(|&machine| cluster.kill_node(cluster.node_id(machine)));
+    machines.iter().for_each(|&machine| cluster.prove_dead(cluster.node_id(machine)));
+    cluster.run_for(seconds(3));
+}
+
+/// Returns a result with a stripe on each machine, of which the third has lost both of its replicas.
+fn lose_one_stripe() -> (Cluster, RecordId) {
+    let mut cluster = Cluster::start(PIECES as usize);
+    let map = submit(&mut cluster, 4, PIECES, &[]);
+    run(&mut cluster, map, PIECES, LARGE);
+    destroy(&mut cluster, &[2, 4]);
+    assert_eq!(holders(&cluster, map.object(2)), [0; 0]);
+    (cluster, map)
+}
+
+#[test]
+fn a_put_survives_the_silent_loss_of_a_holder_every_six_seconds() {
+    let mut cluster = Cluster::start(8);
+    let (_, worker) = cluster.start_task(cluster.driver, 1);
+    let object = cluster.put(worker, 4 * LARGE);
+    cluster.run_for(seconds(1));
+    for _ in 0..4 {
+        let victim = holders(&cluster, object).into_iter().rfind(|&machine| machine != 0).unwrap();
+        cluster.kill_node(cluster.node_id(victim));
+        cluster.run_for(seconds(6));
+        assert!(!holders(&cluster, object).is_empty());
+    }
+}
+
+#[test]
+fn a_rerun_stores_only_the_stripes_that_were_lost() {
+    let (mut cluster, map) = lose_one_stripe();
+    let of_others = |cluster: &Cluster| [0, 1, 3, 4, 5].map(|index| holders(cluster, map.object(index)));
+    let before = of_others(&cluster);
+    run(&mut cluster, map, PIECES, LARGE);
+    assert_eq!((holders(&cluster, map.object(2)).len(), of_others(&cluster)), (2, before));
+    (0..PIECES).for_each(|index| assert_eq!(cluster.get(cluster.driver, map.object(index)), Ok(())));
+
+    (0..2).for_each(|_| cluster.owner(cluster.driver).release(map.span(0..PIECES)));
+    cluster.run_for(seconds(1));
+    assert!((0..PIECES).all(|index| holders(&cluster, map.object(index)).is_empty()));
+}
+
+#[test]
+fn a_rerun_with_other_bytes_adds_nothing_to_the_first_result() {
+    let (mut cluster, map) = lose_one_stripe();
+    run(&mut cluster, map, PIECES, LARGE + 100);
+    assert_eq!(holders(&cluster, map.object(2)), [0; 0]);
+    let get = cluster.start_get(cluster.driver, map.object(2));
+    assert!(matches!(cluster.answer(get), Answer::Failed(_, loss) if !loss.is_transient()));
+    assert_eq!(cluster.get(cluster.driver, map.object(3)), Ok(()));
+}
+
+#[test]
+fn a_stage_outlives_its_readers_only_while_machines_are_being_lost_and_only_until_the_next_has_ended() {
+    for lost in [&[][..], &[3]] {
+        let mut cluster = Cluster::start(4);
+        let first = Vec::from_iter((0..16).map(|nth| {
+            let task = submit(&mut cluster, nth % 4, 1, &[]);
+            run(&mut cluster, task, 1, LARGE);
+            task.object(0)
+        }));
+        destroy(&mut cluster, lost);
+        let second = submit(&mut cluster, 1, 1, &first);
+        let third = submit(&mut cluster, 1, 1, &[second.object(0)]);
+        first.iter().for_each(|object| cluster.owner(cluster.driver).release(object.span()));
+        let kept = |cluster: &Cluster| first.iter().filter(|&&it| !holders(cluster, it).is_empty()).count();
+        run(&mut cluster, second, 1, LARGE);
+        assert_eq!(kept(&cluster), 16 * lost.len());
+        run(&mut cluster, third, 1, SMALL);
+        assert_eq!(kept(&cluster), 0);
+    }
+}
