@@ -28,8 +28,11 @@ def record(folder: Path, seed: int, options: argparse.Namespace) -> None:
         disks=can_make_disks(),
         large_machine=options.large_machine,
         basic=options.basic,
+        zones=options.zones,
     ) as cluster:
-        recorder.append(folder, "nemesis", "cluster", nodes=[node.name for node in cluster.every_node()], seed=seed)
+        hosts = [node.name for node in cluster.every_node()]
+        zones = {machine.name: machine.zone for machine in cluster.nodes if machine.zone}
+        recorder.append(folder, "nemesis", "cluster", nodes=hosts, zones=zones, seed=seed)
         cluster.start()
         Nemesis(cluster, seed).run(options.seconds, options.only)
         cluster.stop_drivers()
@@ -58,6 +61,7 @@ def main() -> None:
     runner.add_argument("--clusters", type=int, default=1, help="how many side by side, each with the next seed")
     runner.add_argument("--nodes", type=int, default=5, help="the machines in each cluster: 2, or 4 or more")
     runner.add_argument("--large-machine", type=int, default=3, metavar="NODES", help="the nodes on the third machine")
+    runner.add_argument("--zones", type=int, default=0, help="deal the machines out to so many zones, and lose some")
     runner.add_argument("--basic", action="store_true", help="only the basic load and faults: see PROMISES.md")
     runner.add_argument("--seconds", type=float, default=60, help="for how long faults are injected")
     runner.add_argument("--seed", type=int, default=1)

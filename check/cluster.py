@@ -60,6 +60,7 @@ class Machine:
     disk: Disk | None = None
     node: psutil.Popen | None = None
     driver: psutil.Popen | None = None
+    zone: str | None = None
     # The further nodes on the same host. They start, freeze and end together with the first.
     others: list["Machine"] = field(default_factory=list)
 
@@ -116,6 +117,7 @@ class Cluster(contextlib.ExitStack):
         disks: bool = False,
         large_machine: int = 3,
         basic: bool = True,
+        zones: int = 0,
     ) -> None:
         super().__init__()
         self.history, self.is_basic = history, basic
@@ -123,6 +125,8 @@ class Cluster(contextlib.ExitStack):
         self._folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="check-", dir="/tmp")))
         self.network = self.enter_context(contextlib.closing(Network())) if networked else None
         self.nodes = [self._machine(f"n{index}") for index in range(nodes)]
+        for index, machine in enumerate(self.nodes if zones else []):
+            machine.zone = f"zone-{index % zones}"
         for machine in self.nodes if disks else []:
             machine.disk = Disk(self._folder / f"{machine.name}-disk", _DISK_BYTES)
             self.callback(machine.disk.close)
@@ -165,6 +169,7 @@ class Cluster(contextlib.ExitStack):
         running = [other for other in self.nodes if other.node]
         seeds = [f"--join={other.address}" for other in sorted(running, key=lambda other: other.name == machine.name)]
         options = [f"--listen={machine.ip}", f"--port={machine.port}", f"--dir={machine.node_folder}", *seeds[:1]]
+        options += [f"--zone={machine.zone}"] if machine.zone else []
         sizes = ["--cpus=2", "--gpus=0", "--object-store-memory=64MiB", f"--resources=host:{machine.name}=1"]
         sizes += [] if self.is_basic else [f"--memory={_WORKER_MEMORY}"]
         machine.node = self.launch(machine, [_TREADLE, "node", *options, *sizes, f"--labels=host={machine.name}"])
@@ -250,12 +255,12 @@ class Cluster(contextlib.ExitStack):
         signal_all([*processes, *filter(None, [machine.driver])], "kill")
         machine.network_host.reset_connections()
 
-    def power_on(self, machine: Machine) -> None:
+    def power_on(self, machine: Machine, *, empty: bool = False) -> None:
         assert self.network
         assert machine.network_host
         machine.network_host.reset_connections()
         self.network.plug_in(machine.network_host)
-        self.start_node(machine)
+        self.start_node(machine, empty=empty)
         if machine.driver:
             self.start_driver(machine)
 

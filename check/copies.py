@@ -1,7 +1,8 @@
 """Decides whether every copy of an object may have been on the hosts that some faults hit.
 
 The history does not say where copies are. It says where an object was made, and Treadle promises that one copy stays
-there and that a second is on another machine. This module is as strict as those two facts allow.
+there and that a second is on another machine, in another zone if there are zones. This module is as strict as those
+facts allow.
 """
 
 from collections.abc import Set
@@ -18,7 +19,10 @@ def may_all_be_on(history: History, name: str, hosts: Set[str], time: float) -> 
     destroyed = {node for fault in earlier if fault.destroys_copies and time < fault.repair_due for node in fault.nodes}
     affected = (hosts | destroyed) & history.nodes
     first_copy_moved = any(fault.nodes & makers and _may_move(history, name, fault, hosts) for fault in earlier)
-    enough = len(affected) >= (1 if had_one_copy(history, name, time) else 2)
+    # Copies share a zone only if a fault other than this one has left no other zone within reach, or with room.
+    were_apart = not any(fault.of_disks or fault.breaks_links for fault in earlier if fault.nodes != hosts)
+    domains = {history.zones.get(host, host) for host in affected} if were_apart else affected
+    enough = len(domains) >= (1 if had_one_copy(history, name, time) else 2)
     return enough and (first_copy_moved or bool(affected & makers))
 
 

@@ -162,6 +162,7 @@ class History:
         # A host is listed once for each of its nodes.
         self.node_counts = Counter(host for event in self.events["cluster"] for host in event["nodes"])
         self.nodes = set(self.node_counts)
+        self.zones = {host: zone for event in self.events["cluster"] for host, zone in event.get("zones", {}).items()}
         # An outage is recorded again each time that it grows, so only its last record is kept.
         self.outages = list({(e["host"], e["peer"], e["start"]): e for e in self.events["outage"]}.values())
         self.faults = sorted(map(_fault, self.events["fault"]), key=lambda fault: fault.start)

@@ -3,7 +3,7 @@
 Two losses of copies in quick succession make the loss of saved data an allowed error, which could hide a bug. So a
 fault that destroys copies is injected only after the last such fault is repaired: `treadle status` has listed every
 node as alive again, or a repair has become due. Other faults are injected meanwhile. Only the first fault of a run
-kills two machines at once, because there is no earlier loss for it to hide.
+kills any two machines at once, because there is no earlier loss for it to hide.
 """
 
 import contextlib
@@ -74,7 +74,13 @@ class Nemesis:
     def run(self, seconds: float, only: Sequence[str] = ()) -> None:
         self._await_drivers()
         until = time.time() + seconds
-        if self._is_wanted("kill-two", only):
+        if self._cluster.network and ("wave" in only or (self._zones() and not only)):
+            time.sleep(3)
+            self._power_off_together(
+                self._rng.sample(self._cluster.nodes, max(2, len(self._cluster.nodes) // 3)), BOUND_S
+            )
+            self._tail.await_waiters()
+        elif self._is_wanted("kill-two", only):
             time.sleep(3)
             self._kill_nodes(2, True, 1)
             self._tail.await_waiters()
@@ -99,6 +105,9 @@ class Nemesis:
     def _is_wanted(self, name: str, only: Sequence[str]) -> bool:
         return (not only or name in only) and (len(self._cluster.nodes) > 2 or name not in _NEED_THREE_MACHINES)
 
+    def _zones(self) -> list[str]:
+        return sorted({machine.zone for machine in self._cluster.nodes if machine.zone})
+
     def _schedule_for(self, seed: int) -> list[_ScheduledFault]:
         """Returns a seed's first schedule.
 
@@ -117,6 +126,9 @@ class Nemesis:
         schedule = self._kills() + self._pauses() + self._disk_faults() + self._network_faults()
         schedule += [_ScheduledFault("clocks", self._jump_clocks, 3)] * 2
         schedule += [] if self._cluster.is_basic else self._further_faults()
+        for zone in self._zones() if self._cluster.network else []:
+            lose = partial(self._power_off_together, [each for each in self._cluster.nodes if each.zone == zone])
+            schedule += [_ScheduledFault("lose-zone", lose, self._rng.choice([3, _LONG_S]), True)]
         self._rng.shuffle(schedule)
         return schedule
 
@@ -314,6 +326,17 @@ class Nemesis:
     def _power_off_and_forget(self, seconds: float) -> None:
         machine, other = self._rng.sample(self._cluster.nodes, 2)
         self._power_off_machine(machine, seconds, forget_through=other)
+
+    def _power_off_together(self, machines: Sequence[Machine], seconds: float) -> None:
+        """The machines come back without their folders."""
+        with self._recorded("power", f"{len(machines)} machines powered off together", machines) as fault:
+            for machine in machines:
+                self._cluster.power_off(machine)
+            time.sleep(seconds)
+            for machine in machines:
+                self._cluster.power_on(machine, empty=True)
+            self._await_catching_up(machines, fault)
+        self._await_drivers()
 
     def _lose_packets(self, which: str, seconds: float) -> None:
         self._lose_packets_of(which, self._rng.choice(self._cluster.nodes), partial(time.sleep, seconds))

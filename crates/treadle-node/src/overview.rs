@@ -33,6 +33,7 @@ pub struct NodeRow {
     pub node_id: String,
     pub address: String,
     pub pid: u32,
+    pub zone: Option<String>,
     /// This is false while a node is catching up, so a script that waits for it before restarting the next node is
     /// safe.
     pub alive: bool,
@@ -145,6 +146,7 @@ fn node(listed: &MemberState, node_status: Option<&NodeStatus>) -> NodeRow {
         node_id: member.id.to_string(),
         address: member.address(),
         pid: member.pid,
+        zone: member.zone_name().map(str::to_owned),
         alive: state.is_alive(),
         state: state.name(),
         why_catching_up: node_status.and_then(|node_status| node_status.report.why_catching_up()),

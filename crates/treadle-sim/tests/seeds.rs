@@ -100,3 +100,8 @@ fn a_seed_replays_exactly() {
         assert!(first.result == treadle_sim::run(seed, false).result, "tracing changed how seed {seed} went");
     });
 }
+
+#[test]
+fn the_first_seeds_with_waves_and_lost_zones_keep_every_promise() {
+    assert_all_pass(9_500_000_000..9_500_000_030_u64);
+}

@@ -8,7 +8,7 @@ use crate::protocol::member::{Member, MemberState, MemberStatus};
 
 pub const REPLICAS: usize = 3;
 
-/// Returns up to three nodes, on different machines if there are enough. Nodes that have the same membership choose the
+/// Returns up to three nodes, on different machines and in different zones if there are enough. Nodes that have the same membership choose the
 /// same replicas, and any other node's arrival or departure leaves the choice as it was.
 ///
 /// Nodes are ranked by their addresses and not by their ids, so a restarted node is chosen again, and finds most of the
@@ -20,7 +20,9 @@ pub fn choose_replicas(membership: &[MemberState]) -> Vec<Arc<Member>> {
     let mut chosen: Vec<Arc<Member>> = Vec::new();
     while chosen.len() < REPLICAS && !ranked.is_empty() {
         let is_on_new_machine = |member: &&Arc<Member>| chosen.iter().all(|it| it.id.machine() != member.id.machine());
-        let place = ranked.iter().position(is_on_new_machine).unwrap_or(0);
+        let is_in_new_zone = |member: &&Arc<Member>| chosen.iter().all(|it| !it.id.shares_zone_with(member.id));
+        let place = ranked.iter().position(|it| is_on_new_machine(it) && is_in_new_zone(it));
+        let place = place.or_else(|| ranked.iter().position(is_on_new_machine)).unwrap_or(0);
         chosen.push(ranked.remove(place).clone());
     }
     chosen

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 /// Identifies one run of one node. A node that restarts has a new id, so nothing that was known about the old run is
 /// applied to the new one.
 ///
-/// The top bits identify the machine, so two ids show whether their nodes can fail together.
+/// The top bits identify the machine, and the next the zone if there is one, so two ids show whether their nodes can fail
+/// together.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeId([u8; 8]);
 
@@ -39,10 +40,42 @@ impl PartialOrd for NodeId {
     }
 }
 
+/// Stands for the name of a zone. Names that differ in one character, or in their last two, have different codes. Any other two
+/// have the same with a chance of one in 8,191, and then count as one zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Zone(u16);
+
+impl Zone {
+    const CODES: u64 = (1 << 13) - 1;
+
+    pub fn named(name: &str) -> Self {
+        Self(name.bytes().fold(0, |code, byte| (code * 83 + u64::from(byte)) % Self::CODES) as u16)
+    }
+}
+
 impl NodeId {
-    /// Takes 24 bits of `machine` and 40 of `random`.
+    const HAS_ZONE: u64 = 1 << 39;
+    const ZONE_SHIFT: u32 = 26;
+
+    /// Takes 24 bits of `machine` and 39 of `random`.
     pub fn new(machine: u32, random: u64) -> Self {
-        Self::from_bits(u64::from(machine) << 40 | random & ((1 << 40) - 1))
+        Self::from_bits(u64::from(machine) << 40 | random & (Self::HAS_ZONE - 1))
+    }
+
+    /// This leaves 26 random bits to tell the nodes of one machine apart.
+    pub fn in_zone(self, zone: Option<Zone>) -> Self {
+        let Some(Zone(code)) = zone else { return self };
+        let kept = Self::new(self.machine(), self.bits() & ((1 << Self::ZONE_SHIFT) - 1));
+        Self::from_bits(kept.bits() | Self::HAS_ZONE | u64::from(code) << Self::ZONE_SHIFT)
+    }
+
+    pub fn zone(self) -> Option<Zone> {
+        (self.bits() & Self::HAS_ZONE != 0).then(|| Zone((self.bits() >> Self::ZONE_SHIFT & Zone::CODES) as u16))
+    }
+
+    /// A node that has no zone shares one with nobody.
+    pub fn shares_zone_with(self, other: NodeId) -> bool {
+        self.zone().is_some() && self.zone() == other.zone()
     }
 
     pub fn from_bits(bits: u64) -> Self {

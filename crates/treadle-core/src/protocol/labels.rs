@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub const NODE_ID_LABEL: &str = "ray.io/node-id";
 /// A node that has found GPUs on its machine has this label, whose value is their model.
 pub const ACCELERATOR_TYPE_LABEL: &str = "ray.io/accelerator-type";
+/// A node that was given a zone has this label, whose value is the zone's name.
+pub const ZONE_LABEL: &str = "ray.io/availability-zone";
 
 const LONGEST_NAME: usize = 63;
 const LONGEST_PREFIX: usize = 253;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ids::NodeId;
-use crate::protocol::labels::{Labels, NODE_ID_LABEL};
+use crate::protocol::labels::{Labels, NODE_ID_LABEL, ZONE_LABEL};
 use crate::protocol::resources::Resources;
 use crate::protocol::timing::{GIVE_UP_AFTER, SUSPECT_AT_THE_LATEST};
 
@@ -52,6 +52,10 @@ impl Member {
 
     pub fn http_address(&self) -> String {
         self.at(self.http_port)
+    }
+
+    pub fn zone_name(&self) -> Option<&str> {
+        self.labels.get(ZONE_LABEL).map(String::as_str)
     }
 
     pub fn all_labels(&self) -> Labels {

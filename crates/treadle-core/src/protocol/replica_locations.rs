@@ -77,8 +77,12 @@ impl ReplicaLocations {
     pub fn second_holder(&self, stripe: u32) -> Option<NodeId> {
         let (before, from) = self.striping.stripes().split_at_checked(stripe as usize)?;
         let candidates = || from.iter().chain(before).map(|stripe| stripe.node);
-        let on_another_machine = candidates().find(|node| node.machine() != self.home.machine());
-        on_another_machine.or_else(|| candidates().find(|&node| node != self.home))
+        let on_other_machines = || candidates().filter(|node| node.machine() != self.home.machine());
+        let has_one_zone = self.striping.is_within_zone_of(self.home);
+        on_other_machines()
+            .find(|node| has_one_zone || !node.shares_zone_with(self.home))
+            .or_else(|| on_other_machines().next())
+            .or_else(|| candidates().find(|&node| node != self.home))
     }
 
     /// Whether no stripe is known to have fewer than two holders.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::ids::NodeId;
 use crate::protocol::member::{Member, MemberState, MemberStatus};
 
 /// Consecutive nodes of the ring. It may wrap round the ring's end.
@@ -12,7 +13,7 @@ pub struct Stretch {
 }
 
 impl Stretch {
-    pub fn positions(self, ring_len: usize) -> impl Iterator<Item = usize> {
+    pub fn positions(self, ring_len: usize) -> impl Iterator<Item = usize> + Clone {
         (0..self.len.min(ring_len)).map(move |nth| (self.start % ring_len + nth) % ring_len)
     }
 
@@ -21,15 +22,22 @@ impl Stretch {
     }
 }
 
-/// Returns the nodes that can run tasks. Each machine's nodes are evenly spaced, so that any stretch of the ring spans as
-/// many machines as it can.
+/// Returns the nodes that can run tasks. The nodes of each zone and of each machine are evenly spaced, so that any
+/// stretch of the ring spans as many of those as it can.
 pub fn ring<'a>(states: impl Iterator<Item = &'a MemberState>) -> Vec<&'a Member> {
     let can_run_tasks = |state: &&MemberState| state.status == MemberStatus::Alive && state.member.resources.cpu > 0;
     let mut members: Vec<&Member> = states.filter(can_run_tasks).map(|state| &*state.member).collect();
     members.sort_unstable_by_key(|member| member.id);
+    let mut members = interleave(members, NodeId::machine);
+    members.sort_by_key(|member| member.id.zone());
+    interleave(members, NodeId::zone)
+}
+
+/// Spaces out evenly the members of each group. They must be adjacent in `members`.
+fn interleave<Group: Eq>(members: Vec<&Member>, group_of: fn(NodeId) -> Group) -> Vec<&Member> {
     let mut ring = Vec::with_capacity(members.len());
-    for machine in members.chunk_by(|one, next| one.id.machine() == next.id.machine()) {
-        ring.extend(machine.iter().enumerate().map(|(nth, &it)| (nth * members.len() / machine.len(), it)));
+    for group in members.chunk_by(|one, next| group_of(one.id) == group_of(next.id)) {
+        ring.extend(group.iter().enumerate().map(|(nth, &it)| (nth * members.len() / group.len(), it)));
     }
     ring.sort_by_key(|&(place, _)| place);
     ring.into_iter().map(|(_, member)| member).collect()

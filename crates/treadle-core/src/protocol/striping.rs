@@ -32,6 +32,8 @@ pub struct Stripe {
 pub struct Striping {
     stripes: Arc<[Stripe]>,
     is_of_stage: bool,
+    #[serde(skip)]
+    is_within_one_zone: bool,
 }
 
 impl TryFrom<(Arc<[Stripe]>, bool)> for Striping {
@@ -39,11 +41,22 @@ impl TryFrom<(Arc<[Stripe]>, bool)> for Striping {
 
     fn try_from((stripes, is_of_stage): (Arc<[Stripe]>, bool)) -> Result<Self, Self::Error> {
         let is_valid = stripes.first().is_none_or(|it| it.start == 0) && stripes.is_sorted_by(|a, b| a.start < b.start);
-        is_valid.then_some(Self { stripes, is_of_stage }).ok_or("stripes must ascend from index zero")
+        is_valid.then(|| Self::new(stripes, is_of_stage)).ok_or("stripes must ascend from index zero")
     }
 }
 
 impl Striping {
+    fn new(stripes: Arc<[Stripe]>, is_of_stage: bool) -> Self {
+        let is_within_one_zone =
+            stripes.first().is_some_and(|first| stripes.iter().all(|it| it.node.shares_zone_with(first.node)));
+        Self { stripes, is_of_stage, is_within_one_zone }
+    }
+
+    /// Whether every stripe's node shares a zone with this one.
+    pub fn is_within_zone_of(&self, node: NodeId) -> bool {
+        self.is_within_one_zone && self.stripes[0].node.shares_zone_with(node)
+    }
+
     /// Gives each node an equal stripe. If there are more nodes than pieces, evenly spaced nodes get one piece each.
     pub fn even(nodes: &[NodeId], pieces: u32) -> Self {
         let count = nodes.len().min(pieces.max(1) as usize);
@@ -51,14 +64,14 @@ impl Striping {
             start: (nth as u64 * u64::from(pieces)).div_ceil(count as u64) as u32,
             node: nodes[nth * nodes.len() / count],
         };
-        Self { stripes: (0..count).map(stripe).collect(), is_of_stage: false }
+        Self::new((0..count).map(stripe).collect(), false)
     }
 
     /// A stage's striping, from the node of each index.
     pub fn of_stage(node_of_index: impl IntoIterator<Item = NodeId>) -> Self {
         let mut stripes: Vec<Stripe> = (0..).zip(node_of_index).map(|(start, node)| Stripe { start, node }).collect();
         stripes.dedup_by_key(|stripe| stripe.node);
-        Self { stripes: stripes.into(), is_of_stage: true }
+        Self::new(stripes.into(), true)
     }
 
     /// If this is false, the result's siblings may have been striped along other rows of the grid.

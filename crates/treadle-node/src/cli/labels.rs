@@ -1,8 +1,8 @@
-//! Reads a node's labels from `--labels` and `--labels-file`.
+//! Reads a node's labels from `--labels`, `--labels-file` and `--zone`.
 
 use std::fs;
 
-use treadle_core::protocol::labels::{Labels, NODE_ID_LABEL, check_label};
+use treadle_core::protocol::labels::{Labels, NODE_ID_LABEL, ZONE_LABEL, check_label};
 
 /// Parses `key=value` pairs that are separated by commas, or a JSON object.
 pub fn from_text(text: &str) -> Result<Labels, String> {
@@ -14,6 +14,13 @@ pub fn from_text(text: &str) -> Result<Labels, String> {
 
 pub fn from_file(path: &str) -> Result<Labels, String> {
     from_yaml(&fs::read_to_string(path).map_err(|error| error.to_string())?)
+}
+
+pub fn zone(name: &str) -> Result<String, String> {
+    if name.is_empty() {
+        return Err("name the zone, or leave the option out".to_owned());
+    }
+    check_label(ZONE_LABEL, name).map(|()| name.to_owned()).map_err(|error| error.to_string())
 }
 
 fn from_yaml(text: &str) -> Result<Labels, String> {

@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use treadle_core::protocol::labels::{ACCELERATOR_TYPE_LABEL, Labels};
+use treadle_core::protocol::labels::{ACCELERATOR_TYPE_LABEL, Labels, ZONE_LABEL};
 use treadle_core::protocol::resources::{CPU, GPU, MEMORY, Resources};
 use treadle_net::memory_limits;
 use treadle_net::{ClusterKey, discovery};
@@ -32,7 +32,10 @@ pub struct NodeOptions {
     /// Custom resources for each node, as '{"licence": 2}' or as licence=2,ssd=1
     #[arg(long, value_name = "AMOUNTS", value_parser = amounts)]
     pub resources: Option<Amounts>,
-    /// Labels for each node, by which tasks and actors select nodes, as in zone=a,disk=ssd
+    /// The rack, availability zone or spot pool that may fail as a whole. An object's two copies go to two zones
+    #[arg(long, value_name = "NAME", value_parser = labels::zone)]
+    pub zone: Option<String>,
+    /// Labels for each node, by which tasks and actors select nodes, as in team=a,disk=ssd
     #[arg(long, value_name = "LABELS", value_parser = labels::from_text)]
     pub labels: Option<Labels>,
     /// A YAML file of labels for each node. --labels overrides it
@@ -124,6 +127,7 @@ impl NodeOptions {
         detected
             .into_iter()
             .chain([&self.labels_file, &self.labels].into_iter().flatten().flat_map(Labels::clone))
+            .chain(self.zone.clone().map(|name| (ZONE_LABEL.to_owned(), name)))
             .collect()
     }
 

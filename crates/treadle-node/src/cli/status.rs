@@ -2,6 +2,7 @@
 //! itself.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use treadle_core::protocol::member::{CATCHING_UP, MemberStatus};
@@ -27,6 +28,7 @@ const HEADINGS: [&str; 13] = [
     "OTHER RESOURCES",
 ];
 const JOBS_SHOWN: usize = 10;
+const NODES_SHOWN_OF_A_ZONE: usize = 6;
 const FAILURES_SHOWN: usize = 10;
 
 #[derive(Debug, clap::Args)]
@@ -57,6 +59,11 @@ impl Status {
             ));
         }
         say(text::table(HEADINGS, nodes.iter().map(|row| cells(row, !self.brief))))?;
+        let mut zones = BTreeMap::<&str, Vec<&NodeRow>>::new();
+        nodes.iter().for_each(|row| zones.entry(row.zone.as_deref().unwrap_or("-")).or_default().push(row));
+        if nodes.iter().any(|row| row.zone.is_some()) {
+            say(format_args!("\n{}", text::table(["ZONE", "ALIVE", "NODES"], zones.into_iter().map(zone_cells))))?;
+        }
         jobs.retain(|job| job.memory_bytes > 0 && !self.brief);
         jobs.sort_by_key(|job| Reverse(job.memory_bytes));
         if !jobs.is_empty() {
@@ -71,7 +78,7 @@ impl Status {
         if at_risk > 0 {
             say(format_args!(
                 "\n{} of objects are short of their second copy. Stop no node until that has been made, which needs \
-                 a node with room, on another machine if there is one.",
+                 a node with room, on another machine and in another zone if there is one.",
                 ByteSize(at_risk)
             ))?;
         }
@@ -115,6 +122,12 @@ fn cells(row: &NodeRow, asked: bool) -> [String; HEADINGS.len()] {
         heartbeat.map_or("-".to_owned(), |seconds| format!("{:.1} ms", seconds * 1000.0)),
         others.map(|(name, amount)| format!("{name}={amount}")).collect::<Vec<_>>().join(","),
     ]
+}
+
+fn zone_cells((name, rows): (&str, Vec<&NodeRow>)) -> [String; 3] {
+    let shown = rows.iter().take(NODES_SHOWN_OF_A_ZONE).map(|row| row.address.as_str());
+    let addresses = Vec::from_iter(shown.chain((rows.len() > NODES_SHOWN_OF_A_ZONE).then_some("...")));
+    [name.to_owned(), format!("{} of {}", rows.iter().filter(|row| row.alive).count(), rows.len()), addresses.join(" ")]
 }
 
 fn job_cells(job: &JobRow) -> [String; 3] {

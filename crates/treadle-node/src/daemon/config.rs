@@ -69,6 +69,10 @@ pub enum Error {
     )]
     HiddenOnLoopback(String),
     #[error(
+        "cannot join: the name of this node's zone has the same hash as that of the zone {0:?}. Rename one of them"
+    )]
+    ZonesCollide(String),
+    #[error(
         "cannot join: another node of the cluster is running at {0}, which this node advertises too. \
          Give this machine a name of its own, or give --advertise its address"
     )]

@@ -117,6 +117,13 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
                 if let Some(hidden) = running.find_map(|it| loopback::hidden_one_of(&context.member, &it.member)) {
                     return Err(Error::HiddenOnLoopback(hidden.address()));
                 }
+                let is_mistaken_for_mine =
+                    |it: &&Arc<Member>| it.id.shares_zone_with(me) && it.zone_name() != context.member.zone_name();
+                if let Some(other) =
+                    states.iter().filter(|it| it.status.is_running()).map(|it| &it.member).find(is_mistaken_for_mine)
+                {
+                    return Err(Error::ZonesCollide(other.zone_name().unwrap_or_default().to_owned()));
+                }
                 if states.iter().any(|state| is_namesake(&context.member, state)) {
                     match with_handshake_timeout(reached_at_own_address(&address, context)).await {
                         Ok(node) if node == me => {}

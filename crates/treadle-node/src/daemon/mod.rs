@@ -53,7 +53,8 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinHandle;
 use treadle_core::node::Event;
-use treadle_core::protocol::ids::{NodeId, OwnerId};
+use treadle_core::protocol::ids::{NodeId, OwnerId, Zone};
+use treadle_core::protocol::labels::ZONE_LABEL;
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::resources::UNIT;
@@ -139,8 +140,9 @@ impl Daemon {
 async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinHandle<Result<(), Error>>), Error> {
     let key = ClusterKey::load(&config.key_file).map_err(Error::Key)?;
     let (sockets, machine) = (Sockets::bind(&config)?, Machine::claim(&key));
+    let zone = config.labels.get(ZONE_LABEL).map(|name| Zone::named(name));
     let member = Member {
-        id: NodeId::new(machine.number(), u64::from_le_bytes(random())),
+        id: NodeId::new(machine.number(), u64::from_le_bytes(random())).in_zone(zone),
         host: config.advertise.clone(),
         port: sockets.tcp.local_addr()?.port(),
         http_port: sockets.http.local_addr()?.port(),

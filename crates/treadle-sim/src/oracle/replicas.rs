@@ -227,7 +227,7 @@ impl Oracle {
     }
 
     /// Checks that an object has been repaired, once no fault has been active for long enough. An object that its owner
-    /// holds must then have two replicas, on two machines if there are two, and the owner must know of them. This finds
+    /// holds must then have two replicas, on two machines and in two zones if there are two, and the owner must know of them. This finds
     /// a missed repair without needing a second fault.
     pub fn check_is_repaired(&self, process: OwnerId, object: ObjectId) {
         let is_due = self.time_since_faults_ended() > REPAIR_TIME
@@ -248,9 +248,13 @@ impl Oracle {
         }
         assert!(!listed.is_empty(), "an owner never heard of a repair: {object:?} {:?}", history.latest());
         let is_on_one_machine = listed.iter().all(|node| node.machine() == listed[0].machine());
+        let is_in_one_zone = listed.iter().all(|node| node.shares_zone_with(listed[0]));
         let would_help = |node: NodeId| match listed.len() {
             1 => node != listed[0],
-            _ => is_on_one_machine && node.machine() != listed[0].machine(),
+            _ => {
+                (is_on_one_machine && node.machine() != listed[0].machine())
+                    || (is_in_one_zone && !node.shares_zone_with(listed[0]))
+            }
         };
         let could_be_safer = self.nodes_with_room(listed[0].into(), self.now.earlier_by(REPAIR_TIME)).any(would_help);
         assert!(!could_be_safer, "a replica was never replaced: {object:?} {:?}", history.latest());

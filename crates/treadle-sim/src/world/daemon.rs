@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use treadle_core::Set;
 use treadle_core::node::{Effect, Event, IoJob, IoJobId, Node};
-use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId};
+use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId, Zone};
 use treadle_core::protocol::link_quality::StallNotice;
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::resources::{CPU, Resources};
@@ -136,8 +136,9 @@ impl World {
         // The id is unique, short enough to read in a trace, and not in the order in which nodes start.
         let random = u64::from(self.rng.within(0..16)) << 8 | self.oracle.nodes().count() as u64;
         let cpus = self.rng.within(0..self.plan.most_cpus) + 1;
+        let zone = self.topology.machine(site).checked_rem(self.plan.zones);
         Member {
-            id: NodeId::new(self.topology.machine(site), random),
+            id: NodeId::new(self.topology.machine(site), random).in_zone(zone.map(|nth| Zone::named(&nth.to_string()))),
             host: format!("machine{}", self.topology.machine(site)),
             port: site.0,
             http_port: 0,

@@ -105,6 +105,21 @@ impl World {
             }
             Fault::KillNode if others_remain => return self.kill_node(node),
             Fault::PowerOff => return self.power_off(self.topology.machine(site), true),
+            Fault::Wave => {
+                let first = self.rng.within(0..self.plan.machines);
+                let power_off = |world: &mut Self, nth: u32| {
+                    let down_for = world.power_off((first + nth) % world.plan.machines, true);
+                    // The oracle then counts a replica on the next machine as destroyed before its repair was due.
+                    world.observe();
+                    down_for
+                };
+                return (0..self.rng.of([2, 3])).map(|nth| power_off(self, nth)).max().unwrap_or_default();
+            }
+            Fault::LoseZone => {
+                let machines =
+                    (self.rng.within(0..self.plan.zones)..self.plan.machines).step_by(self.plan.zones as usize);
+                return machines.map(|machine| self.power_off(machine, true)).max().unwrap_or_default();
+            }
             Fault::PowerOffForGood => return self.power_off(self.topology.machine(site), false),
             Fault::PowerOffAndForget => return self.power_off_and_forget(self.topology.machine(site)),
             Fault::Notice => return self.give_notice(self.topology.machine(site)),

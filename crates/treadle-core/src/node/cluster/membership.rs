@@ -25,6 +25,8 @@ pub(crate) struct Membership {
     gateways: Map<NodeId, NodeId>,
     /// How many of the nodes that `others` lists are on each other machine.
     other_machines: Map<u32, usize>,
+    /// How many of them are outside this node's zone, if it has one.
+    outside_zone: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,6 +58,7 @@ impl Membership {
             last_change: 0,
             gateways: Map::default(),
             other_machines: Map::default(),
+            outside_zone: 0,
         };
         membership.merge(Time(0), GossipUpdate::Node(MemberState::new(me, 0, MemberStatus::Alive)), None);
         membership
@@ -77,10 +80,12 @@ impl Membership {
                 _ => return false,
             }
             self.changes.remove(&known.change);
+            self.outside_zone -= usize::from(self.is_outside_zone(&known.update));
             if let Some(machine) = self.other_machine_of(&known.update) {
                 crate::count_down(&mut self.other_machines, machine);
             }
         }
+        self.outside_zone += usize::from(self.is_outside_zone(&update));
         if let Some(machine) = self.other_machine_of(&update) {
             *self.other_machines.entry(machine).or_default() += 1;
         }
@@ -99,6 +104,16 @@ impl Membership {
     fn other_machine_of(&self, update: &GossipUpdate) -> Option<u32> {
         let machine = update.member_state().filter(|state| is_staying(state))?.member.id.machine();
         (machine != self.me.machine()).then_some(machine)
+    }
+
+    fn is_outside_zone(&self, update: &GossipUpdate) -> bool {
+        self.me.zone().is_some()
+            && update.member_state().is_some_and(|it| is_staying(it) && !it.member.id.shares_zone_with(self.me))
+    }
+
+    /// Returns whether this node has a zone, and some node that `others` lists is outside it.
+    pub fn spans_zones(&self) -> bool {
+        self.outside_zone > 0
     }
 
     /// Returns how many other machines have a node that has not died, expired or begun to leave.

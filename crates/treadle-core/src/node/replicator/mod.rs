@@ -3,7 +3,8 @@
 //! The replicator guarantees four things:
 //!
 //! - A commit succeeds only when every stripe of the result is on two machines, or when every other machine has been
-//!   given up on. It fails if the other machines are full, and waits while their disks are stalled.
+//!   given up on. It fails if the other machines are full, and waits while their disks are stalled. The two are in
+//!   different zones, if another zone answers and has room.
 //! - A stripe that is short of a replica is copied as long as some node could take it. That needs no owner to be awake.
 //! - A planned departure relies only on replicas that their holders have verified against their checksums.
 //! - The owner and the other holders of a stripe end up with the right list of holders, because each node reports only

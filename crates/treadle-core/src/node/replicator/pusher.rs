@@ -156,7 +156,11 @@ impl Pusher {
         let (reason, except) =
             (PushReason::SecondReplica { stripe, intended, is_optional }, Holders::from_elem(ctx.me(), 1));
         let push = Push::new(replica, reason, PushOrigin::Commit { is_recomputable }, except);
-        if may_push_to(ctx, peers, intended) && push.machine_to_avoid(ctx, peers) != Some(intended.machine()) {
+        let is_in_wrong_zone = peers.membership().spans_zones() && intended.shares_zone_with(ctx.me());
+        if may_push_to(ctx, peers, intended)
+            && !is_in_wrong_zone
+            && push.machine_to_avoid(ctx, peers) != Some(intended.machine())
+        {
             let to = self.faster_target(ctx, peers, store, &push, intended).unwrap_or(intended);
             self.send(ctx, peers, store, push, Some(to));
         } else {
@@ -234,17 +238,30 @@ impl Pusher {
         }
     }
 
-    /// Looks for a target on the other machines, and then on the machine that has the other replica.
+    /// Looks for a target on the other machines, and then on the machine that has the other replica. Within each of
+    /// those, other zones come first. A commit waits for a zone that is only suspect, but not for one that has no room.
     fn next_step(&self, ctx: &mut Context, peers: &Peers, store: &Store, push: &Push) -> NextStep {
         if store.is_abandoned(ctx, push.replica.stripe.attempt_id) {
             return NextStep::GiveUp;
         }
         let (avoided, is_untried, now) = (push.machine_to_avoid(ctx, peers), push.untried(ctx.now()), ctx.now());
+        let avoided_zone =
+            push.other_holder(ctx, peers).and_then(NodeId::zone).filter(|_| push.refused_by.len() < LEAST_REFUSALS / 2);
         for is_apart in [true, false] {
             let is_placed_so = |node: NodeId| (Some(node.machine()) != avoided) == is_apart;
             let suits_goal = |node| if let PushReason::Repair(goal) = push.reason { goal.accepts(node) } else { true };
             let is_possible = |node: NodeId| is_placed_so(node) && is_untried(node) && suits_goal(node);
             let is_allowed = |node: NodeId| is_possible(node) && !push.is_stalled(now, node);
+            if avoided_zone.is_some() {
+                let is_best = |node: NodeId| node.zone() != avoided_zone && is_allowed(node);
+                if let Some(node) = self.next_target(ctx, peers, store, push, is_best) {
+                    return NextStep::SendTo(node);
+                }
+                if push.is_required() && peers.within_reach(ctx).any(|it| is_best(it) && peers.status(it).is_running())
+                {
+                    return NextStep::Wait;
+                }
+            }
             if let Some(node) = self.next_target(ctx, peers, store, push, is_allowed) {
                 return NextStep::SendTo(node);
             }
@@ -300,7 +317,10 @@ impl Pusher {
             return None;
         }
         let me = ctx.me();
-        let is_as_safe = |node: NodeId| node.machine() != me.machine() || to.machine() == me.machine();
+        let is_as_safe = |node: NodeId| {
+            (node.machine() != me.machine() || to.machine() == me.machine())
+                && (!node.shares_zone_with(me) || to.shares_zone_with(me))
+        };
         let (is_untried, now) = (push.untried(ctx.now()), ctx.now());
         let is_allowed =
             |node: NodeId| node != to && is_as_safe(node) && is_untried(node) && !push.is_stalled(now, node);
@@ -494,17 +514,24 @@ impl Push {
         )
     }
 
-    /// Returns the machine of the other replica, unless there is no such replica or no other machine.
-    fn machine_to_avoid(&self, ctx: &Context, peers: &Peers) -> Option<u32> {
+    /// Returns the holder of the replica from which this one must be kept apart.
+    fn other_holder(&self, ctx: &Context, peers: &Peers) -> Option<NodeId> {
         let is_staying =
             |&node: &NodeId| peers.membership().member_state(node).is_some_and(|it| !it.has_begun_to_drain());
-        match (self.reason, &self.origin) {
-            (PushReason::Repair(Goal::AnotherMachine { than }), _) => Some(than),
-            _ if peers.membership().other_machines() == 0 => None,
-            (_, PushOrigin::Commit { .. }) => Some(ctx.me().machine()),
-            (_, PushOrigin::Repair(origin)) => {
-                origin.holders.iter().copied().rfind(is_staying).or(origin.holders.last().copied()).map(NodeId::machine)
+        match &self.origin {
+            PushOrigin::Commit { .. } => Some(ctx.me()),
+            PushOrigin::Repair(origin) => {
+                origin.holders.iter().copied().rfind(is_staying).or(origin.holders.last().copied())
             }
+        }
+    }
+
+    /// Returns the machine of the other replica, unless there is no such replica or no other machine.
+    fn machine_to_avoid(&self, ctx: &Context, peers: &Peers) -> Option<u32> {
+        match self.reason {
+            PushReason::Repair(Goal::AnotherMachine { than }) => Some(than),
+            _ if peers.membership().other_machines() == 0 => None,
+            _ => self.other_holder(ctx, peers).map(NodeId::machine),
         }
     }
 

@@ -22,7 +22,7 @@ use rustc_hash::FxBuildHasher;
 use super::early_repairs::EarlyRepairs;
 use super::replica_table::{ReplicaSet, ReplicaTable};
 use crate::node::store::StripeId;
-use crate::protocol::ids::NodeId;
+use crate::protocol::ids::{NodeId, Zone};
 use crate::protocol::member::Health;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{REPAIR_STALLED_AFTER, RETRY_REPAIR_AFTER};
@@ -44,12 +44,14 @@ pub(super) struct ClusterView {
     pub is_draining: bool,
     /// A co-holder that is not listed here is dead.
     pub co_holders: Map<NodeId, CoHolder>,
-    /// A sample of the nodes that could take a replica now, from several machines if there are several.
+    /// A sample of the nodes that could take a replica now, from several machines and zones if there are several.
     pub targets: Vec<NodeId>,
     /// The membership lists a node on another machine.
     pub spans_machines: bool,
     /// Such a node has not been given up on.
     pub reaches_another_machine: bool,
+    /// This node has a zone, and some node outside it is not known to be lost.
+    pub reaches_another_zone: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -85,6 +87,10 @@ pub(super) enum Goal {
     AnotherMachine {
         than: u32,
     },
+    /// The same goes for this one zone.
+    AnotherZone {
+        than: Zone,
+    },
 }
 
 impl Goal {
@@ -93,6 +99,7 @@ impl Goal {
             Self::AnotherReplica | Self::EarlyReplica => true,
             Self::SpareReplica { not_on } => not_on.is_none_or(|machines| !machines.contains(&target.machine())),
             Self::AnotherMachine { than } => than != target.machine(),
+            Self::AnotherZone { than } => Some(than) != target.zone(),
         }
     }
 }
@@ -232,12 +239,19 @@ impl RepairPlanner {
             set.second_copy()
                 && view.co_holders_where(set, test).all(|node| node.machine() == view.me.machine() && view.me < node)
         };
+        let is_within_zone = |test: &dyn Fn(CoHolder) -> bool| {
+            view.reaches_another_zone
+                && set.second_copy()
+                && view.co_holders_where(set, test).all(|node| node.shares_zone_with(view.me) && view.me < node)
+        };
         let is_short = 1 + view.co_holders_where(set, is_reachable).count() < wanted;
         // An operator who asks whether it is safe to go on must not count on a suspect's replica.
         let is_at_risk = 1 + view.co_holders_where(set, is_healthy).count() < wanted
-            || (view.spans_machines && is_confined(&is_healthy));
+            || (view.spans_machines && is_confined(&is_healthy))
+            || is_within_zone(&is_healthy);
         self.shortfall.under_replicated += if is_at_risk { bytes } else { 0 };
-        let must_replace = is_short || (view.reaches_another_machine && is_confined(&is_reachable));
+        let must_replace =
+            is_short || (view.reaches_another_machine && is_confined(&is_reachable)) || is_within_zone(&is_reachable);
         self.shortfall.to_replace += if must_replace { bytes } else { 0 };
 
         if view.is_draining {
@@ -251,6 +265,12 @@ impl RepairPlanner {
                 _ => None,
             };
             let goal = goal.filter(|&goal| safe.is_empty() || view.has_target(set, goal));
+            let only_zone = safe
+                .first()
+                .and_then(|it| it.zone())
+                .filter(|&zone| set.second_copy() && safe.iter().all(|it| it.zone() == Some(zone)));
+            let goal =
+                goal.or(only_zone.map(|than| Goal::AnotherZone { than }).filter(|&goal| view.has_target(set, goal)));
             self.shortfall.to_move += if goal.is_some() { bytes } else { 0 };
             self.shortfall.last_copies += if safe.is_empty() { bytes } else { 0 };
             return goal.map_or(Need::Nothing, Need::Copy);
@@ -264,6 +284,8 @@ impl RepairPlanner {
             Need::CopyByCoHolder
         } else if view.spans_machines && is_confined(&is_staying) {
             Need::Copy(Goal::AnotherMachine { than: view.me.machine() })
+        } else if let Some(than) = view.me.zone().filter(|_| is_within_zone(&is_staying)) {
+            Need::Copy(Goal::AnotherZone { than })
         } else if set.wants_spare() && view.co_holders_where(set, is_reachable).count() < wanted {
             let second = view.co_holders_where(set, is_reachable).next().filter(|_| view.spans_machines);
             Need::Copy(Goal::SpareReplica { not_on: second.map(|node| [view.me, node].map(NodeId::machine)) })

@@ -221,6 +221,9 @@ fn cluster_view(ctx: &Context, peers: &Peers, table: &ReplicaTable) -> ClusterVi
         co_holders: table.co_holders().filter_map(describe).collect(),
         targets: if has_replicas { sample_targets(ctx, peers) } else { Vec::new() },
         spans_machines,
+        reaches_another_zone: has_replicas
+            && peers.membership().spans_zones()
+            && peers.within_reach(ctx).any(|node| !node.shares_zone_with(ctx.me()) && peers.status(node).is_running()),
         reaches_another_machine: has_replicas
             && spans_machines
             && peers.within_reach(ctx).any(|node| !ctx.is_on_this_machine(node)),
@@ -237,6 +240,10 @@ fn sample_targets(ctx: &Context, peers: &Peers) -> Vec<NodeId> {
             *by_machine.entry(node.machine()).or_default() += 1;
             targets.push(node);
         }
+    }
+    if let Some(&first) = targets.first().filter(|&&first| targets.iter().all(|it| it.shares_zone_with(first))) {
+        let is_suitable = |&node: &NodeId| !node.shares_zone_with(first) && can_take_replicas(ctx, peers, node);
+        targets.extend(peers.membership().others().filter(is_suitable).take(TARGET_SAMPLE));
     }
     targets
 }

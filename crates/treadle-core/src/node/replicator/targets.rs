@@ -1,6 +1,6 @@
 //! Chooses the nodes that get this node's replicas.
 //!
-//! A replica goes to another machine than the one that has the other replica. The `pusher` says which nodes a replica
+//! A replica goes to another machine and zone than the other replica's. The `pusher` says which nodes a replica
 //! may go to, and this module ranks them.
 //!
 //! A result whose owner has not mapped it is striped evenly along this node's row of the grid. Stripe `s` of every task
@@ -83,8 +83,12 @@ impl TargetSelector {
         }
         let (me, is_alone) = (ctx.me(), peers.membership().other_machines() == 0);
         let is_allowed = |node: NodeId| node != me && (is_alone || node.machine() != me.machine());
-        let in_set = self.choose_in_node_set(ctx, peers, job, is_allowed);
-        let target = in_set.or_else(|| self.choose(ctx, peers, is_allowed, &[]));
+        let mut choose = |is_allowed: &dyn Fn(NodeId) -> bool| {
+            self.choose_in_node_set(ctx, peers, job, is_allowed).or_else(|| self.choose(ctx, peers, is_allowed, &[]))
+        };
+        let in_another_zone =
+            peers.membership().spans_zones().then(|| choose(&|it| is_allowed(it) && !it.shares_zone_with(me)));
+        let target = in_another_zone.flatten().or_else(|| choose(&is_allowed));
         Striping::even(target.or_else(|| peers.membership().others().next()).as_slice(), pieces)
     }
 

@@ -51,11 +51,15 @@ pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Op
     Some(Share { nodes, home, is_capped: nodes_wanted(ring, &rivals)[own] > quotas[own] })
 }
 
-/// Whether these nodes could not keep two replicas apart, although the ring could. The only failure domain is the machine.
-fn is_in_one_failure_domain(mut positions: impl Iterator<Item = usize>, ring: &[&Member]) -> bool {
-    let first = positions.next().map(|position| ring[position].id.machine());
-    let is_with_first = |member: &&Member| Some(member.id.machine()) == first;
-    positions.all(|position| is_with_first(&ring[position])) && !ring.iter().all(is_with_first)
+/// Whether these nodes could not keep two replicas on two machines or in two zones, although the ring could.
+fn is_in_one_failure_domain(positions: impl Iterator<Item = usize> + Clone, ring: &[&Member]) -> bool {
+    let first = positions.clone().next().map(|position| ring[position].id);
+    let domains: [fn(NodeId, NodeId) -> bool; 2] =
+        [|one, other| one.machine() == other.machine(), NodeId::shares_zone_with];
+    domains.into_iter().any(|are_together| {
+        let is_with_first = |member: &&Member| first.is_some_and(|first| are_together(first, member.id));
+        positions.clone().all(|position| is_with_first(&ring[position])) && !ring.iter().all(is_with_first)
+    })
 }
 
 fn whole_ring_from(home: Stretch, ring_len: usize) -> impl Iterator<Item = usize> {

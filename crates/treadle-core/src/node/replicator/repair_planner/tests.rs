@@ -28,6 +28,7 @@ impl Holder {
             targets: vec![node(3, 0)],
             spans_machines: true,
             reaches_another_machine: true,
+            reaches_another_zone: false,
         };
         let (planner, table) = Default::default();
         let mut holder = Self { planner, table, view, now: Time(0), spilled_below: 0 };
@@ -258,4 +259,17 @@ fn stripes_that_share_a_run_are_copied_together() {
     assert_eq!(started, run_of(&started[0])[..32]);
     planner.finished(now, &started[0], false);
     assert!(planner.start(now, &table, |_| true, run_of).is_empty(), "the next copies wait for room for several");
+}
+
+#[test]
+fn replicas_that_are_all_in_one_zone_are_copied_to_another_by_a_holder_that_stays_or_leaves() {
+    let in_zone = |machine, name| node(machine, 0).in_zone(Some(Zone::named(name)));
+    for (me, is_draining) in [(in_zone(1, "a"), false), (in_zone(1, "b"), true)] {
+        let mut holder = Holder::with_stripes(1, MIB, &[in_zone(2, "a"), in_zone(3, "a")], true);
+        holder.view =
+            ClusterView { me, is_draining, reaches_another_zone: true, targets: vec![in_zone(4, "a")], ..holder.view };
+        assert!(holder.tick().is_empty());
+        holder.view.targets.push(in_zone(5, "c"));
+        assert_eq!(holder.tick(), [(stripe(0, 0..1), Goal::AnotherZone { than: Zone::named("a") })]);
+    }
 }
