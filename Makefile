@@ -3,13 +3,14 @@
 # make -j test-quick  leaves out the fault tests and the simulator's seeds, for everyday work
 # make test-known-issues  runs the script of each open bug, and expects it to fail; needs root
 # make test-newest-python runs the tests of serialisation and of the API on NEWEST_PYTHON; needs micromamba
+# make test-ray-libraries runs one short case of each of Ray's own libraries, in an environment that has Ray's wheel
 # make demo    runs the main job on a few local nodes
 # make docs    builds the documents as a site, in site/
 # make check-promises  deals faults to CLUSTERS clusters of NODES for DURATION, from SEED, and checks what their clients saw
 # make soak    runs jobs on a small cluster for MINUTES, and fails if memory, descriptors or the cost of a job grow
 # make fuzz    feeds mutated inputs to every decoder for MINUTES
 # make check-attacks   attacks real nodes without the key; needs root
-# make check-libraries runs queries in Modin and Daft, in an environment of their own
+# make check-libraries runs Ray's own libraries, Modin and Daft, in environments of their own
 # make check-wheel     installs a wheel into a clean environment, and runs the quick start from it
 # make check-versions  builds the commit OLDER, and checks that it and this build refuse each other
 # make format  rewrites what the format checks would refuse
@@ -38,7 +39,7 @@ SHARING := flock --close --shared .venv
 COMPUTING := $(SHARING) nice -n 19
 ALONE := flock --close --exclusive .venv
 
-.PHONY: build test test-quick lint test-rust test-python test-newest-python test-known-issues check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs format clean
+.PHONY: build test test-quick lint test-rust test-python test-newest-python test-known-issues test-ray-libraries check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs format clean
 
 build: $(BIN)/treadle
 	cargo build --profile $(PROFILE) --package treadle-node --package treadle-py --package treadle-alloc
@@ -84,6 +85,14 @@ test-newest-python: .venv-newest/bin/treadle | build
 test-known-issues: build
 	$(SHARING) $(PYTEST) $(FEW_JOBS) tests/known_issues
 
+.venv-ray/bin/treadle: pyproject.toml packaging/develop.py
+	test -x .venv-ray/bin/pip || $(PYTHON) -m venv .venv-ray
+	.venv-ray/bin/pip install --quiet psutil pytest pytest-timeout
+	nice -n 19 .venv-ray/bin/python packaging/develop.py ray
+
+test-ray-libraries: .venv-ray/bin/treadle | build
+	PYTHONPATH=tests $(SHARING) .venv-ray/bin/pytest check/ray_libraries -m short
+
 check-promises: build
 	PYTHONPATH=tests $(BIN)/python -m check run --clusters $(CLUSTERS) --nodes $(NODES) --large-machine $(LARGE_MACHINE) --seconds $(DURATION) --seed $(SEED)
 
@@ -97,7 +106,8 @@ check-attacks: build
 	PYTHONPATH=tests $(SHARING) $(PYTEST) $(FEW_JOBS) check/attack --ignore check/attack/test_floods.py
 	PYTHONPATH=tests $(ALONE) $(PYTEST) $(TEST_JOBS) check/attack/test_floods.py
 
-check-libraries: build
+check-libraries: build .venv-ray/bin/treadle
+	PYTHONPATH=tests .venv-ray/bin/pytest check/ray_libraries
 	test -x .venv-libraries/bin/pip || $(PYTHON) -m venv .venv-libraries
 	.venv-libraries/bin/python packaging/develop.py daft modin
 	.venv-libraries/bin/pip install --quiet flask-cors 'moto[s3]' psutil pytest pytest-timeout sqlalchemy

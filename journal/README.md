@@ -172,6 +172,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [queue-ledgers](queue-ledgers.md) | A queue stages its puts, and all attempts at a task read one log. | No put is compared with another, and no attempt is claimed or refused. |
 | [pool-on-actors](pool-on-actors.md) | `multiprocessing.Pool` runs on actors that share one queue. | Tasks cost an eighth as much for each chunk, but cannot keep a pool's promises about its processes. |
 | [writers](writers.md) | Workers stage the libraries' output, and tasks commit it in a way that is safe to repeat. | Daft's write went from 15 s to 3.6, about Ray's time. |
+| [rays-libraries](rays-libraries.md) | Ray's libraries are loaded from its wheel, and run on our core. | Ray Data runs unchanged, and survives the loss of a node. |
 | [dask](dask.md) | A Dask shuffle uses tasks with many returns. | TPC-H runs 3.5 times as fast as on `dask.distributed`. |
 | [dask-exchanges](dask-exchanges.md) | Dask's shuffles and rechunks use the table exchange, and siblings are pickled once. | The driver does 2.5 times less work, and a rechunk is bound by its codec. |
 

@@ -8,6 +8,7 @@ tests/project/test_python_layers.py holds the package to that.
 | Part | What it is for |
 |---|---|
 | `util`, `cluster_utils`, `_dask` | Ray's helpers, a local cluster for tests, and the Dask and joblib integrations. |
+| `_as_ray` | Makes `import ray` give Treadle, and adapts the libraries that were written for Ray. |
 | `_output` | Stages and commits the files that Dask, Daft and Modin write. |
 | `_hooks` | The functions that the extension calls in Python. |
 | `_worker`, `_observability`, `_executor` | A worker process; `why`, `progress` and `timeline`; `Executor`. |

@@ -17,7 +17,7 @@ from typing import Any, Generic, Literal, Protocol, Self, TypeAlias, TypeVar, fi
 
 from typing_extensions import Buffer, disjoint_base
 
-from treadle._native_types import ExplanationStep, Identity, MemberState, NodeReport
+from treadle._native_types import ExplanationStep, Identity, Listed, MemberState, NodeReport
 
 _T = TypeVar("_T")
 _T_co = TypeVar("_T_co", covariant=True)
@@ -318,6 +318,27 @@ def size_with_contents(put: ObjectRef[Any]) -> tuple[int, list[ObjectRef[Any]]]:
     """Returns the size of a put and of the objects whose refs are inside it, with those that this process has yet to
     see ready, and so has not counted. No message is sent.
     """
+
+def place_of(ref: ObjectRef[Any]) -> tuple[int, list[str]] | None:
+    """Returns a saved object's size and the nodes that hold it, if this process knows them. No message is sent.
+
+    The size of one of a task's several stored results is their mean.
+    """
+
+def phase_of(actor: ObjectRef[Any]) -> Literal["starting", "alive", "unavailable", "dead"] | None:
+    """Returns `None` unless this process has created the actor."""
+
+def nodes_of_own_actors() -> list[tuple[str, str]]:
+    """Returns the id and the node of each running actor that this process has created."""
+
+@final
+class FreedObjects:
+    """Finds the objects of one session that nothing refers to any more, and does not keep them alive."""
+
+    def __new__(cls) -> FreedObjects: ...
+    def watch(self, ref: ObjectRef[Any], token: int) -> None: ...
+    def take(self) -> list[int]:
+        """Looks at every watched object, and returns the tokens of those that were freed since the last call."""
 
 def lineage_store_budget() -> int:
     """Returns how many bytes a process may keep in the stores only so that tasks can be run again."""
@@ -811,6 +832,22 @@ def history(node_id: str, before: int) -> tuple[list[tuple[str, int, int, int, b
     Each attempt is a name, a worker's number, the microseconds since it ended, the microseconds that it took, and
     whether it failed.
     """
+
+def listing(node_id: str, of_actors: bool) -> tuple[list[Listed], bool] | None:
+    """Returns this job's unfinished attempts or its actors on a node, and whether those are all of them.
+
+    Returns `None` if the node does not answer.
+    """
+
+def record_metric(
+    kind: Literal["counter", "gauge", "histogram"],
+    name: str,
+    description: str,
+    tags: Sequence[tuple[str, str]],
+    value: float,
+    bounds: Sequence[float],
+) -> None:
+    """Sends a change to this process's node. The caller sorts the tags. With no session it does nothing."""
 
 def census() -> dict[str, int]:
     """Returns the sizes of this owner's tables and its counters, after applying the drops of refs so far."""

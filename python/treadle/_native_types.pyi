@@ -39,6 +39,15 @@ class NodeReport(MemberState):
     subscriptions: int
     counters: dict[str, int]
 
+class Listed(TypedDict):
+    id: str
+    attempt: int
+    name: str
+    is_constructor: bool
+    actor_id: str | None
+    worker_id: str | None
+    is_running: bool  # Whether a task has been sent to its worker, or an actor has been constructed.
+
 class ExplanationStep(TypedDict):
     """What one owner, node or worker says about why one task is pending.
 

@@ -60,9 +60,8 @@ def test_a_wrong_option_is_refused_by_name(remote, option, value, error):
         (lambda: echo.options(runtime_env={"conda": "base"}).remote(1), "conda"),
         (lambda: echo.options(placement_group=object()).remote(1), "placement.group"),
         (lambda: treadle.util.placement_group([{"CPU": 1}]), "placement.group"),
-        (lambda: exec("from treadle.util.metrics import Counter"), "metrics"),
     ],
-    ids=["detached", "pip", "placement group option", "placement group", "metrics"],
+    ids=["detached", "pip", "placement group option", "placement group"],
 )
 def test_what_is_not_supported_is_refused_by_name(use, name):
     with pytest.raises(NotImplementedError, match=f"(?i){name}"):

@@ -1,8 +1,11 @@
 """Tests `install_as_ray`. It cannot be undone, so each test has its own driver. check/libraries runs Modin and Daft."""
 
+import importlib
 import subprocess
 import sys
 import textwrap
+import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -64,7 +67,48 @@ def test_each_module_is_treadles_own_and_what_treadle_lacks_cannot_be_imported(r
             except ModuleNotFoundError as error:
                 print(error.name)
     """)
-    assert printed == ["ray.tune", "ray.data.extensions", "ray._private.ray_option_utils", "ray.util.placement_group"]
+    assert printed == ["ray.tune", "ray.data", "ray._private.ray_option_utils", "ray.util.placement_group"]
+
+
+@pytest.mark.parametrize(("release", "reason"), [(None, "Ray is not installed"), ("2.9.0", "Ray 2.9.0 is installed")])
+def test_one_of_rays_libraries_says_what_it_lacks(run, tmp_path, release, reason):
+    if release:
+        (tmp_path / "ray/_version.py").write_text(f"version = {release!r}")
+    printed = run("""
+        treadle.install_as_ray()
+        import ray
+
+        for use in ("import ray.data", "from ray import data", "ray.data.range", "from ray import serve"):
+            try:
+                exec(use)
+            except ImportError as error:
+                print(error)
+    """)
+    assert [reason in line and "treadle[ray]" in line for line in printed[:3]] == [True] * 3
+    assert "Treadle" in printed[3] and "ray.serve" in printed[3]
+
+
+def test_the_extra_names_the_release_that_is_supported():
+    extras = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"][
+        "optional-dependencies"
+    ]
+    assert extras["ray"][0].endswith(f"=={importlib.import_module('treadle._as_ray.wheel').RELEASE}")
+
+
+def test_the_key_value_store_is_shared_by_one_jobs_processes(run):
+    printed = run("""
+        treadle.install_as_ray()
+        from ray.experimental import internal_kv as kv
+
+        with treadle.init(ADDRESS):
+            print(kv._internal_kv_put("a/1", "one"), kv._internal_kv_put("a/1", "two", overwrite=False))
+            treadle.get(treadle.remote(lambda: kv._internal_kv_put(b"a/2", kv._internal_kv_get("a/1"))).remote())
+            print(kv._internal_kv_get("a/2"), kv._internal_kv_get("a/2", namespace="other"), kv._internal_kv_list("a"))
+            print(kv._internal_kv_del("a"), kv._internal_kv_del("a/2"), kv._internal_kv_exists("a/2"))
+        with treadle.init(ADDRESS):
+            print(kv._internal_kv_list(""))
+    """)
+    assert printed == ["False True", "b'one' None [b'a/1', b'a/2']", "0 1 False", "[]"]
 
 
 def test_it_is_refused_when_it_is_too_late_and_other_jobs_keep_the_real_ray(run):

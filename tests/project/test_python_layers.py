@@ -31,13 +31,12 @@ LAYERS = [
     {"_hooks", "util"},
     {"treadle"},
     {"_output"},
-    {"_dask", "cluster_utils"},
-    {"util.dask", "util.joblib", "util.metrics", "util.multiprocessing", "util.queue"},
+    {"_as_ray", "_dask", "cluster_utils"},
+    {"util.dask", "util.joblib", "util.metrics", "util.multiprocessing", "util.queue", "util.state"},
 ]
 LEVELS = {part: level for level, layer in enumerate(LAYERS) for part in layer}
-# The `ray` module is an alias of the whole public API, so the module that builds it has to import that API, and the
-# adapters of libraries that are built on it.
-ALLOWED = {("_session.ray_alias", "treadle"), ("_session.ray_alias", "_output")}
+# The `ray` module is an alias of the whole public API, which `install_as_ray` is itself part of.
+ALLOWED = {("_session.lifecycle", "_as_ray")}
 
 
 def part_of(module):

@@ -46,10 +46,11 @@ mod _native {
         failure::Failure,
         get::get,
         input_stream::InputStream,
+        introspection::{FreedObjects, nodes_of_own_actors, phase_of, place_of},
         objects::{
             cancel, failure_of, group_by_record, is_ready, lineage_store_budget, put, put_in_memory, size_with_contents,
         },
-        observability::{explain, history},
+        observability::{explain, history, listing, record_metric},
         printed_lines::PrintedLinesReceiver,
         stream::Stream,
         table_batches::TableBatches,

@@ -68,6 +68,16 @@ class ObjectRefGenerator(Generic[T_co]):
     def __reduce__(self) -> NoReturn:
         raise TypeError("an ObjectRefGenerator cannot leave its process (pass on the refs that it gives instead)")
 
+    # These three are private in Ray too, but its libraries use them.
+    _stream_exhausted = is_finished
+    _generator_ref = property(completed)
+
+    def _next_sync(self, timeout_s: float | None = None) -> ObjectRef[T_co]:
+        """Does what `next` does, but returns a nil ref if the time runs out."""
+        item = self._stream.upcoming()
+        is_ready = self._wait(item, None if timeout_s is None or timeout_s < 0 else timeout_s)
+        return item if is_ready and self._take(item, StopIteration) else ObjectRef.nil()
+
     def _ref_to_wait_on(self) -> ObjectRef[T_co]:
         """Returns the ref of the next item, which stands for this generator in `wait`."""
         return self._stream.upcoming()

@@ -42,7 +42,7 @@ def timeline(filename: str | os.PathLike[str] | None = None) -> list[Event] | No
         by_worker: dict[int, list[_Run]] = {}
         remark = " (has gone, with its list of tasks)" if node["status"] == "dead" else _NO_ANSWER
         if node["node_id"] in running:
-            by_worker, remark = _collect(node["node_id"])
+            by_worker, remark = finished_runs(node["node_id"])
             if remark == _NO_ANSWER:  # If this process is cut off, it must not wait for every node in turn.
                 running = _running(_native.membership())
         events.append(_title("process_name", f"node {node['address']}{remark}", pid=process))
@@ -62,7 +62,7 @@ def _running(nodes: list[MemberState]) -> set[str]:
     return {node["node_id"] for node in nodes if node["is_running"]}
 
 
-def _collect(node_id: str) -> tuple[dict[int, list[_Run]], str]:
+def finished_runs(node_id: str) -> tuple[dict[int, list[_Run]], str]:
     """Returns the runs of each of a node's workers, and a remark for the node's title if any are missing."""
     by_worker: dict[int, list[_Run]] = defaultdict(list)
     earlier = _EVERYTHING

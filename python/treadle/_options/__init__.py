@@ -95,7 +95,12 @@ _PLACEMENT: dict[str, Check] = {
     "runtime_env": checks.runtime_env,
 }
 # `enable_task_events` is accepted and ignored. A task's event takes only a few bytes on its own node.
-_COMMON: dict[str, Check] = {"copies": checks.count(1, 2), "enable_task_events": checks.of_type(bool)}
+# So is `_labels`, by which Ray's dashboard groups tasks.
+_COMMON: dict[str, Check] = {
+    "copies": checks.count(1, 2),
+    "enable_task_events": checks.of_type(bool),
+    "_labels": checks.of_type(dict),
+}
 _CALL: dict[str, Check] = {
     "name": checks.of_type(str),
     "num_returns": checks.returns,

@@ -10,5 +10,6 @@ staged, so it may be repeated, however late, and changes nothing. See journal/wr
 | `uploads` | Stages a file on S3 as a multipart upload that has yet to be completed. |
 | `attempt` | The worker's side: stages the files of one attempt. |
 | `staging` | The caller's side: makes the hidden folders, has files committed, and removes what is left. |
-| `daft_writers`, `modin_writers` | Make those libraries' writers use all this. Dask's are in `treadle._dask`. |
+
+The writers that use all this are in `treadle._dask` and `treadle._as_ray`.
 """

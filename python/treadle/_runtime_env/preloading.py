@@ -29,6 +29,8 @@ _VARIABLE = "TREADLE_PRELOAD"
 _LONGEST_REQUEST = 32 << 10
 _ALLOCATOR = "/libtreadle_alloc.so"
 _LIBRARIES = ("pyarrow", "pandas")
+# Importing any module of these packages imports both libraries.
+_IMPORTERS = ("ray.data.", "ray.train.", "ray.tune.")
 # Either library brings in all of these: pyarrow imports pandas as soon as it is asked to make an array.
 _MODULES = ("numpy", "numpy.random", "pyarrow", "pyarrow.compute", "pandas")
 # Without these variables, OpenBLAS and pyarrow's jemalloc start threads. A task with one CPU gets `OMP_NUM_THREADS=1`
@@ -43,7 +45,7 @@ def imports_libraries(modules: Iterable[str]) -> bool:
     for name in modules:
         held = list(getattr(sys.modules.get(name), "__dict__", {}).values())
         imported = [name, *(value.__name__ for value in held if type(value) is ModuleType)]
-        if any(each.partition(".")[0] in _LIBRARIES for each in imported):
+        if any(each.partition(".")[0] in _LIBRARIES or f"{each}.".startswith(_IMPORTERS) for each in imported):
             return True
     return False
 

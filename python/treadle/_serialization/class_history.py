@@ -11,11 +11,11 @@ function instead, if they have the same content.
 
 from __future__ import annotations
 
-import json
 import weakref
 from typing import Any
 
 from treadle._native import Task, current_task
+from treadle._serialization import rerun_notes
 
 Members = dict[str, Any]
 
@@ -27,7 +27,7 @@ class _Attempt:
         # The id that is written for each id that this process uses.
         self.ids: dict[str, str] = {}
         # The ids that an earlier attempt wrote, by the order in which it met them.
-        self.noted_ids: dict[int, str] | None = None
+        self.noted_ids: dict[int | str, str] | None = None
 
 
 _attempts: weakref.WeakKeyDictionary[Task, _Attempt] = weakref.WeakKeyDictionary()
@@ -70,11 +70,11 @@ def id_in_result(definition: object, class_id: str) -> str:
     if class_id not in attempt.ids and definition not in task.classes_of_function():
         position = len(attempt.ids)
         attempt.ids[class_id] = written = _noted_ids(task, attempt).get(position, class_id)
-        task.add_to_rerun_note(json.dumps([position, written]).encode() + b"\n")
+        rerun_notes.add(task, position, written)
     return attempt.ids.get(class_id, class_id)
 
 
-def _noted_ids(task: Task, attempt: _Attempt) -> dict[int, str]:
+def _noted_ids(task: Task, attempt: _Attempt) -> dict[int | str, str]:
     if attempt.noted_ids is None:
-        attempt.noted_ids = dict(map(json.loads, task.rerun_note.splitlines()))
+        attempt.noted_ids = rerun_notes.read(task)
     return attempt.noted_ids

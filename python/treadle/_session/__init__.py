@@ -9,7 +9,4 @@ A process has at most one session at a time. The extension holds the connection 
 | `cluster_info` | `nodes`, `cluster_resources` and `available_resources`. |
 | `current` | The actor, the GPUs and the coroutine's task that this worker has at the moment. |
 | `worker_output` | Prints in a driver what the job's workers print. |
-| `ray_alias` | Makes `import ray` give Treadle. |
-| `daft_retries` | Keeps Daft's answers right when one of its workers is silent. |
-| `modin_addresses` | Lets Modin's tasks give the same bytes on any machine. |
 """

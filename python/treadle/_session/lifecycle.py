@@ -79,6 +79,8 @@ class _Driver:
 _driver = _Driver()
 # Whether the jobs that this process starts are to import Treadle as Ray.
 _as_ray = False
+# These are called in the driver whenever it has started a job.
+after_init: list[Callable[[], object]] = []
 _caches: weakref.WeakSet[SessionCache] = weakref.WeakSet()
 
 
@@ -169,7 +171,7 @@ def init(
                 "shutdown(). Try again once that has returned."
             )
         with _driver.changing():
-            if not _native.is_connected():
+            if is_new := not _native.is_connected():
                 packed = PackedRuntimeEnv.of(runtime_env)
                 search_first = list(job_config.code_search_path)
                 setup = JobSetup.of_this_process(packed.env_vars, namespace, bool(log_to_driver), _as_ray, search_first)
@@ -181,19 +183,21 @@ def init(
                 _begin_job(setup, packed)
             elif not ignore_reinit_error:
                 raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
+        for hook in after_init if is_new else ():
+            hook()
         return Context()
 
 
-# This lets libraries that import Ray run on Treadle. No gain in speed was measured. It is off by default because it
-# hides the real Ray from the whole process. Turn it on for Modin or Daft. No journal entry is about the switch itself,
-# but journal/bugs/modin-and-daft-wrote-rows-twice.md says what else it changes in those libraries.
+# This lets libraries that import Ray run on Treadle. It is off by default because it
+# hides the real Ray from the whole process. Turn it on for Ray's own libraries, Modin or Daft.
+# See journal/rays-libraries.md.
 def install_as_ray() -> None:
-    """Makes `import ray` give Treadle, here and in every worker, so that Modin and Daft run unchanged.
+    """Makes `import ray` give Treadle, here and in every worker, so that libraries written for Ray run unchanged.
 
     Call it before `init`, and before anything imports Ray. It lasts for as long as this process does.
     """
     global _as_ray
-    from treadle._session.ray_alias import install
+    from treadle._as_ray.importer import install
 
     with _driver.lock:
         if _native.is_connected() and not _native.identity()["is_worker"] and not _as_ray:

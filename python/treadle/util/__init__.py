@@ -40,6 +40,7 @@ else:
     # Every worker imports this package, and few use these names, so they load on first use.
     _MODULES_OF_LAZY_NAMES = {
         "ActorPool": "util.actor_pool",
+        "PublicAPI": "util.annotations",
         "as_completed": "util.helpers",
         "inspect_serializability": "util.check_serialize",
         "list_named_actors": "actor",

@@ -15,6 +15,7 @@ use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
 use crate::protocol::job::DriverReport;
 use crate::protocol::link_quality::{LinkSample, StallNotice};
 use crate::protocol::member::Member;
+use crate::protocol::metrics::{Measurement, Series};
 use crate::protocol::piece;
 use crate::protocol::segment::{self, Contents};
 use crate::protocol::speed::Speed;
@@ -133,6 +134,8 @@ pub enum Effect {
     Delete(FileId),
     /// Record this in the job history, if it concerns one of this node's drivers or submitted commands.
     Job { job: JobId, event: JobEvent },
+    /// A program has recorded these, and the shell serves their totals.
+    Metrics { job: JobId, changes: Vec<(Series, Measurement)> },
     /// A drain has run out of time. The shell ends the submitted commands, and reports that with `SubmittedJobs`.
     EndSubmittedJobs,
     /// The shell has the history's replicas confirm again that they have this node's job records.

@@ -305,6 +305,10 @@ impl Node {
                     || awaited_creator.is_some_and(|creator| executor.has_actor_of(creator));
                 ctx.send_to_owner(job.driver, NodeToOwner::WindingDown(operation, may_have_any));
             }
+            OwnerToNode::Metrics(job, changes) => ctx.emit(Effect::Metrics { job, changes }),
+            OwnerToNode::AskListing { operation, job, what } => {
+                ctx.send_to_owner(owner, NodeToOwner::Listing(operation, executor.list(job, what)));
+            }
             OwnerToNode::AskHistory { operation, job, before } => {
                 ctx.send_to_owner(owner, NodeToOwner::History(operation, executor.history(ctx, job, before)));
             }

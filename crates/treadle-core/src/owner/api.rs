@@ -11,7 +11,9 @@ use bytes::{Bytes, BytesMut};
 use super::Owner;
 use super::actors::Actors;
 use super::objects::Unread;
-use super::observability::{ask_for_explanation, ask_for_history, explain_as_owner, explain_as_worker};
+use super::observability::{
+    ask_for_explanation, ask_for_history, ask_for_listing, explain_as_owner, explain_as_worker,
+};
 use super::outage::Outage;
 use super::tasks::Permit;
 use super::types::{
@@ -24,9 +26,10 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, Re
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
 use crate::protocol::message::{
-    ChildPolicy, ErrorItem, ExplainTarget, Explanation, InputCursor, NamedActor, OwnerToNode, OwnerToOwner,
+    ChildPolicy, ErrorItem, ExplainTarget, Explanation, InputCursor, ListingOf, NamedActor, OwnerToNode, OwnerToOwner,
     PrintedLines,
 };
+use crate::protocol::metrics::{Measurement, Series};
 use crate::protocol::scale::Scale;
 use crate::protocol::task::Kind;
 use crate::protocol::task::{Template, Tenure};
@@ -647,6 +650,15 @@ impl Owner {
     }
 
     /// Answers with one link in the chain of reasons why a future is pending, which names whom to ask for the next link.
+    /// Asks a node what this job has there. The answer is an [`Answer::Listing`].
+    pub fn list(&mut self, node: NodeId, what: ListingOf) -> Step {
+        ask_for_listing(&mut self.ctx, node, what)
+    }
+
+    pub fn record_metric(&mut self, series: Series, change: Measurement) {
+        self.metrics.record(series, change);
+    }
+
     pub fn explain(&mut self, target: ExplainTarget) -> Step {
         if target.endpoint() == self.id().into() {
             return Step::Done(Answer::Explanation(self.explanation(target)));

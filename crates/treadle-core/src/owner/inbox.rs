@@ -255,6 +255,7 @@ impl Owner {
             Explained(operation, explanation) => ctx.answer(operation, Answer::Explanation(*explanation)),
             NodeToOwner::WindingDown(operation, is_any) => ctx.answer(operation, Answer::WindingDown(is_any)),
             History(operation, page) => ctx.answer(operation, Answer::History(page)),
+            Listing(operation, listing) => ctx.answer(operation, Answer::Listing(listing)),
         }
     }
 

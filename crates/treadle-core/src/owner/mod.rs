@@ -29,6 +29,7 @@ mod component_events;
 mod endings;
 mod inbox;
 mod inheritance;
+mod introspection;
 mod objects;
 mod observability;
 mod outage;
@@ -50,7 +51,7 @@ use std::sync::Arc;
 use self::actors::Actors;
 use self::inheritance::InheritanceProtocol;
 use self::objects::Objects;
-use self::observability::{ClusterQueries, Printing, ProgressReporter};
+use self::observability::{ClusterQueries, Metrics, Printing, ProgressReporter};
 pub use self::outage::Outage;
 use self::placement::Placement;
 pub use self::reads::Arrival;
@@ -82,6 +83,7 @@ pub struct Owner {
     recovery: Recovery,
     actors: Actors,
     queries: ClusterQueries,
+    metrics: Metrics,
     printing: Printing,
     progress_reporter: ProgressReporter,
 }
@@ -108,6 +110,7 @@ impl Owner {
             recovery: Recovery::default(),
             actors: Actors::default(),
             queries: ClusterQueries::default(),
+            metrics: Metrics::default(),
             printing: Printing::default(),
             progress_reporter: ProgressReporter::new(now),
         }

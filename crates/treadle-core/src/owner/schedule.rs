@@ -69,6 +69,7 @@ steps! {
         Dependents,
         HandBack,
         Warnings,
+        Metrics,
         /// This comes after every step that can make or free a record.
         Estate,
         /// This comes last, because it uses whatever credit the other steps have left.
@@ -279,6 +280,7 @@ impl Owner {
             }
             Flush::Dependents => {}
             Flush::HandBack => worker.hand_back_if_overdue(ctx),
+            Flush::Metrics => self.metrics.send_some(ctx),
             Flush::Warnings => {
                 while let Some(warning) = session.next_warning(ctx) {
                     printing.print_warning(ctx, warning);
@@ -312,6 +314,7 @@ impl Owner {
             Flush::Dependents => now_if(worker.has_news_of_dependents(tasks.unfinished_count() > 0)),
             Flush::HandBack => worker.hand_back_at(ctx),
             Flush::Notifications => now_if(objects.can_send_notifications(ctx)),
+            Flush::Metrics => now_if(self.metrics.can_send(ctx)),
             // No later step of a poll gives these steps more to do.
             Flush::UnreadErrors | Flush::LastCalls | Flush::Exit | Flush::Warnings | Flush::Estate => None,
         }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::outage::Outage;
 use crate::protocol::failure::{Failure, Interruption, Loss};
 use crate::protocol::frame::Frame;
-use crate::protocol::ids::{Attempt, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::ids::{Attempt, NodeId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::{Isolation, Member, MemberState};
-use crate::protocol::message::{Explanation, HistoryPage, LineageEntry, NamedActor, Sources};
+use crate::protocol::message::{Explanation, HistoryPage, LineageEntry, Listing, NamedActor, Sources};
 use crate::protocol::piece::IdHash;
 use crate::protocol::report::NodeReport;
 use crate::protocol::segment::Segment;
@@ -150,6 +150,7 @@ pub enum Answer {
     Reports(Vec<NodeReport>),
     Explanation(Explanation),
     History(HistoryPage),
+    Listing(Listing),
     /// Whether an actor of this job is winding down on the node that was asked.
     WindingDown(bool),
     /// The actor lives, but is ending with its creator.
@@ -261,4 +262,22 @@ pub struct Bequest {
     pub entries: Vec<LineageEntry>,
     /// The worker's records that those tasks need, and cannot compute again.
     pub records: Vec<RecordId>,
+}
+
+/// How large a saved object is, and where it lies.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ObjectPlace {
+    /// For one of a task's several stored results, this is their mean.
+    pub bytes: u64,
+    /// The holders that have not been given up on. There are none if the object is in its owner's memory.
+    pub holders: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ActorPhase {
+    Starting,
+    Alive,
+    /// The actor is restarting or silent, and calls wait for it.
+    Unavailable,
+    Dead,
 }

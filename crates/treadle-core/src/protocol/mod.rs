@@ -10,6 +10,7 @@ pub mod labels;
 pub mod link_quality;
 pub mod member;
 pub mod message;
+pub mod metrics;
 pub mod outcome;
 pub mod output_tail;
 pub mod patience;

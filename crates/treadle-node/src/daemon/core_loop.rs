@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use treadle_core::node::{Effect, Event, JobRecordCopies, Node};
+use treadle_core::node::{Effect, Event, JobEvent, JobRecordCopies, Node};
 use treadle_core::protocol::ids::{Endpoint, JobId};
 use treadle_core::protocol::report::NodeReport;
 use treadle_core::protocol::resources::UNIT;
@@ -261,7 +261,13 @@ impl CoreLoop {
             Effect::KillWorker(worker) => self.zygotes.kill(worker),
             Effect::Io { id, job } => self.io_pool.start(id, job, self.node.unused_store_bytes()),
             Effect::Delete(file) => self.io_pool.delete(file),
-            Effect::Job { job, event } => jobs::Jobs::on_event(&self.context, job, event),
+            Effect::Job { job, event } => {
+                if matches!(event, JobEvent::Ended { .. }) {
+                    self.context.program_metrics.on_job_ended(job);
+                }
+                jobs::Jobs::on_event(&self.context, job, event)
+            }
+            Effect::Metrics { job, changes } => self.context.program_metrics.apply(job, changes),
             Effect::EndSubmittedJobs => self.context.jobs.end_commands(),
             Effect::ConfirmJobRecords => self.context.jobs.confirm_copies(),
             Effect::JobHistory { from, message } => {

@@ -31,6 +31,7 @@ mod owners;
 mod page_warmer;
 mod peers;
 mod process_link;
+mod program_metrics;
 mod readiness;
 mod run_table;
 mod sampler;
@@ -66,6 +67,7 @@ use self::heartbeat_targets::HeartbeatTargets;
 use self::inbox::Inbox;
 pub use self::jobs::CODE;
 use self::jobs::Jobs;
+use self::program_metrics::ProgramMetrics;
 use self::sockets::Sockets;
 use self::threads::Threads;
 
@@ -99,6 +101,7 @@ struct Context {
     departure: tokio::sync::watch::Sender<Option<DrainReport>>,
     drain_callers: Mutex<DrainCallers>,
     jobs: Jobs,
+    program_metrics: ProgramMetrics,
     /// The number of drivers and submitted commands that have been given an id.
     drivers: AtomicU32,
 }
@@ -169,6 +172,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         drain_callers,
         threads,
         jobs,
+        program_metrics: ProgramMetrics::start(),
         drivers,
     });
     let heartbeat_targets = HeartbeatTargets::start(sockets.udp, &context)?;

@@ -9,6 +9,7 @@ pub mod completion_queue;
 pub mod failure;
 pub mod get;
 pub mod input_stream;
+pub mod introspection;
 pub mod objects;
 pub mod observability;
 pub mod printed_lines;

@@ -1,4 +1,4 @@
-//! Asks the cluster why an object is pending, for `why`, and which tasks have run, for `timeline`.
+//! Asks the cluster why an object is pending, and what has run or is running. Also records the program's metrics.
 
 use std::time::Duration;
 
@@ -7,7 +7,9 @@ use pyo3::types::PyDict;
 use treadle_core::Map;
 use treadle_core::owner::{Answer, Owner, Step};
 use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId};
-use treadle_core::protocol::message::{ExplainTarget, Explanation, PastRun, PendingReason};
+use treadle_core::protocol::message::{ExplainTarget, Explanation, Listed, ListingOf, PastRun, PendingReason};
+use treadle_core::protocol::metrics::{Measurement, MetricValue, Series};
+use treadle_core::protocol::task::Kind;
 
 use crate::clock;
 use crate::convert::{amounts, parse_node_id};
@@ -121,4 +123,51 @@ pub fn history(py: Python<'_>, node_id: &str, before: u64) -> PyResult<Option<(V
         Answer::History(page) => (page.runs.iter().map(describe).collect(), page.earlier),
         answer => unreachable!("history came as {answer:?}"),
     }))
+}
+
+#[pyfunction]
+pub fn listing<'py>(
+    py: Python<'py>,
+    node_id: &str,
+    of_actors: bool,
+) -> PyResult<Option<(Vec<Bound<'py, PyDict>>, bool)>> {
+    let (node, session) = (parse_node_id(node_id)?, session::connect::current(py)?);
+    let what = if of_actors { ListingOf::Actors } else { ListingOf::Tasks };
+    let describe = |entry: &Listed| {
+        let dict = PyDict::new(py);
+        dict.set_item("id", entry.attempt_id.record.to_string())?;
+        dict.set_item("attempt", entry.attempt_id.attempt.0)?;
+        dict.set_item("name", &*entry.name)?;
+        dict.set_item("is_constructor", entry.kind == Kind::Actor)?;
+        dict.set_item("actor_id", entry.actor.map(|actor| actor.to_string()))?;
+        dict.set_item("worker_id", entry.worker.map(|worker| worker.to_string()))?;
+        dict.set_item("is_running", entry.is_running)?;
+        Ok(dict)
+    };
+    match ask_with_timeout(py, &session, |owner| owner.list(node, what))? {
+        None => Ok(None),
+        Some(Answer::Listing(listing)) => {
+            Ok(Some((listing.entries.iter().map(describe).collect::<PyResult<_>>()?, listing.is_complete)))
+        }
+        Some(answer) => unreachable!("a listing came as {answer:?}"),
+    }
+}
+
+#[pyfunction]
+pub fn record_metric(
+    kind: &str,
+    name: String,
+    description: String,
+    tags: Vec<(String, String)>,
+    value: f64,
+    bounds: Vec<f64>,
+) {
+    let Some(session) = session::connect::existing() else { return };
+    let value = match kind {
+        "counter" => MetricValue::Counter(value),
+        "gauge" => MetricValue::Gauge(value),
+        _ => MetricValue::observation(value, &bounds),
+    };
+    _ = session.with(|owner| owner.record_metric(Series { name, tags }, Measurement { description, value }));
+    session.flush_later();
 }

@@ -10,6 +10,7 @@
 
 mod actors;
 mod calls;
+mod observing;
 mod reads;
 mod refs;
 mod script;

@@ -117,7 +117,10 @@ impl Script {
                 ctx.owner.resolve_name(ctx.rng.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
             }
             Request::Membership => ctx.owner.membership(),
-            Request::Reports => ctx.owner.reports(),
+            Request::Reports => {
+                super::observing::look_around(ctx.owner);
+                ctx.owner.reports()
+            }
             Request::AsCompleted => {
                 let queue = ctx.owner.open_completion_queue();
                 waiter.objects.iter().for_each(|object| ctx.owner.follow(queue, object.record, token(*object)));

@@ -33,6 +33,7 @@ pub(super) struct ActorHost {
 struct Actor {
     epoch: Attempt,
     worker: OwnerId,
+    constructor_name: String,
     /// The actor's owner was last told that the worker is frozen.
     is_frozen: bool,
     /// The actor's owner has said that only dead or silent processes may have a handle.
@@ -113,9 +114,17 @@ impl ActorHost {
         self.actors.get_mut(&actor).filter(|actor| actor.worker == worker)
     }
 
-    pub fn add(&mut self, actor: RecordId, epoch: Attempt, worker: OwnerId) {
+    /// Each actor's constructor, with its worker and its name.
+    pub fn instances(&self) -> impl Iterator<Item = (AttemptId, OwnerId, &String)> {
+        self.actors
+            .iter()
+            .map(|(&record, it)| (AttemptId { record, attempt: it.epoch }, it.worker, &it.constructor_name))
+    }
+
+    pub fn add(&mut self, actor: RecordId, epoch: Attempt, worker: OwnerId, constructor_name: String) {
         let (is_frozen, is_unreferenced, callers, windows) = Default::default();
-        self.actors.insert(actor, Actor { epoch, worker, is_frozen, is_unreferenced, callers, windows });
+        self.actors
+            .insert(actor, Actor { epoch, worker, constructor_name, is_frozen, is_unreferenced, callers, windows });
     }
 
     /// Lists the actors that a process owns, each with its epoch and its worker.

@@ -134,7 +134,7 @@ impl Executor {
             self.halt_actor(ctx, actor, earlier_epoch, RetirePolicy::Replaced);
         }
         self.workers.set_actor(worker, actor);
-        self.actors.add(actor, constructor.attempt, worker);
+        self.actors.add(actor, constructor.attempt, worker, self.tasks[constructor].batch.template.name.clone());
         let until = self.leases.renew(ctx, actor.owner);
         ctx.send_to_owner(worker, NodeToOwner::LeaseUntil(until));
     }

@@ -42,6 +42,7 @@ mod intake;
 mod item_receipts;
 mod jobs;
 mod leases;
+mod listing;
 mod memory_monitor;
 mod result_batcher;
 mod result_reporter;

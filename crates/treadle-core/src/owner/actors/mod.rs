@@ -115,6 +115,14 @@ impl Actors {
         self.all.iter().filter(|(_, actor)| actor.is_alive()).map(|(&id, _)| id)
     }
 
+    pub fn known(&self) -> impl Iterator<Item = RecordId> {
+        self.all.keys().copied()
+    }
+
+    pub fn state_of(&self, id: RecordId) -> Option<&ActorState> {
+        Some(&self.all.get(&id)?.state)
+    }
+
     pub fn set_process(&mut self, id: RecordId, worker: OwnerId) {
         self.all.entry(id).and_modify(|actor| actor.process = Some(worker));
     }

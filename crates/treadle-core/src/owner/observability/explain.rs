@@ -10,7 +10,7 @@ use crate::owner::tasks::{Task, TaskState, Tasks};
 use crate::owner::types::{Status, Step};
 use crate::owner::worker::Worker;
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, OperationId, RecordId};
-use crate::protocol::message::{ExplainTarget, Explanation, OwnerToNode, OwnerToOwner, PendingReason};
+use crate::protocol::message::{ExplainTarget, Explanation, ListingOf, OwnerToNode, OwnerToOwner, PendingReason};
 use crate::protocol::task::Strategy;
 
 /// The most records that a worker looks through for the one that its task is blocked on.
@@ -32,6 +32,12 @@ pub fn ask_for_explanation(ctx: &mut Context, target: ExplainTarget) -> Step {
 pub fn ask_for_history(ctx: &mut Context, node: NodeId, before: u64) -> Step {
     let (operation, job) = (ctx.open_operation(), ctx.job_id());
     ctx.send_to_node(node, OwnerToNode::AskHistory { operation, job, before });
+    Step::Pending(operation)
+}
+
+pub fn ask_for_listing(ctx: &mut Context, node: NodeId, what: ListingOf) -> Step {
+    let (operation, job) = (ctx.open_operation(), ctx.job_id());
+    ctx.send_to_node(node, OwnerToNode::AskListing { operation, job, what });
     Step::Pending(operation)
 }
 

@@ -10,11 +10,13 @@
 
 mod cluster_queries;
 mod explain;
+mod metrics;
 mod printing;
 mod profiler;
 mod progress_reporter;
 
 pub use self::cluster_queries::ClusterQueries;
-pub use self::explain::{ask_for_explanation, ask_for_history, explain_as_owner, explain_as_worker};
+pub use self::explain::{ask_for_explanation, ask_for_history, ask_for_listing, explain_as_owner, explain_as_worker};
+pub use self::metrics::Metrics;
 pub use self::printing::Printing;
 pub use self::progress_reporter::ProgressReporter;

@@ -24,7 +24,9 @@ pub use self::nodes::{
     RESERVE_FROM_BYTES, Redirect, RepairOrigin,
 };
 pub use self::notices::{NodeToOwner, RetirePolicy, UnreadablePieces};
-pub use self::observability::{ExplainTarget, Explanation, HistoryPage, PastRun, PendingReason, PrintedLines};
+pub use self::observability::{
+    ExplainTarget, Explanation, HistoryPage, Listed, Listing, ListingOf, PastRun, PendingReason, PrintedLines,
+};
 pub use self::owners::{ActorQuestion, EndingNews, IdleProcess, NamedActor, OwnerToOwner, RecordBlock};
 pub use self::pieces::{InputCursor, InputPieces, StreamId};
 pub use self::requests::OwnerToNode;
@@ -109,6 +111,8 @@ impl Message {
             Self::OwnerToOwner(OwnerToOwner::LookForActors(questions)) => questions.len() * ENTRY,
             Self::OwnerToOwner(OwnerToOwner::Printed(printed)) => printed.bytes(),
             Self::NodeToOwner(NodeToOwner::History(_, page)) => page.runs.len() * ENTRY,
+            Self::NodeToOwner(NodeToOwner::Listing(_, listing)) => listing.entries.len() * ENTRY,
+            Self::OwnerToNode(OwnerToNode::Metrics(_, changes)) => changes.len() * 4 * ENTRY,
             Self::Portion(portion) => portion.bytes(),
             _ => 0,
         };

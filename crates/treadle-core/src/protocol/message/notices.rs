@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AttemptReport, Batch, ChildPolicy, Execution, Explanation, HistoryPage, IdRuns, ReadMiss, RequestId, Sources,
-    StreamId,
+    AttemptReport, Batch, ChildPolicy, Execution, Explanation, HistoryPage, IdRuns, Listing, ReadMiss, RequestId,
+    Sources, StreamId,
 };
 use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, ObjectId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::MemberState;
@@ -98,6 +98,8 @@ pub enum NodeToOwner {
     Explained(OperationId, Box<Explanation>),
     /// Answers `AskHistory`.
     History(OperationId, HistoryPage),
+    /// Answers `AskListing`.
+    Listing(OperationId, Listing),
     /// Answers `AskIfWindingDown`.
     WindingDown(OperationId, bool),
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::ids::{AttemptId, Endpoint, JobId, NodeId, OwnerId, RecordId};
 use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
+use crate::protocol::task::Kind;
 
 /// Names the task and the process that printed the lines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -119,4 +120,35 @@ impl PrintedLines {
             + self.label.len()
             + self.lines.iter().map(|line| size_of_val(line) + line.len()).sum::<usize>()
     }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ListingOf {
+    Tasks,
+    Actors,
+}
+
+/// One job's unfinished attempts, or its actors, on one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub entries: Vec<Listed>,
+    pub is_complete: bool,
+}
+
+impl Listing {
+    pub fn new(mut all: impl Iterator<Item = Listed>) -> Self {
+        Self { entries: all.by_ref().take(super::LIST_LIMIT).collect(), is_complete: all.next().is_none() }
+    }
+}
+
+/// An actor is listed as the attempt at its constructor that made this instance.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listed {
+    pub attempt_id: AttemptId,
+    pub name: String,
+    pub kind: Kind,
+    pub actor: Option<RecordId>,
+    pub worker: Option<OwnerId>,
+    /// Whether a task has been sent to its worker, or an actor has been constructed.
+    pub is_running: bool,
 }

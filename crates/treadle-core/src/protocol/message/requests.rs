@@ -5,13 +5,16 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{AttemptReport, Batch, ChildPolicy, IdRuns, InputIndices, RequestId, SavedRecord, Sources, TaskSpec};
+use super::{
+    AttemptReport, Batch, ChildPolicy, IdRuns, InputIndices, ListingOf, RequestId, SavedRecord, Sources, TaskSpec,
+};
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{
     Attempt, AttemptId, FunctionId, InputListId, JobId, ObjectId, OperationId, OwnerId, RecordId,
 };
 use crate::protocol::job::DriverReport;
 use crate::protocol::member::Member;
+use crate::protocol::metrics::{Measurement, Series};
 use crate::protocol::progress::Progress;
 use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
@@ -114,12 +117,16 @@ pub enum OwnerToNode {
     Explain(OperationId, AttemptId),
     /// To any node: asks for a page of the job's attempts that have finished there. Answered by `History`.
     AskHistory { operation: OperationId, job: JobId, before: u64 },
+    /// To any node: asks what the job has there at the moment. Answered by `Listing`.
+    AskListing { operation: OperationId, job: JobId, what: ListingOf },
     /// To any node: asks whether an actor of the job may be winding down there. The job's driver is sent `WindingDown`.
     /// In the last turn, only the actors that have just ended count. Every actor of `awaited_creator` counts, since that
     /// process may be about to end it.
     AskIfWindingDown { operation: OperationId, job: JobId, is_last_turn: bool, awaited_creator: Option<OwnerId> },
 
     // A process sends the remaining messages only to its own node.
+    /// Changes to the metrics that the program has recorded.
+    Metrics(JobId, Vec<(Series, Measurement)>),
     /// Asks the node to subscribe to these borrowed records at their owners. Answered by `Outcomes`, as each record
     /// stops being pending.
     WatchRecords(IdRuns<RecordId>),

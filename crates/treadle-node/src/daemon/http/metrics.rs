@@ -1,5 +1,5 @@
 //! Serves `/metrics` in Prometheus's text format. The endpoint needs no key, so it reveals only amounts and ids, and no
-//! names.
+//! names but those that a program gives to its own metrics and their tags.
 
 use std::sync::Arc;
 
@@ -27,10 +27,8 @@ pub async fn scrape(
     Extension(status): Extension<SharedStatus>,
 ) -> Result<impl IntoResponse, Denial> {
     let node_status = status.get().await.ok_or(Denial::Leaving)?;
-    Ok((
-        [(CONTENT_TYPE, OPEN_METRICS)],
-        render(context.heartbeats.clone(), &node_status.report, &node_status.job_stats),
-    ))
+    let own = render(context.heartbeats.clone(), &node_status.report, &node_status.job_stats);
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], context.program_metrics.render().await + &own))
 }
 
 fn render(heartbeats: heartbeat::Metrics, report: &NodeReport, job_stats: &[JobStats]) -> String {

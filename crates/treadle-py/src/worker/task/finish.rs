@@ -215,8 +215,10 @@ fn output(py: Python<'_>, task: &Task, record: RecordId, values: &mut [Encoded])
 }
 
 fn rerun_note(py: Python<'_>, task: &Task, record: RecordId) -> PyResult<Option<Box<Blob>>> {
+    // A method is never rerun, but its retry must repeat the items that it has streamed.
+    let is_repeated = task.template.may_be_rerun() || (task.template.retries > 0 && record.item > 0);
     // Dynamic returns are accepted only with the task's own result, so that one carries the notes of them all.
-    if !task.template.may_be_rerun() || (task.template.returns == Returns::Dynamic && record.item > 0) {
+    if !is_repeated || (task.template.returns == Returns::Dynamic && record.item > 0) {
         return Ok(None);
     }
     let note = mem::take(&mut lock(&task.rerun_notes).unsent);

@@ -36,7 +36,7 @@ def _address_near(_block: object) -> str:
     return get_node_ip_address()
 
 
-ADAPTERS = {
+PATCHES = {
     "modin.core.execution.ray.common.deferred_execution": _adapt_tasks,
     f"{_PARTITIONING}.virtual_partition": _adapt_tasks,
     f"{_PARTITIONING}.partition": _adapt_partition,

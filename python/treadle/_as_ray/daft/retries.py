@@ -105,4 +105,4 @@ def _adapt_limit(module: Any) -> None:
     module.LimitCounterActor = module.ray.remote(num_cpus=0)(LimitCounter)
 
 
-ADAPTERS = {"daft.runners.flotilla": _adapt_scheduler, "daft.execution.ray_distributed_limit": _adapt_limit}
+PATCHES = {"daft.runners.flotilla": _adapt_scheduler, "daft.execution.ray_distributed_limit": _adapt_limit}

@@ -149,4 +149,4 @@ def _adapt_flotilla(module: Any) -> None:
     module.NativeExecutor = _Executor
 
 
-ADAPTERS = {"daft.runners.flotilla": _adapt_flotilla}
+PATCHES = {"daft.runners.flotilla": _adapt_flotilla}

@@ -23,7 +23,7 @@ from typing import Any
 import fsspec
 
 import treadle
-from treadle._output.daft_workers import Spool, announce, with_paths
+from treadle._as_ray.daft.workers import Spool, announce, with_paths
 from treadle._output.folder import StagingFolder, absolute, concurrently
 from treadle._output.staging import Staging, on_each_machine
 from treadle.exceptions import RayError
@@ -179,7 +179,7 @@ def _remove_spool(spool: Spool) -> None:
 
 _REMOVE_SPOOL = treadle.remote(name="remove-spool", idempotent=True)(_remove_spool)
 
-ADAPTERS = {
+PATCHES = {
     "daft.logical.builder": _adapt_builder,
     "daft.runners.flotilla": _adapt_flotilla,
     "daft.runners.ray_runner": _adapt_runner,

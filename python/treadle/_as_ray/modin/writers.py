@@ -173,4 +173,4 @@ class _NoSignals:
 _STAGE: Any = treadle.remote(name="write-partition")(_stage)
 _FORMAT: Any = treadle.remote(name="format-partition")(_format)
 
-ADAPTERS = {"modin.core.execution.ray.implementations.pandas_on_ray.io.io": _adapt_io}
+PATCHES = {"modin.core.execution.ray.implementations.pandas_on_ray.io.io": _adapt_io}

@@ -1,0 +1,149 @@
+"""Ray Data gives the rows that pandas gives, and what its scheduler is told of blocks and actors is true."""
+
+import os
+import signal
+from pathlib import Path
+from typing import Any, cast
+
+import numpy as np
+import pandas as pd
+import psutil
+import pytest
+import ray
+import ray.data
+from ray.core.generated.gcs_pb2 import ActorTableData
+from ray.data._internal.execution.block_ref_counter import BlockRefCounter
+from ray.data._internal.stats import get_or_create_stats_actor
+
+from support import eventually
+from support.metrics import spilled_bytes
+from support.signals import Gate
+from support.tasks import Keeper, after
+from treadle.cluster_utils import Cluster
+
+ROWS, MIB = 40_000, 1 << 20
+
+
+def assert_same_rows(found: Any, expected: Any, key: str) -> None:
+    found, expected = (it[list(expected)].sort_values(key, ignore_index=True) for it in (found, expected))
+    pd.testing.assert_frame_equal(found, expected, check_dtype=False)
+
+
+@pytest.mark.parametrize("nodes", [pytest.param(1, marks=pytest.mark.short), 4])
+def test_a_pipeline_agrees_with_pandas(cluster: Cluster, nodes: int, tmp_path: Path) -> None:
+    class Tax:
+        def __call__(self, batch: Any) -> Any:
+            return batch | {"cents": batch["cents"] + 7}
+
+    random = np.random.default_rng()
+    orders = pd.DataFrame({"id": random.permutation(ROWS), "buyer": random.zipf(1.2, ROWS) % 500})
+    orders["cents"] = random.integers(10_000, size=ROWS)
+    buyers = pd.DataFrame({"buyer": np.arange(500), "town": random.integers(9, size=500)})
+    (tmp_path / "orders").mkdir()
+    for file in range(4):
+        orders[file::4].to_parquet(tmp_path / f"orders/{file}.parquet", index=False)
+    for _ in range(nodes):
+        cluster.add_node(num_cpus=4 // nodes)
+    ray.init(cluster.address)
+    ray.data.DataContext.get_current().default_hash_shuffle_parallelism = 4
+
+    joined = (
+        ray.data.read_parquet(tmp_path / "orders")
+        .map_batches(lambda batch: batch | {"cents": batch["cents"] * 2})
+        .repartition(4)
+        .map_batches(Tax, compute=ray.data.ActorPoolStrategy(size=2))
+        .join(ray.data.from_pandas(buyers), "inner", on=("buyer",), num_partitions=4)
+        .random_shuffle()
+        .materialize()
+    )
+    expected = orders.assign(cents=orders["cents"] * 2 + 7).merge(buyers)
+    sums = expected.groupby("town", as_index=False)["cents"].sum().rename(columns={"cents": "sum(cents)"})
+    assert_same_rows(joined.groupby("town").sum("cents").to_pandas(), sums, "town")
+    batches = [batch["id"] for batch in joined.sort("id").iter_batches(batch_size=1000)]
+    assert np.array_equal(batches, np.arange(ROWS).reshape(-1, 1000))
+    joined.write_parquet(str(tmp_path / "output"))
+    assert_same_rows(pd.read_parquet(tmp_path / "output"), expected, "id")
+
+    assert not any("_raylet" in mapping.path for mapping in psutil.Process().memory_maps())
+
+
+@pytest.mark.usefixtures("job")
+def test_an_error_in_a_users_function_reaches_the_driver() -> None:
+    with pytest.raises(ray.exceptions.UserCodeException, match="ZeroDivisionError"):
+        ray.data.range(10).map(lambda row: {"id": 1 // (int(row["id"]) - 5)}).take_all()
+
+
+@pytest.mark.usefixtures("job")
+def test_blocks_have_their_sizes_and_their_holders() -> None:
+    [block] = ray.data.range(MIB, override_num_blocks=1).to_arrow_refs()
+    place = ray.experimental.get_object_locations([block])[block]
+    assert 8 * MIB <= place["object_size"] < 9 * MIB
+    assert len(set(place["node_ids"]) & {node["NodeID"] for node in ray.nodes()}) == 2
+
+
+@pytest.mark.usefixtures("job")
+def test_a_block_counts_against_its_producer_until_its_last_reader_has_ended(gate: Gate) -> None:
+    def usage() -> Any:
+        ray._private.worker.global_worker.core_worker.report_freed_objects()
+        return counter.get_object_store_memory_usage("producer")
+
+    counter, block = BlockRefCounter(), ray.remote(lambda: bytes(MIB)).remote()
+    counter.on_block_produced(block, MIB, "producer")
+    reader = after.remote(gate, block)
+    del block
+    gate.wait_for()
+    assert usage() == MIB
+    gate.open()
+    assert len(ray.get(reader)) == MIB
+    eventually(lambda: usage() == 0)
+
+
+def test_a_stream_that_is_far_larger_than_the_store_is_not_spilled(cluster: Cluster) -> None:
+    cluster.add_node(num_cpus=2, object_store_memory=512 * MIB)
+    ray.init(cluster.address)
+    blocks = ray.data.range(256 * MIB, override_num_blocks=512).iter_batches(batch_size=None)
+    assert sum(len(block["id"]) for block in blocks if spilled_bytes() == 0) == 256 * MIB
+
+
+@pytest.mark.usefixtures("job")
+def test_an_actors_state_follows_its_life(gate: Gate, tmp_path: Path) -> None:
+    restart = Gate(tmp_path / "restart")
+
+    class Held:
+        def __init__(self) -> None:
+            (restart if ray.get_runtime_context().was_current_actor_reconstructed else gate).hold()
+
+    actor = ray.remote(max_restarts=1)(Held).remote()
+    [pid] = gate.wait_for()
+    steps: list[tuple[Any, str]] = [
+        (lambda: None, "PENDING_CREATION"),
+        (gate.open, "ALIVE"),
+        (lambda: os.kill(pid, signal.SIGKILL), "RESTARTING"),
+        (restart.open, "ALIVE"),
+        (lambda: ray.kill(actor), "DEAD"),
+    ]
+    for act, state in steps:
+        act()
+        eventually(lambda: ActorTableData.ActorState.Name(actor._get_local_state()) == state)  # noqa: B023
+
+
+@pytest.mark.usefixtures("job")
+def test_a_librarys_detached_actor_outlives_the_worker_that_asked_for_it_but_a_programs_is_refused() -> None:
+    creator = cast(Any, Keeper).remote()
+    actor_id = ray.get(creator.call.remote(lambda _: get_or_create_stats_actor()._actor_id))
+    ray.kill(creator)
+    eventually(lambda: creator._get_local_state() == ActorTableData.DEAD)
+    actor = get_or_create_stats_actor()
+    assert actor._actor_id == actor_id and ray.get(actor.__ray_ready__.remote())
+    with pytest.raises(NotImplementedError, match="detached"):
+        ray.remote(lifetime="detached")(Gate)
+
+
+@pytest.mark.usefixtures("job")
+def test_tasks_read_a_streaming_split() -> None:
+    def read(part: Any) -> list[int]:
+        return [row["id"] for row in part.iter_rows()]
+
+    parts = ray.data.range(1000).streaming_split(2, equal=True)
+    first, second = ray.get([ray.remote(read).remote(part) for part in parts])
+    assert len(first) == len(second) and sorted(first + second) == list(range(1000))
