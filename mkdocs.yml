@@ -10,6 +10,7 @@ nav:
   - Running a cluster: cluster.md
   - Spot machines: spot-machines.md
   - Large shuffles: large-shuffles.md
+  - Resuming a job: resume.md
   - Sharing a cluster: sharing.md
   - What Treadle promises: promises.md
   - Known issues: known-issues.md

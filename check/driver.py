@@ -12,7 +12,7 @@ from functools import partial, update_wrapper
 from random import Random
 
 import treadle
-from check import client, ownership, queues, recorder, results, settings, sizes, targeted_partition
+from check import client, ownership, queues, recorder, results, resumed_runs, settings, sizes, targeted_partition
 from check.clock import now
 from check.flood import flood
 from check.rereads import Rereads
@@ -89,7 +89,7 @@ def _rows(via: str | None, basic: bool) -> Sequence[Sequence[_Workload]]:
     # These workloads need large or many workers, so only the driver with no node of its own runs them.
     if not basic and recorder.host() not in hosts:
         rows += [[results.table, results.table_shuffle], [results.dask_files], [settings.children]]
-        rows += [[ownership.long_calls], [ownership.large_reads]]
+        rows += [[ownership.long_calls], [ownership.large_reads], [resumed_runs.resumed_shuffle]]
     return rows
 
 

@@ -38,6 +38,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [rerun-nested-refs](rerun-nested-refs.md) | Lineage does not keep nested refs alive. | No rival was built. |
 | [lineage-budgets](lineage-budgets.md) | Lineage has budgets, and a result gets a further copy before its task is cut. | Dropped batches filled a disk, and a job was refused at 1.6 million tasks. |
 | [owner-death](owner-death.md) | One process owns each record, and pending records die with it. Partly replaced. | No rival was built. |
+| [resume](resume.md) | A later life of a named run adopts a result only if its call and its inputs are the same. | Adopting 10,000 maps of 10,000 returns takes 0.3 s. |
 | [inheritance](inheritance.md) | The driver inherits the saved objects of a dead worker. | One kill failed 14 of 17 runs before. |
 | [repair-by-holders](repair-by-holders.md) | Nodes replace lost replicas without the owner. | With the driver paused, two kills lost 185 of 500 objects before, and none after. |
 | [waves](waves.md) | Repair begins at suspicion, and a rerun stores only the stripes that were lost. | With a machine replaced every 10 s, a job of 40 s takes 45 s, and never used to end. |

@@ -8,6 +8,7 @@ from treadle import exceptions
 from treadle._objects import futures
 from treadle._objects.input_streams import iterate_asynchronously
 from treadle._objects.ref_list import ObjectRefList
+from treadle._resuming import describe_value
 from treadle._runtime_env.task_folder import describe_folder
 from treadle._serialization.errors import failure_error, lost_error
 from treadle._serialization.imports import import_module
@@ -30,6 +31,7 @@ if TYPE_CHECKING:
 __all__ = [
     "coroutine_task",
     "describe_folder",
+    "describe_value",
     "encode_error",
     "ensure_connected",
     "ensure_job",

@@ -118,6 +118,9 @@ class Hooks(Protocol):
     def describe_folder(self, path: str, /) -> bytes:
         """Returns the `Task.folder` of what this process submits from `path`, which is "" if it has been removed."""
 
+    def describe_value(self, value: object, refs: list[ObjectRef[Any]], /) -> bytes | None:
+        """Returns 16 bytes that stand for an argument in each life of a named run, or `None` if nothing can."""
+
     def follow_thread_pools(self) -> None:
         """Makes thread pools pass a `Submitter` on with their work. This is called when a function leaves a thread."""
 
@@ -227,6 +230,7 @@ class Failure:
         "actor_unavailable",  # actor_id, reason
         "no_room",  # node_id
         "stream_diverged",
+        "resume_diverged",  # reason is the function's name
         "end_of_stream",
         "lost",  # loss, and object_id is what was lost: the object asked for, or an input of its task
     ]: ...
@@ -310,6 +314,12 @@ def cancel(ref: ObjectRef[Any], force: bool, recursive: bool) -> None:
 
 def is_ready(ref: ObjectRef[Any]) -> bool:
     """Whether the object is saved or has failed, as far as this process knows. No message is sent."""
+
+def open_run(name: str) -> tuple[int, int]:
+    """Makes this driver a run's latest life. Returns how many lives came before, and how many tasks those recorded."""
+
+def adoption_of(ref: ObjectRef[Any]) -> tuple[bool, str] | None:
+    """In the driver of a named run, whether the ref's task was adopted, and a sentence that explains that."""
 
 def failure_of(ref: ObjectRef[Any]) -> Failure | None:
     """Returns why the object failed, or `None` if it is pending or saved. No message is sent."""
@@ -433,6 +443,8 @@ class Function:
 
     def __new__(cls, target: object, dumps: Callable[[object], bytes]) -> Function: ...
     @property
+    def captured(self) -> list[ObjectRef[Any]]: ...
+    @property
     def digest(self) -> bytes: ...  # The digest has 8 bytes.
 
 @final
@@ -468,6 +480,8 @@ class Template:
         label_selector: Sequence[Sequence[tuple[str, Sequence[str], bool]]] = ...,
         check: Callable[[tuple[Any, ...], dict[str, Any]], object] | None = None,
         collects_items: bool = False,  # Whether the task yields items, and its one result lists their refs.
+        # In the driver of a named run, the 16 bytes that describe a function and its options, and its `resume`.
+        resume: tuple[bytes | None, bool | None] | None = None,
     ) -> Template:
         """`check` must raise if a call's arguments do not fit the function.
 

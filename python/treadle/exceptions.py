@@ -160,6 +160,10 @@ class GeneratorDivergedError(RayError):
     """The generator was retried after it had yielded items, and yielded other ones, so its stream cannot go on."""
 
 
+class ResumeError(RayError):
+    """A resumed run needed a freed result again, and its task gave another. The run's next start adopts nothing."""
+
+
 class DuplicateAttemptError(RayError):
     """A `Queue` was read for an attempt that has failed or been given up on. Its task's retry gets the items.
 

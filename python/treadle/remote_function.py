@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Hashable
 from typing import Any, Literal, Unpack, overload
 
-from treadle import _native, _options
+from treadle import _native, _options, _resuming
 from treadle._native import ObjectRef
 from treadle._objects.generator import DynamicObjectRefGenerator, ObjectRefGenerator
 from treadle._options import Options, TaskOptions
@@ -71,6 +71,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
         options, function = self._options, self._definition.target
         function_id, pickled = self._definition.pickled()
         retries = options.get("max_retries", _DEFAULT_RETRIES)
+        worker_keywords = self._definition.worker_keywords(options)
         template = _native.Template(
             "function",
             function_id,
@@ -81,7 +82,8 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             idempotent=options.get("idempotent"),
             timeout=options.get("timeout"),
             check=self._signature.check,
-            **self._definition.worker_keywords(options),
+            resume=_resuming.describe_call(self._definition.description, options, worker_keywords["environment"]),
+            **worker_keywords,
             **templates.placement_keywords(options, default_cpus=1),
             **templates.call_keywords(options, yields(function), retries),
         )

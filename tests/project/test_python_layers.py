@@ -22,6 +22,7 @@ LAYERS = [
     {"_process_names", "exceptions", "types"},
     {"job_config", "util.scheduling_strategies"},
     {"_daemon", "_options", "_runtime_env", "_serialization"},
+    {"_resuming"},
     {"_job_runner", "_session", "cloudpickle", "util.check_serialize", "util.serialization"},
     {"_objects"},
     {"_submission", "util.helpers"},

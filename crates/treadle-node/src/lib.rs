@@ -9,3 +9,4 @@ pub mod logs;
 pub mod overview;
 pub mod processes;
 pub mod profile_view;
+pub mod run_view;

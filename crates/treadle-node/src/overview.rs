@@ -16,6 +16,7 @@ use treadle_core::protocol::share::{self, Claim, TOTAL_WEIGHT};
 use treadle_core::{Map, Set};
 
 use crate::daemon::admin::NodeStatus;
+use crate::run_view::{self, RunRow};
 
 const MOST_FAILURES: usize = 50;
 
@@ -24,6 +25,7 @@ pub struct Overview {
     pub nodes: Vec<NodeRow>,
     /// The oldest job comes first.
     pub jobs: Vec<JobRow>,
+    pub runs: Vec<RunRow>,
     /// The most recent failure comes first.
     pub failures: Vec<FailureRow>,
 }
@@ -134,7 +136,8 @@ impl Overview {
             .map(|member_state| node(member_state, node_statuses.get(&member_state.member.id)))
             .collect();
         let submissions = submissions(node_statuses);
-        Self { nodes, jobs: jobs(node_statuses, &submissions), failures: failures(node_statuses, &submissions) }
+        let runs = run_view::rows(node_statuses.values().flat_map(|status| &status.report.resumable_runs));
+        Self { nodes, jobs: jobs(node_statuses, &submissions), runs, failures: failures(node_statuses, &submissions) }
     }
 }
 

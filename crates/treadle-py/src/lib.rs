@@ -52,6 +52,7 @@ mod _native {
         },
         observability::{explain, history, listing, record_metric},
         printed_lines::PrintedLinesReceiver,
+        resuming::{adoption_of, open_run},
         stream::Stream,
         table_batches::TableBatches,
         template::{Function, Template},

@@ -23,11 +23,18 @@ def why(ref: ObjectRef[Any] | ObjectRefGenerator[Any]) -> str:
 
     This follows inputs, actors' queues and tasks that are blocked in `get`, whichever process owns them, and reports a
     deadlock if it finds one. It has to ask those processes, so it takes a few round trips, or three seconds if one of
-    them does not answer.
+    them does not answer. In the driver of a named run, it also says whether the task was adopted, or why not.
     """
     ref = ref.completed() if isinstance(ref, ObjectRefGenerator) else ref
     if not isinstance(ref, ObjectRef):
         raise TypeError(f"why() takes an ObjectRef, not {type(ref).__name__}.")
+    if (adoption := _native.adoption_of(ref)) is None:
+        return _state_of(ref)
+    is_adopted, sentence = adoption
+    return f"{'It is ready.' if is_adopted and _native.failure_of(ref) is None else _state_of(ref)} {sentence}"
+
+
+def _state_of(ref: ObjectRef[Any]) -> str:
     chain = [] if _native.is_ready(ref) else _native.explain(ref)
     if (failure := _native.failure_of(ref)) is not None:
         error = errors.failure_error(failure)

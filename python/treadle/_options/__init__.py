@@ -49,6 +49,9 @@ class TaskOptions(_Placement, _Call, total=False):
     # by default because a short pause would then repeat the task's effects. Turn it on for a task that may run twice at
     # once and be stopped at any point, or for a whole job with TREADLE_IDEMPOTENT=1. See journal/one-attempt.md.
     idempotent: bool | None
+    # In a named run, `True` lets a later life adopt the task even if it had an effect or its result is small. That is
+    # off by default because the script may have undone the effect. `False` has it always run. See journal/resume.md.
+    resume: bool | None
     max_calls: int | None
     timeout: float | None
 
@@ -112,6 +115,7 @@ _TASK: dict[str, Check] = {
     "max_calls": checks.count(0),
     "timeout": checks.seconds,
     "idempotent": checks.of_type(bool),
+    "resume": checks.of_type(bool),
 }
 _METHOD: dict[str, Check] = {"max_task_retries": checks.count(-1)}
 _ACTOR: dict[str, Check] = {

@@ -109,7 +109,7 @@ def pack(runtime_env: Mapping[str, Any], setups: Sequence[JobSetup]) -> list[Pac
     def pack_one(given: Any, is_working_dir: bool) -> PackedArchive:
         for sent in inherited if isinstance(given, ShippedPath) else ():
             if (sent.source, sent.digest, sent.is_working_dir) == (given, given.digest, is_working_dir):
-                return PackedArchive(Path(given), is_working_dir, _archive_of(sent), sent.aliases, sent.excludes)
+                return PackedArchive(Path(given), is_working_dir, archive_of(sent), sent.aliases, sent.excludes)
         if is_working_dir:
             path = _locate("working_dir", given)
             archive = archives.pack(path, under="", excludes=[*_VIRTUAL_ENVS, *excludes])
@@ -122,7 +122,7 @@ def pack(runtime_env: Mapping[str, Any], setups: Sequence[JobSetup]) -> list[Pac
     return packed + [pack_one(module, False) for module in runtime_env.get("py_modules") or ()]
 
 
-def _archive_of(package: CodePackage) -> bytes:
+def archive_of(package: CodePackage) -> bytes:
     def get(name: str) -> bytes:
         archive: bytes = _native.get(_native.ref_named(bytes.fromhex(name)))
         return archive
@@ -139,7 +139,7 @@ def receive(package: CodePackage, code_cache: CodeCache, kind: Kind) -> str:
     """Returns the folder of this job's copy of the package on this node, and fetches the package first if necessary."""
 
     def unpack(folder: str) -> None:
-        archives.unpack(_archive_of(package), folder)
+        archives.unpack(archive_of(package), folder)
 
     try:
         return code_cache.copy_for_this_job(kind, package.digest, unpack)

@@ -9,12 +9,14 @@ left out of a task's result, whose bytes must be the same in every run.
 
 from __future__ import annotations
 
+import collections
 import contextlib
+import itertools
 import linecache
 import os
 import sys
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import CodeType, FunctionType, MemberDescriptorType
 from typing import Any
 
@@ -30,6 +32,9 @@ _SEED_IS_NOT_SENT = (
     "distribution: that will draw from the global generator of whichever process reads it. For repeatable numbers, "
     "give each call a generator of its own, as in rvs(random_state=seed), or seed inside the task."
 )
+# The run of which this process is the driver, and how many classes of each name it has given an id.
+_run: str | None = None
+_namesakes: dict[str, Iterator[int]] = collections.defaultdict(itertools.count)
 
 
 def reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[Any, ...]]:
@@ -125,6 +130,18 @@ def name_if_new(definition: object, name: str) -> None:
         if definition not in tracking._DYNAMIC_CLASS_TRACKER_BY_CLASS:
             tracking._DYNAMIC_CLASS_TRACKER_BY_CLASS[definition] = name
             tracking._DYNAMIC_CLASS_TRACKER_BY_ID[name] = definition
+
+
+def name_classes_after(run: str | None) -> None:
+    global _run
+    _run = run
+
+
+def name_within_run(definition: Any) -> None:
+    """Gives a class of a named run's driver the id that it had in earlier lives, which adopted results name it by."""
+    if _run is not None and definition not in cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS:
+        name = f"{_run}/{definition.__module__}.{getattr(definition, '__qualname__', definition.__name__)}"
+        name_if_new(definition, f"{name}/{next(_namesakes[name])}")
 
 
 def with_id(definition: object, reduced: Any, choose: Callable[[object, str], str]) -> Any:

@@ -290,6 +290,11 @@ def failure_error(failure: Failure) -> RayError:
                 f"The generator for object {failure.object_id} was run again after a fault, and did not repeat the "
                 "items that it had yielded. Submit it again and read it from the start, or make it deterministic."
             )
+        case "resume_diverged":
+            return exceptions.ResumeError(
+                f"{failure.reason}() had to run again, and did not repeat the result from which adopted results were "
+                "made. The next start of the script runs from the beginning. Seed its random numbers to avoid this."
+            )
         case "end_of_stream":
             return exceptions.ObjectRefStreamEndOfStreamError("The generator ended before this item.")
         case "lost":

@@ -531,7 +531,9 @@ def _name_classes_from(kind: type) -> None:
     The class may be in the task's result later. Its id has a digest in it, because two attempts may define it
     differently, and whoever hears from both must then have two classes.
     """
-    if (task := current_task()) is None or task.kind != "function":
+    if (task := current_task()) is None:
+        return code.name_within_run(kind)
+    if task.kind != "function":
         return
     import hashlib
 

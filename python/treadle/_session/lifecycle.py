@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any, Protocol
 
-from treadle import _native, _options
+from treadle import _native, _options, _resuming
 from treadle._options import checks
 from treadle._options.labels import check_node_labels
 from treadle._runtime_env import drift, task_folder
@@ -123,6 +123,7 @@ def init(
     key_file: str | os.PathLike[str] | None = None,
     priority: float | None = None,
     patience: float | None = None,
+    resume: str | None = None,
     log_to_driver: bool = True,
     ignore_reinit_error: bool = False,
     _memory: float | None = None,
@@ -145,8 +146,12 @@ def init(
 
     With `patience`, the job's waiters sit out an error that is not final for that many seconds before they raise it.
     The default is `$TREADLE_PATIENCE`, or else 0.
+
+    `resume`, or `$TREADLE_RESUME`, names a run. If its driver fails, the script adopts the stored results of its
+    finished tasks when it is started again under that name. Read docs/resume.md for what a name vouches for.
     """
     _check_ray_keywords(ray_keywords)
+    resume = _resuming.checked_name(resume)
     settings = _numbers_as_text(priority=priority, patience=patience)
     size = _checked_size(num_cpus, num_gpus, resources, object_store_memory, _memory)
     if labels is not None:
@@ -180,7 +185,7 @@ def init(
                 )
                 key_path = None if key_file is None else os.fspath(key_file)
                 _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup, settings)
-                _begin_job(setup, packed)
+                _begin_job(setup, packed, resume)
             elif not ignore_reinit_error:
                 raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
         for hook in after_init if is_new else ():
@@ -206,7 +211,7 @@ def install_as_ray() -> None:
         _as_ray = True
 
 
-def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
+def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv, run: str | None) -> None:
     from treadle._session.worker_output import OutputPrinter
 
     try:
@@ -223,6 +228,8 @@ def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
         _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes), archives, is_for_job=True).encode())
         pickle.dumps(archives)  # A ref that is pickled with plain `pickle` keeps its object until the job ends.
         _driver.output_printer = OutputPrinter(setup.log_to_driver)
+        if run is not None:
+            _resuming.begin_life(run, is_embedded=_driver.embedded is not None)
         if _driver.embedded is None:
             job_ending.call_before_immediate_exit(_report_exit_status)
     except BaseException:
@@ -355,6 +362,7 @@ def reset_at_shutdown(cache: SessionCache) -> None:
 
 
 def _reset_caches() -> None:
+    _resuming.end_life()
     while _caches:
         _caches.pop()._end_session()
 

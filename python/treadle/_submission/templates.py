@@ -8,7 +8,7 @@ import pickle
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any, NamedTuple
 
-from treadle import _native
+from treadle import _native, _resuming
 from treadle._objects.generator import ObjectRefGenerator
 from treadle._options import Options, labels
 from treadle._runtime_env import preloading, task_environment
@@ -33,6 +33,7 @@ class Definition:
         self._pickled: tuple[bytes, _native.Function] | None = None
         self._ancestor_id: bytes | None = None
         self._imports_libraries = False  # This is set when the definition is pickled.
+        self.description: bytes | None = None  # So is this, in the driver of a named run.
         # These are cached for the session, because a program may give every call options of its own.
         self._inherited_keywords: dict[str, Any] = {}
 
@@ -46,8 +47,10 @@ class Definition:
         The id includes the pickle's digest, because copies whose globals differ must not share an id.
         """
         if self._pickled is None:
+            lifecycle.ensure_connected()  # A named run gives its own ids to the classes in the pickle.
             pickler = DefinitionPickler()
             function = _native.Function(self.target, pickler.dumps)
+            self.description = _resuming.describe_value(self.target, function.captured)
             self._imports_libraries = preloading.imports_libraries(pickler.modules)
             self._pickled = self._id_in_recursion() or self.id[:8] + function.digest, function
             lifecycle.reset_at_shutdown(self)

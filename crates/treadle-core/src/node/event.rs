@@ -65,6 +65,8 @@ pub enum Event {
     Exited { owner: OwnerId, reason: String },
     /// A driver has shut down, and has said so over a new connection. It may have been attached to another node.
     DriverLeft(OwnerId),
+    /// A driver has reported that its program ended well, so its run, if it has one, is not to be resumed.
+    DriverSucceeded(OwnerId),
     /// An I/O job is still moving bytes to or from the disk. A long job says so about once in each heartbeat interval.
     IoProgress(IoJobId),
     /// An I/O job has ended. Each kind of [`IoJob`] says what results it gives.

@@ -58,7 +58,11 @@ impl Node {
             Event::MemorySampled(sample) => self.on_memory_sampled(&sample),
             Event::KilledForMemory(worker) => executor.on_killed_by_kernel(worker),
             Event::LastStarted(worker, fingerprint) => executor.on_last_started(worker, fingerprint),
-            Event::StopJob(job) => cluster.stop_job(ctx, job),
+            Event::DriverSucceeded(driver) => self.runs.forget(ctx, cluster, store, driver),
+            Event::StopJob(job) => {
+                cluster.stop_job(ctx, job);
+                self.runs.forget(ctx, cluster, store, job.driver);
+            }
             Event::WarnDriver(job, _) if ctx.is_dead(job.driver) => {}
             Event::WarnDriver(job, warning) => ctx.send_to_owner(job.driver, NodeToOwner::Warning(warning)),
             Event::SubmittedJobs(count) => drain.set_submitted_jobs(count),
@@ -149,6 +153,9 @@ impl Node {
                 }
             }
             (Frame::FinalReport(report), Endpoint::Owner(driver)) => {
+                if report.shows_success() {
+                    self.runs.forget(ctx, cluster, &mut self.store, driver);
+                }
                 ctx.emit(Effect::Job { job: JobId { driver }, event: JobEvent::Reported(report) });
             }
             (Frame::HasEstate(has_any), Endpoint::Owner(worker)) => self.executor.on_worker_has_estate(worker, has_any),
@@ -252,6 +259,7 @@ impl Node {
             OwnerToNode::DeleteOrphans { reported_up_to, attempt_ids } => {
                 store.remove_orphans(PartId(reported_up_to), &attempt_ids)
             }
+            OwnerToNode::Run(request) => self.runs.on_request(ctx, cluster, store, owner, *request),
             OwnerToNode::KeepsLineage => store.add_lineage_keeper(ctx, owner),
             OwnerToNode::MakeSpares { id, stripes } => {
                 replicator.make_spares(ctx, cluster.peers_mut(), owner, id, stripes)
@@ -324,6 +332,7 @@ impl Node {
             NodeToNode::AddNeighbour => cluster.set_chosen_by(node, true),
             NodeToNode::RemoveNeighbour => cluster.set_chosen_by(node, false),
             NodeToNode::Gossip(updates) => cluster.on_gossip(ctx, node, updates),
+            NodeToNode::Run { state, expires_in } => self.runs.merge(ctx, cluster, store, &state, expires_in),
             NodeToNode::AskSpeed => cluster.on_speed_asked(ctx, node),
             NodeToNode::Speed(speed) => cluster.on_speed_answered(ctx, node, speed),
 
@@ -342,7 +351,7 @@ impl Node {
                     return;
                 }
                 // Nothing would ever delete a replica that arrived after the end of its job.
-                if job.is_some_and(|job| ctx.is_dead(job.driver)) {
+                if job.is_some_and(|job| ctx.is_dead(job.driver)) && !store.is_kept_for_a_run(attempt_id) {
                     return ctx.send_to_node(node, NodeToNode::Pushed { id, push_result: PushResult::Declined });
                 }
                 if needs_room {

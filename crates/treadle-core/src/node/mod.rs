@@ -35,6 +35,7 @@ mod reader;
 mod replicator;
 mod router;
 mod run_layout;
+mod runs;
 mod schedule;
 mod sharing;
 mod store;
@@ -58,6 +59,7 @@ use self::reader::Reader;
 use self::replicator::Replicator;
 use self::router::Router;
 pub use self::run_layout::{KeptRow, Placed, RunLayout, RunRow};
+use self::runs::Runs;
 use self::schedule::Ticker;
 use self::sharing::Sharing;
 use self::store::Store;
@@ -82,6 +84,7 @@ pub struct Node {
     store: Store,
     reader: Reader,
     replicator: Replicator,
+    runs: Runs,
     executor: Executor,
     drain: Drain,
 }
@@ -100,6 +103,7 @@ impl Node {
             store: Store::default(),
             reader: Reader::new(&member),
             replicator: Replicator::default(),
+            runs: Runs::default(),
             executor: Executor::new(&member),
             drain: Drain::default(),
             ctx: Context::new(member, seed, now),
@@ -201,6 +205,7 @@ impl Node {
             tasks_queued,
             tasks_running,
             jobs: self.executor.jobs().collect(),
+            resumable_runs: self.runs.resumable(&self.ctx, &self.cluster, &self.store),
             stored_parts: self.store.parts().count(),
             memory_bytes: self.stored_bytes_in_memory(),
             spilled_bytes: self.store.parts().spilled_bytes(),
@@ -251,6 +256,7 @@ impl Node {
         self.store.check_invariants();
         self.reader.check_invariants(&self.store);
         self.replicator.check_invariants(&self.store);
+        self.runs.check_invariants();
         self.executor.check_invariants(peers, &self.reader, &self.replicator);
         self.drain.check_invariants(peers);
     }

@@ -64,6 +64,7 @@ steps! {
         Expiry,
         Routes,
         Neighbours,
+        Runs,
         LinkTests,
         /// This comes before `Pushes` and `Pulls`, which turn away from the peers that it ejects.
         Outliers,
@@ -228,6 +229,7 @@ impl Node {
             }
             Periodic::Routes => router.tick(ctx, cluster.peers_mut()),
             Periodic::Neighbours => cluster.maintain_neighbours(ctx),
+            Periodic::Runs => self.runs.tick(ctx, cluster, store),
             Periodic::LinkTests => cluster.test_links(ctx),
             Periodic::Outliers => {
                 cluster.find_outliers(ctx, replicator.pushes_in_flight(now).chain(reader.pulls_in_flight(now)));
@@ -293,6 +295,7 @@ impl Node {
             | Periodic::Expiry
             | Periodic::Routes
             | Periodic::Neighbours
+            | Periodic::Runs
             | Periodic::Outliers
             | Periodic::Pulls
             | Periodic::Credit

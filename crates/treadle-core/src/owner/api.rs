@@ -10,15 +10,16 @@ use bytes::{Bytes, BytesMut};
 
 use super::Owner;
 use super::actors::Actors;
-use super::objects::Unread;
+use super::objects::{Objects, Unread};
 use super::observability::{
     ask_for_explanation, ask_for_history, ask_for_listing, explain_as_owner, explain_as_worker,
 };
 use super::outage::Outage;
+use super::resumption::Resumption;
 use super::tasks::Permit;
 use super::types::{
     Answer, Assignment, Backpressure, CannotForce, Ending, Hints, Output, Status, Step, Submission, UnreadLimits,
-    Waited,
+    Verdict, Waited,
 };
 use crate::protocol::effects::SideEffect;
 use crate::protocol::failure::Failure;
@@ -30,6 +31,8 @@ use crate::protocol::message::{
     PrintedLines,
 };
 use crate::protocol::metrics::{Measurement, Series};
+use crate::protocol::piece;
+use crate::protocol::resume::RunName;
 use crate::protocol::scale::Scale;
 use crate::protocol::task::Kind;
 use crate::protocol::task::{Template, Tenure};
@@ -107,7 +110,11 @@ impl Owner {
     /// A small value is saved when this returns. A large value is pending until it is stored, and fails if there is no room.
     /// The caller gets one ref to the object.
     pub fn put(&mut self, piece: Bytes, nested: Vec<Span>, second_copy: bool) -> ObjectId {
-        self.objects.put(&mut self.ctx, piece, nested, second_copy)
+        let id = |objects: &Objects, ctx| objects.next_put_id(ctx, piece.len(), !nested.is_empty());
+        let content_sum = self.resumption.is_some().then(|| piece::content_sum(&piece, id(&self.objects, &self.ctx)));
+        let put = self.objects.put(&mut self.ctx, piece, nested, second_copy);
+        content_sum.and_then(|sum| self.if_resumable(|it, below| it.on_put(below.objects, put, sum)));
+        put
     }
 
     /// Saves a value of any size, which has no refs inside, in this process's memory alone. Its id is `next_put_id`'s for
@@ -179,6 +186,7 @@ impl Owner {
     /// wrong, call this again with the answer's `Outage`. The nodes then verify their replicas, and use a good one.
     pub fn get(&mut self, spans: &[Span], retry: Option<Outage>) -> Step {
         self.worker.end_loan_if_asked_again(&mut self.ctx, spans);
+        self.if_resumable(|it, _| it.on_get(spans));
         let step = self.reads.get(&mut self.ctx, &mut self.objects, spans, retry);
         self.route_component_events();
         step
@@ -193,6 +201,7 @@ impl Owner {
     /// Begins a `get` that is read one chunk at a time. The caller waits on the completion queue until no object is pending,
     /// and then calls `get_chunk` for each chunk in turn.
     pub fn begin_long_get(&mut self, chunks: Vec<Arc<[Span]>>, queue: OperationId) -> OperationId {
+        self.if_resumable(|it, _| chunks.iter().rev().for_each(|chunk| it.on_get(chunk)));
         self.reads.begin_long_get(&mut self.ctx, chunks, queue)
     }
 
@@ -217,6 +226,7 @@ impl Owner {
 
     /// Has the token put in the completion queue once the record is not pending.
     pub fn follow(&mut self, queue: OperationId, record: RecordId, token: u64) {
+        self.if_resumable(|it, below| it.demand_all(below, record));
         self.reads.follow(&mut self.ctx, &mut self.objects, queue, record, token);
         self.route_component_events();
     }
@@ -297,11 +307,13 @@ impl Owner {
                 Tenure { is_replaceable: submission.template.retries > 0, creator: worker.as_creator(ctx, parent) };
             Arc::make_mut(&mut submission.template).tenure = Some(tenure.into());
         }
+        let call = submission.call.clone();
         tasks.submit(ctx, objects, placement, id, submission, parent.map_or(0, |it| worker.depth_of_child(it)));
         if let Some(parent) = parent {
             let children = worker.add_child(objects, parent, id);
             self.cancel_children(children);
         }
+        self.if_resumable(|it, below| it.on_submitted(below, id, call));
         self.route_component_events();
     }
 
@@ -597,6 +609,21 @@ impl Owner {
         self.session.amend_setup(&mut self.ctx, setup);
     }
 
+    /// Makes this driver the latest life of its user's run of this name. Call it once the membership is known, and submit nothing
+    /// until the answer, which is `RunOpened`.
+    pub fn open_run(&mut self, name: String) -> Step {
+        let user = self.job().filter(|_| self.ctx.is_driver()).expect("only a driver opens a run").origin.user.clone();
+        let (resumption, operation) = Resumption::open(&mut self.ctx, RunName { user, name });
+        self.resumption = Some(resumption.into());
+        self.send_watch_request();
+        Step::Pending(operation)
+    }
+
+    /// Whether a record's task was adopted, if this is the driver of a named run.
+    pub fn verdict(&self, record: RecordId) -> Option<Verdict> {
+        self.resumption.as_ref().map(|it| it.verdict(record))
+    }
+
     /// Whether all that is wrong with this process's node is that it loses packets on the way to other machines.
     pub fn node_is_only_degraded(&self) -> bool {
         self.session.node_is_only_degraded(&self.ctx)
@@ -605,6 +632,9 @@ impl Owner {
     /// Tells the job history how this driver's program has ended, or with `None` that only its exit status will tell.
     /// Call [`Self::leave`] next. The link may lose the report, so it is returned for the shell to have confirmed.
     pub fn report_ending(&mut self, ending: Option<JobEnding>) -> Option<DriverReport> {
+        if let Some(news) = self.if_resumable(|it, below| it.close(below.ctx, below.tasks)).flatten() {
+            self.printing.print_warning(&mut self.ctx, news);
+        }
         self.report_unread_errors(Unread::All);
         self.progress_reporter.report_ending(&mut self.ctx, self.tasks.counter(), self.printing.tail(), ending)
     }

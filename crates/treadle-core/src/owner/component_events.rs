@@ -3,6 +3,7 @@
 
 use super::Owner;
 use super::objects::{ObjectEvent, Watcher};
+use super::resumption::{Below, Resumption};
 use super::session::HealthChanges;
 use super::tasks::{TaskEvent, actor_died};
 use super::worker::ChildrenToCancel;
@@ -18,6 +19,13 @@ impl Owner {
         while self.objects.has_events() || self.tasks.has_events() {
             self.route_one_event();
         }
+    }
+
+    /// Calls `resumption`, if this process is the driver of a named run.
+    #[inline]
+    pub(super) fn if_resumable<T>(&mut self, call: impl FnOnce(&mut Resumption, &mut Below) -> T) -> Option<T> {
+        let Self { ctx, objects, placement, tasks, resumption, .. } = self;
+        resumption.as_mut().map(|resumption| call(resumption, &mut Below { ctx, objects, placement, tasks }))
     }
 
     #[inline(never)]
@@ -38,7 +46,7 @@ impl Owner {
                 Watcher::Task(serial) => tasks.has_inline_inputs(ctx.own_record(serial)),
                 Watcher::Operation(operation, _) => ctx.is_open(operation),
                 Watcher::CompletionQueue { queue, .. } => ctx.is_open(OperationId(queue.into())),
-                Watcher::Subscriber(_) | Watcher::Heirs => true,
+                Watcher::Subscriber(_) | Watcher::Heirs | Watcher::Candidates => true,
             }),
             ObjectEvent::ReadMissed(id) => recovery.on_read_missed(ctx, objects, placement, tasks, id),
             ObjectEvent::InputListReleased(list) => tasks.on_input_list_released(ctx, objects, list),
@@ -74,6 +82,7 @@ impl Owner {
                 reads.on_followed_record_changed(ctx, objects, queue, id, token)
             }
             Watcher::Subscriber(node) => objects.notify_subscriber(node, id),
+            Watcher::Candidates => _ = self.if_resumable(|it, _| it.on_decided(id)),
             Watcher::Heirs => inheritance.on_requested_record_changed(ctx, objects, id),
         }
     }
@@ -86,13 +95,15 @@ impl Owner {
             actors.on_last_handle_dropped(ctx, objects, placement, tasks, id);
         } else if has_task && tasks.is_unfinished(id) {
             tasks.on_result_unreferenced(ctx, objects, placement, id);
-        } else {
+            self.if_resumable(|it, _| it.make_due(id));
+        } else if !self.resumption.as_mut().is_some_and(|it| it.retains(objects, id)) {
             inheritance.on_freed(id);
             if objects.free(ctx, id) {
                 actors.forget(id);
                 if has_task {
                     tasks.forget(ctx, objects, id);
                 }
+                self.if_resumable(|it, below| it.on_record_removed(below, id));
             } else if has_task && id.item == 0 && objects[id].is_in_memory() && !tasks.has_repeatable_items(id) {
                 // The small value is kept for other tasks' reruns, in place of its own task.
                 tasks.forget(ctx, objects, id);

@@ -136,8 +136,9 @@ impl Owner {
         self.route_component_events();
     }
 
-    fn on_node_message(&mut self, node: NodeId, message: NodeToOwner) {
+    fn on_node_message(&mut self, node: NodeId, mut message: NodeToOwner) {
         use NodeToOwner::*;
+        self.if_resumable(|it, below| it.on_node_message(below.ctx, below.objects, &mut message));
         let Self {
             ctx, session, objects, reads, inheritance, placement, tasks, worker, recovery, actors, queries, ..
         } = self;
@@ -182,7 +183,11 @@ impl Owner {
             AskIfSuperseded(creator) => actors.on_asked_if_superseded(ctx, objects, tasks, node, *creator),
             RenewLease { asked } => actors.on_renew_lease(ctx, node, asked),
 
-            Subscribe(records) => objects.on_subscribe(ctx, node, records.unfold()),
+            Run(reply) => _ = self.if_resumable(|it, below| it.on_reply(below, node, *reply)),
+            Subscribe(records) => {
+                objects.on_subscribe(ctx, node, records.unfold());
+                self.if_resumable(|it, below| records.unfold().into_iter().for_each(|id| it.demand_all(below, id)));
+            }
             Outcomes(outcomes) => objects.on_outcomes(ctx, outcomes),
             AskAboutRefs(cached) => objects.on_asked_about_refs(ctx, node, cached),
             Fetch { id, objects: wanted } => objects.on_fetch(ctx, node, id, &wanted),
@@ -214,7 +219,7 @@ impl Owner {
                     worker.on_reread_result(reread);
                 }
             }
-            InputBatchChosen { id, objects } => reads.on_input_batch_chosen(ctx, id, objects),
+            InputBatchChosen { id, objects, ids } => reads.on_input_batch_chosen(ctx, id, (objects, ids)),
             ReadChecked { id, is_under_way } => reads.on_read_checked(ctx, id, is_under_way),
             Streamed { stream, positions, pieces } => {
                 if let StreamId::Read(_) = stream {
@@ -261,7 +266,7 @@ impl Owner {
 
     /// A node reports in the same way on a task, on a put, and on a value that was stored for an heir.
     fn on_attempt_ended(&mut self, node: NodeId, mut report: AttemptReport) {
-        let Self { ctx, objects, inheritance, placement, tasks, .. } = self;
+        let Self { ctx, objects, inheritance, placement, .. } = self;
         if inheritance.is_storing(report.attempt_id) {
             return inheritance.on_stored(ctx, objects, report.attempt_id, report.result);
         }
@@ -273,12 +278,17 @@ impl Owner {
         if objects.is_storing_put(report.attempt_id) {
             objects.on_put_ended(ctx, report.attempt_id, report.result);
         } else {
+            let finished = self.if_resumable(|it, below| it.before_attempt_ends(below, &mut report)).flatten();
+            let Self { ctx, objects, placement, tasks, .. } = self;
             let (attempt_id, cause) = (report.attempt_id, report.exception().and_then(|it| stored_cause_in(it)));
             self.progress_reporter.profiler.on_report(ctx, tasks, node, &report);
             let note = RerunNote::take(objects, &mut report);
             tasks.on_attempt_ended(ctx, objects, placement, node, report);
             note.into_iter().for_each(|note| tasks.keep_rerun_note(objects, note));
             cause.into_iter().for_each(|cause| objects.acknowledge_stored_cause(ctx, attempt_id, cause));
+            if let Some(finished) = finished {
+                self.if_resumable(|it, below| it.after_attempt_ended(below, *finished));
+            }
         }
     }
 

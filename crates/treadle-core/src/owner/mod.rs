@@ -17,6 +17,7 @@
 //! - `worker`: the tasks that this process runs.
 //! - `recovery`: what happens when no replica of a saved record can be reached.
 //! - `actors`: the actors that this process created, and the names of actors.
+//! - `resumption`: what the driver of a named run adopts from that run's earlier lives.
 //! - `observability`: what people are told of a job.
 //!
 //! Only five files have an `impl Owner`. This one constructs it, `api` has the calls that Python makes, `inbox` routes what
@@ -36,6 +37,7 @@ mod outage;
 mod placement;
 mod reads;
 mod recovery;
+mod resumption;
 #[cfg(test)]
 mod samples;
 mod schedule;
@@ -58,6 +60,7 @@ pub use self::reads::Arrival;
 pub use self::reads::LONG_GET_FAILED;
 use self::reads::Reads;
 use self::recovery::Recovery;
+use self::resumption::Resumption;
 use self::session::{Context, Session};
 use self::tasks::Tasks;
 pub use self::tasks::{LONG_ARGUMENT_BYTES, Permit};
@@ -82,6 +85,8 @@ pub struct Owner {
     worker: Worker,
     recovery: Recovery,
     actors: Actors,
+    /// Only the driver of a named run has this.
+    resumption: Option<Box<Resumption>>,
     queries: ClusterQueries,
     metrics: Metrics,
     printing: Printing,
@@ -109,6 +114,7 @@ impl Owner {
             worker: Worker::default(),
             recovery: Recovery::default(),
             actors: Actors::default(),
+            resumption: None,
             queries: ClusterQueries::default(),
             metrics: Metrics::default(),
             printing: Printing::default(),
@@ -171,6 +177,7 @@ impl Owner {
         self.worker.check_invariants();
         self.recovery.check_invariants(ctx);
         self.actors.check_invariants(ctx, objects, tasks);
+        self.resumption.iter().for_each(|it| it.check_invariants(objects));
         self.queries.check_invariants(ctx);
         self.printing.check_invariants();
     }

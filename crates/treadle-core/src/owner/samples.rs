@@ -86,13 +86,22 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
 
 pub fn sample_submission(template: Arc<Template>, inputs: Vec<ObjectId>) -> Submission {
     let target = Target::Function(Arc::new(Function { id: template.function, code: Default::default() }));
-    Submission { template, target, arguments: Bytes::new(), inputs, put_bytes: 0, nested: Vec::new(), parent: None }
+    Submission {
+        template,
+        target,
+        arguments: Bytes::new(),
+        inputs,
+        put_bytes: 0,
+        nested: Vec::new(),
+        parent: None,
+        call: None,
+    }
 }
 
 /// The locations of one piece of 1 MiB, whose replicas are on these two nodes.
 pub fn stored_on(attempt: u32, [home, second]: [u32; 2]) -> Arc<ReplicaLocations> {
     let (attempt, home, striping) = (Attempt(attempt), sample_node(home), Striping::even(&[sample_node(second)], 1));
-    Arc::new(ReplicaLocations { attempt, pieces: 1, bytes: 1 << 20, home, striping, moved: Vec::new() })
+    Arc::new(ReplicaLocations { attempt, pieces: 1, bytes: 1 << 20, home, striping, moved: Vec::new(), origin: None })
 }
 
 pub fn inline_result(value: &'static str) -> AttemptResult {

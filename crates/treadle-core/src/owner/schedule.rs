@@ -35,6 +35,8 @@ steps! {
         InputLists,
         TasksToAdvance,
         UnschedulableTasks,
+        /// This comes before `GarbageCollection`, so that whatever must run does so before a dropped result binds it.
+Adoption,
         RefsToRelease,
         ExpiredBorrows,
         RecordsToUnpin,
@@ -54,6 +56,7 @@ steps! {
     /// Work that is put off until the end of the poll, so that one pass serves a whole batch of events.
     enum Flush {
         LookAhead,
+Ledger,
         Placement,
         Calls,
         NestedRefs,
@@ -112,6 +115,7 @@ steps! {
         Demand,
         Functions,
         Lineage,
+Resumption,
         UnwantedReruns,
         Actors,
         Loans,
@@ -201,6 +205,7 @@ impl Owner {
             Worklist::InputLists => tasks.input_lists().has_lists_to_examine(),
             Worklist::TasksToAdvance => tasks.has_tasks_to_advance(),
             Worklist::UnschedulableTasks => placement.has_unschedulable_tasks(),
+            Worklist::Adoption => self.resumption.as_ref().is_some_and(|it| it.has_work()),
             Worklist::RefsToRelease => objects.has_refs_to_release(),
             Worklist::ExpiredBorrows => objects.has_expired_borrows(),
             Worklist::RecordsToUnpin => objects.has_records_to_unpin(),
@@ -236,6 +241,7 @@ impl Owner {
             Worklist::InputLists => tasks.examine_one_input_list(ctx, objects),
             Worklist::TasksToAdvance => tasks.advance_one(ctx, objects, placement),
             Worklist::UnschedulableTasks => tasks.fail_one_unschedulable_task(ctx, objects, placement),
+            Worklist::Adoption => _ = self.if_resumable(|it, below| it.work_once(below)),
             Worklist::RefsToRelease => objects.release_one(ctx),
             Worklist::ExpiredBorrows => objects.release_one_expired_borrow(ctx),
             Worklist::RecordsToUnpin => objects.unpin_one(),
@@ -258,6 +264,7 @@ impl Owner {
         let Self { ctx, session, objects, reads, inheritance, placement, tasks, worker, printing, .. } = self;
         match step {
             Flush::LookAhead => reads.scan_one_chunk(ctx, objects),
+            Flush::Ledger => _ = self.if_resumable(|it, below| it.send_page_if_due(below.ctx)),
             Flush::Placement => tasks.launch_queued_tasks(ctx, objects, placement),
             Flush::Calls => tasks.send_calls(ctx, objects, placement),
             Flush::NestedRefs => objects.count_more_nested_refs(ctx),
@@ -303,6 +310,7 @@ impl Owner {
         let now_if = |has_work: bool| has_work.then_some(ctx.now());
         match step {
             Flush::LookAhead => now_if(reads.has_chunks_to_scan()),
+            Flush::Ledger => self.resumption.as_ref()?.page_due_at(),
             Flush::Placement => now_if(placement.has_tasks_to_place() || tasks.has_readers_to_release()),
             Flush::Calls => now_if(tasks.calls().has_dirty_queues()),
             Flush::NestedRefs => now_if(objects.has_uncounted_nested_refs()),
@@ -402,6 +410,11 @@ impl Owner {
                 tasks.review_stand_ins(ctx, objects, placement);
                 tasks.tick_lineage(ctx, objects);
             }
+            Periodic::Resumption => {
+                if let Some(news) = self.if_resumable(|it, below| it.tick(below)).flatten() {
+                    self.printing.print_warning(&mut self.ctx, news);
+                }
+            }
             Periodic::UnwantedReruns => tasks.expire_unwanted_reruns(ctx),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
             Periodic::Loans => actors.review_loans(ctx, objects, tasks),
@@ -462,6 +475,7 @@ impl Owner {
             | Periodic::SchedulingClasses
             | Periodic::Functions
             | Periodic::Lineage
+            | Periodic::Resumption
             | Periodic::Actors
             | Periodic::Loans
             | Periodic::Calls => false,
@@ -602,6 +616,7 @@ impl Owner {
             .extend(objects.holders().chain(reads.watched_nodes()).chain(queries.watched_nodes()).map(Endpoint::Node));
         watching
             .extend(tasks.in_flight().nodes().chain(tasks.calls().hosts()).chain(actors.hosts()).map(Endpoint::Node));
+        watching.extend(self.resumption.iter().flat_map(|it| it.watched_nodes()).map(Endpoint::Node));
         watching.extend(tasks.awaited_holders_of_leftovers().map(Endpoint::Owner));
         watching.extend(tasks.unwanted_reruns().nodes().map(Endpoint::Node).chain(actors.witnesses(ctx, tasks)));
         watching.extend(objects.owners_of_borrowed_records().chain(worker.stream_readers()).map(Endpoint::Owner));

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::outage::Outage;
+use crate::protocol::effects::SideEffect;
 use crate::protocol::failure::{Failure, Interruption, Loss};
 use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, NodeId, ObjectId, OperationId, RecordId, Span};
@@ -65,6 +66,71 @@ pub struct Submission {
     pub nested: Vec<Span>,
     /// The running task that is submitting this one. It decides the new task's depth, and cancels it recursively.
     pub parent: Option<RecordId>,
+    /// This is set for a plain function that the driver of a named run submits.
+    pub call: Option<Box<Call>>,
+}
+
+/// What a life of a named run recognises a task by, beside its inputs.
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// A hash of the function, its options, its environment and its arguments, in which each ref counts only by its place. The
+    /// error says why the task always runs.
+    pub fingerprint: Result<u128, Verdict>,
+    /// The task says that it may be adopted whatever it has done, and however small its result is.
+    pub is_vouched_for: bool,
+    /// How many of the submission's `nested` spans the task may read. The fingerprint covers what the others contain.
+    pub nested_inputs: usize,
+}
+
+/// Whether a task of a named run was adopted, or why not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Adopted,
+    Undecided,
+    NewCall,
+    InputChanged,
+    ResultGone,
+    InputInDoubt,
+    Effect(SideEffect),
+    SmallResult,
+    HoldsRefs,
+    Declined,
+    Indescribable,
+    LedgerFull,
+    NoPlainTask,
+    NoTask,
+}
+
+impl Verdict {
+    /// Whether a later life could adopt a task that has finished with this verdict.
+    pub(crate) fn is_in_ledger(self) -> bool {
+        matches!(self, Self::Adopted | Self::NewCall | Self::InputChanged | Self::ResultGone)
+    }
+
+    /// A sentence for people.
+    pub fn describe(self) -> Option<String> {
+        let reason = match self {
+            Self::NoTask => return None,
+            Self::Adopted => return Some("It was adopted from an earlier life.".to_owned()),
+            Self::Undecided => return Some("It will be adopted if its inputs turn out as they did before.".to_owned()),
+            Self::NewCall => {
+                "no earlier life saved a call with this function, modules, environment, options and arguments"
+            }
+            Self::InputChanged => "an input is not what it was in the earlier life",
+            Self::ResultGone => "its earlier result has been freed or lost, and is needed",
+            Self::InputInDoubt => {
+                "it depends on an actor, a generator, a value with refs inside, or a task that may have had an effect"
+            }
+            Self::Effect(effect) => &format!("{}, and does not say resume=True", effect.describe()),
+            Self::SmallResult => "its result is small, and it does not say resume=True",
+            Self::HoldsRefs => "its result has refs inside",
+            Self::Declined => "it says resume=False",
+            Self::Indescribable => "its function or an argument cannot be pickled in a repeatable way",
+            Self::LedgerFull => "its run has more tasks than can be recorded",
+            Self::NoPlainTask => "only the driver's own calls of plain functions are",
+        };
+        Some(format!("It was not adopted, because {reason}."))
+    }
 }
 
 /// What a task runs.
@@ -136,9 +202,11 @@ pub enum Step {
 pub enum Answer {
     /// The pieces, in the order in which they were asked for. Their checksums have not been verified. If one is wrong,
     /// the caller passes the outage to its next `get`, so that corruption does not restart the reader's deadline.
-    Pieces(Vec<Bytes>, Outage),
+    ///
+    /// If some pieces were adopted, their checksums cover other ids than were asked for. The hash of those is then given.
+    Pieces(Vec<Bytes>, Outage, Option<IdHash>),
     /// The next of a task's streamed inputs, with their unverified pieces, or with the outage to pass to `get_after_miss`.
-    InputBatch(Vec<ObjectId>, Result<Vec<Bytes>, Outage>),
+    InputBatch(Vec<ObjectId>, Result<Vec<Bytes>, Outage>, IdHash),
     /// The first object that was found to have failed.
     Failed(ObjectId, Arc<Failure>),
     /// The actor that has the name. After a claim, `None` means that the claim succeeded.
@@ -159,6 +227,11 @@ pub enum Answer {
     ActorLives(bool),
     /// What has become of each attempt that was asked about, and of its task.
     Fates(Vec<(Fate, Prospect)>),
+    /// The life may begin. The ledgers of its run have entries for this many tasks.
+    RunOpened {
+        earlier_lives: usize,
+        finished_tasks: usize,
+    },
     /// The process that was asked is dead or silent.
     Unanswered(Loss),
 }
@@ -186,7 +259,7 @@ pub struct Assignment {
 /// The values that a task returned or yielded.
 #[derive(Debug)]
 pub struct Output {
-    /// The segment's [`Segment::digest`]. The owner does not read the data, which may be with the node already.
+    /// A hash of the values, which a rerun must repeat. The owner does not read the data, which may be with the node already.
     pub digest: u64,
     pub segment: Segment,
     /// The refs inside each piece that has any. The caller keeps these refs until it has passed on this `Output`.

@@ -58,6 +58,8 @@ pub enum Failure {
     NoRoom { node: NodeId },
     /// The generator had to be run again, and did not repeat the items that its reader had been given.
     StreamDiverged,
+    /// An earlier life's result of this function had to be made again, and differed after others had been adopted by it.
+    ResumeDiverged { function: String },
     /// The stream ended before this item.
     EndOfStream,
     /// An object cannot be read. `object` is the object that was asked for, or an input or actor that its task needed.
@@ -109,6 +111,7 @@ impl Failure {
             Self::ActorUnavailable { reason, .. } => format!("ActorUnavailableError: {reason}"),
             Self::NoRoom { node } => format!("OutOfDiskError: node {node} found no room for the result"),
             Self::StreamDiverged => "GeneratorDivergedError: the generator was retried, and yielded other items".into(),
+            Self::ResumeDiverged { function } => format!("ResumeError: {function}() did not repeat its earlier result"),
             Self::EndOfStream => "ObjectRefStreamEndOfStreamError: the generator ended before this item".into(),
             Self::Lost { object, cause } => format!("ObjectLostError: object {object} is lost ({cause:?})"),
         };

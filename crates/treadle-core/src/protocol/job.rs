@@ -69,6 +69,13 @@ pub struct DriverReport {
     pub delay: Duration,
 }
 
+impl DriverReport {
+    pub fn shows_success(&self) -> bool {
+        let is_good = |ending: &JobEnding| ending.error.is_none() && ending.exit_status.unwrap_or(0) == 0;
+        !self.awaits_exit_status && self.ending.as_ref().is_some_and(is_good)
+    }
+}
+
 /// A node's answer to a driver's last report. In each case the node has recorded the report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Receipt {

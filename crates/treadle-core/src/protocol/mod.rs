@@ -21,6 +21,7 @@ pub mod progress;
 pub mod replica_locations;
 pub mod report;
 pub mod resources;
+pub mod resume;
 pub mod ring;
 pub mod scale;
 pub mod segment;

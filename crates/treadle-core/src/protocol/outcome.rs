@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::{Endpoint, ObjectId};
+use crate::protocol::ids::{Endpoint, ObjectId, RecordId};
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::wire::{Blob, Blobs};
 
@@ -33,6 +33,11 @@ impl Outcome {
             Self::Values(pieces) => pieces.bytes(),
             Self::WithOwner | Self::Stored(_) | Self::Failed(_) => 0,
         }
+    }
+
+    /// See [`ReplicaLocations::stored_as`].
+    pub(crate) fn stored_as(&self, record: RecordId) -> RecordId {
+        if let Self::Stored(locations) = self { locations.stored_as(record).record } else { record }
     }
 
     /// Returns the endpoints from which this object can be fetched.

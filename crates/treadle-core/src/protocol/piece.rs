@@ -152,6 +152,11 @@ pub fn bind(piece: &mut [u8], id: IdHash) {
     *checksum = (u64::from_le_bytes(*checksum) ^ id.0).to_le_bytes();
 }
 
+/// Returns the checksum of an object's piece without its id, which is the same for any object with these bytes.
+pub fn content_sum(piece: &[u8], object: ObjectId) -> u64 {
+    Header::split(piece).map_or(0, |(header, _)| header.checksum) ^ IdHash::of(object).0
+}
+
 /// Returns the tag and the body, if the piece is undamaged and was written for this object.
 pub fn open(piece: &[u8], object: ObjectId) -> Option<(u8, &[u8])> {
     let (header, body) = Header::split(piece)?;

@@ -30,11 +30,18 @@ pub struct ReplicaLocations {
     pub striping: Striping,
     /// The stripes whose holders are not the ones that `home` and `striping` imply, in ascending order.
     pub moved: Vec<(u32, Holders)>,
+    /// For a result that was adopted from an earlier life of its run, the record that it was made as.
+    pub origin: Option<Box<RecordId>>,
 }
 
 impl ReplicaLocations {
     pub fn attempt_id(&self, record: RecordId) -> AttemptId {
         AttemptId { record, attempt: self.attempt }
+    }
+
+    /// The id under which the holders keep the replicas, and which the pieces' checksums cover.
+    pub fn stored_as(&self, record: RecordId) -> AttemptId {
+        self.attempt_id(self.origin.as_deref().copied().unwrap_or(record))
     }
 
     pub fn stripes(&self) -> u32 {

@@ -17,6 +17,7 @@ pub struct NodeReport {
     pub tasks_queued: usize,
     pub tasks_running: usize,
     pub jobs: Vec<JobId>,
+    pub resumable_runs: Vec<crate::protocol::resume::ResumableRun>,
     pub stored_parts: usize,
     /// The bytes of replicas and cached pieces that are in memory.
     pub memory_bytes: u64,

@@ -12,7 +12,7 @@ use treadle_node::overview::{JobRow, Overview};
 
 use super::cluster::{ClusterOptions, TIMEOUT};
 use super::history::{self, History};
-use super::{Error, profile, say, text};
+use super::{Error, profile, runs, say, text};
 
 const HEADINGS: [&str; 15] = [
     "JOB",
@@ -90,10 +90,13 @@ impl Jobs {
         let overview = self.cluster.overview(&mut self.cluster.connect_to_cluster()?)?;
         warn_of_silence(&overview);
         match &overview.jobs[..] {
-            jobs if self.json => say(format_args!("{:#}", serde_json::json!({ "jobs": jobs }))),
-            [] => say("No job is running."),
-            jobs => say(text::table(HEADINGS, jobs.iter().map(cells))),
+            jobs if self.json => {
+                return say(format_args!("{:#}", serde_json::json!({ "jobs": jobs, "runs": overview.runs })));
+            }
+            [] => say("No job is running.")?,
+            jobs => say(text::table(HEADINGS, jobs.iter().map(cells)))?,
         }
+        runs::list(&overview.runs)
     }
 }
 
@@ -193,7 +196,7 @@ fn warn_of_unsaved_stop(addresses: &[String], reason: &str) {
 
 #[derive(Debug, clap::Args)]
 pub struct Stop {
-    /// The job's id, or its name if no other has it, as `treadle jobs` lists them
+    /// The job's id, or its name if no other has it, as `treadle jobs` lists them. The name of a resumable run frees its results
     job: String,
     /// Print the job as JSON, as it was just before it stopped
     #[arg(long)]
@@ -205,7 +208,11 @@ pub struct Stop {
 impl Stop {
     pub fn run(self) -> Result<(), Error> {
         let mut node = self.cluster.connect_to_cluster()?;
-        let (ids, job) = self.choose(self.cluster.overview(&mut node)?.jobs)?;
+        let overview = self.cluster.overview(&mut node)?;
+        let (ids, job) = match runs::find(&overview, &self.job)? {
+            Some(run) => (vec![run.id], serde_json::json!(run)),
+            None => self.choose(overview.jobs)?,
+        };
         ids.iter().try_for_each(|&id| node.stop_job(id))?;
         let UnsavedStop { not_answering, with_bad_disks } = node.save_stops_everywhere(&ids)?;
         warn_of_unsaved_stop(&not_answering, "did not answer");
@@ -213,7 +220,13 @@ impl Stop {
         let deadline = Instant::now() + TIMEOUT;
         loop {
             let overview = self.cluster.overview(&mut node)?;
-            if overview.jobs.iter().all(|other| !ids.contains(&other.id)) {
+            if overview
+                .jobs
+                .iter()
+                .map(|it| it.id)
+                .chain(overview.runs.iter().map(|it| it.id))
+                .all(|it| !ids.contains(&it))
+            {
                 warn_of_silence(&overview);
                 break;
             } else if Instant::now() > deadline {

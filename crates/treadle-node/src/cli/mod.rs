@@ -19,6 +19,7 @@ mod monitoring;
 mod node;
 mod options;
 mod profile;
+mod runs;
 mod search_paths;
 mod status;
 mod submit;

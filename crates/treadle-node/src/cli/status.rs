@@ -46,7 +46,7 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> Result<(), Error> {
         let mut node = self.cluster.connect(&self.cluster.address)?;
-        let Overview { nodes, mut jobs, failures } = if self.brief {
+        let Overview { nodes, mut jobs, failures, .. } = if self.brief {
             Overview::new(node.membership()?, &Default::default())
         } else {
             self.cluster.overview(&mut node)?

@@ -49,6 +49,7 @@ impl Failure {
             }
             NoRoom { node } => Self { node_id: Some(node.to_string()), ..of("no_room") },
             StreamDiverged => of("stream_diverged"),
+            ResumeDiverged { function } => Self { reason: Some(function), ..of("resume_diverged") },
             EndOfStream => of("end_of_stream"),
             Lost { object: source, cause } => {
                 // The object that stands for an actor is no ref that the program knows.

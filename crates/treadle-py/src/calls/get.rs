@@ -184,8 +184,8 @@ impl<'py, 's> GetCall<'py, 's> {
     ) -> PyResult<PieceList> {
         let mut retry = None;
         for _ in 0..=MOST_REREADS {
-            let (pieces, outage) = self.fetch(spans, |owner| question(owner, retry))?;
-            if let Some(pieces) = PieceList::verify(self.py, pieces, IdHash::of_spans(spans))? {
+            let (pieces, outage, ids) = self.fetch(spans, |owner| question(owner, retry))?;
+            if let Some(pieces) = PieceList::verify(self.py, pieces, ids.unwrap_or_else(|| IdHash::of_spans(spans)))? {
                 return Ok(pieces);
             }
             retry = Some(outage);
@@ -193,7 +193,11 @@ impl<'py, 's> GetCall<'py, 's> {
         Err(Problem::Corrupt.error("A value fails its checksum each time it is read. Check this machine's memory."))
     }
 
-    fn fetch(&self, spans: &[Span], question: impl FnOnce(&mut Owner) -> Step) -> PyResult<(Vec<Bytes>, Outage)> {
+    fn fetch(
+        &self,
+        spans: &[Span],
+        question: impl FnOnce(&mut Owner) -> Step,
+    ) -> PyResult<(Vec<Bytes>, Outage, Option<IdHash>)> {
         let mut reads_ahead = false;
         let question = |owner: &mut Owner| {
             let step = question(owner);
@@ -205,7 +209,7 @@ impl<'py, 's> GetCall<'py, 's> {
             self.session.flush();
         }
         match answer {
-            Some(Answer::Pieces(pieces, outage)) => Ok((pieces, outage)),
+            Some(Answer::Pieces(pieces, outage, ids)) => Ok((pieces, outage, ids)),
             Some(Answer::Failed(object, failure)) => {
                 self.session.with(|owner| owner.mark_error_read(&failure))?;
                 if failure.is_transient() {

@@ -7,7 +7,6 @@ use pyo3::exceptions::{PyRuntimeError, PyStopIteration, PyTypeError, PyValueErro
 use pyo3::prelude::*;
 use treadle_core::owner::{Answer, Outage, Owner, Step};
 use treadle_core::protocol::ids::Span;
-use treadle_core::protocol::piece::IdHash;
 
 use super::failure::Failure;
 use super::get::GetCall;
@@ -48,8 +47,8 @@ fn refill(py: Python<'_>, unread: &mut UnreadInputs) -> PyResult<()> {
         let (session, ahead) = (unread.session().clone(), unread.ahead.take());
         let operation = ahead.map_or_else(|| unread.begin_read(false), Ok)?;
         let take = |owner: &mut Owner| owner.take_answer(operation).map_or(Step::Pending(operation), Step::Done);
-        let (objects, pieces) = match session.ask(py, take)? {
-            Answer::InputBatch(objects, pieces) => (objects, pieces),
+        let (objects, pieces, ids) = match session.ask(py, take)? {
+            Answer::InputBatch(objects, pieces, ids) => (objects, pieces, ids),
             // The node may have come back since.
             Answer::Failed(..) if ahead.is_some() => continue,
             Answer::Failed(object, failure) => return Err(Failure::new(object, &failure).into_error(py)),
@@ -63,7 +62,7 @@ fn refill(py: Python<'_>, unread: &mut UnreadInputs) -> PyResult<()> {
         let mut spans = Vec::with_capacity(objects.len());
         objects.into_iter().for_each(|object| Span::push(&mut spans, object));
         let verified = match pieces {
-            Ok(pieces) => PieceList::verify(py, pieces, IdHash::of_spans(&spans))?.ok_or(None),
+            Ok(pieces) => PieceList::verify(py, pieces, ids)?.ok_or(None),
             Err(outage) => Err(Some(outage)),
         };
         unread.batch = verified.or_else(|missed| {

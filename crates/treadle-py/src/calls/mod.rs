@@ -13,6 +13,7 @@ pub mod introspection;
 pub mod objects;
 pub mod observability;
 pub mod printed_lines;
+pub mod resuming;
 pub mod stream;
 pub mod table_batches;
 pub mod template;

@@ -14,8 +14,9 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::gc::{PyTraverseError, PyVisit};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyDict, PyTuple};
-use treadle_core::owner::{LONG_ARGUMENT_BYTES, Status, Submission, Target};
+use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
+use treadle_core::owner::{Call, LONG_ARGUMENT_BYTES, Status, Submission, Target, Verdict};
+use treadle_core::protocol::effects::EffectPolicy;
 use treadle_core::protocol::ids::{FunctionId, RecordId};
 use treadle_core::protocol::labels::{LabelRequirement, LabelSelector};
 use treadle_core::protocol::piece;
@@ -97,6 +98,11 @@ impl Function {
     }
 
     #[getter]
+    fn captured<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyList>> {
+        PyList::new(py, &self.captured)
+    }
+
+    #[getter]
     fn digest<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {
         PyBytes::new(py, &piece::block_sum(&self.code).to_le_bytes())
     }
@@ -110,6 +116,9 @@ struct Prepared {
     /// The archives that the environment names. Each task keeps them alive, as it does what its function has captured.
     archives: Vec<Py<ObjectRef>>,
     returns_nothing: bool,
+    /// In the driver of a named run, a hash of a plain function with its options, or why its tasks always run.
+    fingerprint: Option<Result<[u8; 16], Verdict>>,
+    is_vouched_for: bool,
     check: Option<Py<PyAny>>,
     /// The number of positional arguments that `check` last accepted.
     accepted: AtomicUsize,
@@ -164,7 +173,7 @@ impl Template {
         concurrency = 1,
         concurrency_group = 0, details = b"".as_slice(), preload = b"".as_slice(), environment = b"".as_slice(),
         installs_packages = false, archives = Vec::new(),
-        label_selector = Vec::new(), check = None, collects_items = false,
+        label_selector = Vec::new(), check = None, collects_items = false, resume = None,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
     fn new(
@@ -194,6 +203,7 @@ impl Template {
         label_selector: Vec<Vec<(String, Vec<String>, bool)>>,
         check: Option<Py<PyAny>>,
         collects_items: bool,
+        resume: Option<(Option<[u8; 16]>, Option<bool>)>,
     ) -> PyResult<Self> {
         let kind = match (kind, &function) {
             ("function", Some(_)) => Kind::Function,
@@ -214,6 +224,10 @@ impl Template {
         };
         let requirement = |(key, values, is_negated)| LabelRequirement { key, values, is_negated };
         let alternatives = label_selector.into_iter().map(|it| it.into_iter().map(requirement).collect()).collect();
+        let fingerprint = resume.filter(|_| num_returns.is_some() && !collects_items).map(|resume| match resume {
+            (_, Some(false)) => Err(Verdict::Declined),
+            (fingerprint, _) => fingerprint.ok_or(Verdict::Indescribable),
+        });
         let template = Arc::new(task::Template {
             kind,
             function: FunctionId(function_id),
@@ -230,7 +244,11 @@ impl Template {
             label_selector: LabelSelector { alternatives },
             retries: retries.try_into().unwrap_or(u32::MAX),
             is_idempotent,
-            effects: Default::default(),
+            effects: if matches!((fingerprint, resume), (Some(Ok(_)), Some((_, None)))) {
+                EffectPolicy::Watched
+            } else {
+                EffectPolicy::Ignored
+            },
             max_calls,
             timeout: timeout.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()),
             second_copy,
@@ -253,6 +271,8 @@ impl Template {
                 function,
                 archives,
                 returns_nothing,
+                fingerprint,
+                is_vouched_for: matches!(resume, Some((_, Some(true)))),
                 check,
                 accepted,
                 last_used: Mutex::default(),
@@ -308,7 +328,7 @@ impl Template {
         let py = args.py();
         self.check(args, Some(kwargs))?;
         let session = self.session(py)?;
-        let mut arguments = Arguments::encode(&session, args, Some(kwargs))?;
+        let mut arguments = Arguments::encode(&session, args, Some(kwargs), false)?;
         let constructor = self.submission(py, &session, &mut arguments, name.is_some())?;
         actors::create(py, &session, constructor, name, description, get_if_exists)
     }
@@ -325,7 +345,8 @@ impl Template {
         self.check(args, kwargs)?;
         let session = self.session(py)?;
         // `arguments` keeps the refs that the task needs alive until the task has been submitted.
-        let mut arguments = Arguments::encode(&session, args, kwargs)?;
+        let mut arguments =
+            Arguments::encode(&session, args, kwargs, matches!(self.prepared.fingerprint, Some(Ok(_))))?;
         let submission = self.submission(py, &session, &mut arguments, false)?;
         let task = session.submit(py, submission, || self.check_pending_calls(&session))?;
         Ok((session, task))
@@ -372,6 +393,14 @@ impl Template {
     ) -> PyResult<Submission> {
         let mut template = self.prepared.template_for_this_folder(py)?;
         let mut nested = arguments.nested();
+        let call = self.prepared.fingerprint.zip(self.prepared.function.as_ref()).map(|(fingerprint, function)| {
+            Box::new(Call {
+                fingerprint: fingerprint
+                    .and_then(|it| arguments.fingerprint(it, &template.folder).ok_or(Verdict::Indescribable)),
+                is_vouched_for: self.prepared.is_vouched_for,
+                nested_inputs: nested.len() + function.get().captured.len(),
+            })
+        });
         let target = match (&self.prepared.function, &self.actor) {
             (Some(function), _) => {
                 let Function { code, captured, shared, .. } = function.get();
@@ -406,6 +435,6 @@ impl Template {
         }
         let (inputs, put_bytes, arguments) =
             (mem::take(&mut arguments.inputs), arguments.put_bytes, arguments.to_bytes(py)?);
-        Ok(Submission { template, target, arguments, inputs, put_bytes, nested, parent })
+        Ok(Submission { template, target, arguments, inputs, put_bytes, nested, parent, call })
     }
 }

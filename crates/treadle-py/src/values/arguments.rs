@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use treadle_core::owner::LONG_ARGUMENT_BYTES;
 use treadle_core::protocol::ids::{ObjectId, Span};
 use treadle_core::protocol::piece::{self, Header};
+use twox_hash::XxHash3_128;
 
 use super::decode::VerifiedPiece;
 use super::encode::Encoded;
@@ -32,6 +33,8 @@ const INLINE_BYTES: usize = 100 << 10;
 #[derive(Debug, Default)]
 pub struct Arguments {
     row: SmallVec<[Encoded; 2]>,
+    /// In a named run, the [`Encoded::describe`] of each value, with its place in the row.
+    descriptions: Option<Vec<(usize, Option<[u8; 16]>)>>,
     /// How many of the latest inputs have no placeholder in `row` yet.
     unwritten_inputs: u64,
     pub inputs: Vec<ObjectId>,
@@ -43,8 +46,13 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    pub fn encode(session: &Session, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Self> {
-        let mut arguments = Self::default();
+    pub fn encode(
+        session: &Session,
+        args: &Bound<'_, PyTuple>,
+        kwargs: Option<&Bound<'_, PyDict>>,
+        needs_fingerprint: bool,
+    ) -> PyResult<Self> {
+        let mut arguments = Self { descriptions: needs_fingerprint.then(Vec::new), ..Self::default() };
         for value in args.iter_borrowed() {
             // This repeats the first case of `add`, in a loop that is tight enough for the cache misses of many refs to
             // overlap.
@@ -88,7 +96,11 @@ impl Arguments {
         if is_inline {
             // Pickling a later argument may run code that changes this one.
             encoded.copy_shared_memory();
+            let description = self.descriptions.as_ref().map(|_| encoded.describe(value)).transpose()?;
             self.append(encoded);
+            if let Some((descriptions, description)) = self.descriptions.as_mut().zip(description) {
+                descriptions.push((self.row.len() - 1, description));
+            }
         } else {
             self.put_bytes += encoded.body_bytes() as u64;
             let reference = if encoded.body_bytes() <= INLINE_BYTES {
@@ -140,6 +152,17 @@ impl Arguments {
 
     pub fn to_bytes(&self, py: Python<'_>) -> PyResult<Bytes> {
         pack::pieces(py, &self.row)
+    }
+
+    /// Hashes the arguments after `function`, with each ref counting only by its place. Returns `None` if that cannot be done.
+    pub fn fingerprint(&self, function: [u8; 16], folder: &[u8]) -> Option<u128> {
+        let mut descriptions = self.descriptions.as_ref()?.iter().peekable();
+        let streams_from = self.streams_inputs_from.map_or(u128::MAX, u128::from);
+        let mut words = vec![function, XxHash3_128::oneshot(folder).to_le_bytes(), streams_from.to_le_bytes()];
+        for (place, encoded) in self.row.iter().enumerate() {
+            words.push(descriptions.next_if(|it| it.0 == place).map_or_else(|| Some(encoded.hash()), |it| it.1)?);
+        }
+        Some(XxHash3_128::oneshot(words.as_flattened()))
     }
 
     /// Returns the refs that are nested inside the arguments.

@@ -10,6 +10,7 @@ use smallvec::{SmallVec, smallvec};
 use treadle_core::protocol::ids::{RecordId, Span};
 use treadle_core::protocol::piece::ALIGNMENT;
 use treadle_core::protocol::wire;
+use twox_hash::XxHash3_128;
 
 use super::format::{Envelope, GROUP_VALUES, Part, Parts, Tag, Tagged};
 use super::table::{self, LastSchema};
@@ -253,6 +254,27 @@ impl Encoded {
             *end = start + part.len();
             Some((start, part))
         })
+    }
+
+    pub(super) fn hash(&self) -> [u8; 16] {
+        let parts = self.parts.iter().map(|part| XxHash3_128::oneshot(part.as_slice()));
+        let words = Vec::from_iter(parts.chain([self.tag as u128]).map(u128::to_le_bytes));
+        XxHash3_128::oneshot(words.as_flattened()).to_le_bytes()
+    }
+
+    /// Hashes the value that this was made from, so that another life of the run gets the same hash. The bytes will not do if
+    /// they may have the ids of refs, the line numbers of code, or the names of modules that may change.
+    pub(super) fn describe(&self, value: &Bound<'_, PyAny>) -> PyResult<Option<[u8; 16]>> {
+        let is_plain = || PlainSearch { items_left: PLAIN_ITEMS, strings: None }.is_plain(value, PLAIN_DEPTH);
+        match self.tag {
+            Tag::Refs => Ok(Some((self.nested.spans.len() as u128).to_le_bytes())),
+            Tag::Pickle if is_plain() => Ok(Some(self.hash())),
+            Tag::Pickle | Tag::PickleWithEnvelope => {
+                hooks::call(value.py(), "describe_value", (value, PyList::new(value.py(), &self.nested.refs)?))?
+                    .extract()
+            }
+            _ => Ok(Some(self.hash())),
+        }
     }
 
     pub fn body_bytes(&self) -> usize {

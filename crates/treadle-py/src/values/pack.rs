@@ -103,9 +103,10 @@ impl Binder {
     fn bind(&mut self, values: &[Encoded], mut pieces: &mut [u8]) {
         for value in values {
             let piece = pieces.split_off_mut(..piece_bytes(value)).expect("each value has been written");
+            // The digest leaves out the id, since a later life of a run gives the same task another.
+            self.digest.add(piece);
             piece::bind(piece, self.next);
             self.next = self.next.later(1);
-            self.digest.add(piece);
         }
     }
 }

@@ -53,7 +53,16 @@ fn poll_for(owner: &mut Owner, now: &mut Time, duration: Duration) {
 
 pub(super) fn submission(template: Template, target: Target, inputs: Vec<ObjectId>) -> Submission {
     let (arguments, nested) = Default::default();
-    Submission { template: Arc::new(template), target, arguments, inputs, put_bytes: 0, nested, parent: None }
+    Submission {
+        template: Arc::new(template),
+        target,
+        arguments,
+        inputs,
+        put_bytes: 0,
+        nested,
+        parent: None,
+        call: None,
+    }
 }
 
 fn is_transient(status: &Status) -> bool {

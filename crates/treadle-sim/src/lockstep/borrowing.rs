@@ -59,7 +59,9 @@ impl LockstepCluster {
             open.retain(|(reader, operation, owners)| {
                 match self.hosts[*reader].driver(self.now).take_answer(*operation) {
                     None => return true,
-                    Some(Answer::Pieces(got, _)) => assert!(got.iter().map(|it| usize::from(it[0])).eq(owners.clone())),
+                    Some(Answer::Pieces(got, ..)) => {
+                        assert!(got.iter().map(|it| usize::from(it[0])).eq(owners.clone()))
+                    }
                     Some(_) => failed += 1,
                 }
                 false
@@ -269,7 +271,7 @@ fn a_small_put_that_was_freed_is_reported_at_once_though_its_neighbour_lives() {
     let Step::Pending(operation) = driver.get(&[kept.span()], None) else { panic!() };
     cluster.run_for(SUSPECT_AFTER);
     let answer = cluster.hosts[reader].driver(cluster.now).take_answer(operation);
-    assert!(matches!(&answer, Some(Answer::Pieces(got, _)) if got[0][..] == [2]), "{answer:?}");
+    assert!(matches!(&answer, Some(Answer::Pieces(got, ..)) if got[0][..] == [2]), "{answer:?}");
 }
 
 #[test]

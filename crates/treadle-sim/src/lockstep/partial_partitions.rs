@@ -98,7 +98,7 @@ impl LockstepCluster {
             open.retain(|&(reader, operation)| {
                 match self.hosts[reader].driver(self.now).take_answer(operation) {
                     None => return true,
-                    Some(Answer::Pieces(got, _)) => assert!(got.iter().map(number_in).eq(0..span.end.into())),
+                    Some(Answer::Pieces(got, ..)) => assert!(got.iter().map(number_in).eq(0..span.end.into())),
                     Some(other) => panic!("a reader was told {other:?} after {:?}", self.now - started),
                 }
                 false
@@ -306,7 +306,7 @@ fn a_relay_is_sent_a_little_at_a_time() {
                 break answer;
             }
         };
-        assert!(matches!(answer, Answer::Pieces(got, _) if got.iter().map(number_in).eq(0..PIECES.into())));
+        assert!(matches!(answer, Answer::Pieces(got, ..) if got.iter().map(number_in).eq(0..PIECES.into())));
         // The relay counts the headers of messages too, and the reader counts only the pieces.
         assert!((piece_bytes as u64..=(4 << 20) + HEADER_BYTES).contains(&most_in_flight), "{most_in_flight}");
     }

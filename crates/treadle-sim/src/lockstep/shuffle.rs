@@ -110,8 +110,16 @@ pub fn submit_as(
     let mut permit = Permit::new(driver.id());
     let submit_one = |inputs| {
         let (template, target, arguments) = (template.clone(), target.clone(), arguments.clone());
-        let submission =
-            Submission { template, target, arguments, inputs, put_bytes: 0, nested: Vec::new(), parent: None };
+        let submission = Submission {
+            template,
+            target,
+            arguments,
+            inputs,
+            put_bytes: 0,
+            nested: Vec::new(),
+            parent: None,
+            call: None,
+        };
         driver.renew(&mut permit).expect("the backlog has room");
         let task = permit.admit(&submission).expect("it was just renewed");
         driver.submit(task, submission);
@@ -143,7 +151,7 @@ impl LockstepCluster {
                 drivers_heartbeats = drivers_heartbeats.max(self.hosts[0].watched.len());
             }
             match self.hosts[0].driver(self.now).get(&[reducer.object(0).span()], None) {
-                Step::Done(Answer::Pieces(sums, _)) => assert_eq!(number_in(&sums[0]), index * u64::from(size)),
+                Step::Done(Answer::Pieces(sums, ..)) => assert_eq!(number_in(&sums[0]), index * u64::from(size)),
                 other => panic!("a reducer failed: {other:?}"),
             }
         }

@@ -112,6 +112,7 @@ impl Oracle {
                 task.ends_of_stream.iter().any(is_past_end).then_some(ProgramAskedForIt)
             }
             // The first run must have been ended by a fault or by its own code. An item that found no room has no digest.
+            Failure::ResumeDiverged { .. } => None,
             Failure::StreamDiverged => {
                 let may_diverge = |(id, task): (RecordId, &Task)| {
                     let is_cut_short = match task.actor {

@@ -163,6 +163,7 @@ impl Script {
             put_bytes: 0,
             nested,
             parent: self.running().map(|it| it.task),
+            call: None,
         }
     }
 

@@ -178,20 +178,20 @@ impl Script {
     /// Acts on the answer to a blocking call, and reports the answer to the oracle.
     fn take(&mut self, ctx: &mut Context, request: Request, waiter: Waiter, answer: Answer) {
         match &answer {
-            Answer::Pieces(pieces, _) => ctx.note(format_args!("is given {} pieces", pieces.len())),
+            Answer::Pieces(pieces, ..) => ctx.note(format_args!("is given {} pieces", pieces.len())),
             other => ctx.note(format_args!("is answered {other:?}")),
         }
         match (request, answer) {
-            (Request::Inputs, Answer::Pieces(pieces, _)) => self.open_inputs(ctx, &pieces),
+            (Request::Inputs, Answer::Pieces(pieces, ..)) => self.open_inputs(ctx, &pieces),
             (Request::Inputs, Answer::Failed(..)) => self.unwind(ctx),
-            (Request::InputBatch { is_ahead }, Answer::InputBatch(objects, _)) if objects.is_empty() => {
+            (Request::InputBatch { is_ahead }, Answer::InputBatch(objects, ..)) if objects.is_empty() => {
                 if is_ahead {
                     self.ask(ctx, Request::InputBatch { is_ahead: false }, waiter.objects, None)
                 } else {
                     self.unwind(ctx)
                 }
             }
-            (Request::InputBatch { .. }, Answer::InputBatch(objects, pieces)) => {
+            (Request::InputBatch { .. }, Answer::InputBatch(objects, pieces, _)) => {
                 assert!(waiter.objects.starts_with(&objects), "a batch is not the next of its stream: {objects:?}");
                 if let Some(stamps) = pieces.as_ref().ok().and_then(|pieces| self.open(ctx, &objects, pieces)) {
                     return self.on_inputs_read(ctx, stamps);
@@ -201,7 +201,7 @@ impl Script {
                     Request::MissedBatch { is_corrupt: pieces.is_ok(), outage: pieces.err().unwrap_or_default() };
                 self.ask(ctx, request, objects, None);
             }
-            (Request::MissedBatch { .. }, Answer::Pieces(pieces, outage)) => {
+            (Request::MissedBatch { .. }, Answer::Pieces(pieces, outage, _)) => {
                 match self.open(ctx, &waiter.objects, &pieces) {
                     Some(stamps) => self.on_inputs_read(ctx, stamps),
                     None => self.ask_since(ctx, Request::MissedBatch { outage, is_corrupt: true }, waiter, None),
@@ -217,10 +217,12 @@ impl Script {
                 claim.into_iter().for_each(|it| ctx.oracle.named_handle_dropped(it))
             }
             (Request::Membership, Answer::Membership(_)) | (Request::Reports, Answer::Reports(_)) => {}
-            (Request::Get { .. }, Answer::Pieces(pieces, outage)) => match self.open(ctx, &waiter.objects, &pieces) {
-                Some(_) => waiter.objects.iter().for_each(|&object| self.refs.mark_ready(object)),
-                None => self.ask_since(ctx, Request::Get { retry: Some(outage) }, waiter, None),
-            },
+            (Request::Get { .. }, Answer::Pieces(pieces, outage, _)) => {
+                match self.open(ctx, &waiter.objects, &pieces) {
+                    Some(_) => waiter.objects.iter().for_each(|&object| self.refs.mark_ready(object)),
+                    None => self.ask_since(ctx, Request::Get { retry: Some(outage) }, waiter, None),
+                }
+            }
             (Request::Get { .. }, Answer::Failed(object, failure)) => {
                 assert!(waiter.objects.contains(&object), "get blamed an object that was not asked for: {object:?}");
                 ctx.saw_failure(&waiter, object, &failure);

@@ -137,6 +137,18 @@ impl Cluster {
         self.members.splice(machine..self.members.len().min(machine + 1), [member]);
     }
 
+    /// Starts another job, whose driver takes the place of `self.driver`. The earlier one goes on.
+    pub fn start_driver(&mut self, machine: usize) {
+        self.driver = OwnerId::driver(self.node_id(machine), self.driver.nth() + 1);
+        let job = Job { id: JobId { driver: self.driver }, origin: JobOrigin::default(), setup: Default::default() };
+        self.attach(Owner::driver(job, self.members[machine].clone(), 0, self.now));
+    }
+
+    pub fn check_invariants(&self) {
+        self.nodes.values().for_each(Node::check_invariants);
+        self.processes.values().for_each(|(owner, _)| owner.check_invariants());
+    }
+
     fn attach(&mut self, owner: Owner) {
         let id = owner.id();
         self.tell(id.home, Event::Attached { owner: id, moves: 0 });
@@ -474,11 +486,23 @@ impl Cluster {
         inputs: &[ObjectId],
         refs: &[ObjectId],
     ) -> RecordId {
-        let (owner, permit) = self.processes.get_mut(&caller).expect("the caller is alive");
         let (arguments, inputs) = (Bytes::new(), inputs.into());
         let nested = refs.iter().map(|object| object.span()).collect();
-        let submission =
-            Submission { template: template.into(), target, arguments, inputs, put_bytes: 0, nested, parent: None };
+        let submission = Submission {
+            template: template.into(),
+            target,
+            arguments,
+            inputs,
+            put_bytes: 0,
+            nested,
+            parent: None,
+            call: None,
+        };
+        self.submit_as_is(caller, submission)
+    }
+
+    pub fn submit_as_is(&mut self, caller: OwnerId, submission: Submission) -> RecordId {
+        let (owner, permit) = self.processes.get_mut(&caller).expect("the caller is alive");
         owner.renew(permit).expect("the backlog is empty");
         let task = permit.admit(&submission).expect("the permit was just renewed");
         match submission.template.kind {
@@ -550,8 +574,8 @@ impl Cluster {
         let mut get = self.start_get(reader, object);
         loop {
             get = match self.answer(get) {
-                Answer::Pieces(pieces, _) if piece::open(&pieces[0], object).is_some() => return Ok(()),
-                Answer::Pieces(_, outage) => match self.owner(reader).get(&[object.span()], Some(outage)) {
+                Answer::Pieces(pieces, ..) if piece::open(&pieces[0], object).is_some() => return Ok(()),
+                Answer::Pieces(_, outage, _) => match self.owner(reader).get(&[object.span()], Some(outage)) {
                     Step::Done(answer) => Get::Answered(answer),
                     Step::Pending(operation) => Get::Waiting(reader, operation),
                 },

@@ -19,6 +19,7 @@ mod passing_errors;
 mod patience;
 mod repeats;
 mod reruns;
+mod resumed_runs;
 mod stranded;
 mod streams;
 mod unstored_puts;

@@ -447,6 +447,10 @@ impl Cluster {
         self.merge(ctx, GossipUpdate::Driver(DriverState::ended(job.driver, DriverStatus::Ended)), None);
     }
 
+    pub fn neighbours(&self) -> impl Iterator<Item = NodeId> {
+        self.gossip.neighbours()
+    }
+
     pub fn maintain_neighbours(&mut self, ctx: &mut Context) {
         for caller in self.cluster_merge.take_callers_of_this_cluster(&self.peers.membership) {
             let node = caller.id;

@@ -29,7 +29,7 @@ pub(super) struct InputList {
 
 impl InputList {
     pub fn new(id: InputListId, sources: Sources) -> Self {
-        let column_hashes = ColumnHashes::of(sources.0.iter().map(|(record, _)| *record));
+        let column_hashes = ColumnHashes::of(sources.0.iter().map(|(record, outcome)| outcome.stored_as(*record)));
         Self { id, meter: InputMeter::new(&sources), sources: sources.into(), column_hashes }
     }
 
@@ -38,7 +38,12 @@ impl InputList {
         match input_indices {
             InputIndices::Same(index) => self.column_hashes.at(*index),
             InputIndices::Each(indices) => {
-                let objects = self.sources.0.iter().zip(indices).map(|((record, _), &index)| record.object(index));
+                let objects = self
+                    .sources
+                    .0
+                    .iter()
+                    .zip(indices)
+                    .map(|((record, it), &index)| it.stored_as(*record).object(index));
                 objects.map(IdHash::of).fold(IdHash::default(), IdHash::followed_by)
             }
         }

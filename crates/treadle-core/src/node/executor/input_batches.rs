@@ -7,6 +7,7 @@ use crate::node::context::Context;
 use crate::node::store::PartTable;
 use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::message::{InputCursor, InputIndices, NodeToOwner, RequestId, Sources};
+use crate::protocol::piece::IdHash;
 
 impl Executor {
     pub fn read_input_batch(
@@ -23,7 +24,13 @@ impl Executor {
             None => (Sources::default(), InputIndices::Same(0)),
         };
         let objects = sources.0.iter().enumerate().map(|(at, (record, _))| record.object(input_indices.at(at)));
-        ctx.send_to_owner(worker, NodeToOwner::InputBatchChosen { id, objects: objects.collect() });
+        let stored = sources
+            .0
+            .iter()
+            .zip(objects.clone())
+            .map(|((record, it), object)| it.stored_as(*record).object(object.index));
+        let ids = stored.map(IdHash::of).fold(IdHash::default(), IdHash::followed_by);
+        ctx.send_to_owner(worker, NodeToOwner::InputBatchChosen { id, objects: objects.collect(), ids });
         self.events.push_back(ExecutorEvent::ReadNeeded {
             worker,
             id,

@@ -96,7 +96,7 @@ impl Piece {
         if locations.pieces == 1 {
             return Self { bytes: mean, ..Self::default() };
         }
-        let exact = parts.find(locations.attempt_id(*record), indices.at(position)).map(|extent| extent.bytes());
+        let exact = parts.find(locations.stored_as(*record), indices.at(position)).map(|extent| extent.bytes());
         Self { bytes: exact.unwrap_or(mean), is_here: exact.is_some(), mean_of_siblings: Some(mean) }
     }
 }

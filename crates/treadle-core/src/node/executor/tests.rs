@@ -78,6 +78,7 @@ fn locations(bytes: u64) -> ReplicaLocations {
         home: node(0),
         striping: Default::default(),
         moved: Vec::new(),
+        origin: None,
     }
 }
 

@@ -258,6 +258,8 @@ impl Gathers {
             (Ok(bytes), _) => bytes,
             (Err(_), Purpose::Serve(..)) => Bytes::new(),
             (Err(error), _) => {
+                // The reader knows an adopted result by another id than its holders do.
+                let object = gather.sources.0.get(position as usize).map_or(object, |it| it.0.object(object.index));
                 let miss = match error {
                     PullError::Stalled(stalled_for) => describe_miss(ctx, peers, &gather.sources, object, stalled_for),
                     PullError::NoMemory => {

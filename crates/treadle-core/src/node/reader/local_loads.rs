@@ -154,7 +154,7 @@ impl Queue {
 impl Wanted {
     fn find(&self, parts: &PartTable, position: usize) -> Option<Extent> {
         let (record, Outcome::Stored(locations)) = &self.sources.0[position] else { return None };
-        parts.find(locations.attempt_id(*record), self.input_indices.at(position))
+        parts.find(locations.stored_as(*record), self.input_indices.at(position))
     }
 
     pub fn pull(&self, position: usize, scale: Scale) -> PullRequest {
@@ -165,6 +165,7 @@ impl Wanted {
     }
 
     pub fn object(&self, position: usize) -> ObjectId {
-        self.sources.0[position].0.object(self.input_indices.at(position))
+        let (record, outcome) = &self.sources.0[position];
+        outcome.stored_as(*record).object(self.input_indices.at(position))
     }
 }

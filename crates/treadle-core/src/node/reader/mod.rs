@@ -185,7 +185,7 @@ impl Reader {
                 Outcome::Stored(locations) => {
                     let found = match resolved {
                         Some(parts) => places[position].clone().map(|place| parts[position].extent.slice(place)),
-                        None => store.parts().find(locations.attempt_id(*record), input_indices.at(position)),
+                        None => store.parts().find(locations.stored_as(*record), input_indices.at(position)),
                     };
                     let bytes = found.as_ref().map_or_else(|| locations.mean_piece_bytes(), Extent::bytes);
                     (found.filter(|_| !read.verify), bytes)
@@ -228,7 +228,7 @@ impl Reader {
         }
         for position in missing {
             let (record, outcome) = &sources.0[position];
-            let (object, target) = (record.object(input_indices.at(position)), first.at(position));
+            let (object, target) = (outcome.stored_as(*record).object(input_indices.at(position)), first.at(position));
             let is_shareable = !read.verify && is_likely_shared(outcome, sources.0.len());
             if read.verify {
                 self.puller.evict(object);

@@ -104,7 +104,7 @@ fn resolve(parts: &PartTable, sources: &Sources, index: u32) -> Option<ResolvedI
     let (mut found, mut indices) = (Vec::new(), 0..u32::MAX);
     for (record, outcome) in &sources.0 {
         let Outcome::Stored(locations) = outcome else { return None };
-        let attempt_id = locations.attempt_id(*record);
+        let attempt_id = locations.stored_as(*record);
         let is_uncompacted =
             |part: &&Part| part.indices.contains(&index) && part.contents.count() == part.indices.len();
         let part = parts.of(attempt_id).iter().find(is_uncompacted).filter(|part| part.flaws.is_empty())?;

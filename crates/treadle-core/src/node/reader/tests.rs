@@ -28,8 +28,15 @@ impl Fixture {
     /// Asks for `count` inputs of this size, for an attempt that has no worker yet and no room to prefetch.
     fn gather(&mut self, attempt_id: AttemptId, count: u64, bytes: u64) {
         let (home, striping) = (node(1), crate::protocol::striping::Striping::even(&[node(2)], 1));
-        let locations =
-            Arc::new(ReplicaLocations { attempt: Attempt(0), pieces: 1, bytes, home, striping, moved: Vec::new() });
+        let locations = Arc::new(ReplicaLocations {
+            attempt: Attempt(0),
+            pieces: 1,
+            bytes,
+            home,
+            striping,
+            moved: Vec::new(),
+            origin: None,
+        });
         let sources =
             Sources((0..count).map(|serial| (attempt(serial).record, Outcome::Stored(locations.clone()))).collect());
         let request = InputRequest {

@@ -189,8 +189,15 @@ impl Committer {
             _ => pusher.targets().striping_for(ctx, peers, store.job_of(attempt_id), pieces),
         };
         let is_of_stage = striping.is_of_stage();
-        let locations =
-            ReplicaLocations { attempt: attempt_id.attempt, pieces, bytes, home, striping, moved: Vec::new() };
+        let locations = ReplicaLocations {
+            attempt: attempt_id.attempt,
+            pieces,
+            bytes,
+            home,
+            striping,
+            moved: Vec::new(),
+            origin: None,
+        };
         let with_target = |stripe| Some((stripe, locations.indices_of(stripe), locations.second_holder(stripe)?));
         let mut stripes: Vec<_> = (0..locations.stripes()).filter_map(with_target).collect();
         let read_here = stripes.iter().filter(|it| locations.holders(it.0)[0] == home).map(|it| it.1.clone());

@@ -12,6 +12,7 @@
 //! leaves to the reader.
 //!
 //! - `parts` is the table of what is stored, and `worker_jobs` knows which process is responsible for each part.
+//! - `lives` keeps a named run's results after its driver has died.
 //! - `attempt_map` has the compact tables that anything with an entry for each replica must use.
 //! - `spill_manager` admits new parts and chooses what to spill. A new rule for either belongs there.
 //!   `job_shares` says which jobs hold too much.
@@ -29,6 +30,7 @@ mod inspector;
 mod io_scheduler;
 mod job_shares;
 mod live_pieces;
+mod lives;
 mod parts;
 mod repacker;
 mod replica_reports;
@@ -87,6 +89,9 @@ pub(crate) struct Store {
     /// The owners that have just searched for a replica which this node no longer has, and which is still on its way to
     /// another node.
     seekers_of_undelivered_replicas: Set<OwnerId>,
+    silent_drivers: Set<OwnerId>,
+    /// The lives of the runs that have no living driver.
+    dormant_lives: Set<OwnerId>,
     /// Something has happened since the last `make_room` that may give it more to do.
     is_dirty: bool,
     events: VecDeque<StoreEvent>,
@@ -194,7 +199,14 @@ impl Store {
 
     /// Has the parts of these drivers' jobs spilled before any others.
     pub fn set_silent_drivers(&mut self, silent: &Set<OwnerId>) {
-        self.parts.spill_first(|owner| self.worker_jobs.job_of(owner).is_some_and(|job| silent.contains(&job.driver)));
+        self.silent_drivers.clone_from(silent);
+        self.rank_for_spilling();
+    }
+
+    fn rank_for_spilling(&mut self) {
+        let is_silent =
+            |owner| self.worker_jobs.job_of(owner).is_some_and(|job| self.silent_drivers.contains(&job.driver));
+        self.parts.spill_first(|owner| is_silent(owner) || self.dormant_lives.contains(&owner));
     }
 
     /// Returns how much of the store's memory the replicas leave unused. In a shortage there is none, since that room
@@ -298,6 +310,7 @@ impl Store {
             if self.io.disk().found_full_at().is_some() {
                 self.io.postpone_writes(ctx.now());
             }
+            self.delete_dormant_results();
             self.events.push_back(StoreEvent::RoomNeeded);
         }
         while let Some((job, spill)) = self.spill_manager.next_spill(ctx, peers, &self.parts, self.io.disk()) {
@@ -424,7 +437,8 @@ impl Store {
 
     /// Lists the jobs of which anything is stored here. A job may be listed more than once.
     pub fn jobs(&self) -> impl Iterator<Item = JobId> {
-        self.parts.owners().filter_map(|owner| self.worker_jobs.job_of(owner))
+        let owners = self.parts.owners().filter(|owner| !self.dormant_lives.contains(owner));
+        owners.filter_map(|owner| self.worker_jobs.job_of(owner))
     }
 
     pub fn job_of(&self, attempt_id: AttemptId) -> Option<JobId> {
@@ -439,7 +453,7 @@ impl Store {
 
     /// Returns whether no process is left that could want a replica, so that it should be neither accepted nor pushed.
     pub fn is_abandoned(&self, ctx: &Context, attempt_id: AttemptId) -> bool {
-        ctx.is_dead(self.responsible_for(ctx, attempt_id))
+        ctx.is_dead(self.responsible_for(ctx, attempt_id)) && !self.is_kept_for_a_run(attempt_id)
     }
 
     /// A dead worker's replicas are kept for its job's driver, which may inherit them. They are reported to the driver
@@ -447,7 +461,9 @@ impl Store {
     pub fn on_process_died(&mut self, ctx: &Context, creator: OwnerId) {
         self.seekers_of_undelivered_replicas.remove(&creator);
         self.spill_manager.set_keeps_lineage(creator, false);
-        if self.worker_jobs.job_of(creator).is_some_and(|job| !ctx.is_dead(job.driver)) {
+        if self.worker_jobs.is_kept(creator) {
+            self.review_lives(ctx);
+        } else if self.worker_jobs.job_of(creator).is_some_and(|job| !ctx.is_dead(job.driver)) {
             self.parts.reset_ages_of(ctx.now(), creator);
         } else {
             self.parts.remove_owner(creator);

@@ -269,6 +269,10 @@ impl PartTable {
         self.parts_by_owner.iter().map(|(&owner, &(_, bytes))| (owner, bytes))
     }
 
+    pub fn bytes_of_owner(&self, owner: OwnerId) -> u64 {
+        self.parts_by_owner.get(&owner).map_or(0, |&(_, bytes)| bytes)
+    }
+
     pub fn count(&self) -> usize {
         self.parts.len()
     }

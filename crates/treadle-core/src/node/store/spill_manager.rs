@@ -76,6 +76,8 @@ pub(super) struct SpillManager {
     awaiting_room: VecDeque<(AttemptId, PartId, ReplyTo)>,
     /// The processes that keep objects only for reruns, and free those when they are told that the disk is full.
     lineage_keepers: Set<OwnerId>,
+    /// Some run has no driver, so the store can make room by deleting its results.
+    pub has_dormant_runs: bool,
     /// The jobs whose outputs with one replica may have spare replicas, which are given up when room is needed.
     jobs_with_spares: Set<JobId>,
     /// The attempts whose replicas have found no room on any node.
@@ -244,7 +246,7 @@ impl SpillManager {
     /// reruns, are freed.
     pub fn may_make_room(&self, disk: &DiskMonitor) -> bool {
         (disk.found_full_at().is_some() || self.full_for_a_job_at.is_some())
-            && !(self.lineage_keepers.is_empty() && self.jobs_with_spares.is_empty())
+            && (self.has_dormant_runs || !(self.lineage_keepers.is_empty() && self.jobs_with_spares.is_empty()))
     }
 
     pub fn note_need(&mut self, now: Time, attempt_id: AttemptId) {

@@ -3,28 +3,55 @@
 //! A replica is stored under the id of the process that created its record, but a saved object may outlive the worker
 //! that created it. The job's driver then inherits the object. So the store remembers the job of each worker for which
 //! it holds anything.
+//!
+//! A driver's results may outlive it too, if it is a life of a named run. They then belong to the job of the latest life.
 
-use crate::Map;
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::{Map, Set};
 
-/// The job of each worker whose replicas this node has stored or pushed. An entry lasts until its job ends.
 #[derive(Debug, Default)]
-pub(super) struct WorkerJobs(Map<OwnerId, JobId>);
+pub(super) struct WorkerJobs {
+    /// The job of each worker whose replicas this node has stored or pushed, and of each life. An entry lasts until its job ends.
+    jobs: Map<OwnerId, JobId>,
+    /// The lives whose entries outlast their jobs.
+    kept: Set<OwnerId>,
+}
 
 impl WorkerJobs {
     pub fn insert(&mut self, creator: OwnerId, job: JobId) {
-        if !creator.is_driver() {
-            self.0.insert(creator, job);
+        if creator != job.driver && !self.is_kept(creator) {
+            self.jobs.insert(creator, job);
         }
     }
 
+    pub fn keep(&mut self, life: OwnerId, latest: JobId) {
+        self.jobs.insert(life, latest);
+        self.kept.insert(life);
+    }
+
+    pub fn stop_keeping(&mut self, life: OwnerId) {
+        self.kept.remove(&life);
+    }
+
+    pub fn kept(&self) -> impl Iterator<Item = OwnerId> {
+        self.kept.iter().copied()
+    }
+
+    pub fn is_kept(&self, creator: OwnerId) -> bool {
+        self.kept.contains(&creator)
+    }
+
     pub fn job_of(&self, creator: OwnerId) -> Option<JobId> {
-        if creator.is_driver() { Some(JobId { driver: creator }) } else { self.0.get(&creator).copied() }
+        self.jobs.get(&creator).copied().or(creator.is_driver().then_some(JobId { driver: creator }))
     }
 
     pub fn responsible_for(&self, ctx: &Context, creator: OwnerId) -> OwnerId {
-        if ctx.is_dead(creator) { self.job_of(creator).map_or(creator, |job| job.driver) } else { creator }
+        if creator.is_driver() || ctx.is_dead(creator) {
+            self.job_of(creator).map_or(creator, |job| job.driver)
+        } else {
+            creator
+        }
     }
 
     /// The responsible process, and the job's driver if that is another. The driver stands in for a creator that is silent, so
@@ -35,8 +62,8 @@ impl WorkerJobs {
         [owner].into_iter().chain(driver)
     }
 
-    /// Forgets a job that has ended, and returns the job's workers.
+    /// Forgets a job that has ended, and returns the processes whose replicas go with it.
     pub fn remove_job(&mut self, job: JobId) -> Vec<OwnerId> {
-        self.0.extract_if(|_, its_job| *its_job == job).map(|(worker, _)| worker).collect()
+        self.jobs.extract_if(|it, its_job| *its_job == job && !self.kept.contains(it)).map(|(it, _)| it).collect()
     }
 }

@@ -211,6 +211,11 @@ impl Objects {
         }
     }
 
+    /// An earlier life had freed these pieces of a result that has just been adopted.
+    pub fn on_pieces_freed(&mut self, span: Span) {
+        self.table[span.record].mark_all_trimmed(span.indices());
+    }
+
     pub fn on_piece_freed(&mut self, object: ObjectId) {
         if let Some(record) = self.table.get_mut(object.record).filter(|it| !it.has_trimmed(object.span().indices())) {
             record.mark_trimmed(object.index);

@@ -76,6 +76,12 @@ impl Objects {
         self.get(id).is_some_and(Record::is_ready) || self.known_ready.contains(id)
     }
 
+    /// Lets `wait` count a pending record as ready, since its value is made only if somebody needs it.
+    pub fn count_as_ready(&mut self, id: RecordId) {
+        self.known_ready.insert(id);
+        self.table.fire_local_watchers(id);
+    }
+
     pub fn is_known_ready_review_due(&self) -> bool {
         self.known_ready.is_review_due()
     }

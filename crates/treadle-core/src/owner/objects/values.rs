@@ -16,6 +16,7 @@ use crate::protocol::message::{
     AttemptResult, NestedRefs, OutputBody, OwnerToNode, OwnerToOwner, RequestId, TaskOutput,
 };
 use crate::protocol::outcome::Outcome;
+use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::wire::Blobs;
 
 const INLINE_BYTES: u32 = 32 << 10;
@@ -286,6 +287,11 @@ impl Objects {
         if let OutputBody::Stored(locations) = output.body {
             self.table.delete_replicas(ctx, id, locations);
         }
+    }
+
+    /// Deletes a result of an earlier life that will not be adopted.
+    pub fn delete_replicas(&mut self, ctx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
+        self.table.delete_replicas(ctx, id, locations);
     }
 
     pub fn has_uncounted_nested_refs(&self) -> bool {

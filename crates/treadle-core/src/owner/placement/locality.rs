@@ -126,7 +126,15 @@ mod tests {
         let locations = first_nodes.map(|first| {
             let (home, nodes) = (NodeId::from_bits(first), Vec::from_iter((first..first + 4).map(NodeId::from_bits)));
             let striping = if first == 0 { Striping::of_stage(nodes) } else { Striping::even(&nodes, 4) };
-            ReplicaLocations { attempt: Attempt(0), pieces: 4, bytes: 0, home, striping, moved: Vec::new() }
+            ReplicaLocations {
+                attempt: Attempt(0),
+                pieces: 4,
+                bytes: 0,
+                home,
+                striping,
+                moved: Vec::new(),
+                origin: None,
+            }
         });
         let samples = locations.each_ref().map(|it| Sample {
             locations: it,

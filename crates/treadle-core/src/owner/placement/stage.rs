@@ -114,6 +114,20 @@ impl Stage {
         }
     }
 
+    /// Counts a result that was adopted from an earlier life. The rest of the stage starts from its map, so that each reader
+    /// finds both lives' pieces on one node.
+    pub fn add_adopted(&mut self, now: Time, striping: &Striping) {
+        (self.finished, self.used_at) = (self.finished + 1, now);
+        if matches!(self.plan, StagePlan::None | StagePlan::Pending) && self.map != *striping {
+            self.sinks = Set::from_iter(striping.nodes()).into_iter().collect();
+            self.map = striping.clone();
+        }
+    }
+
+    pub fn has_map(&self) -> bool {
+        !self.map.is_empty()
+    }
+
     /// Returns whether the laggards have been found afresh.
     pub fn add_result(&mut self, now: Time, shape: &ResultShape, late: &LateTakers) -> bool {
         self.first_shape_at.get_or_insert(now);
@@ -211,7 +225,7 @@ impl Stage {
         let is_due =
             self.plan == StagePlan::Pending && is_share_known && self.first_shape_at.is_some_and(has_seen_enough);
         if is_due {
-            self.follow_share(ctx, set, true);
+            self.follow_share(ctx, set, !self.has_map() || self.has_ended_less_than(EARLY_ONE_IN));
             self.remap(ctx);
         }
         is_due
@@ -392,11 +406,25 @@ mod tests {
         let (striping, home) = (stage.map.clone(), sample_node(1));
         let stripe = striping.nodes().position(|node| node == sample_node(3)).unwrap() as u32;
         let moved = vec![(stripe, [sample_node(4), home].into())];
-        let mut locations = ReplicaLocations { attempt: Attempt(0), pieces: PIECES, bytes: 1, home, striping, moved };
+        let mut locations =
+            ReplicaLocations { attempt: Attempt(0), pieces: PIECES, bytes: 1, home, striping, moved, origin: None };
         (0..MISSES_TO_AVOID).for_each(|_| stage.add_locations(ctx.now(), &mut locations));
         assert_eq!(indices_after_tick(&mut ctx, &mut stage), [40, 40, 0, 40, 0]);
         ctx.pass_time(AVOID_SINK_FOR);
         assert_eq!(indices_after_tick(&mut ctx, &mut stage)[2], 20);
+    }
+
+    #[test]
+    fn the_rest_of_a_resumed_stage_is_striped_as_its_adopted_results_are() {
+        let (mut ctx, mut stage) = (Context::sample_driver(), Stage::new(PIECES));
+        let earlier = Striping::of_stage((0..PIECES as usize).map(|index| sample_node([3, 1, 4, 2][index / 30])));
+        (0..50).for_each(|serial| stage.add_task(&mut ctx, serial));
+        (0..50).for_each(|_| stage.add_adopted(ctx.now(), &earlier));
+        stage.before_sending(&mut ctx, 0, sample_node(1));
+        let shape = ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() };
+        stage.add_result(ctx.now(), &shape, &LateTakers::default());
+        assert!(stage.plan_if_due(&mut ctx, &NodeSet::All));
+        assert_eq!(stage.plan, StagePlan::Direct(earlier));
     }
 
     #[test]

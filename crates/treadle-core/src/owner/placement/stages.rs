@@ -42,7 +42,7 @@ impl Placement {
         let Some(pieces) = stage_of(template) else { return };
         let Some(stage) = self.stages.get_mut(&pieces) else { return };
         stage.remove_task(ctx.now(), serial);
-        match (stage.has_tasks(), stage.is_announced()) {
+        match (stage.has_tasks(), stage.is_announced() || stage.has_map()) {
             (true, _) => {}
             (false, true) => self.mark_laggards(ctx.now()),
             (false, false) => _ = self.stages.remove(&pieces),
@@ -81,6 +81,16 @@ impl Placement {
     pub fn on_stored_result(&mut self, ctx: &Context, locations: &mut ReplicaLocations) {
         if let Some(stage) = self.stages.get_mut(&locations.pieces) {
             stage.add_locations(ctx.now(), locations);
+        }
+    }
+
+    pub fn on_adopted(&mut self, ctx: &mut Context, ReplicaLocations { pieces, striping, .. }: &ReplicaLocations) {
+        if striping.is_of_stage() {
+            let stage = self.stages.entry(*pieces).or_insert_with(|| Stage::new(*pieces));
+            if stage.is_read() {
+                stage.end(ctx);
+            }
+            stage.add_adopted(ctx.now(), striping);
         }
     }
 

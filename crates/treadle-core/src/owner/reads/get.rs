@@ -17,6 +17,7 @@ use crate::protocol::failure::{Failure, Loss, lost};
 use crate::protocol::ids::{AttemptId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{OwnerToNode, ReadMiss, RequestId};
+use crate::protocol::piece::IdHash;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{BYTES_WITHIN_DEADLINE, GIVE_UP_AFTER, SMALL_READ_DEADLINE, TICK};
 use crate::protocol::wire::Blobs;
@@ -231,6 +232,13 @@ fn lost_answer(object: ObjectId, cause: Loss) -> Answer {
     Answer::Failed(object, lost(object, cause))
 }
 
+/// A result that is computed again during its read fails the caller's check against this hash, and is then read again.
+fn ids_if_adopted(objects: &Objects, spans: &[Span]) -> Option<IdHash> {
+    let origin = |span: &Span| objects.get(span.record)?.locations()?.origin.as_deref().copied();
+    let stored = spans.iter().map(|span| Span { record: origin(span).unwrap_or(span.record), ..*span });
+    spans.iter().any(|span| origin(span).is_some()).then(|| IdHash::of_spans(&Vec::from_iter(stored)))
+}
+
 /// Works out whether a `get` of these objects can be answered now, must wait, or must ask the node for pieces.
 fn next_step(ctx: &mut Context, objects: &Objects, spans: &[Span]) -> NextStep {
     let (mut unready, mut is_sitting_out) = (Vec::new(), false);
@@ -268,7 +276,7 @@ fn next_step(ctx: &mut Context, objects: &Objects, spans: &[Span]) -> NextStep {
         }
     }
     if elsewhere.is_empty() {
-        NextStep::Answer(Answer::Pieces(pieces, Outage::default()))
+        NextStep::Answer(Answer::Pieces(pieces, Outage::default(), None))
     } else if ctx.has_no_node() && ctx.sits_out(&lost(elsewhere[0], Loss::Unreachable)) {
         NextStep::LookAgainSoon
     } else {
@@ -291,7 +299,7 @@ impl Gets {
     ) -> Step {
         let listed_at = if verify { None } else { self.read_ahead.follow(spans) };
         let is_in_order = listed_at.is_some();
-        let step = match self.use_read_ahead(next_step(ctx, objects, spans), &listed_at, true) {
+        let step = match self.next_step_with_read_ahead(ctx, objects, spans, &listed_at, true) {
             NextStep::Answer(answer) => Step::Done(answer),
             step => {
                 let operation = ctx.open_operation();
@@ -307,10 +315,20 @@ impl Gets {
         step
     }
 
-    fn use_read_ahead(&self, step: NextStep, listed_at: &Option<Range<usize>>, may_wait: bool) -> NextStep {
+    fn next_step_with_read_ahead(
+        &self,
+        ctx: &mut Context,
+        objects: &Objects,
+        spans: &[Span],
+        listed_at: &Option<Range<usize>>,
+        may_wait: bool,
+    ) -> NextStep {
+        let step = next_step(ctx, objects, spans);
         let (NextStep::Read(pieces, _), Some(positions)) = (&step, listed_at) else { return step };
         match self.read_ahead.find(positions, pieces) {
-            Found::All(pieces) => NextStep::Answer(Answer::Pieces(pieces, Outage::default())),
+            Found::All(pieces) => {
+                NextStep::Answer(Answer::Pieces(pieces, Outage::default(), ids_if_adopted(objects, spans)))
+            }
             Found::Coming if may_wait => NextStep::LookAgainSoon,
             Found::Coming | Found::NotAll => step,
         }
@@ -374,7 +392,7 @@ impl Gets {
         let Some(get) = self.unanswered.get(&operation) else { return };
         let is_busy = matches!(get.state, GetState::Reading { .. }) || get.unfired_watchers > 0;
         let may_wait = ctx.now() - get.began_at < TICK;
-        let step = self.use_read_ahead(next_step(ctx, objects, &get.spans), &get.listed_at, may_wait);
+        let step = self.next_step_with_read_ahead(ctx, objects, &get.spans, &get.listed_at, may_wait);
         if !is_busy || matches!(step, NextStep::Answer(_)) {
             self.take_step(ctx, objects, operation, step);
         }
@@ -419,7 +437,7 @@ impl Gets {
         if let Some(task) = inputs_of {
             let unreadable = result.as_ref().err().map(|miss| miss.object);
             let answer = match result {
-                Ok(Blobs(pieces)) => Answer::Pieces(pieces, Outage::default()),
+                Ok(Blobs(pieces)) => Answer::Pieces(pieces, Outage::default(), None),
                 Err(miss) => lost_answer(miss.object, Loss::NoCopy),
             };
             ctx.answer(operation, answer);
@@ -437,7 +455,7 @@ impl Gets {
                     self.read_ahead.note_sizes(&read);
                 }
                 pieces.iter_mut().filter(|piece| piece.is_empty()).zip(read).for_each(|(gap, piece)| *gap = piece);
-                Answer::Pieces(pieces, get.outage)
+                Answer::Pieces(pieces, get.outage, ids_if_adopted(objects, &get.spans))
             }
             Err(ReadMiss { object, lacks_memory: true, .. }) => {
                 Answer::Failed(object, Failure::no_memory_for(&format!("object {object}"), ctx.node()).into())

@@ -12,6 +12,7 @@ use crate::owner::types::Answer;
 use crate::protocol::failure::{Loss, lost};
 use crate::protocol::ids::{AttemptId, ObjectId, OperationId};
 use crate::protocol::message::{InputCursor, OwnerToNode, ReadMiss, RequestId};
+use crate::protocol::piece::IdHash;
 use crate::protocol::wire::Blobs;
 
 #[derive(Debug, Default)]
@@ -22,7 +23,7 @@ pub(super) struct InputBatches(Map<RequestId, Batch>);
 struct Batch {
     operation: OperationId,
     last_input: ObjectId,
-    objects: Option<Vec<ObjectId>>,
+    objects: Option<(Vec<ObjectId>, IdHash)>,
     pieces: Option<Result<Vec<Bytes>, Outage>>,
 }
 
@@ -59,7 +60,7 @@ impl InputBatches {
         self.0.retain(|_, batch| batch.operation != operation);
     }
 
-    pub fn on_chosen(&mut self, ctx: &mut Context, id: RequestId, objects: Vec<ObjectId>) {
+    pub fn on_chosen(&mut self, ctx: &mut Context, id: RequestId, objects: (Vec<ObjectId>, IdHash)) {
         self.0.entry(id).and_modify(|batch| batch.objects = Some(objects));
         self.answer_if_complete(ctx, id);
     }
@@ -76,8 +77,8 @@ impl InputBatches {
 
     fn answer_if_complete(&mut self, ctx: &mut Context, id: RequestId) {
         match self.0.remove(&id) {
-            Some(Batch { operation, objects: Some(objects), pieces: Some(pieces), .. }) => {
-                ctx.answer(operation, Answer::InputBatch(objects, pieces))
+            Some(Batch { operation, objects: Some((objects, ids)), pieces: Some(pieces), .. }) => {
+                ctx.answer(operation, Answer::InputBatch(objects, pieces, ids))
             }
             incomplete => self.0.extend(incomplete.map(|batch| (id, batch))),
         }

@@ -36,6 +36,7 @@ use super::session::Context;
 use super::types::{Step, Waited};
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::message::{Execution, InputCursor, ReadMiss, RequestId, StreamId};
+use crate::protocol::piece::IdHash;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blobs;
 
@@ -193,7 +194,7 @@ impl Reads {
         self.gets.on_read_result(ctx, objects, id, result)
     }
 
-    pub fn on_input_batch_chosen(&mut self, ctx: &mut Context, id: RequestId, objects: Vec<ObjectId>) {
+    pub fn on_input_batch_chosen(&mut self, ctx: &mut Context, id: RequestId, objects: (Vec<ObjectId>, IdHash)) {
         self.input_batches.on_chosen(ctx, id, objects);
     }
 

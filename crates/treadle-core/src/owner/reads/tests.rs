@@ -85,7 +85,7 @@ fn a_get_puts_local_streamed_and_read_pieces_in_the_order_that_was_asked_for() {
     let Reader { ctx, objects, reads } = &mut reader;
     reads.on_streamed(ctx, StreamId::Read(id), vec![1], Blobs(vec!["c".into()]));
     reads.on_read_result(ctx, objects, id, Ok(Blobs(vec!["a".into(), Bytes::new()])));
-    assert!(matches!(ctx.take_answer(get), Some(Answer::Pieces(pieces, _)) if pieces == ["a", "b", "c"]));
+    assert!(matches!(ctx.take_answer(get), Some(Answer::Pieces(pieces, ..)) if pieces == ["a", "b", "c"]));
 }
 
 #[test]

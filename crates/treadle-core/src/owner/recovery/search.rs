@@ -126,7 +126,7 @@ impl ReplicaSearch {
 impl SearchRound {
     /// Asks those of these nodes that have not been asked yet whether they have replicas of the round's records.
     fn ask(&mut self, ctx: &mut Context, objects: &Objects, nodes: Vec<NodeId>) {
-        let own_attempt = |id: RecordId| Some(objects.get(id)?.locations()?.attempt_id(id));
+        let own_attempt = |id: RecordId| Some(objects.get(id)?.locations()?.stored_as(id));
         let sought = self.records.iter().filter_map(|&id| objects.attempt_as_heir(ctx, id).or_else(|| own_attempt(id)));
         let sought: Vec<AttemptId> = sought.collect();
         for node in nodes.into_iter().filter(|&node| self.asked.insert(node)) {

@@ -221,6 +221,13 @@ impl Context {
         }
     }
 
+    /// Puts the messages that are queued ahead of any later effect, such as a goodbye.
+    pub fn flush_messages(&mut self) {
+        let mut effects = Vec::new();
+        self.outbox.flush(self.now, &mut effects);
+        effects.into_iter().for_each(|effect| self.emit(effect));
+    }
+
     pub fn emit(&mut self, effect: Effect) {
         self.outbox.emit(effect);
     }

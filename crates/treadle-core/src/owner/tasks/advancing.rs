@@ -54,6 +54,7 @@ impl Tasks {
             (InputState::Blocked(record, loss), _) => (false, Some(self.failure_of_input(task, record, loss))),
             (state, None) => match (self.parked.get(id.serial), state) {
                 (Some(parking), _) => (false, parking.loss.clone()),
+                (None, _) if task.is_held => (false, None),
                 (None, InputState::Ready) => match self.input_beyond_partition(ctx, objects, placement, id) {
                     Some(input) => (false, self.confirm_beyond_partition(ctx, objects, input)),
                     None => (true, None),

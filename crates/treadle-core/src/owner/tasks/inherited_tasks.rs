@@ -293,8 +293,16 @@ impl Tasks {
             (Arc::new(Template { replaces, ..Template::clone(&template) }), ctx.reserve_serials(1));
         let (id, pieces, target) =
             (ctx.own_record(serial.start), template.returns.pieces(), Target::Function(function));
-        let submission =
-            Submission { template, target, arguments: arguments.0, inputs, put_bytes: 0, nested, parent: None };
+        let submission = Submission {
+            template,
+            target,
+            arguments: arguments.0,
+            inputs,
+            put_bytes: 0,
+            nested,
+            parent: None,
+            call: None,
+        };
         objects.create(id, pieces);
         self.submit(ctx, objects, placement, id, submission, 0);
         // Another task may be using the same list, which then still takes the freed inputs to be ready.

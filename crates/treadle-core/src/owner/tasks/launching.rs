@@ -66,6 +66,8 @@ fn lost_stripes(ctx: &Context, record: &Record, task: &Task) -> Option<Arc<LostS
     let is_plain = task.template.replaces.is_none() && !task.template.returns.yields_items();
     let locations =
         record.locations().filter(|_| is_plain && !record.has_refs_inside() && !record.lacks_wanted_pieces())?;
+    // The other stripes of an adopted result are bound to another id than a rerun's would be.
+    locations.origin.is_none().then_some(())?;
     let is_lost = |&stripe: &u32| locations.holders(stripe).iter().all(|&node| ctx.health(node) != Health::Healthy);
     let lost = (0..locations.stripes()).filter(is_lost).map(|stripe| locations.indices_of(stripe));
     let stripes = Vec::from_iter(lost.filter(|indices| record.wants_kept_pieces(indices.clone())));

@@ -227,7 +227,7 @@ fn ask_for_copies(ctx: &mut Context, cut: &mut Cut) {
             let holder = locations.holders(stripe).into_iter().min_by_key(|&node| ctx.health(node));
             match holder.filter(|&node| ctx.health(node) < Health::GivenUp) {
                 Some(node) => {
-                    by_holder.entry(node).or_default().push((locations.attempt_id(*id), locations.indices_of(stripe)))
+                    by_holder.entry(node).or_default().push((locations.stored_as(*id), locations.indices_of(stripe)))
                 }
                 None => cut.unasked.push(*id),
             }

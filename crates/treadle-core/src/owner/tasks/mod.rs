@@ -18,6 +18,7 @@
 //! this one hold the rules, and are listed here in the order of a task's life:
 //!
 //! - `submission`: what a task keeps alive when it is submitted or run again, and backpressure.
+//! - `adopting`: the end of a task that an earlier life of its run may have finished.
 //! - `advancing`: whether a task may start, given the state of its inputs.
 //! - `delays`: what borrowers are told of a task that waits for an input which is out of reach.
 //! - `launching` and `calls`: sending an attempt to the node that `placement` chose, or to an actor's node.
@@ -35,6 +36,7 @@
 //! - `inherited_tasks`: how the driver takes over a worker's lineage, and runs those tasks again.
 //! - `needed`: which tasks other processes need of a worker that is exiting.
 
+mod adopting;
 mod advancing;
 mod calls;
 mod cycles;

@@ -62,10 +62,12 @@ impl Tasks {
         submission: Submission,
         depth: u16,
     ) {
-        let Submission { template, target, arguments, inputs, put_bytes, nested, .. } = submission;
+        let Submission { template, target, arguments, inputs, put_bytes, nested, call, .. } = submission;
         ctx.subscribe_to_membership();
         self.counter.on_submitted(&template.name);
-        placement.on_submitted(ctx, id.serial, &template);
+        if call.is_none() {
+            placement.on_submitted(ctx, id.serial, &template);
+        }
         let dependencies = if nested.is_empty() && put_bytes == 0 && self.may_keep_inputs_inline(id, &inputs) {
             (None, inputs.into())
         } else {
@@ -85,7 +87,9 @@ impl Tasks {
         if let Some(rerun) = template.serves_rerun.filter(|_| template.replaces.is_none()) {
             self.add_leftover(ctx, id, rerun);
         }
-        self.table.insert(id, Task::new(template, target, arguments, depth, dependencies));
+        let mut task = Task::new(template, target, arguments, depth, dependencies);
+        task.is_held = call.is_some();
+        self.table.insert(id, task);
         self.keep_dependencies_alive(ctx, objects, id);
         self.advance(ctx, objects, placement, id);
     }

@@ -113,6 +113,8 @@ impl Message {
             Self::NodeToOwner(NodeToOwner::History(_, page)) => page.runs.len() * ENTRY,
             Self::NodeToOwner(NodeToOwner::Listing(_, listing)) => listing.entries.len() * ENTRY,
             Self::OwnerToNode(OwnerToNode::Metrics(_, changes)) => changes.len() * 4 * ENTRY,
+            Self::OwnerToNode(OwnerToNode::Run(request)) => request.bytes(),
+            Self::NodeToOwner(NodeToOwner::Run(reply)) => reply.bytes(),
             Self::Portion(portion) => portion.bytes(),
             _ => 0,
         };

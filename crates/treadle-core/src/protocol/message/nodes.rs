@@ -35,6 +35,8 @@ pub enum NodeToNode {
     AskSpeed,
     /// Answers `AskSpeed`, with the result of the peer's own speed test.
     Speed(Speed),
+    /// From a node to a neighbour: what it knows of a named run, and when that expires if its driver is gone.
+    Run { state: Box<crate::protocol::resume::RunState>, expires_in: Option<Duration> },
 
     /// From a node that has a stripe to a node that is to store a replica of it. Answered by `Pushed`.
     Push {

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, ObjectId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::MemberState;
+use crate::protocol::piece::IdHash;
 use crate::protocol::report::NodeReport;
 use crate::protocol::resources::Resources;
 use crate::protocol::task::{Constraint, Creator, Function, Job};
@@ -112,10 +113,12 @@ pub enum NodeToOwner {
     ReadResult { id: RequestId, result: Result<Blobs, ReadMiss> },
     /// Says which objects the `ReadResult` of a `ReadInputBatch` is for. There are none if the next is too large to be read
     /// ahead, or if the attempt has ended.
-    InputBatchChosen { id: RequestId, objects: Vec<ObjectId> },
+    InputBatchChosen { id: RequestId, objects: Vec<ObjectId>, ids: IdHash },
     /// Answers `RecallAttempt` for an attempt that streams its inputs and is not handed back, with the positions of those that
     /// it has yet to read. It is sent again whenever they change.
     InputsUnread { attempt_id: AttemptId, positions: Vec<std::ops::Range<u32>> },
+    /// To the driver of a named run, in answer to its `Run`.
+    Run(Box<crate::protocol::resume::RunReply>),
     /// Answers `CheckRead`, behind any pieces of that read which have been sent.
     ReadChecked { id: RequestId, is_under_way: bool },
     /// To a process that has a large read under way: sends some of the pieces ahead. The message that completes the

@@ -124,6 +124,9 @@ pub enum OwnerToNode {
     /// process may be about to end it.
     AskIfWindingDown { operation: OperationId, job: JobId, is_last_turn: bool, awaited_creator: Option<OwnerId> },
 
+    /// From the driver of a named run, to any node.
+    Run(Box<crate::protocol::resume::RunRequest>),
+
     // A process sends the remaining messages only to its own node.
     /// Changes to the metrics that the program has recorded.
     Metrics(JobId, Vec<(Series, Measurement)>),

@@ -98,6 +98,7 @@ enum Place<'a> {
         home: NodeId,
         striping: usize,
         moved: Cow<'a, [(u32, Holders)]>,
+        origin: Option<Box<RecordId>>,
     },
     Failed(usize),
     Values(usize),
@@ -123,7 +124,8 @@ impl Serialize for Sources {
                     let striping = *stripings_by_address
                         .entry(locations.striping.stripes().as_ptr())
                         .or_insert_with(|| stripings.insert_full(&locations.striping).0);
-                    Place::Stored { attempt, pieces, bytes, home, striping, moved: Cow::Borrowed(&locations.moved) }
+                    let (moved, origin) = (Cow::Borrowed(&locations.moved[..]), locations.origin.clone());
+                    Place::Stored { attempt, pieces, bytes, home, striping, moved, origin }
                 }
                 Outcome::Failed(failure) => Place::Failed(failures.insert_full(Arc::as_ptr(failure), failure).0),
                 Outcome::Values(pieces) => Place::Values(values.insert_full(Arc::as_ptr(pieces), pieces).0),
@@ -143,7 +145,7 @@ impl<'de> Deserialize<'de> for Sources {
         let Compact { owners, stripings, failures, values, entries } = Compact::deserialize(deserializer)?;
         let expand = |Entry { owner, serial, item, place }| {
             let outcome = match place {
-                Place::Stored { attempt, pieces, bytes, home, striping, moved } => {
+                Place::Stored { attempt, pieces, bytes, home, striping, moved, origin } => {
                     let striping = stripings.get(striping)?.clone();
                     Outcome::Stored(Arc::new(ReplicaLocations {
                         attempt,
@@ -152,6 +154,7 @@ impl<'de> Deserialize<'de> for Sources {
                         home,
                         striping,
                         moved: moved.into_owned(),
+                        origin,
                     }))
                 }
                 Place::Failed(failure) => Outcome::Failed(failures.get(failure)?.clone()),

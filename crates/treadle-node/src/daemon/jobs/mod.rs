@@ -368,6 +368,9 @@ pub(super) async fn take_last_report(mut link: Link, context: Arc<Context>, job:
     }
     let report: Box<DriverReport> = reports.pop()?;
     let is_submitted = report.origin.submission.is_some();
+    if report.shows_success() {
+        context.inbox.send(Event::DriverSucceeded(job.driver)).await;
+    }
     Jobs::on_event(&context, job, JobEvent::Reported(report));
     context.inbox.send(Event::DriverLeft(job.driver)).await;
     // The node of a submitted command collects these itself.

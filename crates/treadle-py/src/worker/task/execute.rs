@@ -59,7 +59,7 @@ impl Task {
             if checked.is_some() {
                 break;
             }
-            let Answer::Pieces(inputs, _) = self.session.ask(py, |owner| owner.reread_inputs(self.record))? else {
+            let Answer::Pieces(inputs, ..) = self.session.ask(py, |owner| owner.reread_inputs(self.record))? else {
                 break;
             };
             checked = PieceList::verify(py, inputs, self.input_ids)?;

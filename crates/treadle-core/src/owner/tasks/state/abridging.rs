@@ -31,7 +31,8 @@ pub fn abridge(ctx: &Context, sources: &mut Sources) {
         if let Outcome::Stored(locations) = outcome {
             let needed = locations.moved.iter().filter(|(stripe, _)| !can_be_left_out(ctx, locations, *stripe));
             let (moved, striping) = (needed.cloned().collect(), locations.striping.clone());
-            *locations = Arc::new(ReplicaLocations { moved, striping, ..**locations });
+            *locations =
+                Arc::new(ReplicaLocations { moved, striping, origin: locations.origin.clone(), ..**locations });
         }
     }
 }

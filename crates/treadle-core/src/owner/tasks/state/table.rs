@@ -41,6 +41,8 @@ pub struct Task {
     pub retries_left: u32,
     depth: u16,
     pub is_cancelled: bool,
+    /// The task must not start, since it may yet be adopted from an earlier life.
+    pub is_held: bool,
     was_cut_short: bool,
     /// How often a node has handed the task back without starting it.
     pub spillbacks: u8,
@@ -104,6 +106,7 @@ impl Task {
             attempts: 0,
             depth,
             is_cancelled: false,
+            is_held: false,
             was_cut_short: false,
             spillbacks: 0,
             has_constructed: false,
@@ -361,7 +364,7 @@ impl TaskTable {
     /// Moves the task from the backlog to the lineage. Returns its inline inputs, which the caller unpins.
     pub fn finish(&mut self, id: RecordId, is_cut_short: bool) -> Box<[ObjectId]> {
         self.update(id, |task| {
-            task.state = TaskState::Lineage;
+            (task.state, task.is_held) = (TaskState::Lineage, false);
             task.was_cut_short |= mem::take(&mut task.is_cancelled) || is_cut_short;
             mem::take(&mut task.inline_inputs)
         })

@@ -434,7 +434,7 @@ impl ObjectTable {
             }
             RecordState::Stored(locations) if locations.pieces > 1 => {
                 let (output, trimmed) = (
-                    (locations.attempt_id(id), only_on.unwrap_or_else(|| locations.all_holders())),
+                    (locations.stored_as(id), only_on.unwrap_or_else(|| locations.all_holders())),
                     &mut rare.get_or_insert_default().trimmed,
                 );
                 compactions.add(output, (locations.pieces, refs), trimmed, has_nested);

@@ -105,6 +105,8 @@ pub enum Watcher {
         token: u64,
     },
     Subscriber(NodeId),
+    /// The tasks that may be adopted from an earlier life, depending on what the record turns out to be.
+    Candidates,
     /// The callers that were returned a ref to the record while it was pending, and are to be sent a standby record.
     Heirs,
 }
@@ -513,6 +515,10 @@ impl Record {
 
     pub fn mark_trimmed(&mut self, index: u32) {
         self.rare().trimmed.add(index..index + 1);
+    }
+
+    pub fn mark_all_trimmed(&mut self, indices: Range<u32>) {
+        self.rare().trimmed.add(indices);
     }
 
     pub fn ask_for_if_trimmed(&mut self, index: u32) {

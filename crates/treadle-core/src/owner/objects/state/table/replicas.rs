@@ -75,7 +75,7 @@ impl OwnedReplicas {
     /// Tells the holders to delete an attempt's replicas. No later attempt has the same id, so it does not matter what
     /// overtakes a deletion.
     pub(super) fn delete(&mut self, ctx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
-        let deletion = (locations.attempt_id(id), locations);
+        let deletion = (locations.stored_as(id), locations);
         if deletion.1.stripes() < BATCH_DELETIONS_FROM_STRIPES {
             send_deletions(ctx, &[deletion]);
         } else {
@@ -84,7 +84,7 @@ impl OwnedReplicas {
     }
 
     pub(super) fn delete_at_next_tick(&mut self, id: RecordId, locations: Arc<ReplicaLocations>) {
-        self.deletions_for_next_tick.push((locations.attempt_id(id), locations));
+        self.deletions_for_next_tick.push((locations.stored_as(id), locations));
     }
 
     pub(super) fn make_deletions_due(&mut self) {

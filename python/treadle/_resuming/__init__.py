@@ -1,0 +1,73 @@
+"""The driver's side of a named run: beginning a life, and describing calls so that a later life recognises them.
+
+The extension decides what is adopted. `descriptions` hashes functions and values, and `modules` the program's own code.
+"""
+
+from __future__ import annotations
+
+import os
+import sys
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+from treadle import _native
+
+if TYPE_CHECKING:
+    from treadle._resuming.descriptions import Describer
+
+_LONGEST_NAME = 200
+# This is set while the process is the driver of a named run.
+_describer: Describer | None = None
+
+
+def checked_name(name: object) -> str | None:
+    if name is None and (name := os.environ.get("TREADLE_RESUME") or None) is None:
+        return None
+    if not isinstance(name, str):
+        raise TypeError(f"resume must be the name of a run, such as 'sales-2027-01-08', not {name!r}.")
+    if not 0 < len(name) <= _LONGEST_NAME or not name.isprintable():
+        raise ValueError(
+            f"The name of a run must have 1 to {_LONGEST_NAME} printable characters, unlike {name[:300]!r}."
+        )
+    return name
+
+
+def begin_life(name: str, *, is_embedded: bool) -> None:
+    global _describer
+    from treadle._resuming.descriptions import Describer
+    from treadle._serialization import code
+
+    if is_embedded:
+        return _say(f"The run {name!r} cannot be resumed, since its node ends with this process. Use `treadle up`.")
+    earlier_lives, finished_tasks = _native.open_run(name)
+    code.name_classes_after(name)
+    _describer = Describer()
+    if earlier_lives:
+        _say(f"This is life {earlier_lives + 1} of the run {name!r}, with {finished_tasks} finished tasks on record.")
+
+
+def end_life() -> None:
+    global _describer
+    if _describer is not None:
+        from treadle._serialization import code
+
+        code.name_classes_after(None)
+        _describer = None
+
+
+def describe_value(value: object, refs: list[_native.ObjectRef[Any]]) -> bytes | None:
+    """Implements `Hooks.describe_value`."""
+    return None if _describer is None else _describer.of_value(value, refs)
+
+
+def describe_call(
+    function: bytes | None, options: Mapping[str, Any], environment: bytes
+) -> tuple[bytes | None, bool | None] | None:
+    """Returns the `resume` of a `Template`, given the description of its function."""
+    if _describer is None:
+        return None
+    return function and _describer.of_call(function, options, environment), options.get("resume")
+
+
+def _say(text: str) -> None:
+    print(f"(treadle) {text}", file=sys.stderr, flush=True)

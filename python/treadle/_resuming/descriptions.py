@@ -1,0 +1,86 @@
+"""Hashes of functions, values and environments that are the same in each life of a run, unless something has changed.
+
+A description leaves out only what cannot change a result: where the code lies, in which file and on which lines, and
+the ids of refs, whose contents the extension compares. Any other difference costs only a task's time.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import io
+import json
+import zipfile
+from collections.abc import Mapping
+from types import CodeType, FunctionType
+from typing import Any
+
+from treadle import _native
+from treadle._native import ObjectRef
+from treadle._resuming.modules import OwnModules, script_path
+from treadle._runtime_env import packages
+from treadle._runtime_env.job_setup import CodePackage, JobSetup
+from treadle._serialization import code, pickling
+
+# These say how often, how long and with how much memory a task may be tried, which is what one changes after a failure.
+_IGNORED_OPTIONS = {"copies", "idempotent", "max_retries", "memory", "retry_exceptions", "timeout"}
+
+
+class _Pickler(pickling._ResultPickler):
+    """What it writes is only ever hashed."""
+
+    def __init__(self, refs: list[ObjectRef[Any]]) -> None:
+        super().__init__("described")
+        self._places = {ref: place for place, ref in enumerate(refs)}
+
+    def persistent_id(self, obj: Any) -> object:
+        return self._places[obj] if type(obj) is ObjectRef else super().persistent_id(obj)
+
+    def _reduce(self, obj: Any) -> Any:
+        if type(obj) is CodeType:
+            return code.reduce_code(obj.replace(co_filename="", co_firstlineno=1, co_linetable=b""))
+        return (pickling.Copied, (obj.value,)) if type(obj) is pickling.Copied else super()._reduce(obj)
+
+    def _reduce_definition(self, definition: Any) -> Any:
+        if type(definition) is not FunctionType and not pickling._is_importable(definition):
+            code.name_within_run(definition)
+        return super()._reduce_definition(definition)
+
+
+class Describer:
+    def __init__(self) -> None:
+        self._modules = OwnModules()
+        self._environments: dict[bytes, str] = {}
+
+    def of_value(self, value: object, refs: list[ObjectRef[Any]]) -> bytes | None:
+        """`refs` are the refs inside the value, in the order in which it was sent."""
+        try:
+            pickled, *buffers = _Pickler(refs).parts((value, len(refs)))
+            digest = hashlib.blake2b(self._modules.digest(), digest_size=16)
+        except Exception:  # Pickling runs the value's own code, which may raise anything.
+            return None
+        for part in (pickled, *(buffer.raw() for buffer in buffers)):
+            digest.update(hashlib.blake2b(part).digest())
+        return digest.digest()
+
+    def of_call(self, function: bytes, options: Mapping[str, Any], environment: bytes) -> bytes | None:
+        if environment not in self._environments:
+            self._environments[environment] = _describe_setup(JobSetup.of_this_job().with_environment(environment))
+        names = sorted(options.keys() - _IGNORED_OPTIONS - {"runtime_env"})
+        return self.of_value((function, [(name, options[name]) for name in names], self._environments[environment]), [])
+
+
+def _describe_setup(setup: JobSetup) -> str:
+    versions = [_native.VERSION, setup.python, sorted(setup.drivers_packages.split()), setup.requirements]
+    shipped = [(package.is_working_dir, _describe_package(package)) for package in setup.code_packages]
+    return json.dumps([versions, shipped, setup.env_vars, setup.hash_seed, setup.as_ray])
+
+
+def _describe_package(package: CodePackage) -> str:
+    """The script is left out, since its functions travel by value. A fix to one then keeps the results of others."""
+    if not (script := package.part_at(script_path())):
+        return package.digest
+    digest = hashlib.blake2b()
+    with zipfile.ZipFile(io.BytesIO(packages.archive_of(package))) as archive:
+        for name in sorted(set(archive.namelist()) - {script.lstrip("/")}):
+            digest.update(json.dumps(name).encode() + hashlib.blake2b(archive.read(name)).digest())
+    return digest.hexdigest()
