@@ -9,6 +9,7 @@ nav:
   - Shuffling tables: shuffles.md
   - Running a cluster: cluster.md
   - Spot machines: spot-machines.md
+  - Growing and shrinking: scaling.md
   - Large shuffles: large-shuffles.md
   - Resuming a job: resume.md
   - Sharing a cluster: sharing.md

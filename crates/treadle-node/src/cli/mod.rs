@@ -20,6 +20,7 @@ mod node;
 mod options;
 mod profile;
 mod runs;
+mod scale;
 mod search_paths;
 mod status;
 mod submit;
@@ -95,6 +96,8 @@ pub enum Command {
     Drain(drain::Drain),
     /// Declare that nodes are gone for good, so that their objects and tasks are replaced at once
     Forget(forget::Forget),
+    /// Keep a cluster between a least and a greatest size, by starting and stopping machines as its work needs them
+    Scale(scale::Scale),
     /// Stop your nodes on this machine, and remove their files
     Down(down::Down),
     /// Make a key for a cluster of several machines. Whoever holds it can run any code on every node
@@ -124,6 +127,7 @@ impl Command {
             Self::Prometheus(prometheus) => prometheus.run(),
             Self::Drain(drain) => drain.run(),
             Self::Forget(forget) => forget.run(),
+            Self::Scale(scale) => scale.run(),
             Self::Down(down) => down.run(),
             Self::LastReport => last_report::run(),
             Self::Key { file } => {
