@@ -15,6 +15,7 @@ from check.nemesis import Nemesis
 from check.probe import probe
 from check.report import report
 from check.short_jobs import run_short_jobs
+from check.submitted_jobs import live
 from faultkit.disk import can_make_disks
 from faultkit.network import can_make_networks
 
@@ -79,6 +80,7 @@ def main() -> None:
     jobs = commands.add_parser("jobs", help="run short jobs for the job history, of which the last one fails")
     jobs.add_argument("address")
     jobs.add_argument("count", type=int)
+    commands.add_parser("live", help="be one life of a submitted job").add_argument("name")
     hog = commands.add_parser("hog", help="run a task on this host that grows until it is killed")
     hog.add_argument("address")
     prober = commands.add_parser("probe", help="record when this host cannot reach each of the others")
@@ -89,6 +91,8 @@ def main() -> None:
         drive(options.address, options.name, basic=options.basic, **roles)
     elif options.command == "jobs":
         run_short_jobs(options.address, options.count)
+    elif options.command == "live":
+        live(options.name)
     elif options.command == "hog":
         run_hog(options.address)
     elif options.command == "probe":

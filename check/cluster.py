@@ -23,6 +23,7 @@ import psutil
 from check import recorder
 from check.clock import Clock
 from check.driver import EXIT_S
+from check.submitted_jobs import RETRIES, SUBMISSIONS_OF_AN_ID
 from faultkit.disk import Disk
 from faultkit.forwarder import Forwarder
 from faultkit.network import Host, Network
@@ -121,6 +122,7 @@ class Cluster(contextlib.ExitStack):
     ) -> None:
         super().__init__()
         self.history, self.is_basic = history, basic
+        self._submissions = itertools.count()
         self._uptimes_s = itertools.cycle(_UPTIMES_S)
         self._folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="check-", dir="/tmp")))
         self.network = self.enter_context(contextlib.closing(Network())) if networked else None
@@ -189,18 +191,34 @@ class Cluster(contextlib.ExitStack):
         return self._lists_as_alive(machine, [machine, *machine.others])
 
     def check_job_history(self, machine: Machine, new_jobs: int) -> None:
-        """Runs short jobs beside this machine's node, and then records the job history as that node lists it."""
+        """Runs short jobs and submits a longer one, and then records the job history as this machine lists it."""
         if self.is_basic:
             return
         if new_jobs:
             jobs = self.launch(machine, [sys.executable, "-m", "check", "jobs", machine.address, str(new_jobs)])
             signal_all(psutil.wait_procs([jobs], timeout=_JOBS_S)[1], "kill")
+            self._submit(machine)
         if listing := self._ask(machine, "jobs", "--all"):
             outcomes = {job["name"]: job["outcome"] for job in listing["jobs"]}
             repeats = {job["name"]: job["tasks"]["repeated"] for job in listing["jobs"] if job["tasks"]["repeated"]}
             recorder.append(self.history, "nemesis", "listed", outcomes=outcomes, repeats=repeats)
         else:
             message = f"`treadle jobs` failed on {machine.name} at {time.time():.2f}"
+            recorder.append(self.history, "nemesis", "surprise", message=message)
+
+    def _submit(self, machine: Machine) -> None:
+        name = f"nightly-{next(self._submissions) // SUBMISSIONS_OF_AN_ID}"
+        options = [
+            f"--address={machine.address}",
+            f"--name={name}",
+            f"--id={name}",
+            f"--retries={RETRIES}",
+            "--no-wait",
+        ]
+        # Just after a fault, a node may rightly say that it cannot tell whether the job is running.
+        status = self.launch(machine, [_TREADLE, "submit", *options, "python", "-m", "check", "live", name]).wait()
+        if status not in (0, os.EX_TEMPFAIL):
+            message = f"`treadle submit` failed on {machine.name} at {time.time():.2f}"
             recorder.append(self.history, "nemesis", "surprise", message=message)
 
     def run_hog(self, machine: Machine) -> None:

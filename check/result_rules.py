@@ -5,6 +5,7 @@ from collections.abc import Callable
 from itertools import pairwise
 
 from check.history import HEAL_S, Event, Findings, History, process_of
+from check.submitted_jobs import earlier_lives_end, ids_run_once, lost_jobs_start_again
 
 # A task that writes a file takes about a second, and this is far longer.
 _WRITING_S = 10
@@ -75,4 +76,7 @@ RESULT_RULES: list[Callable[[History], Findings]] = [
     answers_match,
     jobs_stay_listed,
     jobs_stay_in_order,
+    ids_run_once,
+    earlier_lives_end,
+    lost_jobs_start_again,
 ]

@@ -30,7 +30,7 @@ from pathlib import Path
 from typing import NamedTuple, TextIO
 
 from treadle._process_names import name_processes
-from treadle._runtime_env import archives
+from treadle._runtime_env import archives, submitted_env
 from treadle._runtime_env.places import Places
 from treadle.exceptions import RuntimeEnvSetupError
 
@@ -52,6 +52,7 @@ class Submission(NamedTuple):
     client_user: str | None
     kill_leftovers: bool
     discard_files: bool
+    runtime_env: str | None
 
 
 def pack(folder: str) -> None:
@@ -81,6 +82,10 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         signal.set_wakeup_fd(wake_up, warn_on_full_buffer=False)
         variables = _enter_folder(scratch, sys.stdin.buffer.read(submission.archive_bytes), submission)
         variables["TREADLE_JOB_FAILURES"] = f"/proc/{os.readlink('/proc/self')}/fd/{notices.fileno()}"
+        # The command's `python` must be the node's own, because a driver and its workers need the same one.
+        os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", os.defpath)])
+        if submission.runtime_env is not None:
+            submitted_env.apply(submission.runtime_env, scratch, Places(submission.client_user, {}))
         status = _wait(_spawn(command, variables), woken, parent_gone)
         if status is None:
             return _SIGNAL_BASE + signal.SIGTERM
@@ -98,7 +103,8 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         return _NOT_FOUND if isinstance(error, FileNotFoundError) else _CANNOT_RUN
     finally:
         _end_descendants()
-        shutil.rmtree(scratch, ignore_errors=True)
+        for folder in (scratch, submitted_env.packages_folder(scratch)):
+            shutil.rmtree(folder, ignore_errors=True)
 
 
 def _describe_deletion(written: str, submission: Submission) -> str:
@@ -144,8 +150,6 @@ def _enter_folder(scratch: str, archive: bytes, submission: Submission) -> dict[
 
 
 def _spawn(command: list[str], variables: dict[str, str]) -> int:
-    # The command's `python` must be the node's own, because a driver and its workers need the same one.
-    os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", os.defpath)])
     os.environ.pop("TREADLE_WORKING_DIR", None)
     return os.posix_spawnp(
         command[0],

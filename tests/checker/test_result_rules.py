@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from check import result_rules
+from check import result_rules, submitted_jobs
 from check.history import Event, History
 from support.histories import event, fault
 
@@ -69,6 +69,33 @@ def listed_as(*names: str) -> list[Event]:
 
 ORDERS: Cases = {"two jobs are swapped": (listed_as("first", "other", "second"), listed_as("second", "other", "first"))}
 
+
+def lives(first_ends_at: float, *faults: Event) -> list[Event]:
+    """One life runs on n1 from time 1, and another begins on n2 at time 30."""
+    first = [event("living", time, "n1", name="nightly", life="first") for time in (1, first_ends_at)]
+    return [*first, event("living", 30, "n2", name="nightly", life="second"), *faults]
+
+
+KILLED, PAUSED = fault("kill", 5, 6, "n1"), fault("freeze", 5, 40, "n1")
+STARTS: Cases = {
+    "a job starts again after a short pause": (lives(4, PAUSED), lives(4, fault("freeze", 5, 13, "n1"))),
+    "a job starts again after another node's death": (lives(4, KILLED), lives(4, fault("kill", 5, 6, "n0"))),
+    "a job starts again after its success": (
+        lives(4, KILLED, event("listed", 20, outcomes={"nightly": "lost"})),
+        lives(4, KILLED, event("listed", 20, outcomes={"nightly": "succeeded"})),
+    ),
+}
+OVERLAPS: Cases = {
+    "a life goes on after its pause": (lives(41, PAUSED), lives(50, PAUSED)),
+    "a life outlives its node": (lives(8, KILLED), lives(31, KILLED)),
+}
+LOSSES: Cases = {
+    "a job with retries stays lost": (
+        lives(4, fault("kill", 31, 32, "n2"), event("listed", 99, outcomes={"nightly": "lost"})),
+        lives(4, fault("kill", 90, 91, "n0"), event("listed", 99, outcomes={"nightly": "lost"})),
+    )
+}
+
 CASES = {
     name: (rule, *histories)
     for rule, cases in [
@@ -77,6 +104,9 @@ CASES = {
         (result_rules.answers_match, ANSWERS),
         (result_rules.jobs_stay_listed, JOBS),
         (result_rules.jobs_stay_in_order, ORDERS),
+        (submitted_jobs.ids_run_once, STARTS),
+        (submitted_jobs.earlier_lives_end, OVERLAPS),
+        (submitted_jobs.lost_jobs_start_again, LOSSES),
     ]
     for name, histories in cases.items()
 }

@@ -14,14 +14,18 @@ use treadle_core::protocol::progress::{FunctionProgress, Progress, TaskCounts, e
 
 use crate::profile_view::ProfileView;
 
-/// A driver, or a submitted command together with the drivers that it started.
+/// A driver, or a submitted command together with the drivers that it started. If the command was started again, its latest
+/// life stands for it.
 #[derive(Debug, Serialize)]
 pub struct JobView {
     #[serde(skip)]
     pub id: JobId,
-    /// The drivers that the job's command started.
+    /// The record of the latest life, which is `id` unless the job has retries.
     #[serde(skip)]
-    pub drivers: Vec<JobId>,
+    pub life_id: JobId,
+    /// The job's other records: those of its lives, and of the drivers that its command started.
+    #[serde(skip)]
+    pub parts: Vec<JobId>,
     /// The node that runs the job's command, or that its driver was last attached to.
     #[serde(skip)]
     pub node: NodeId,
@@ -32,6 +36,11 @@ pub struct JobView {
     #[serde(skip)]
     pub is_node_gone: bool,
     pub job_id: String,
+    /// What the job was given as `--id`.
+    pub submission_id: Option<String>,
+    /// How often the job has been started, and how often it may still be.
+    pub lives: u32,
+    pub retries_left: u32,
     pub name: String,
     pub user: String,
     pub host: String,
@@ -61,6 +70,9 @@ pub struct JobDetails {
     pub traceback: Option<String>,
     pub failures: Vec<FailedTasks>,
     pub output: OutputTail,
+    /// The output of the earlier lives, the first first.
+    pub earlier_output: Vec<OutputTail>,
+    pub metadata: BTreeMap<String, String>,
 }
 
 /// The tasks of one function that failed with the same type of error, and the error of the first of them.
@@ -81,18 +93,21 @@ impl JobView {
         let mut groups = BTreeMap::<JobId, Vec<&JobRecord>>::new();
         for record in latest.values() {
             // A driver is listed by itself if the record of its command is missing.
-            let id = Some(record.listed_id()).filter(|id| latest.contains_key(id)).unwrap_or(record.id);
+            let id = latest.get(&record.listed_id()).filter(|it| it.command.is_some()).unwrap_or(record).job();
             groups.entry(id).or_default().push(record);
         }
         let statuses: Map<NodeId, MemberStatus> = membership.iter().map(|it| (it.member.id, it.status)).collect();
         let status_of = |node| statuses.get(&node).copied().unwrap_or(MemberStatus::Dead);
-        let mut groups: Vec<_> = groups.into_iter().map(|(id, parts)| (&latest[&id], parts)).collect();
-        groups.sort_by_key(|(main, _)| (main.started_at, main.origin.started, main.last_seen_ms));
-        groups.into_iter().map(|(main, parts)| Self::new(main, parts, status_of(main.node))).collect()
+        let mut groups: Vec<_> = groups.into_iter().map(|(id, parts)| (lives_among(&parts, id), parts)).collect();
+        groups.sort_by_key(|(lives, _)| (lives[0].started_at, lives[0].origin.started, lives[0].last_seen_ms));
+        groups.iter().map(|(lives, parts)| Self::new(lives, parts, status_of)).collect()
     }
 
-    /// `parts` are all of the job's records, including `main`.
-    fn new(main: &JobRecord, mut parts: Vec<&JobRecord>, node_status: MemberStatus) -> Self {
+    /// `all` are all of the job's records, including `lives`.
+    fn new(lives: &[&JobRecord], all: &[&JobRecord], status_of: impl Fn(NodeId) -> MemberStatus) -> Self {
+        let (first, (main, earlier)) = (lives[0], lives.split_last().expect("a job has a record of its own"));
+        let (id, node_status) = (main.job(), status_of(main.node));
+        let mut parts: Vec<_> = all.iter().filter(|part| part.id == main.id || part.listed_id() == main.id).collect();
         parts.sort_by_key(|part| (part.id != main.id, part.recency()));
         let outcome =
             if main.state == JobState::Running && !node_status.is_running() { JobState::Lost } else { main.state };
@@ -105,29 +120,35 @@ impl JobView {
             traceback,
             failures: Vec::new(),
             output: main.output.clone(),
+            earlier_output: earlier.iter().map(|life| life.output.clone()).collect(),
+            metadata: main.metadata.clone(),
         };
         let is_node_gone = node_status == MemberStatus::Dead;
         // A lost job has an error only once it has ended. A command dies with its node, whereas a driver may move.
         let has_ended = outcome.is_final() || main.ending.error.is_some() || (is_node_gone && main.command.is_some());
         let mut view = Self {
-            id: main.id,
-            drivers: parts[1..].iter().map(|part| part.id).collect(),
+            id,
+            life_id: main.id,
+            parts: all.iter().map(|part| part.id).filter(|&part| part != id).collect(),
             node: main.node,
             may_be_running: !has_ended,
             is_node_gone,
-            job_id: main.id.to_string(),
+            job_id: id.to_string(),
+            submission_id: main.submission_id.clone(),
+            lives: main.life.map_or(1, |life| life.number),
+            retries_left: main.life.map_or(0, |life| life.retries_left),
             name: main.origin.name.clone(),
             user: main.origin.user.clone(),
             host: main.origin.host.clone(),
             is_submitted: main.command.is_some(),
             outcome,
             exit_status: main.ending.exit_status,
-            started: main.origin.started,
+            started: first.origin.started,
             ended: outcome.is_final().then_some(main.last_seen_ms / 1000),
             last_seen: main.last_seen_ms / 1000,
             tasks: TaskCounts::default(),
             functions: Vec::new(),
-            profile: ProfileView::of(main, &parts),
+            profile: ProfileView::of(first, all),
             details: Some(details),
         };
         let mut progress = Progress::default();
@@ -154,8 +175,20 @@ impl JobView {
         self.may_be_running && !self.is_node_gone
     }
 
-    /// Returns the job's own id, and then the ids of the drivers that its command started.
-    pub fn ids(&self) -> impl Iterator<Item = JobId> {
-        [self.id].into_iter().chain(self.drivers.iter().copied())
+    /// Whether the job is lost, and another node should be about to start it again.
+    pub fn awaits_next_life(&self) -> bool {
+        self.outcome == JobState::Lost && self.retries_left > 0
     }
+
+    /// Returns the job's own id, and then the ids of its lives and of the drivers that its command started.
+    pub fn ids(&self) -> impl Iterator<Item = JobId> {
+        [self.id].into_iter().chain(self.parts.iter().copied())
+    }
+}
+
+/// Returns a job's own record, or those of its lives in order.
+fn lives_among<'r>(parts: &[&'r JobRecord], job: JobId) -> Vec<&'r JobRecord> {
+    let mut lives: Vec<&JobRecord> = parts.iter().copied().filter(|part| part.job() == job).collect();
+    lives.sort_by_key(|life| life.rank_among_lives());
+    lives
 }

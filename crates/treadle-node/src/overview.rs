@@ -189,6 +189,7 @@ fn jobs(node_statuses: &Map<NodeId, NodeStatus>, submissions: &Map<JobId, JobId>
         node_statuses.values().map(|node_status| node_status.report.member_state.member.resources.cpu).sum();
     let now = treadle_net::unix_seconds();
     let commands: Map<_, _> = node_statuses.values().flat_map(|node_status| node_status.commands.clone()).collect();
+    let lives: Map<_, _> = node_statuses.values().flat_map(|node_status| node_status.lives.clone()).collect();
     let mut per_node: Map<JobId, Vec<&JobStats>> = commands.keys().map(|&job| (job, Vec::new())).collect();
     for stats in node_statuses.values().flat_map(|node_status| &node_status.job_stats) {
         per_node.entry(*submissions.get(&stats.job).unwrap_or(&stats.job)).or_default().push(stats);
@@ -206,7 +207,7 @@ fn jobs(node_statuses: &Map<NodeId, NodeStatus>, submissions: &Map<JobId, JobId>
         rows.push(JobRow {
             id,
             drivers: submissions.iter().filter(|(_, job)| **job == id).map(|(driver, _)| *driver).collect(),
-            job_id: id.to_string(),
+            job_id: lives.get(&id).unwrap_or(&id).to_string(),
             age_s: driver.as_ref().map(|driver| now.saturating_sub(driver.started)),
             driver,
             driver_is_silent: per_node.iter().any(|stats| stats.driver_is_silent),

@@ -61,7 +61,7 @@ pub enum CauseKind {
 }
 
 impl ProfileView {
-    /// `parts` are all the records of the job whose own record is `main`. Returns `None` if none has a profile.
+    /// `parts` are all the records of the job whose first record is `main`. Returns `None` if none has a profile.
     pub fn of(main: &JobRecord, parts: &[&JobRecord]) -> Option<Self> {
         let mut view = Self::default();
         for JobRecord { profile, progress, started_at, .. } in parts {

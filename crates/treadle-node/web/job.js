@@ -43,6 +43,8 @@ function drawSummary(job) {
   show(byId("totals"), totals.map(item));
   const facts = [
     ["Job", job.job_id],
+    job.submission_id && ["Id", job.submission_id],
+    job.lives + job.retries_left > 1 && ["Lives", `${job.lives} of ${job.lives + job.retries_left}`],
     ["User", job.user],
     ["Host", job.host],
     ["Started", timeOfDay(job.started)],

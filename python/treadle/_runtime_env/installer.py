@@ -21,13 +21,12 @@ import subprocess
 import sys
 import sysconfig
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 
-from treadle import _libc, _native
+from treadle import _libc
 from treadle._runtime_env import git_logins, local_files, package_versions
-from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.folder_cache import FolderCache, is_unfinished
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
@@ -45,8 +44,9 @@ _UNKNOWN = "\n"
 class Installer:
     """Reads the node's settings when it is made, so make it before the job's `env_vars` are applied."""
 
-    def __init__(self, places: Places, code_cache: CodeCache) -> None:
-        self._places, self._code_cache = places, code_cache
+    def __init__(self, places: Places, address: str, own_copy: Callable[[str, Callable[[str], None]], str]) -> None:
+        """`own_copy` is given an environment's name and a function that copies it, and returns the job's copy."""
+        self._places, self._address, self._own_copy = places, address, own_copy
         self._cache = FolderCache(os.path.join(os.environ["TREADLE_HOME"], "environments"))
         self._most_bytes = float(os.environ.get("TREADLE_ENVIRONMENT_CACHE_GIB", _DEFAULT_CACHE_GIB)) * 2**30
         self._uv = shutil.which("uv", path=os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()]))
@@ -61,7 +61,7 @@ class Installer:
         """
         seconds = requirements.timeout_seconds
         deadline = math.inf if seconds == -1 else time.monotonic() + seconds
-        failed = f"The node at {_native.identity()['address']} cannot install the runtime_env's packages"
+        failed = f"The node at {self._address} cannot install the runtime_env's packages"
         built, now = False, None
 
         def build(folder: str) -> None:
@@ -87,7 +87,7 @@ class Installer:
                 digest = hashlib.sha256(f"{folder} {now}".encode()).hexdigest()[:32]
                 folder = self._cache.acquire(digest, build, deadline)
                 os.utime(folder)
-            copy = self._code_cache.copy_for_this_job("packages", os.path.basename(folder), partial(_copy, folder))
+            copy = self._own_copy(os.path.basename(folder), partial(_copy, folder))
         except (TimeoutError, subprocess.TimeoutExpired):
             raise RuntimeEnvSetupError(
                 f"{failed} within {seconds} s. Allow more time with 'config': {{'setup_timeout_seconds': ...}}."

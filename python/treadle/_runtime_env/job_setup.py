@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import itertools
 import json
 import os
@@ -158,7 +159,7 @@ class JobSetup(NamedTuple):
 
     def start_up_variables(self) -> dict[str, str]:
         """Returns the variables that a node must have been started with to serve this job."""
-        return {name: value for name, value in _expanded(self.env_vars).items() if name in _READ_AT_START}
+        return {name: value for name, value in expanded(self.env_vars).items() if name in _READ_AT_START}
 
     def apply(self, code_cache: CodeCache) -> None:
         """Makes this worker import and open the same files as its driver would.
@@ -193,7 +194,8 @@ class JobSetup(NamedTuple):
         from treadle._runtime_env import packages
         from treadle._runtime_env.installer import Installer
 
-        installer = Installer(self.places, code_cache)
+        own_copy = functools.partial(code_cache.copy_for_this_job, "packages")
+        installer = Installer(self.places, _native.identity()["address"], own_copy)
         self.set_environment(copies)
         if working_dir is None:
             return installer.activate(requirements, None)
@@ -247,7 +249,7 @@ class JobSetup(NamedTuple):
 
     def set_environment(self, copies: Mapping[CodePackage, str]) -> None:
         """Sets this process's variables and its module path. `copies` has the folder of each shipped package."""
-        variables = _expanded(self.env_vars)
+        variables = expanded(self.env_vars)
         self._set_variables(variables)
         own, installed = split_at_standard_library(self.module_path)
         shipped = []
@@ -325,7 +327,7 @@ class JobSetup(NamedTuple):
                 _warn_of_unused(path, spot)
 
     def _warn_of_unsafe_entries(self) -> None:
-        variables = _expanded(self.env_vars)
+        variables = expanded(self.env_vars)
         for name in _SEARCH_PATHS:
             for entry in filter(os.path.exists, _entries(variables.get(name))):
                 if (spot := self._weak_spot_in(name, entry)) is not None:
@@ -411,7 +413,7 @@ def merged_variables(inherited: Mapping[str, str], own: Mapping[str, str]) -> di
     return merged
 
 
-def _expanded(variables: Mapping[str, str]) -> dict[str, str]:
+def expanded(variables: Mapping[str, str]) -> dict[str, str]:
     """Replaces `$NAME` and `${NAME}` with the value of an earlier variable, or else with this process's value."""
     known = dict(os.environ)
 

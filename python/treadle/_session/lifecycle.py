@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 from treadle import _native, _options, _resuming
 from treadle._options import checks
 from treadle._options.labels import check_node_labels
-from treadle._runtime_env import drift, task_folder
+from treadle._runtime_env import drift, submitted_env, task_folder
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.task_environment import PackedRuntimeEnv
 from treadle._session import job_ending
@@ -164,6 +164,7 @@ def init(
     _options.checked("actor", {"namespace": namespace})
     runtime_env = runtime_env or job_config.runtime_env
     checks.runtime_env("runtime_env", runtime_env)
+    runtime_env = submitted_env.laid_under(runtime_env)
     # `treadle submit --working-dir` sets this variable.
     if submitted_folder := None if "working_dir" in runtime_env else os.environ.get("TREADLE_WORKING_DIR"):
         runtime_env = {"working_dir": submitted_folder, **runtime_env}

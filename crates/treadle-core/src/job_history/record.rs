@@ -1,5 +1,7 @@
 //! What the history says of one job.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::clock::Stamp;
@@ -16,6 +18,15 @@ pub struct JobRecord {
     pub origin: JobOrigin,
     /// The command of a submitted job, or `None` in the record of a driver.
     pub command: Option<Vec<String>>,
+    /// The id that the command's submitter chose. Several jobs have the same if all but the last have failed.
+    #[serde(default)]
+    pub submission_id: Option<String>,
+    /// This is set if the command was submitted with retries.
+    #[serde(default)]
+    pub life: Option<Life>,
+    /// Whatever the submitter's client wants to find with the job.
+    #[serde(default)]
+    pub metadata: BTreeMap<String, String>,
     /// The node that wrote this version.
     pub node: NodeId,
     /// The number of times that the driver had moved from one node to another when it came to `node`.
@@ -35,6 +46,16 @@ pub struct JobRecord {
     #[serde(default)]
     pub profile: Profile,
     pub output: OutputTail,
+}
+
+/// One start of a command that may be started again. Each has a record of its own, whose id names the node that runs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Life {
+    /// The id of all the lives together, which no record has.
+    pub job: JobId,
+    /// The first life is number 1.
+    pub number: u32,
+    pub retries_left: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +116,9 @@ impl JobRecord {
             id,
             origin,
             command,
+            submission_id: None,
+            life: None,
+            metadata: BTreeMap::new(),
             node,
             moves,
             revision,
@@ -123,6 +147,16 @@ impl JobRecord {
         self.origin.submission.unwrap_or(self.id)
     }
 
+    /// Returns the id that this record shares with the other lives of its command, or else its own.
+    pub fn job(&self) -> JobId {
+        self.life.map_or(self.id, |life| life.job)
+    }
+
+    /// The life with the greatest rank counts. The two sides of a partition may each start one with the same number.
+    pub fn rank_among_lives(&self) -> (u32, JobId) {
+        (self.life.map_or(0, |life| life.number), self.id)
+    }
+
     /// Returns about how much memory or disk the record takes.
     pub fn bytes(&self) -> usize {
         const BYTES_OF_SMALL_FIELDS: usize = 512;
@@ -130,15 +164,27 @@ impl JobRecord {
         let texts = self.command.iter().flatten().chain(&self.ending.error).chain([&self.output.text]);
         BYTES_OF_SMALL_FIELDS
             + self.profile.bytes()
+            + self.metadata.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>()
             + texts.map(String::len).sum::<usize>()
             + functions.iter().map(|function| size_of_val(function) + function.name.len()).sum::<usize>()
             + failures.iter().map(|group| size_of_val(group) + group.message.len()).sum::<usize>()
     }
 
     /// Returns a copy for a list of jobs, without the output, the profile and the tasks' failures.
-    pub(super) fn summary(&self) -> Self {
+    pub fn summary(&self) -> Self {
         let progress = Progress { functions: self.progress.functions.clone(), failures: Vec::new() };
         let (origin, command, ending) = (self.origin.clone(), self.command.clone(), self.ending.clone());
-        Self { origin, command, ending, progress, profile: Profile::default(), output: OutputTail::default(), ..*self }
+        let (submission_id, metadata) = (self.submission_id.clone(), self.metadata.clone());
+        Self {
+            origin,
+            command,
+            submission_id,
+            metadata,
+            ending,
+            progress,
+            profile: Profile::default(),
+            output: OutputTail::default(),
+            ..*self
+        }
     }
 }

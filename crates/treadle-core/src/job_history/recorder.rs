@@ -15,7 +15,7 @@ use super::clock::{Clock, Stamp};
 use super::record::{JobRecord, JobState};
 use super::table::Table;
 use crate::protocol::ids::{JobId, NodeId};
-use crate::protocol::job::{DriverReport, JobEnding, JobOrigin};
+use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::output_tail::KEPT_OUTPUT_BYTES;
 use crate::protocol::progress::FailureGroup;
 use crate::protocol::time::Time;
@@ -34,7 +34,7 @@ const EXIT_STATUS_DUE_MS: u64 = 15_000;
 pub enum Query {
     /// Selects this many of the most recent records, without their output, their profiles and their tasks' failures.
     Latest(usize),
-    /// Selects one job's unabridged `JobRecord`s, including those of the drivers that its command started.
+    /// Selects one job's unabridged `JobRecord`s, including those of its other lives and of the drivers that its command started.
     Job(JobId),
 }
 
@@ -150,18 +150,20 @@ impl Recorder {
     pub fn query(&self, query: Query) -> Vec<JobRecord> {
         let mut latest: Map<JobId, &JobRecord> = self.table.records().map(|record| (record.id, &**record)).collect();
         latest.extend(self.active().filter(|it| self.table.lacks(it.id, it.version())).map(|it| (it.id, it)));
-        let mut records: Vec<&JobRecord> = latest.into_values().collect();
+        let mut records: Vec<&JobRecord> = latest.values().copied().collect();
         records.sort_by_key(|record| std::cmp::Reverse(record.recency()));
         match query {
             Query::Latest(most) => records.into_iter().take(most).map(JobRecord::summary).collect(),
             Query::Job(job) => {
-                records.into_iter().filter(|it| it.id == job || it.listed_id() == job).cloned().collect()
+                let whole = |id| latest.get(&id).map_or(id, |record| record.job());
+                records.into_iter().filter(|it| it.id == job || whole(it.listed_id()) == whole(job)).cloned().collect()
             }
         }
     }
 
-    pub fn on_command_started(&mut self, now_ms: u64, job: JobId, origin: JobOrigin, command: Vec<String>) {
-        self.begin(JobRecord { command: Some(command), ..JobRecord::new(job, origin, self.node) });
+    pub fn on_command_started(&mut self, now_ms: u64, record: JobRecord) {
+        let job = record.id;
+        self.begin(record);
         self.change(now_ms, job, JobState::Running, |_| {});
     }
 
@@ -231,7 +233,10 @@ impl Recorder {
 
     /// The record's writer may be gone. The revision stays as it is, so an outcome that the writer does record wins.
     fn mark_copy_stopped(&mut self, now_ms: u64, job: JobId) {
-        if let Some(copy) = self.table.get(job).filter(|copy| copy.command.is_none() && !copy.state.is_final()) {
+        // A command that stayed lost would keep its id from being used again, or would seem to be waiting for its next life.
+        let needs_outcome =
+            |copy: &JobRecord| copy.command.is_none() || copy.submission_id.is_some() || copy.life.is_some();
+        if let Some(copy) = self.table.get(job).filter(|copy| needs_outcome(copy) && !copy.state.is_final()) {
             let (state, ending, last_seen_at) = (JobState::Stopped, JobEnding::default(), self.clock.stamp());
             let record = JobRecord { state, ending, last_seen_ms: now_ms, last_seen_at, ..JobRecord::clone(copy) };
             self.table.merge(record.into());

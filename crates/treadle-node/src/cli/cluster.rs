@@ -13,7 +13,7 @@ use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
 use treadle_node::daemon::admin::{
-    Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Reply, Request, Submission, UnsavedStop,
+    Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Reply, Request, Submission, Submitted, UnsavedStop,
 };
 use treadle_node::logs::{Log, LogCursor, Tail};
 use treadle_node::overview::Overview;
@@ -92,7 +92,7 @@ impl ClusterOptions {
 }
 
 /// Connects to many nodes of one cluster, without searching the state folder for each of them.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Directory {
     key: ClusterKey,
     sockets: HashMap<String, PathBuf>,
@@ -196,9 +196,12 @@ impl Admin {
         Ok(unsaved)
     }
 
-    pub fn submit(&mut self, submission: Submission) -> Result<JobId, Error> {
-        self.time_limit = if submission.working_dir.is_empty() { PROMISED_LIMIT } else { TIMEOUT_FOR_SUBMISSION };
-        let reply = self.ask(Request::Jobs(JobRequest::Submit(submission)));
+    pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
+        // The node may have to wait for others, to ask about the id and to find one that stands by.
+        let waits = 1 + u32::from(submission.id.is_some()) + u32::from(submission.retries > 0);
+        self.time_limit =
+            if submission.working_dir.is_empty() { waits * PROMISED_LIMIT } else { TIMEOUT_FOR_SUBMISSION };
+        let reply = self.ask(Request::Jobs(JobRequest::Submit(submission.into())));
         match reply.map_err(|error| Error::SubmitUnconfirmed(error.into()))? {
             Reply::Jobs(JobReply::Submitted(outcome)) => {
                 outcome.map_err(|cause| Error::SubmitRefused { address: self.member().address(), cause })

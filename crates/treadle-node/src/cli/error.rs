@@ -115,6 +115,10 @@ pub enum Error {
     SubmitUnconfirmed(Box<Self>),
     #[error("job {job} failed with exit status {status}. `treadle jobs {job}` says more")]
     JobFailed { job: JobId, status: u8 },
+    #[error("cannot stop job {job}, which may still be running: {cause}")]
+    CannotStop { job: JobId, cause: Box<Self> },
+    #[error("cannot read the client's part of the submission: {0}")]
+    FromClient(io::Error),
     #[error("job {0} was stopped")]
     JobStopped(JobId),
     #[error(
@@ -147,9 +151,11 @@ impl Error {
             Self::JobStopped(_) => STATUS_OF_STOPPED_JOB,
             Self::JobLost(_)
             | Self::CannotFollow(_)
+            | Self::CannotStop { .. }
             | Self::SubmitUnconfirmed(_)
             | Self::OutputLost { .. }
             | Self::OutputMissed(_) => STATUS_OF_UNKNOWN_OUTCOME,
+            Self::SubmitRefused { cause, .. } if cause.leaves_outcome_unknown() => STATUS_OF_UNKNOWN_OUTCOME,
             _ => 1,
         }
     }

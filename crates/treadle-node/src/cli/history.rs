@@ -18,7 +18,7 @@ pub const KEEP_TRYING_FOR: Duration = Duration::from_secs(60);
 /// When the membership must be read again, this many of the known nodes are asked for it at once.
 const NODES_ASKED_FOR_MEMBERSHIP: usize = 8;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct History {
     first_address: String,
     directory: Directory,
@@ -37,6 +37,12 @@ impl History {
     pub fn reconnect_to(&self, node: NodeId) -> Option<Admin> {
         let through_first = || self.directory.reconnect(&self.first_address).filter(|it| it.member().id == node);
         self.connect_to(node).or_else(through_first)
+    }
+
+    pub fn reconnect_to_any(&self) -> Option<Admin> {
+        self.directory
+            .reconnect(&self.first_address)
+            .or_else(|| self.running().find_map(|it| self.directory.connect_to(it)))
     }
 
     pub fn membership(&self) -> &[MemberState] {
@@ -61,13 +67,13 @@ impl History {
         jobs
     }
 
-    /// Finds a job by its id, by the id of one of its drivers, or by its name. A name means the job of that name that is
+    /// Finds a job by its id, by the id of one of its drivers, by its `--id`, or by its name. A name means the job of that name that is
     /// running, or else the one that started last.
     pub fn find(&self, id_or_name: &str) -> Result<JobView, Error> {
-        let (jobs, id) = (self.all_jobs(), JobId::parse(id_or_name));
+        let jobs = self.all_jobs();
         let named = || jobs.iter().filter(|job| job.name == id_or_name);
         let running: Vec<&JobView> = named().filter(|job| job.outcome == JobState::Running).collect();
-        let job = match jobs.iter().find(|job| job.ids().any(|its| Some(its) == id)) {
+        let job = match with_id(&jobs, id_or_name) {
             Some(job) => Some(job),
             None if running.len() > 1 => {
                 return Err(Error::SeveralJobs { name: id_or_name.into(), count: running.len() });
@@ -81,10 +87,14 @@ impl History {
     /// Returns `None` if no node that answers has a record of the job.
     pub fn reread(&mut self, job: JobId, node: NodeId) -> Option<JobView> {
         let from_its_node = self.ask(Query::Job(job), |member| member.id == node).0.pop();
-        from_its_node.filter(|job| job.outcome == JobState::Running && job.node == node).or_else(|| {
-            self.reread_membership();
-            self.ask(Query::Job(job), |_| true).0.pop()
-        })
+        from_its_node
+            .filter(|job| job.outcome == JobState::Running && job.node == node)
+            .or_else(|| self.reread_everywhere(job))
+    }
+
+    pub fn reread_everywhere(&mut self, job: JobId) -> Option<JobView> {
+        self.reread_membership();
+        self.ask(Query::Job(job), |_| true).0.pop()
     }
 
     /// Replaces the membership with that of another node, since the node that gave it may be gone. A node that is cut
@@ -120,6 +130,12 @@ impl History {
     fn running(&self) -> impl Iterator<Item = &Member> {
         self.membership.iter().filter(|state| state.status.is_running()).map(|state| &*state.member)
     }
+}
+
+/// Returns the job that has this id of Treadle's, or else the last that was submitted with it as `--id`.
+pub fn with_id<'j>(jobs: &'j [JobView], id: &str) -> Option<&'j JobView> {
+    let (parsed, is_submitted_as) = (JobId::parse(id), |job: &&JobView| job.submission_id.as_deref() == Some(id));
+    jobs.iter().find(|job| job.ids().any(|its| Some(its) == parsed)).or_else(|| jobs.iter().rfind(is_submitted_as))
 }
 
 pub fn warn_of_silence(nodes: usize) {

@@ -10,7 +10,7 @@ use treadle_node::daemon::admin::UnsavedStop;
 use treadle_node::job_view::JobView;
 use treadle_node::overview::{JobRow, Overview};
 
-use super::cluster::{ClusterOptions, TIMEOUT};
+use super::cluster::{Admin, ClusterOptions, TIMEOUT};
 use super::history::{self, History};
 use super::{Error, profile, runs, say, text};
 
@@ -143,6 +143,7 @@ fn describe(job: &JobView) -> Result<(), Error> {
     let Some(details) = &job.details else { return Ok(()) };
     let facts = [
         ("Job", Some(job.job_id.clone())),
+        ("Id", job.submission_id.clone()),
         ("Name", Some(job.name.clone())),
         ("User", Some(job.user.clone())),
         ("Host", Some(job.host.clone())),
@@ -150,6 +151,10 @@ fn describe(job: &JobView) -> Result<(), Error> {
         ("Started", Some(text::time_of_day(job.started))),
         ("Ended", job.ended.map(text::time_of_day)),
         ("Last seen", (job.outcome == JobState::Lost).then(|| text::time_of_day(job.last_seen))),
+        (
+            "Lives",
+            (job.lives + job.retries_left > 1).then(|| format!("{} of {}", job.lives, job.lives + job.retries_left)),
+        ),
         ("Outcome", Some(job.outcome.name().to_owned())),
         ("Exit status", job.exit_status.map(|status| status.to_string())),
     ];
@@ -184,6 +189,15 @@ fn warn_of_silence(overview: &Overview) {
     history::warn_of_silence(overview.nodes.iter().filter(|node| node.state != "dead" && node.usage.is_none()).count());
 }
 
+/// Has every node stop the job whose records have these ids.
+pub fn begin_to_stop(node: &mut Admin, ids: &[JobId]) -> Result<UnsavedStop, Error> {
+    ids.iter().try_for_each(|&id| node.stop_job(id))?;
+    let unsaved = node.save_stops_everywhere(ids)?;
+    warn_of_unsaved_stop(&unsaved.not_answering, "did not answer");
+    warn_of_unsaved_stop(&unsaved.with_bad_disks, "could not write to the history's disk");
+    Ok(unsaved)
+}
+
 fn warn_of_unsaved_stop(addresses: &[String], reason: &str) {
     if !addresses.is_empty() {
         tell!(
@@ -210,13 +224,18 @@ impl Stop {
         let mut node = self.cluster.connect_to_cluster()?;
         let overview = self.cluster.overview(&mut node)?;
         let (ids, job) = match runs::find(&overview, &self.job)? {
-            Some(run) => (vec![run.id], serde_json::json!(run)),
+            Some(run) => {
+                // The run of a job with retries is named by that job's id, and the job would start it again.
+                let history = History::connect(&self.cluster)?.all_jobs();
+                let its_job = history::with_id(&history, &self.job).filter(|job| !job.outcome.is_final());
+                (
+                    [run.id].into_iter().chain(its_job.into_iter().flat_map(JobView::ids)).collect(),
+                    serde_json::json!(run),
+                )
+            }
             None => self.choose(overview.jobs)?,
         };
-        ids.iter().try_for_each(|&id| node.stop_job(id))?;
-        let UnsavedStop { not_answering, with_bad_disks } = node.save_stops_everywhere(&ids)?;
-        warn_of_unsaved_stop(&not_answering, "did not answer");
-        warn_of_unsaved_stop(&with_bad_disks, "could not write to the history's disk");
+        let UnsavedStop { not_answering, with_bad_disks } = begin_to_stop(&mut node, &ids)?;
         let deadline = Instant::now() + TIMEOUT;
         loop {
             let overview = self.cluster.overview(&mut node)?;
@@ -243,7 +262,10 @@ impl Stop {
 
     /// Returns the ids to stop, and the job as JSON. `running` are the jobs of the nodes that have answered.
     fn choose(&self, mut running: Vec<JobRow>) -> Result<(Vec<JobId>, serde_json::Value), Error> {
-        let of_row = |job: &JobRow| Ok(([&[job.id], &job.drivers[..]].concat(), serde_json::json!(job)));
+        let of_row = |job: &JobRow| {
+            let all_lives = JobId::parse(&job.job_id).filter(|&id| id != job.id);
+            Ok(([all_lives.as_slice(), &[job.id], &job.drivers[..]].concat(), serde_json::json!(job)))
+        };
         // A lost job may be running behind a partition. Its node then stops it when the partition has healed.
         let of_view = |job: &JobView| match job.outcome {
             outcome if outcome.is_final() => {
@@ -258,7 +280,7 @@ impl Stop {
             return of_row(job);
         }
         let history = History::connect(&self.cluster)?.all_jobs();
-        if let Some(job) = history.iter().find(|job| job.ids().any(is_meant)) {
+        if let Some(job) = history::with_id(&history, &self.job) {
             return of_view(job);
         }
         // A job whose node does not answer is known only to the history, and is the likeliest one to be meant.

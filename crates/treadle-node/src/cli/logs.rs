@@ -99,6 +99,8 @@ impl JobOutput {
     fn refresh(&mut self) -> Result<(), Error> {
         match self.history.reread(self.job.id, self.job.node) {
             Some(job) => {
+                self.position =
+                    self.position.map(|position| if job.life_id == self.job.life_id { position } else { 0 });
                 self.job = job;
                 if self.job.is_current() {
                     self.current_at = Instant::now();
@@ -111,7 +113,8 @@ impl JobOutput {
         // A driver whose node has died would have moved to another node by now.
         let has_vanished =
             self.job.may_be_running && self.job.is_node_gone && self.current_at.elapsed() > PROMISED_LIMIT;
-        if has_vanished { Err(Error::JobLost(self.job.id)) } else { Ok(()) }
+        let is_overdue = self.job.awaits_next_life() && self.current_at.elapsed() > KEEP_TRYING_FOR;
+        if has_vanished || is_overdue { Err(Error::JobLost(self.job.id)) } else { Ok(()) }
     }
 
     /// The history has only the end of the output. The node that runs a command keeps much more of it for followers.
@@ -142,11 +145,13 @@ impl JobOutput {
         if is_following && self.job.may_be_running {
             new.text.truncate(new.text.rfind('\n').map_or(0, |last| last + 1));
         }
+        let earlier_lives = self.job.details.as_ref().filter(|_| self.position.is_none());
         if self.position.replace(position.max(new.end())).is_some() && new.start > position {
             tell!("warning: {} of the job's output were missed here.", ByteSize(new.start - position));
         }
         // If earlier output is missing, the first line has probably lost its beginning.
-        let lines: Vec<&str> = new.text.lines().skip(usize::from(new.start > position)).collect();
+        let outputs = earlier_lives.into_iter().flat_map(|details| &details.earlier_output).chain([&new]);
+        let lines: Vec<&str> = outputs.flat_map(|it| it.text.lines().skip(usize::from(it.start > position))).collect();
         // A progress bar redraws itself after each carriage return, so only its last state is worth a line.
         let line = |text: &&str| Line::from_iter([("message".to_owned(), text.rsplit('\r').next().into())]);
         lines[lines.len().saturating_sub(most)..].iter().map(line).collect()
@@ -190,7 +195,9 @@ impl Logs {
             if let Some(job_output) = &mut job_output {
                 job_output.take_lines(most, self.follow).into_iter().try_for_each(|line| self.print(line))?;
             }
-            if !self.follow || job_output.as_ref().is_some_and(|it| !it.job.may_be_running) {
+            if !self.follow
+                || job_output.as_ref().is_some_and(|it| !it.job.may_be_running && !it.job.awaits_next_life())
+            {
                 return Ok(());
             }
             most = usize::MAX;

@@ -23,6 +23,7 @@ mod runs;
 mod scale;
 mod search_paths;
 mod status;
+mod stop_signals;
 mod submit;
 mod text;
 mod up;

@@ -1,7 +1,8 @@
 //! `treadle submit`: has a node run a command, and follows that command's output until the job ends. The job does not
 //! depend on this process, so hanging up only ends the following.
 
-use std::io::{Write, stdout};
+use std::collections::BTreeMap;
+use std::io::{Read, Write, stdin, stdout};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
@@ -9,6 +10,7 @@ use std::time::{Duration, Instant};
 use std::{env, io};
 
 use bytesize::ByteSize;
+use serde::Deserialize;
 use treadle_core::job_history::JobState;
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::MemberStatus;
@@ -16,15 +18,19 @@ use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::patience::Patience;
 use treadle_core::protocol::share::Priority;
 use treadle_net::trust;
-use treadle_node::daemon::admin::{Follower, Submission};
+use treadle_node::daemon::admin::{Acceptance, Follower, Submission, Submitted};
 use treadle_node::{exact_text, processes};
 
 use super::cluster::{Admin, ClusterOptions};
 use super::history::{History, KEEP_TRYING_FOR};
+use super::jobs::begin_to_stop;
+use super::stop_signals::StopSignals;
 use super::{Error, text};
 
 /// This many nodes are compared when a job may run on any node.
 const CANDIDATES: usize = 3;
+const LONGEST_ID: usize = 200;
+const MOST_RETRIES: i64 = 100;
 const POLL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
@@ -32,6 +38,21 @@ pub struct Submit {
     /// What to call the job [default: the name of its script]
     #[arg(long, env = "TREADLE_JOB_NAME")]
     name: Option<String>,
+    /// Start nothing if a job with this id is running or has succeeded, but follow that job, and exit with its status
+    #[arg(long, value_parser = parse_id)]
+    id: Option<String>,
+    /// Start the command again on another node, up to this many times, when its node dies or is given up on. Each start
+    /// resumes the one before, so the job's outside inputs must not change meanwhile
+    #[arg(long, value_name = "N", default_value_t, value_parser = clap::value_parser!(u32).range(..=MOST_RETRIES))]
+    retries: u32,
+    /// Stop the job if this command gets SIGTERM, SIGINT or SIGHUP, instead of leaving it to run
+    // This lets an orchestrator's timeout end the job. It is off so that a job outlives a closed laptop. See
+    // journal/submit-once.md.
+    #[arg(long, conflicts_with = "no_wait")]
+    stop_on_signal: bool,
+    /// Read a `FromClient` and an archive of the working folder from standard input.
+    #[arg(long, hide = true, conflicts_with = "working_dir")]
+    from_client: bool,
     /// The job's weight among your own jobs when they compete for CPUs, from 0.01 to 100
     #[arg(long, env = "TREADLE_PRIORITY", default_value_t, allow_negative_numbers = true)]
     priority: Priority,
@@ -61,16 +82,49 @@ pub struct Submit {
     command: Vec<String>,
 }
 
+/// What only `JobSubmissionClient` adds to a submission.
+#[derive(Debug, Default, Deserialize)]
+struct FromClient {
+    runtime_env: Option<String>,
+    metadata: BTreeMap<String, String>,
+    #[serde(skip)]
+    archive: Vec<u8>,
+}
+
+impl FromClient {
+    /// Reads a line of JSON, and then the archive.
+    fn read() -> io::Result<Self> {
+        let mut line = String::new();
+        stdin().read_line(&mut line)?;
+        let mut given: Self = serde_json::from_str(&line)?;
+        stdin().read_to_end(&mut given.archive)?;
+        Ok(given)
+    }
+}
+
+fn parse_id(id: &str) -> Result<String, String> {
+    let is_valid = (1..=LONGEST_ID).contains(&id.len()) && !id.contains(char::is_control);
+    is_valid.then(|| id.to_owned()).ok_or_else(|| format!("give 1 to {LONGEST_ID} bytes, with no control characters"))
+}
+
 impl Submit {
     pub fn run(self) -> Result<(), Error> {
         processes::hide_arguments_after("submit");
         let working_dir = self.working_dir.as_deref().map(|folder| self.pack(folder)).transpose()?;
+        let from_client = self.from_client.then(FromClient::read).transpose().map_err(Error::FromClient)?;
+        let FromClient { runtime_env, metadata, archive } = from_client.unwrap_or_default();
+        let working_dir = working_dir.or((!archive.is_empty()).then_some(archive));
         let history = History::connect(&self.cluster)?;
         let mut node = match working_dir.as_ref().and_then(|_| least_busy_node(&history)) {
             Some(node) => node,
             None => self.cluster.connect_to_cluster()?,
         };
-        let job = node.submit(Submission {
+        let stop_signals = self.stop_on_signal.then(StopSignals::hold_back);
+        let Submitted { job, life, node: node_id, how } = node.submit(Submission {
+            id: self.id,
+            retries: self.retries,
+            runtime_env,
+            metadata,
             name: self.name.filter(|name| !name.is_empty()).unwrap_or_else(|| default_name(&self.command)),
             user: user_name(),
             priority: self.priority,
@@ -84,16 +138,23 @@ impl Submit {
             kill_leftovers: self.kill_leftovers,
             discard_files: self.discard_files,
         })?;
-        let (node_id, address) = (node.member().id, node.member().address());
-        tell!("Job {job} is running at {address}. It goes on if you hang up, and `treadle stop {job}` ends it.");
+        announce(job, &node.member().address(), how, self.stop_on_signal);
+        if let Some(signals) = stop_signals {
+            let history = history.clone();
+            signals
+                .on_first(move || stop(job, history).map_err(|cause| Error::CannotStop { job, cause: cause.into() }));
+        }
         if self.no_wait {
             return write_out(format!("{job}\n").as_bytes()).map_err(|cause| Error::OutputLost { job, cause });
         }
-        let mut streamer = OutputStreamer { job, node_id, history, position: 0, is_exact: true, write_error: None };
-        match streamer.follow(node)? {
+        let follower = if let Acceptance::Started { .. } = how { Follower::Submitter } else { Follower::Onlooker };
+        let mut streamer =
+            OutputStreamer { job, life, node_id, follower, history, position: 0, is_exact: true, write_error: None };
+        match streamer.follow(Some(node).filter(|node| node.member().id == node_id))? {
             (JobState::Succeeded, _) => match streamer.write_error {
                 Some(cause) => Err(Error::OutputLost { job, cause }),
-                None if streamer.is_exact => Ok(()),
+                // Whoever attaches to an earlier job wants its outcome, and may have come too late for its output.
+                None if streamer.is_exact || follower == Follower::Onlooker => Ok(()),
                 None => Err(Error::OutputMissed(job)),
             },
             (JobState::Failed, status) => Err(Error::JobFailed { job, status: status.unwrap_or(1) as u8 }),
@@ -110,6 +171,33 @@ impl Submit {
         let complaint = || Error::Pack(String::from_utf8_lossy(&packed.stderr).trim().to_owned());
         if packed.status.success() { Ok(packed.stdout) } else { Err(complaint()) }
     }
+}
+
+fn announce(job: JobId, address: &str, how: Acceptance, stops_on_signal: bool) {
+    let fate = if stops_on_signal { "is stopped" } else { "goes on" };
+    let advice = format!("It {fate} if you hang up, and `treadle stop {job}` ends it.");
+    match how {
+        Acceptance::Started { .. } => tell!("Job {job} is running at {address}. {advice}"),
+        Acceptance::Attached { has_succeeded: true, .. } => tell!("Job {job} has that id, and has already succeeded."),
+        Acceptance::Attached { .. } => tell!("Job {job} has that id, and is already running. {advice}"),
+    }
+    match how {
+        Acceptance::Started { lacks_standby: true } => tell!("warning: no other node could start the job again yet."),
+        Acceptance::Attached { has_other_command: true, .. } => {
+            tell!("warning: that job has another command, and yours was not run. To run it, give another --id.")
+        }
+        _ => {}
+    }
+}
+
+/// Stops a job through any node that answers, since the one that took the submission may be gone.
+fn stop(job: JobId, mut history: History) -> Result<(), Error> {
+    let found = history.reread_everywhere(job).ok_or(Error::CannotFollow(job))?;
+    if !found.outcome.is_final() {
+        let mut node = history.reconnect_to_any().ok_or(Error::CannotFollow(job))?;
+        begin_to_stop(&mut node, &Vec::from_iter(found.ids()))?;
+    }
+    Ok(())
 }
 
 /// Picks a few healthy nodes at random, and returns the one that runs the fewest commands. Jobs that are submitted in
@@ -142,7 +230,10 @@ fn user_name() -> String {
 #[derive(Debug)]
 struct OutputStreamer {
     job: JobId,
+    /// The life that is being followed, and its node.
+    life: JobId,
     node_id: NodeId,
+    follower: Follower,
     history: History,
     /// The number of bytes of the job's output that have been printed or missed.
     position: u64,
@@ -155,30 +246,45 @@ struct OutputStreamer {
 impl OutputStreamer {
     /// Prints the job's output, and returns the job's last state and its exit status. While the job's own node does not
     /// answer, the other nodes are asked what has become of the job.
-    fn follow(&mut self, node: Admin) -> Result<(JobState, Option<i32>), Error> {
-        let (mut link, mut last_answer, mut notices_shown) = (Some(node), Instant::now(), 0);
+    fn follow(&mut self, node: Option<Admin>) -> Result<(JobState, Option<i32>), Error> {
+        let mut link = node.or_else(|| self.history.reconnect_to(self.node_id));
+        let (mut last_answer, mut notices_shown) = (Instant::now(), 0);
         loop {
             while let Some(live) =
-                link.as_mut().and_then(|node| node.live_output(self.job, self.position, Follower::Submitter))
+                link.as_mut().and_then(|node| node.live_output(self.life, self.position, self.follower))
             {
                 self.print(&live.output);
                 live.notices.iter().skip(notices_shown).for_each(|notice| tell!("{}", text::escape_controls(notice)));
                 notices_shown = live.notices.len();
                 last_answer = Instant::now();
-                if let Some(ending) = live.ending {
-                    return Ok(ending);
+                match live.ending {
+                    Some(ending) if self.life == self.job => return Ok(ending),
+                    // The life's own node may not know that there is a later one.
+                    Some(_) => break,
+                    None => {}
                 }
             }
             match self.history.reread(self.job, self.node_id) {
-                Some(job) if job.outcome == JobState::Running => last_answer = Instant::now(),
+                Some(job) if job.life_id != self.life => {
+                    tell!(
+                        "The job's node was lost, so its command has been started again. This is start {}.",
+                        job.lives
+                    );
+                    (self.life, self.node_id, self.position, self.is_exact) = (job.life_id, job.node, 0, true);
+                    (last_answer, notices_shown) = (Instant::now(), 0);
+                }
+                Some(job) if job.outcome == JobState::Running => {
+                    last_answer = Instant::now();
+                    sleep(POLL);
+                }
+                Some(job) if job.awaits_next_life() && last_answer.elapsed() < 2 * KEEP_TRYING_FOR => sleep(POLL),
                 Some(job) => {
                     job.details.iter().for_each(|details| self.print_from_history(&details.output));
                     return Ok((job.outcome, job.exit_status));
                 }
                 None if last_answer.elapsed() > KEEP_TRYING_FOR => return Err(Error::CannotFollow(self.job)),
-                None => {}
+                None => sleep(POLL),
             }
-            sleep(POLL);
             link = self.history.reconnect_to(self.node_id);
         }
     }

@@ -16,7 +16,9 @@ use treadle_core::protocol::report::{DrainReport, NodeReport};
 use treadle_net::{Hello, Link};
 
 use super::accept::with_handshake_timeout;
-pub use super::jobs::{Follower, JobReply, JobRequest, LiveOutput, Submission, SubmitError, UnsavedStop};
+pub use super::jobs::{
+    Acceptance, Follower, JobReply, JobRequest, LiveOutput, Submission, SubmitError, Submitted, UnsavedStop,
+};
 use super::{Context, jobs};
 use crate::logs::{Log, LogCursor, Tail};
 
@@ -72,6 +74,8 @@ pub struct NodeStatus {
     pub jobs_with_replicas: Vec<JobId>,
     /// The submitted jobs whose commands are running on this node.
     pub commands: Vec<(JobId, JobOrigin)>,
+    /// Those of them that are lives of a job with retries, each with that job's id.
+    pub lives: Vec<(JobId, JobId)>,
     pub incidents: Vec<RecentIncident>,
     /// The slowest heartbeat round trip of the last few seconds.
     pub slowest_heartbeat: Option<Duration>,

@@ -237,6 +237,7 @@ impl CoreLoop {
             report: self.node.report(),
             job_stats: self.context.jobs.name_silent_jobs(self.node.job_stats()),
             jobs_with_replicas: self.node.jobs_with_replicas(),
+            lives: self.context.jobs.running_lives(),
             commands: self.context.jobs.running_commands(),
             incidents: self.incidents.recent(now),
             slowest_heartbeat: self.context.heartbeats.slowest.get(now),

@@ -47,7 +47,7 @@ impl JobPages {
             // The history counts only what drivers submit. The nodes also know what the job's tasks submit, but they
             // forget a driver that has ended, so the larger count is the more complete one.
             let snapshot = self.poller.overview().await.ok_or(Denial::Leaving)?;
-            let live = snapshot.overview.jobs.iter().find(|row| row.id == id);
+            let live = snapshot.overview.jobs.iter().find(|row| row.id == job.life_id);
             if let Some(row) = live.filter(|row| row.tasks.submitted > job.tasks.submitted) {
                 job.set_progress(row.progress.clone());
             }

@@ -1,13 +1,17 @@
 //! The daemon's part in submitted jobs and in the job history.
 //!
-//! [`treadle_core::job_history`] has the rules. `submitted` runs commands, `replication` exchanges records with other
+//! [`treadle_core::job_history`] has the rules. `submitted` runs commands, `once` and `lives` decide by a `census`
+//! whether to start one or to start it again, `replication` exchanges records with other
 //! nodes, `database` saves them, and `leftovers` clears up after a job's workers.
 //! The whole history is in memory and no caller waits for the disk for more than a
 //! second, so a stalled or full disk costs only this node's saved copy. A node that has no records runs no timer, opens
 //! no link and creates no file, except those of `stops`.
 
+mod census;
 mod database;
 mod leftovers;
+mod lives;
+mod once;
 mod replication;
 mod routed;
 mod stops;
@@ -21,9 +25,11 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
-use treadle_core::job_history::{CHECKPOINT_EVERY, JobRecord, JobState, Milestone, Query, Recorder, Stamp, Version};
+use treadle_core::job_history::{
+    CHECKPOINT_EVERY, JobRecord, JobState, Life, Milestone, Query, Recorder, Stamp, Version,
+};
 use treadle_core::node::{Event, JobEvent, JobRecordCopies};
-use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::{DriverReport, JobOrigin, JobStats, Receipt};
 use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
 use treadle_core::protocol::progress::exception_line;
@@ -31,9 +37,12 @@ use treadle_core::protocol::timing::{FORGET_AFTER, GIVE_UP_AFTER};
 use treadle_net::Link;
 use treadle_net::courier::TIME_TO_COPY;
 
+use self::census::{Intents, Sighting, Subject};
 pub use self::leftovers::CODE;
 pub(super) use self::leftovers::{Leftovers, leave_losses};
 use self::leftovers::{Loss, losses_everywhere};
+use self::lives::Standbys;
+pub use self::once::{Acceptance, Submitted};
 pub(super) use self::replication::read_from_replicas;
 use self::routed::RoutedRequests;
 pub(super) use self::routed::receive;
@@ -50,7 +59,12 @@ const TIME_FOR_LAST_PUSH: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum JobRequest {
     /// Runs a command on this node. Answered by `Submitted`.
-    Submit(Submission),
+    Submit(Arc<Submission>),
+    /// From a node: asks what is known here of some submitted jobs, and whether this other node is listed as running. Answered
+    /// by `Sighting`.
+    Look(Subject, Option<NodeId>),
+    /// From the node that runs this life of a job: asks this one to start the next if need be. Answered by `StandingBy`.
+    StandBy(Arc<Submission>, JobId, Life),
     /// Asks for the output of a command that this node runs, from this position on. If there is none yet, the answer
     /// comes after a second. Answered by `Output`.
     Output(JobId, u64, Follower),
@@ -77,7 +91,9 @@ pub enum JobRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum JobReply {
-    Submitted(Result<JobId, SubmitError>),
+    Submitted(Result<Submitted, SubmitError>),
+    Sighting(Sighting),
+    StandingBy(bool),
     /// This holds `None` if the node does not run the command, and has not run it lately.
     Output(Option<LiveOutput>),
     /// `is_complete` is false until the node has read the records on its disk.
@@ -126,6 +142,8 @@ pub(super) struct Jobs {
     must_confirm: AtomicBool,
     pub leftovers: Leftovers,
     routed: RoutedRequests,
+    intents: Intents,
+    standbys: Standbys,
     stops: Stops,
     submitted: SubmittedJobs,
 }
@@ -139,7 +157,7 @@ impl Jobs {
         let (recorder, has_read_disk) = (watch::Sender::new(recorder), config.history.is_none().into());
         let copies =
             watch::Sender::new(JobRecordCopies { is_reading_disk: config.history.is_some(), ..Default::default() });
-        let (save_is_awaited, review, must_confirm, routed) = Default::default();
+        let (save_is_awaited, review, must_confirm, routed, intents, standbys) = Default::default();
         Self {
             recorder,
             saved,
@@ -150,6 +168,8 @@ impl Jobs {
             must_confirm,
             leftovers: Leftovers::new(config, member.id, member.address()),
             routed,
+            intents,
+            standbys,
             stops: Stops::new(config.history.is_some()),
             submitted: SubmittedJobs::new(config),
         }
@@ -226,6 +246,7 @@ impl Jobs {
             JobEvent::DriverMovedOn { moves } => jobs.update(|recorder| recorder.on_driver_moved_on(job, moves)),
             JobEvent::Ended { was_stopped: true } => {
                 let listed_id = jobs.recorder.borrow().active().find(|it| it.id == job).map(JobRecord::listed_id);
+                jobs.standbys.on_stopped(job);
                 jobs.submitted.stop(listed_id.unwrap_or(job));
                 jobs.stops.add(job);
                 jobs.update(|recorder| recorder.on_driver_ended(now_ms(), job, true));
@@ -252,6 +273,11 @@ impl Jobs {
     pub fn running_commands(&self) -> Vec<(JobId, JobOrigin)> {
         let recorder = self.recorder.borrow();
         recorder.active().filter(|record| record.command.is_some()).map(|it| (it.id, it.origin.clone())).collect()
+    }
+
+    /// Pairs the id of each such command that has retries with the id of its job.
+    pub fn running_lives(&self) -> Vec<(JobId, JobId)> {
+        self.recorder.borrow().active().filter_map(|record| Some((record.id, record.life?.job))).collect()
     }
 
     /// Changes the recorder, wakes the tasks that follow its table, and logs what has happened to jobs.
@@ -314,7 +340,11 @@ async fn announce_stops(context: &Context, records: &[Arc<JobRecord>]) {
 pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobReply {
     let jobs = &context.jobs;
     match request {
-        JobRequest::Submit(submission) => JobReply::Submitted(submitted::start(context, submission).await),
+        JobRequest::Submit(submission) => JobReply::Submitted(once::submit(context, submission).await),
+        JobRequest::Look(subject, suspect) => JobReply::Sighting(census::look(context, &subject, suspect).await),
+        JobRequest::StandBy(submission, id, life) => {
+            JobReply::StandingBy(lives::stand_by(context, submission, id, life))
+        }
         JobRequest::Output(job, from, follower) => JobReply::Output(jobs.submitted.output(job, from, follower).await),
         JobRequest::Records(query) => {
             jobs.await_loaded().await;

@@ -17,7 +17,7 @@ use treadle_net::random;
 use super::{Context, JobReply, JobRequest, answer};
 
 /// A node that has not finished says so after a second. The rest is for the way there and back.
-const TIME_TO_ANSWER: Duration = Duration::from_secs(3);
+pub const TIME_TO_ANSWER: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Message {

@@ -4,13 +4,13 @@
 //! job's files from its standard input, and ends the command and all its descendants when that input closes. A command
 //! therefore never outlives its node, and goes on without the client that submitted it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use std::{io, mem};
+use std::{fs, io, mem};
 
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use treadle_core::Map;
-use treadle_core::job_history::{JobState, Query};
+use treadle_core::job_history::{JobRecord, JobState, Life, Query};
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::{JobEnding, JobOrigin};
@@ -52,10 +52,11 @@ const LONGEST_WAIT_FOR_SUBMITTER: Duration = Duration::from_secs(30);
 /// A job's workers are killed when it ends, so one that outlasts this is stuck.
 const LONGEST_WAIT_FOR_WORKERS: Duration = Duration::from_secs(30);
 /// The runner gives a command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
-const TIME_TO_STOP: Duration = Duration::from_millis(3500);
+pub const TIME_TO_STOP: Duration = Duration::from_millis(3500);
 /// The runner and the processes that the command starts have the job's id in this environment variable.
 const JOB_VARIABLE: &str = "TREADLE_SUBMISSION";
 const NODE_LEFT: &str = "The job was ended because its node left the cluster.";
+const SUPERSEDED: &str = "The command was killed, because it had been started again on another node.";
 /// A notice that begins like this fails its job, with this status if the command's own was 0.
 const ERROR_PREFIX: &str = "error: ";
 const STATUS_OF_LOST_WORK: i32 = 75;
@@ -64,6 +65,13 @@ const TRACEBACK_HEADING: &str = "Traceback (most recent call last):\n";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
+    /// Nothing is started if a job with this id is running or has succeeded.
+    pub id: Option<String>,
+    /// How often the command is started again when its node is lost.
+    pub retries: u32,
+    /// What the runner applies to the command, as JSON. It may hold secrets, and is not kept in the history.
+    pub runtime_env: Option<String>,
+    pub metadata: BTreeMap<String, String>,
     pub name: String,
     pub user: String,
     pub priority: Priority,
@@ -103,6 +111,7 @@ impl Submission {
             "client_user": self.client_user,
             "kill_leftovers": self.kill_leftovers,
             "discard_files": self.discard_files,
+            "runtime_env": self.runtime_env,
         });
         [format!("{header}\n").as_bytes(), &self.working_dir].concat().into()
     }
@@ -116,6 +125,29 @@ pub enum SubmitError {
     Full,
     #[error("it cannot start Python: {0}. Start the node with --python")]
     NoRunner(String),
+    #[error("another user's job, {0}, has that --id. Choose another")]
+    IdOfAnotherUser(JobId),
+    #[error("job {0} has that --id, and is still being stopped. Try again in a few seconds")]
+    StillStopping(JobId),
+    #[error(
+        "job {0} has that --id, and may be running on a node that does not answer. Try again when that node is back, or \
+         after `treadle stop {0}`"
+    )]
+    Unheard(JobId),
+    #[error("it cannot tell whether a job has that --id: some nodes did not answer in time. Try again")]
+    NoAnswer,
+    #[error(
+        "it cannot tell whether a job has that --id: half of the nodes are silent, or the job history cannot be read. \
+         Try again when `treadle status` shows that they answer, or give --address another node"
+    )]
+    OutOfTouch,
+}
+
+impl SubmitError {
+    /// Whether a job with the submission's id may be running.
+    pub fn leaves_outcome_unknown(&self) -> bool {
+        matches!(self, Self::StillStopping(_) | Self::Unheard(_) | Self::NoAnswer | Self::OutOfTouch)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -137,10 +169,19 @@ pub struct SubmittedJobs {
     handles: Mutex<Map<JobId, Handle>>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Interruption {
+    Stopped,
+    NodeLeft,
+    Superseded,
+}
+
 #[derive(Clone, Debug)]
 struct Handle {
-    /// To end the command early, set this to the state that its job should be given.
-    interruption: watch::Sender<Option<JobState>>,
+    /// See [`JobRecord::job`].
+    whole_job: JobId,
+    /// Set this to end the command early.
+    interruption: watch::Sender<Option<Interruption>>,
     live: watch::Sender<LiveOutput>,
     /// The position from which the submitter last asked for output, and when it stops being waited for.
     submitter: watch::Sender<Option<(u64, Instant)>>,
@@ -173,14 +214,21 @@ impl SubmittedJobs {
 
     /// Ends the job's command, if that command runs on this node.
     pub fn stop(&self, job: JobId) {
-        if let Some(handle) = self.handles().get(&job) {
-            handle.interruption.send_replace(Some(JobState::Stopped));
+        for (_, handle) in self.handles().iter().filter(|(id, handle)| **id == job || handle.whole_job == job) {
+            handle.interruption.send_replace(Some(Interruption::Stopped));
+        }
+    }
+
+    /// Kills the command of a life that a later one has replaced.
+    pub fn supersede(&self, life: JobId) {
+        if let Some(handle) = self.handles().get(&life) {
+            handle.interruption.send_replace(Some(Interruption::Superseded));
         }
     }
 
     pub fn interrupt_all(&self) {
         for handle in self.handles().values() {
-            handle.interruption.send_modify(|state| _ = state.get_or_insert(JobState::Lost));
+            handle.interruption.send_modify(|state| _ = state.get_or_insert(Interruption::NodeLeft));
         }
     }
 
@@ -214,6 +262,7 @@ impl SubmittedJobs {
     fn spawn_runner(
         &self,
         job: JobId,
+        life: Option<Life>,
         mark: Mark,
         address: &str,
         submission: &Submission,
@@ -226,6 +275,8 @@ impl SubmittedJobs {
         // The command runs as the node's user, but its drivers take their share from the submitter's.
         command.env("TREADLE_USER", &submission.user).env("TREADLE_PRIORITY", submission.priority.to_string());
         command.env("TREADLE_PATIENCE", submission.patience.to_string());
+        command
+            .envs(life.map(|life| ("TREADLE_RESUME", submission.id.clone().unwrap_or_else(|| life.job.to_string()))));
         command.env(JOB_VARIABLE, job.to_string()).process_group(0);
         command.stdin(Stdio::piped()).stdout(far_end).stderr(Stdio::piped());
         let apply_mark = move || {
@@ -238,43 +289,80 @@ impl SubmittedJobs {
     }
 }
 
-/// Starts the command, and returns once the replicas know of its job.
-pub async fn start(context: &Arc<Context>, submission: Submission) -> Result<JobId, SubmitError> {
-    let jobs = &context.jobs;
-    if is_leaving(context).await {
-        return Err(SubmitError::Leaving);
+/// A job that has a record and a runner, but whose command has not begun.
+pub struct Launch {
+    pub submission: Arc<Submission>,
+    pub life: Option<Life>,
+    supervisor: Supervisor,
+    runner: Child,
+    output: pipe::Receiver,
+}
+
+impl Launch {
+    pub async fn prepare(
+        context: &Arc<Context>,
+        submission: Arc<Submission>,
+        life: Option<Life>,
+    ) -> Result<Self, SubmitError> {
+        let jobs = &context.jobs;
+        if is_leaving(context).await {
+            return Err(SubmitError::Leaving);
+        }
+        if jobs.running_commands().len() >= MOST_RUNNING {
+            return Err(SubmitError::Full);
+        }
+        let (job, mark) = (JobId { driver: context.new_driver_id() }, Mark::new());
+        let spawned = jobs.submitted.spawn_runner(job, life, mark, &context.member.address(), &submission);
+        let (runner, output) = spawned.map_err(|error| SubmitError::NoRunner(error.to_string()))?;
+        let origin = JobOrigin {
+            is_idempotent: false,
+            priority: submission.priority,
+            patience: submission.patience,
+            name: JobOrigin::truncate_name(&submission.name),
+            user: JobOrigin::truncate_name(&submission.user),
+            host: treadle_net::host_name(),
+            pid: runner.id().unwrap_or_default(),
+            started: treadle_net::unix_seconds(),
+            submission: None,
+        };
+        let later_life = life.map(|life| life.number).filter(|&number| number > 1);
+        let event = if later_life.is_some() { "job started again" } else { "job submitted" };
+        tracing::info!(%job, name = origin.name, user = origin.user, life = later_life, "{event}");
+        let record = JobRecord {
+            command: Some(submission.command.clone()),
+            submission_id: submission.id.clone(),
+            life,
+            metadata: submission.metadata.clone(),
+            ..JobRecord::new(job, origin, context.member.id)
+        };
+        let (interruption, live, submitter) = Default::default();
+        let handle = Handle { whole_job: record.job(), interruption, live, submitter };
+        if submission.is_followed && later_life.is_none() {
+            handle.note_submitter_at(0);
+        }
+        jobs.submitted.handles().insert(job, handle.clone());
+        jobs.update(|recorder| recorder.on_command_started(now_ms(), record));
+        let supervisor =
+            Supervisor { context: context.clone(), job, mark, handle, discard_files: submission.discard_files };
+        supervisor.report_running_count().await;
+        Ok(Self { submission, life, supervisor, runner, output })
     }
-    if jobs.running_commands().len() >= MOST_RUNNING {
-        return Err(SubmitError::Full);
+
+    pub fn id(&self) -> JobId {
+        self.supervisor.job
     }
-    let job = JobId { driver: context.new_driver_id() };
-    let mark = Mark::new();
-    let spawned = jobs.submitted.spawn_runner(job, mark, &context.member.address(), &submission);
-    let (runner, output) = spawned.map_err(|error| SubmitError::NoRunner(error.to_string()))?;
-    let origin = JobOrigin {
-        is_idempotent: false,
-        priority: submission.priority,
-        patience: submission.patience,
-        name: JobOrigin::truncate_name(&submission.name),
-        user: JobOrigin::truncate_name(&submission.user),
-        host: treadle_net::host_name(),
-        pid: runner.id().unwrap_or_default(),
-        started: treadle_net::unix_seconds(),
-        submission: None,
-    };
-    tracing::info!(%job, name = origin.name, user = origin.user, "job submitted");
-    let handle = Handle { interruption: Default::default(), live: Default::default(), submitter: Default::default() };
-    if submission.is_followed {
-        handle.note_submitter_at(0);
+
+    /// Returns a future that is ready when the command has ended.
+    pub fn ended(&self) -> impl Future<Output = ()> + use<> {
+        let mut live = self.supervisor.handle.live.subscribe();
+        async move { drop(live.wait_for(|live| live.ending.is_some()).await) }
     }
-    jobs.submitted.handles().insert(job, handle.clone());
-    let input = submission.runner_input();
-    jobs.update(|recorder| recorder.on_command_started(now_ms(), job, origin, submission.command));
-    let supervisor =
-        Supervisor { context: context.clone(), job, mark, handle, discard_files: submission.discard_files };
-    tokio::spawn(supervisor.run(runner, output, input));
-    await_durable(context, job).await;
-    Ok(job)
+
+    /// Starts the command once the replicas know of its job, so that it leaves a record even if it takes its machine down.
+    pub async fn run(self) {
+        await_durable(&self.supervisor.context, self.id()).await;
+        tokio::spawn(self.supervisor.run(self.runner, self.output, self.submission.runner_input()));
+    }
 }
 
 /// Waits until the job's records are on this node's disk and at the replicas, or until those have proved too slow.
@@ -292,7 +380,6 @@ struct Supervisor {
 
 impl Supervisor {
     async fn run(self, mut runner: Child, output: pipe::Receiver, input: Blob) {
-        self.report_running_count().await;
         let exit_status = {
             let has_exited = watch::Sender::new(false);
             let (output, notices) =
@@ -319,14 +406,20 @@ impl Supervisor {
         // A job whose losses were not all heard of must not succeed.
         let interruption = *self.handle.interruption.borrow();
         let ending = match interruption {
-            Some(state) => JobEnding::new((state == JobState::Lost).then_some(NODE_LEFT), None),
+            Some(Interruption::Stopped) => JobEnding::default(),
+            Some(Interruption::NodeLeft) => JobEnding::new(Some(NODE_LEFT), None),
+            Some(Interruption::Superseded) => JobEnding::new(Some(SUPERSEDED), None),
             None if exit_status != 0 => JobEnding::new(self.last_traceback().as_deref(), Some(exit_status)),
             None => match self.noticed_error() {
                 Some(error) => JobEnding::new(Some(&error), Some(STATUS_OF_LOST_WORK)),
                 None => JobEnding::new(None, Some(0)),
             },
         };
-        let state = interruption.unwrap_or(JobState::after(&ending));
+        let state = match interruption {
+            Some(Interruption::Stopped) => JobState::Stopped,
+            Some(Interruption::NodeLeft | Interruption::Superseded) => JobState::Lost,
+            None => JobState::after(&ending),
+        };
         let (jobs, exit_status) = (&self.context.jobs, ending.exit_status);
         jobs.update(|recorder| recorder.on_command_ended(now_ms(), self.job, state, ending));
         await_durable(&self.context, self.job).await;
@@ -351,10 +444,18 @@ impl Supervisor {
             drop(input);
             std::future::pending::<Option<()>>().await
         };
+        let must_end = async {
+            let why = interruption.wait_for(Option::is_some).await.ok().and_then(|why| *why);
+            // A handler of SIGTERM might clear up what the later life has written.
+            if why == Some(Interruption::Superseded) {
+                self.kill().await;
+            }
+        };
         let interrupted = async {
             tokio::select! {
+                biased;
+                () = must_end => {}
                 Some(()) = send_files => {}
-                _ = interruption.wait_for(Option::is_some) => {}
             }
             // Dropping `send_files` has closed the runner's standard input.
             sleep(TIME_TO_STOP).await;
@@ -367,9 +468,19 @@ impl Supervisor {
             return code;
         }
         // The runner was killed or is stuck, so the command may still be running. The job has not ended until it has.
-        let (job, mark) = (self.job.to_string(), self.mark);
-        let _ = spawn_blocking(move || kill_processes_of(&job, mark)).await;
+        self.kill().await;
         128 + status.and_then(|status| status.signal()).unwrap_or(libc::SIGKILL)
+    }
+
+    /// Kills the runner and all that it has started, and removes the folders that the runner would have.
+    async fn kill(&self) {
+        let (job, mark) = (self.job.to_string(), self.mark);
+        let scratch = self.context.jobs.submitted.folder.join(&job);
+        let kill = move || {
+            kill_processes_of(&job, mark);
+            [scratch.with_extension("packages"), scratch].iter().for_each(|folder| drop(fs::remove_dir_all(folder)));
+        };
+        let _ = spawn_blocking(kill).await;
     }
 
     async fn relay_output(&self, mut pipe: pipe::Receiver, mut has_exited: watch::Receiver<bool>) {
@@ -397,7 +508,8 @@ impl Supervisor {
 
     async fn notice_losses_of_workers(&self) {
         let records = self.context.jobs.recorder.borrow().query(Query::Job(self.job));
-        let drivers: Vec<JobId> = records.iter().map(|record| record.id).filter(|&id| id != self.job).collect();
+        let drivers: Vec<JobId> =
+            records.iter().filter(|it| it.origin.submission == Some(self.job)).map(|it| it.id).collect();
         if drivers.is_empty() {
             return;
         }

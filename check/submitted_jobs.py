@@ -1,0 +1,62 @@
+"""Jobs that are submitted several times under one id, with retries, and the rules of PROMISES.md for them."""
+
+import time
+from collections import defaultdict
+from itertools import pairwise
+
+from check import recorder
+from check.history import BOUND_S, HEAL_S, Event, Findings, History
+
+# Each id is submitted this often, a fault apart. A life lasts long enough for the next fault or two to strike it.
+SUBMISSIONS_OF_AN_ID = 3
+RETRIES = 20
+_LIFE_S = 15
+
+
+def live(name: str) -> None:
+    life = recorder.unique()
+    for _ in range(_LIFE_S):
+        recorder.note("living", name=name, life=life)
+        time.sleep(1)
+
+
+def _lives(history: History) -> dict[str, list[list[Event]]]:
+    """Returns the events of each life of each id, in the order in which the lives began."""
+    by_name: dict[str, dict[str, list[Event]]] = defaultdict(dict)
+    for event in history.events["living"]:
+        by_name[event["name"]].setdefault(event["life"], []).append(event)
+    return {name: list(lives.values()) for name, lives in by_name.items()}
+
+
+def ids_run_once(history: History) -> Findings:
+    """A command starts again only if its node was lost, and never once it is known to have succeeded."""
+    for name, lives in _lives(history).items():
+        successes = [each["time"] for each in history.events["listed"] if each["outcomes"].get(name) == "succeeded"]
+        for (earlier, *_), (later, *_) in pairwise(lives):
+            was_lost = any(
+                (earlier["host"] in fault.nodes or fault.breaks_links)
+                and fault.overlaps(earlier["time"], later["time"], lingering=HEAL_S)
+                for fault in history.faults
+                if not fault.harmless and not fault.of_disks
+            )
+            if not was_lost or any(success < later["time"] for success in successes):
+                yield f"{name} began on {earlier['host']}, and needlessly again at {later['time']:.2f}"
+
+
+def earlier_lives_end(history: History) -> Findings:
+    """Two lives run at once only while a pause or a partition lasts."""
+    silences = [fault for fault in history.faults if fault.kind == "freeze" or fault.breaks_links]
+    for name, lives in _lives(history).items():
+        for (*_, last), (later, *_) in pairwise(lives):
+            at = last["time"]
+            if at > later["time"] and not any(fault.overlaps(at, at, lingering=HEAL_S) for fault in silences):
+                yield f"{name} was still running on {last['host']} at {at:.2f}, beside a later life"
+
+
+def lost_jobs_start_again(history: History) -> Findings:
+    """No job is still lost at the end that was last seen well before the last fault."""
+    last_fault_at = max((fault.start for fault in history.faults), default=0)
+    for listing in history.events["listed"][-1:]:
+        for name, lives in _lives(history).items():
+            if listing["outcomes"].get(name) == "lost" and (seen := lives[-1][-1]["time"]) + BOUND_S < last_fault_at:
+                yield f"{name} was lost at {seen:.2f}, and was never started again"

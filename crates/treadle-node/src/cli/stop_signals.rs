@@ -1,0 +1,41 @@
+//! `treadle submit --stop-on-signal`.
+
+use std::{mem, process, ptr, thread};
+
+use super::Error;
+
+/// The signals with which a command is told to end, while they are held back.
+pub struct StopSignals(libc::sigset_t);
+
+impl StopSignals {
+    /// Holds the signals back, so that one which comes while the job is being submitted waits until there is a job to stop. A
+    /// signal that the caller has chosen to ignore, as `nohup` does, stays ignored. Call this while there is only one thread.
+    pub fn hold_back() -> Self {
+        // SAFETY: the structures are plain data, which these calls fill in before they are read.
+        unsafe {
+            let (mut set, mut action) = mem::zeroed::<(libc::sigset_t, libc::sigaction)>();
+            libc::sigemptyset(&mut set);
+            for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGTERM] {
+                libc::sigaction(signal, ptr::null(), &mut action);
+                if action.sa_sigaction != libc::SIG_IGN {
+                    libc::sigaddset(&mut set, signal);
+                }
+            }
+            libc::pthread_sigmask(libc::SIG_BLOCK, &set, ptr::null_mut());
+            Self(set)
+        }
+    }
+
+    /// Calls `stop` on another thread when the first signal comes. Later signals have no effect, since a supervisor may send one
+    /// to this process and one to its group.
+    pub fn on_first(self, stop: impl FnOnce() -> Result<(), Error> + Send + 'static) {
+        thread::spawn(move || {
+            // SAFETY: both pointers are valid for the call.
+            unsafe { libc::sigwait(&self.0, &mut 0) };
+            if let Err(error) = stop() {
+                tell!("error: {error}");
+                process::exit(error.exit_status().into());
+            }
+        });
+    }
+}

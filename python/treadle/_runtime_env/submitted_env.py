@@ -1,0 +1,77 @@
+"""The `runtime_env` of a submitted job, which applies to its command and to the drivers that the command starts.
+
+The client packs the job's folder and modules into one archive, and sends the other fields as JSON. The runner
+applies those, and leaves them in a variable for `init`.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from treadle._runtime_env.job_setup import expanded, merged_variables
+from treadle._runtime_env.places import Places
+from treadle._runtime_env.requirements import Requirements
+
+_VARIABLE = "TREADLE_RUNTIME_ENV"
+# The subfolder of the archive that has the `py_modules`.
+_MODULES = ".py_modules"
+
+
+def pack(runtime_env: Mapping[str, Any]) -> tuple[str, bytes]:
+    """Returns the JSON and the archive of a checked `runtime_env`. The archive is empty if there is no code to send."""
+    import io
+    import zipfile
+
+    from treadle._runtime_env import packages
+
+    requirements = Requirements.of(runtime_env)
+    fields = {"env_vars": dict(runtime_env.get("env_vars") or {})} | (
+        requirements.runtime_env() if requirements else {}
+    )
+    parts, whole = packages.pack(runtime_env, ()), io.BytesIO()
+    with zipfile.ZipFile(whole, "w") as joined:
+        for part in parts:
+            with zipfile.ZipFile(io.BytesIO(part.archive)) as opened:
+                for entry in opened.infolist():
+                    contents = opened.read(entry)
+                    entry.filename = entry.filename if part.is_working_dir else f"{_MODULES}/{entry.filename}"
+                    joined.writestr(entry, contents, compresslevel=1)
+    return json.dumps(fields), whole.getvalue() if parts else b""
+
+
+def packages_folder(scratch: str) -> str:
+    """Returns where the command's copy of its packages is. The node removes that folder if the runner is killed."""
+    return f"{scratch}.packages"
+
+
+def apply(encoded: str, scratch: str, places: Places) -> None:
+    """Sets this process's variables for the command. The archive, if any, has been unpacked in `scratch`."""
+    from treadle._runtime_env.installer import Installer
+
+    def own_copy(_name: str, create: Callable[[str], None]) -> str:
+        os.makedirs(os.path.dirname(scratch), exist_ok=True)
+        create(packages_folder(scratch))
+        return packages_folder(scratch)
+
+    fields = json.loads(encoded)
+    installer = Installer(places, os.environ["TREADLE_ADDRESS"], own_copy)
+    os.environ.update(expanded(fields["env_vars"]) | {_VARIABLE: encoded})
+    if requirements := Requirements.of(fields):
+        # No other job has this folder, so what is built from its files is not used again.
+        installer.activate(requirements, os.path.basename(scratch) if os.getcwd() == scratch else None)
+    shipped = filter(os.path.isdir, [scratch, os.path.join(scratch, _MODULES)])
+    module_path = [*shipped, os.environ.get("PYTHONPATH")]
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, module_path))
+
+
+def laid_under(runtime_env: Mapping[str, Any]) -> Mapping[str, Any]:
+    """Adds the submitted job's fields, if there is one, to a checked `runtime_env` that overrides them."""
+    if _VARIABLE not in os.environ:
+        return runtime_env
+    fields = json.loads(os.environ[_VARIABLE])
+    variables = merged_variables(fields["env_vars"], runtime_env.get("env_vars") or {})
+    inherited = {} if runtime_env.get("pip") or runtime_env.get("uv") else fields
+    return {**inherited, **runtime_env, "env_vars": variables}
