@@ -32,7 +32,7 @@ LAYERS = [
     {"_hooks", "util"},
     {"treadle"},
     {"_output"},
-    {"_as_ray", "_dask", "cluster_utils"},
+    {"_as_ray", "_dask", "cluster_utils", "job_submission"},
     {"util.dask", "util.joblib", "util.metrics", "util.multiprocessing", "util.queue", "util.state"},
 ]
 LEVELS = {part: level for level, layer in enumerate(LAYERS) for part in layer}
