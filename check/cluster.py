@@ -23,7 +23,7 @@ import psutil
 from check import recorder
 from check.clock import Clock
 from check.driver import EXIT_S
-from check.submitted_jobs import RETRIES, SUBMISSIONS_OF_AN_ID
+from check.submitted_jobs import RETRIES, take_turn
 from faultkit.disk import Disk
 from faultkit.forwarder import Forwarder
 from faultkit.network import Host, Network
@@ -122,7 +122,7 @@ class Cluster(contextlib.ExitStack):
     ) -> None:
         super().__init__()
         self.history, self.is_basic = history, basic
-        self._submissions = itertools.count()
+        self._turns = itertools.count()
         self._uptimes_s = itertools.cycle(_UPTIMES_S)
         self._folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="check-", dir="/tmp")))
         self.network = self.enter_context(contextlib.closing(Network())) if networked else None
@@ -197,7 +197,8 @@ class Cluster(contextlib.ExitStack):
         if new_jobs:
             jobs = self.launch(machine, [sys.executable, "-m", "check", "jobs", machine.address, str(new_jobs)])
             signal_all(psutil.wait_procs([jobs], timeout=_JOBS_S)[1], "kill")
-            self._submit(machine)
+            for name in take_turn(self.history, next(self._turns)):
+                self._submit(machine, name)
         if listing := self._ask(machine, "jobs", "--all"):
             outcomes = {job["name"]: job["outcome"] for job in listing["jobs"]}
             repeats = {job["name"]: job["tasks"]["repeated"] for job in listing["jobs"] if job["tasks"]["repeated"]}
@@ -206,8 +207,7 @@ class Cluster(contextlib.ExitStack):
             message = f"`treadle jobs` failed on {machine.name} at {time.time():.2f}"
             recorder.append(self.history, "nemesis", "surprise", message=message)
 
-    def _submit(self, machine: Machine) -> None:
-        name = f"nightly-{next(self._submissions) // SUBMISSIONS_OF_AN_ID}"
+    def _submit(self, machine: Machine, name: str) -> None:
         options = [
             f"--address={machine.address}",
             f"--name={name}",

@@ -1,21 +1,28 @@
 """Jobs that are submitted several times under one id, with retries, and the rules of PROMISES.md for them."""
 
+import os
 import time
 from collections import defaultdict
 from itertools import pairwise
+from pathlib import Path
 
 from check import recorder
 from check.history import BOUND_S, HEAL_S, Event, Findings, History
 
-# Each id is submitted this often, a fault apart. A life lasts long enough for the next fault or two to strike it.
-SUBMISSIONS_OF_AN_ID = 3
 RETRIES = 20
-_LIFE_S = 15
+# A job lasts for this many faults, so most machines have one when a fault strikes.
+_TURNS_OF_A_JOB = 4
+
+
+def take_turn(history: Path, turn: int) -> list[str]:
+    """Call this after each fault. It lets the oldest job end, and returns a new id, a running one and an ended one."""
+    (history / f"nightly-{turn - _TURNS_OF_A_JOB}.end").touch()
+    return [f"nightly-{turn - age}" for age in (0, 1, _TURNS_OF_A_JOB + 1) if age <= turn]
 
 
 def live(name: str) -> None:
     life = recorder.unique()
-    for _ in range(_LIFE_S):
+    while not Path(os.environ[recorder.FOLDER_VARIABLE], f"{name}.end").exists():
         recorder.note("living", name=name, life=life)
         time.sleep(1)
 
