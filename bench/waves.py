@@ -31,17 +31,6 @@ def gather(task_s: float, *pieces: bytes) -> int:
     return sum(piece[-1] + len(piece) for piece in pieces)
 
 
-def wait_out_losses(refs: list["treadle.ObjectRef[object]"], count: int) -> None:
-    while True:
-        try:
-            treadle.wait(refs, num_returns=count, fetch_local=False)
-            return
-        except treadle.exceptions.ObjectLostError as error:
-            if error.is_final:
-                raise
-            time.sleep(0.1)
-
-
 def run(when: str, options: argparse.Namespace) -> dict[str, object]:
     size, piece_bytes = options.size, options.piece_bytes
     with Fleet(networked=True, object_store_memory=options.store) as fleet:
@@ -51,7 +40,7 @@ def run(when: str, options: argparse.Namespace) -> dict[str, object]:
 
         for nth in range(options.machines):
             add(nth)
-        treadle.init(address=fleet.members[0].address)
+        treadle.init(address=fleet.members[0].address, patience=600)
         began = time.monotonic()
         shared = {"idempotent": options.idempotent}
         mapper = treadle.remote(num_returns=size, max_retries=0 if options.lose_zone else 3, **shared)(scatter)
@@ -62,20 +51,22 @@ def run(when: str, options: argparse.Namespace) -> dict[str, object]:
         lost = fleet.members[1 :: options.zones] if options.lose_zone else lost
         replace = threading.Timer(REPLACED_AFTER_S, lambda: list(map(add, [1] * len(lost))))
         if when != "calm":
-            wait_out_losses([row[0] for row in rows] if when == "maps" else sums, size // 2)
+            stage = [row[0] for row in rows] if when == "maps" else sums
+            treadle.wait(stage, num_returns=size // 2, fetch_local=False)
+            del stage
             for node in lost:
                 fleet.power_off(node.host)
             for node in lost:
                 shutil.rmtree(node.folder / "spill", ignore_errors=True)
             replace.start()
         del rows
-        wait_out_losses(sums, size)
+        results = treadle.get(sums)
         took = time.monotonic() - began
         replace.cancel()
         if when != "calm":
             replace.join()
         expected = [sum((row + column) % 251 + piece_bytes for row in range(size)) for column in range(size)]
-        assert treadle.get(sums) == expected
+        assert results == expected
         treadle.shutdown()
         data = size * size * piece_bytes
         moved = {kind: round(fleet.total(f"{kind}_bytes_total") / data, 2) for kind in ("pushed", "fetched")}

@@ -272,6 +272,8 @@ const _: () = assert!(fit_within(
     &[SEARCH_FOR_ROOM_FOR.saturating_mul(4), OWNERS_MAKE_ROOM_WITHIN.saturating_mul(4)],
     PROMISED_LIMIT
 ));
+/// For this long after a suspect holder has answered again, no shorter silence starts a repair.
+pub const REMEMBER_FALSE_ALARMS_FOR: Duration = Duration::from_secs(60);
 /// For this long after one of its holders is lost, an owner keeps the inputs of a stage until the next stage has ended.
 pub const EXPECT_MORE_LOSSES_FOR: Duration = Duration::from_secs(300);
 /// How long a draining co-holder may make no progress with a repair before it is no longer counted on.

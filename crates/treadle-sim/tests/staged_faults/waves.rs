@@ -2,7 +2,9 @@
 
 use treadle_core::owner::{Answer, Ending};
 use treadle_core::protocol::ids::{ObjectId, RecordId};
-use treadle_core::protocol::task::Returns;
+use treadle_core::protocol::job::JobOrigin;
+use treadle_core::protocol::patience::Patience;
+use treadle_core::protocol::task::{Returns, Template};
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
@@ -96,4 +98,32 @@ fn a_stage_outlives_its_readers_only_while_machines_are_being_lost_and_only_unti
         run(&mut cluster, third, 1, SMALL);
         assert_eq!(kept(&cluster), 0);
     }
+}
+
+#[test]
+fn in_a_patient_job_only_the_readers_of_a_missing_stripe_wait_for_it() {
+    let origin = JobOrigin { patience: Patience(seconds(600)), ..JobOrigin::default() };
+    let mut cluster = Cluster::with_job(PIECES as usize, 1 << 30, origin);
+    let map = submit(&mut cluster, 4, PIECES, &[]);
+    run(&mut cluster, map, PIECES, LARGE);
+    [2, 4].into_iter().for_each(|machine| cluster.kill_node(cluster.node_id(machine)));
+    cluster.run_for(seconds(6));
+    let [held_up, unharmed] = [2, 3].map(|index| submit(&mut cluster, 1, 1, &[map.object(index)]));
+    run(&mut cluster, unharmed, 1, SMALL);
+    run(&mut cluster, map, PIECES, LARGE);
+    run(&mut cluster, held_up, 1, SMALL);
+}
+
+#[test]
+fn a_rerun_starts_before_the_tasks_that_were_waiting_on_its_node() {
+    let mut cluster = Cluster::start(2);
+    let template = Template { second_copy: false, ..cluster.template(1, Returns::Fixed(1)) };
+    let lost = cluster.submit(cluster.driver, template);
+    run(&mut cluster, lost, 1, LARGE);
+    let [(running, worker), _] = [0, 0].map(|machine| cluster.start_task(cluster.driver, machine));
+    submit(&mut cluster, 0, 1, &[]);
+    cluster.run_for(seconds(1));
+    destroy(&mut cluster, &[1]);
+    cluster.finish(worker, running, Ending::Returned(output(running, 1, SMALL, &[])));
+    cluster.start_attempt(lost);
 }

@@ -192,10 +192,13 @@ enum Need {
 impl RepairPlanner {
     /// Works out afresh what each group of stripes needs. Call it on every tick.
     pub fn assess(&mut self, now: Time, table: &ReplicaTable, view: &ClusterView) {
+        let suspects = view.co_holders.iter().filter(|(_, it)| it.is_silent && it.health == Health::Suspect);
+        let answers = |node| view.co_holders.get(&node).is_some_and(|it| !it.is_silent);
+        self.early.review(now, view.me, suspects.map(|(&node, _)| node), answers);
         let mut known = mem::take(&mut self.shortages);
         self.shortfall = Shortfall::default();
         for (set, group) in table.groups() {
-            let need = self.judge(set, group.bytes, view);
+            let need = self.judge(now, set, group.bytes, view);
             let goal = if let Need::Copy(goal) = need { goal } else { Goal::AnotherReplica };
             if need == Need::Nothing || !view.has_target(set, goal) {
                 continue;
@@ -224,13 +227,11 @@ impl RepairPlanner {
             self.shortages.insert(set.clone(), shortage);
         }
         self.shortages.sort_by_key(|_, shortage| shortage.safety);
-        let suspects = view.co_holders.iter().filter(|(_, it)| it.is_silent && it.health == Health::Suspect);
-        self.early.review(now, view.me, suspects.map(|(&node, _)| node));
         (self.may_start, self.has_ticked) = (true, true);
     }
 
     /// Decides what one group needs, and adds the group's bytes to the shortfall.
-    fn judge(&mut self, set: &ReplicaSet, bytes: u64, view: &ClusterView) -> Need {
+    fn judge(&mut self, now: Time, set: &ReplicaSet, bytes: u64, view: &ClusterView) -> Need {
         let wanted = set.copies_wanted();
         let is_reachable = |co_holder: CoHolder| co_holder.health < Health::GivenUp;
         let is_healthy = |co_holder: CoHolder| co_holder.health == Health::Healthy;
@@ -276,9 +277,10 @@ impl RepairPlanner {
             return goal.map_or(Need::Nothing, Need::Copy);
         }
         let is_staying = |co_holder: CoHolder| is_reachable(co_holder) && !co_holder.is_draining;
+        let is_expected_back = |node: &NodeId| !view.co_holders[node].is_silent || !self.early.is_alarming(now, *node);
         if is_short {
             Need::Copy(Goal::AnotherReplica)
-        } else if 1 + view.co_holders_where(set, |it| !it.is_silent).count() < wanted {
+        } else if 1 + view.co_holders_where(set, is_reachable).filter(is_expected_back).count() < wanted {
             Need::Copy(Goal::EarlyReplica)
         } else if 1 + view.co_holders_where(set, is_staying).count() < wanted {
             Need::CopyByCoHolder

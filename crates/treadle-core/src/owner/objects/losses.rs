@@ -107,6 +107,11 @@ impl Objects {
         self.unavailable.insert(now, id, last_good);
     }
 
+    /// Lets tasks read all but these pieces of an unavailable record. With an empty list they may read none.
+    pub fn set_sought_pieces(&mut self, id: RecordId, pieces: Vec<Range<u32>>) {
+        self.unavailable.set_sought(id, pieces);
+    }
+
     /// If the record was unavailable, tells its waiters and borrowers that it can be read again.
     pub fn mark_available(&mut self, ctx: &mut Context, id: RecordId) {
         if let Some(mut interested) = self.unavailable.remove(id) {

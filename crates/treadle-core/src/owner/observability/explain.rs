@@ -75,6 +75,7 @@ fn explain_task(
     }
     let mut inline_inputs = task.inline_inputs().iter().map(|input| input.record);
     let pending = inline_inputs.find(|&input| objects.status(ctx, input) == Status::Pending);
+    let pending = pending.or_else(|| Some(tasks.sought_input(objects, task)?.record));
     if let Some(input) = pending.or_else(|| tasks.input_lists().first_unreadable(task.input_list()?)) {
         return waits_for(PendingReason::WaitingForInput, input);
     }

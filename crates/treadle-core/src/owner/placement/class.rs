@@ -97,6 +97,8 @@ pub(super) struct SchedulingClass {
     anywhere: VecDeque<u64>,
     /// How many tasks have overtaken the first of `anywhere`, on nodes that it could have gone to.
     overtakes: u32,
+    /// So many of the first tasks of `anywhere` are reruns, which nothing overtakes.
+    pub reruns: usize,
     /// The number of tasks that are queued for the nodes which they prefer.
     preferred: usize,
     /// The functions that have been queued since the class last had nothing to do.
@@ -164,7 +166,7 @@ impl SchedulingClass {
     }
 
     pub fn take_for_anywhere(&mut self) -> Option<u64> {
-        self.overtakes = 0;
+        (self.overtakes, self.reruns) = (0, self.reruns.saturating_sub(1));
         self.anywhere.pop_front()
     }
 
@@ -172,7 +174,7 @@ impl SchedulingClass {
     pub fn take_preferred(&mut self, position: usize) -> Option<u64> {
         let capacity = &self.nodes[position];
         if !self.anywhere.is_empty() && !capacity.preferred.is_empty() && !capacity.is_outside_set {
-            if self.overtakes == MOST_OVERTAKES {
+            if self.overtakes == MOST_OVERTAKES || self.reruns > 0 {
                 return self.take_for_anywhere();
             }
             self.overtakes += 1;

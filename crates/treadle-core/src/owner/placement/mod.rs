@@ -136,6 +136,9 @@ impl Placement {
                 class.warm_node_for_sparse_task(ctx.now(), function, run_time)
             })
         });
+        if task.has_been_sent && preference.flatten().is_none() {
+            class.reruns += usize::from(objects.get(ctx.own_record(task.serial)).is_some_and(|it| !it.is_pending()));
+        }
         // A hot index's reader takes longest, so a stage would end with it if it did not start first.
         class.enqueue(ctx.now(), task.serial, function, preference.flatten(), task.has_been_sent || is_hot);
         self.is_dirty = true;

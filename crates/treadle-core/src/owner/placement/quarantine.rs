@@ -3,16 +3,21 @@
 //! One of them may be what killed that node. Retried side by side, they could kill the holders of both copies of an object
 //! before either was replaced. So they form classes of their own, which together are given one more node every few seconds. The
 //! rule only delays, and so cannot keep a task from a node that it needs.
+//!
+//! After a wave, each step is a third as many nodes as were lost. If the tasks did cause the wave, the next is then a third of its
+//! size, and all that follow destroy an eighth as many objects as it did.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::Set;
 use crate::protocol::ids::NodeId;
 use crate::protocol::task::{Strategy, Template};
 use crate::protocol::time::Time;
 
 const NEXT_NODE_AFTER: Duration = Duration::from_secs(5);
+const LOST_MACHINES_FOR_EACH_NODE: usize = 3;
 /// A death that was proved at once has left no time for repairs to begin. A task that has been lost before waits for
 /// `NEXT_NODE_AFTER` instead, since it is then likely to be the cause.
 const FIRST_NODE_AFTER_DEATH: Duration = Duration::from_secs(1);
@@ -46,7 +51,12 @@ pub(super) struct Quarantine {
     /// The nodes that have been given any of the tasks since the latest loss, in that order.
     exposed: Vec<NodeId>,
     latest_loss: Option<NodeId>,
+    /// The machines that were lost within `NEXT_NODE_AFTER` of the first of them.
+    wave: Set<u32>,
+    wave_ends_at: Time,
+    /// When the next step begins, and how many nodes the present one has exposed after its first.
     next_node_at: Time,
+    further_nodes: usize,
     /// A stranded class gets the next node, or a long queue could keep it waiting for one node after another.
     pub has_stranded_class: bool,
 }
@@ -55,7 +65,12 @@ impl Quarantine {
     /// Takes in a new class, if its strategy calls for that.
     pub fn admit(&mut self, strategy: Strategy, now: Time, is_dead: impl Fn(NodeId) -> bool) -> Option<Isolation> {
         let Strategy::Quarantined { lost, is_repeat } = strategy else { return None };
-        if self.latest_loss.replace(lost) != Some(lost) {
+        let is_new_loss = self.latest_loss.replace(lost) != Some(lost);
+        if is_new_loss && now >= self.wave_ends_at {
+            (self.wave, self.wave_ends_at) = (Set::default(), now + NEXT_NODE_AFTER);
+        }
+        self.wave.insert(lost.machine());
+        if is_new_loss && self.nodes_in_a_step() == 1 {
             // The exposed nodes have not met these tasks. One that has only just been exposed may take them too.
             self.exposed = Vec::from_iter(self.exposed.pop().filter(|&it| it != lost && now < self.next_node_at));
             self.next_node_at = if self.exposed.is_empty() { self.next_node_at } else { now + NEXT_NODE_AFTER };
@@ -72,8 +87,14 @@ impl Quarantine {
         self.exposed.contains(&node)
     }
 
+    fn nodes_in_a_step(&self) -> usize {
+        (self.wave.len() / LOST_MACHINES_FOR_EACH_NODE).max(1)
+    }
+
     pub fn may_spread(&self, now: Time, class: Isolation) -> bool {
-        now >= self.next_node_at.max(class.starts_at) && (class.is_stranded || !self.has_stranded_class)
+        (now >= self.next_node_at || 1 + self.further_nodes < self.nodes_in_a_step())
+            && now >= class.starts_at
+            && (class.is_stranded || !self.has_stranded_class)
     }
 
     /// Of the positions of the nodes that have room, keeps those that may be given the class's tasks now. A new node comes last.
@@ -92,7 +113,36 @@ impl Quarantine {
     pub fn on_placed(&mut self, now: Time, node: NodeId) {
         if !self.is_exposed(node) {
             self.exposed.push(node);
-            self.next_node_at = now + NEXT_NODE_AFTER;
+            self.further_nodes += 1;
+            if now >= self.next_node_at {
+                (self.next_node_at, self.further_nodes) = (now + NEXT_NODE_AFTER, 0);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_step_after_a_wave_exposes_a_third_as_many_nodes_as_it_took() {
+        for (machines, step) in [(1, 1), (5, 1), (10, 3), (40, 13)] {
+            let mut quarantine = Quarantine::default();
+            let lose = |nth| {
+                quarantine
+                    .admit(Strategy::Quarantined { lost: NodeId::new(nth, 0), is_repeat: false }, Time(0), |_| false)
+            };
+            let classes = Vec::from_iter((0..machines).filter_map(lose));
+            for second in 0..12 {
+                let (now, node_at) = (Time(0) + Duration::from_secs(second), |nth| NodeId::new(100 + nth as u32, 0));
+                for &class in &classes {
+                    let mut with_room = VecDeque::from_iter(0..100);
+                    quarantine.restrict(now, class, &mut with_room, node_at);
+                    with_room.into_iter().for_each(|position| quarantine.on_placed(now, node_at(position)));
+                }
+                assert_eq!(quarantine.exposed.len() as u64, step * (1 + second / 5));
+            }
         }
     }
 }

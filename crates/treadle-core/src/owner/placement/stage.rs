@@ -2,7 +2,8 @@
 //!
 //! The first map is made from the shapes of the first few results, which wait for it. It is balanced again at a sixteenth, an eighth, a
 //! quarter and half of the stage, by what has been learnt of sizes, speeds and room. After that only a straggler is worth
-//! a move. At any time, the indices of a node that takes no stripes are lent to others until it does.
+//! a move. At any time, the indices of a node that takes no stripes are lent to others until it does, and a node that
+//! joins takes the place of one that was lost, or else gets its share of what is left.
 
 use std::mem;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use super::sinks::{StageSize, choose_sinks};
 use super::stage_sizes::StageSizes;
 use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
+use crate::protocol::member::MemberStatus;
 use crate::protocol::message::{NodeSet, OwnerToNode};
 use crate::protocol::replica_locations::{ONE_ROW_UP_TO, ReplicaLocations};
 use crate::protocol::resources::UNIT;
@@ -243,7 +245,10 @@ impl Stage {
             self.laggards.judge();
             self.ask_for_room(ctx);
         }
-        let has_moved = is_in_first_half && *set != NodeSet::Undecided && self.follow_share(ctx, set, is_early);
+        let may_have_joiners = ctx.cluster().known_nodes().len() > self.cluster_size || !self.absent.is_empty();
+        let has_moved = (is_in_first_half || may_have_joiners)
+            && *set != NodeSet::Undecided
+            && self.follow_share(ctx, set, is_early);
         let has_relieved = self.laggards.relieve_stragglers();
         if mem::take(&mut self.has_news_of_room) || has_relieved || is_judgement_due || has_moved {
             self.remap(ctx);
@@ -290,12 +295,32 @@ impl Stage {
                 self.map = Striping::default();
             }
             self.sinks = wanted;
+        } else if self.replace_lost_sinks(ctx, &new) {
+            return true;
         } else if !present.is_empty() && wanted.len() >= least_to_grow {
             self.sinks.extend(&new[..wanted.len() - present.len()]);
         } else {
             return false;
         }
         (self.stretch, self.cluster_size) = (Some(stretch), cluster_size);
+        true
+    }
+
+    /// Gives the indices of each sink that has been lost, or is leaving, to one of these nodes. Returns whether there was any.
+    fn replace_lost_sinks(&mut self, ctx: &Context, new: &[NodeId]) -> bool {
+        let lost = self
+            .sinks
+            .iter()
+            .copied()
+            .filter(|&node| ctx.is_given_up(node) || ctx.cluster().status(node) >= Some(MemberStatus::Draining));
+        let successors = Map::from_iter(lost.zip(new.iter().copied().filter(|&node| ctx.is_usable(node))));
+        if successors.is_empty() {
+            return false;
+        }
+        let successor = |node| successors.get(&node).copied().unwrap_or(node);
+        self.sinks.iter_mut().for_each(|node| *node = successor(*node));
+        let nodes = (0..self.pieces).filter_map(|index| self.map.node_of(self.map.stripe_of(index)));
+        self.map = Striping::of_stage(nodes.map(successor));
         true
     }
 
@@ -360,7 +385,7 @@ mod tests {
     use super::*;
     use crate::owner::samples::sample_node;
     use crate::protocol::ids::Attempt;
-    use crate::protocol::member::{Health, MemberStatus};
+    use crate::protocol::member::Health;
 
     const PIECES: u32 = 120;
 
@@ -425,6 +450,18 @@ mod tests {
         stage.add_result(ctx.now(), &shape, &LateTakers::default());
         assert!(stage.plan_if_due(&mut ctx, &NodeSet::All));
         assert_eq!(stage.plan, StagePlan::Direct(earlier));
+    }
+
+    #[test]
+    fn late_in_a_stage_a_new_node_takes_the_place_of_a_lost_one_or_else_gets_its_share() {
+        for (status, expected) in [(MemberStatus::Silent, [30, 0, 30, 30, 30]), (MemberStatus::Alive, [24; 5])] {
+            let (mut ctx, mut stage) = under_way();
+            (25..70).for_each(|serial| stage.remove_task(ctx.now(), serial));
+            ctx.set_member(2, status);
+            indices_after_tick(&mut ctx, &mut stage);
+            ctx.set_member(5, MemberStatus::Alive);
+            assert_eq!(indices_after_tick(&mut ctx, &mut stage), expected);
+        }
     }
 
     #[test]

@@ -367,6 +367,7 @@ impl Recovery {
             self.search.request(id);
         }
         objects.mark_unavailable(now, id, last_good);
+        objects.set_sought_pieces(id, self.only_pieces_sought(ctx, objects, tasks, id));
         if health >= Health::GivenUp && objects.restore_argument(ctx, id) {
             return;
         }
@@ -391,6 +392,20 @@ impl Recovery {
             objects.mark_available(ctx, id);
             objects.examine_soon(id);
         }
+    }
+
+    /// The pieces that are out of reach, if tasks may go on reading the others.
+    ///
+    /// They may not if a rerun would start only when the holders are given up on, and would then have five seconds before it
+    /// failed the program. It must find the slots free.
+    fn only_pieces_sought(&self, ctx: &Context, objects: &Objects, tasks: &Tasks, id: RecordId) -> Vec<Range<u32>> {
+        let has_time = ctx.has_patience() || tasks.allows_speculation(id);
+        if !has_time || id.owner != ctx.id() || objects[id].lacks_wanted_pieces() {
+            return Vec::new();
+        }
+        let (healthy, sought): (Vec<_>, Vec<_>) =
+            self.stripes(ctx, objects, id).health_of_each().into_iter().partition(|it| it.1 == Health::Healthy);
+        sought.into_iter().map(|(pieces, _)| pieces).filter(|_| !healthy.is_empty()).collect()
     }
 
     /// What the waiters of an unavailable record must be told now. `search` is `None` while the nodes are being asked.

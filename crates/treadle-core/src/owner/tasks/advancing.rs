@@ -55,6 +55,7 @@ impl Tasks {
             (state, None) => match (self.parked.get(id.serial), state) {
                 (Some(parking), _) => (false, parking.loss.clone()),
                 (None, _) if task.is_held => (false, None),
+                (None, InputState::Ready) if self.sought_input(objects, task).is_some() => (false, None),
                 (None, InputState::Ready) => match self.input_beyond_partition(ctx, objects, placement, id) {
                     Some(input) => (false, self.confirm_beyond_partition(ctx, objects, input)),
                     None => (true, None),
@@ -67,6 +68,9 @@ impl Tasks {
         task.set_state(if may_start { TaskState::Queued } else { TaskState::Waiting });
         if !was_queued {
             task.ready_at = ctx.real_now();
+        }
+        if let Some(list) = task.input_list().filter(|_| may_start && !was_queued) {
+            self.input_lists.renew_if_doubted(list);
         }
         match actor {
             _ if was_queued || !may_start => {}
@@ -159,6 +163,15 @@ impl Tasks {
             losses.min_by_key(|loss| loss.is_transient())
         } else {
             losses.next()
+        }
+    }
+
+    /// An input that is being located while the rest of its record can be read, which an input list cannot see either.
+    pub fn sought_input(&self, objects: &Objects, task: &Task) -> Option<ObjectId> {
+        let unavailable = objects.unavailable();
+        match unavailable.seeks_any_piece().then(|| self.input_lists.inputs_of(task))? {
+            Inputs::Listed(_, &InputIndices::Same(index)) if !unavailable.seeks_index(index) => None,
+            inputs => inputs.iter().find(|&input| unavailable.is_sought(input)),
         }
     }
 
@@ -264,7 +277,7 @@ impl Tasks {
 
     /// Has every unfinished task look at its inputs again, because an input that was readable may no longer be.
     pub fn recheck_inputs(&mut self, recheck: Recheck) {
-        self.input_lists.restart_all_walks();
+        self.input_lists.restart_all_walks(recheck.partial_losses_changed);
         self.is_another_inline_scan_due |= self.table.totals().with_inline_inputs > 0;
         if recheck.partial_losses_changed {
             self.to_advance.extend(self.input_lists.all_tasks());

@@ -117,8 +117,10 @@ impl Tasks {
         if !task.inline_inputs().is_empty() {
             self.replace_inline_inputs_with_list(ctx, objects, id);
         }
+        let is_input_sought = self.sought_input(objects, &self.table[id]).is_some();
         let task = &mut self.table[id];
-        let is_ready = task.input_list().is_none_or(|list| matches!(self.input_lists.state(list), InputState::Ready));
+        let is_ready = !is_input_sought
+            && task.input_list().is_none_or(|list| matches!(self.input_lists.state(list), InputState::Ready));
         if !is_ready {
             task.set_state(TaskState::Waiting);
             self.to_advance.push_back(id.serial);

@@ -120,6 +120,18 @@ fn early_copies_double_each_second_for_one_machine_and_stay_few_for_several() {
 }
 
 #[test]
+fn after_a_false_alarm_only_a_longer_silence_starts_a_repair() {
+    let mut holder = Holder::with_stripes(1000, MIB, &[node(2, 0)], true);
+    let mut copies_in_a_second = |health| {
+        holder.set_co_holder(node(2, 0), health, false);
+        let running = holder.tick_after(Duration::from_secs(1));
+        holder.copy_all(running)
+    };
+    assert_eq!([Health::Suspect, Health::Suspect, Health::Healthy].map(&mut copies_in_a_second), [8, 8, 0]);
+    assert_eq!([Health::Suspect; 4].map(&mut copies_in_a_second), [0, 0, 8, 8]);
+}
+
+#[test]
 fn last_copies_go_first_and_among_them_those_that_cannot_be_computed_again() {
     let mut holder = Holder::with_stripes(0, MIB, &[node(2, 0)], true);
     holder.view.is_draining = true;

@@ -10,7 +10,7 @@ use super::deadlines::LossDeadlines;
 use super::table::ObjectTable;
 use crate::owner::outage::Outage;
 use crate::protocol::failure::Loss;
-use crate::protocol::ids::{OwnerId, RecordId, Span};
+use crate::protocol::ids::{ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::time::Time;
 use crate::ref_counts::RefCounts;
 use crate::{Map, Set};
@@ -24,6 +24,8 @@ pub struct UnavailableRecords {
     /// How many of those have lost each index, and how many have lost it for good.
     lost_indices: RefCounts,
     finally_lost_indices: RefCounts,
+    /// How many records have the piece with each index among their `sought` ones.
+    sought_indices: RefCounts,
     /// The records whose replicas `recovery` should examine.
     to_examine: VecDeque<RecordId>,
     recheck: Option<Recheck>,
@@ -32,6 +34,8 @@ pub struct UnavailableRecords {
 #[derive(Debug, Default)]
 struct UnavailableRecord {
     declared: Option<DeclaredLoss>,
+    /// If this is not empty, only the tasks that read these pieces wait for the record to be located.
+    sought: Vec<Range<u32>>,
     /// The borrowers that asked where the record is, or were told that it is lost. Each is told when it is back.
     interested: Set<OwnerId>,
 }
@@ -67,6 +71,35 @@ impl UnavailableRecords {
     /// Whether readers must wait until the record is found, computed again or declared lost.
     pub fn is_being_located(&self, id: RecordId) -> bool {
         self.contains(id) && self.declared(id).is_none()
+    }
+
+    /// Whether the record is being located, but tasks may read the pieces for which [`Self::is_sought`] is false.
+    pub fn is_partly_sought(&self, id: RecordId) -> bool {
+        !self.sought_pieces(id).is_empty()
+    }
+
+    pub fn is_sought(&self, object: ObjectId) -> bool {
+        self.seeks_index(object.index) && self.sought_pieces(object.record).iter().any(|it| it.contains(&object.index))
+    }
+
+    pub fn seeks_any_piece(&self) -> bool {
+        !self.sought_indices.is_empty()
+    }
+
+    pub fn seeks_index(&self, index: u32) -> bool {
+        self.sought_indices.contains(index)
+    }
+
+    fn sought_pieces(&self, id: RecordId) -> &[Range<u32>] {
+        self.all.get(&id).filter(|it| it.declared.is_none()).map_or(&[], |it| &it.sought)
+    }
+
+    pub fn set_sought(&mut self, id: RecordId, pieces: Vec<Range<u32>>) {
+        let Some(record) = self.all.get_mut(&id).filter(|record| record.sought != pieces) else { return };
+        pieces.iter().for_each(|it| self.sought_indices.add(it.clone()));
+        record.sought.iter().for_each(|it| self.sought_indices.subtract(it.clone(), 1));
+        record.sought = pieces;
+        self.recheck.get_or_insert_default().partial_losses_changed = true;
     }
 
     /// The loss of the whole record.
@@ -186,6 +219,7 @@ impl UnavailableRecords {
             return None;
         }
         self.set_declared(id, None);
+        self.set_sought(id, Vec::new());
         self.deadlines.cancel(id);
         self.all.remove(&id).map(|record| record.interested)
     }

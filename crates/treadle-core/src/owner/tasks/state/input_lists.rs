@@ -90,6 +90,8 @@ struct InputList {
     is_examination_due: bool,
     /// The records' outcomes, as they were last sent to a node.
     encoded: Option<DeduplicatedBlob>,
+    /// Some record may have moved since `encoded` was made.
+    is_doubted: bool,
     /// A reader has missed a stripe whose new holders it may not have been told of, so none is left out any more.
     is_unabridged: bool,
     /// The nodes that have been sent `encoded`.
@@ -320,15 +322,28 @@ impl InputLists {
 
     /// Makes the list pending until its records have been looked at again, and has their outcomes sent to nodes afresh.
     pub fn restart_walk(&mut self, id: InputListId) {
+        self.doubt(id);
+        self.list(id).renew_if_doubted();
+    }
+
+    fn doubt(&mut self, id: InputListId) {
         let list = self.list(id);
-        (list.progress, list.encoded) = Default::default();
-        list.stale_on.extend(mem::take(&mut list.current_on));
+        (list.progress, list.is_doubted) = (Progress::default(), true);
         self.examine_soon(id);
     }
 
-    pub fn restart_all_walks(&mut self) {
+    /// Call this when one of the list's tasks has stopped waiting, since what it waited for may have moved.
+    pub fn renew_if_doubted(&mut self, id: InputListId) {
+        self.list(id).renew_if_doubted();
+    }
+
+    /// While parts of records are missing, this happens at every tick. The lists are then not sent to every node each time, since
+    /// the tasks that can run find their inputs where they were.
+    pub fn restart_all_walks(&mut self, has_parts_missing: bool) {
         let in_use: Vec<InputListId> = self.all.iter().filter(|(_, list)| list.users > 0).map(|(id, _)| *id).collect();
-        in_use.into_iter().for_each(|id| self.restart_walk(id));
+        for id in in_use {
+            if has_parts_missing { self.doubt(id) } else { self.restart_walk(id) }
+        }
     }
 
     fn examine_soon(&mut self, id: InputListId) {
@@ -375,7 +390,10 @@ impl InputLists {
         for position in from..list.records.len() {
             let record = list.records[position];
             let readability = objects.readability_as_input(ctx, record.object(0));
-            let is_readable = matches!(readability, Readability::Readable);
+            let is_readable = match readability {
+                Readability::BeingLocated => objects.unavailable().is_partly_sought(record),
+                _ => matches!(readability, Readability::Readable),
+            };
             if !list.transient_losses.is_empty() || matches!(readability, Readability::Failed(_)) {
                 list.note(record, readability, to_advance);
             }
@@ -391,6 +409,7 @@ impl InputLists {
         match first_unreadable.map(|position| list.records[position]) {
             Some(record) if objects[record].is_pending() => {}
             Some(record) => {
+                list.renew_if_doubted();
                 if list.watched.replace(record) != Some(record) {
                     objects.watch(ctx, record, Watcher::InputList(id));
                 }
@@ -407,6 +426,13 @@ impl InputLists {
 }
 
 impl InputList {
+    fn renew_if_doubted(&mut self) {
+        if mem::take(&mut self.is_doubted) {
+            self.encoded = None;
+            self.stale_on.extend(mem::take(&mut self.current_on));
+        }
+    }
+
     /// Adds the indices that the list's tasks want of any record. Returns false if it has other users, which want all.
     fn add_wanted_indices(&self, ctx: &Context, table: &TaskTable, id: InputListId, wanted: &mut Set<u32>) -> bool {
         let indices_of = |serial| {
