@@ -7,6 +7,7 @@ nav:
   - Working on a cluster: working.md
   - Data frames: dataframes.md
   - Shuffling tables: shuffles.md
+  - Placement groups: placement-groups.md
   - Running a cluster: cluster.md
   - Spot machines: spot-machines.md
   - Growing and shrinking: scaling.md

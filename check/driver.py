@@ -12,7 +12,18 @@ from functools import partial, update_wrapper
 from random import Random
 
 import treadle
-from check import client, ownership, queues, recorder, results, resumed_runs, settings, sizes, targeted_partition
+from check import (
+    client,
+    groups,
+    ownership,
+    queues,
+    recorder,
+    results,
+    resumed_runs,
+    settings,
+    sizes,
+    targeted_partition,
+)
 from check.clock import now
 from check.flood import flood
 from check.rereads import Rereads
@@ -81,7 +92,7 @@ def _rows(via: str | None, basic: bool) -> Sequence[Sequence[_Workload]]:
         rows += [[ownership.kept_refs], [ownership.idle_owners], [ownership.replaced_owners]]
         rows += [[results.varying_stream], [results.files]]
         rows += [[results.ended_stream, settings.environments, settings.placement]]
-        rows += [[queues.shared_queue], [sizes.broadcast]]
+        rows += [[queues.shared_queue], [sizes.broadcast], [groups.gang]]
     # These fill the disks and the history, so only one driver runs them.
     if not basic and recorder.host() == min(hosts):
         rows += [[ownership.cut_lineage], [sizes.wide_task], [sizes.spilled_shuffle], [sizes.bulk_inputs]]

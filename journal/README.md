@@ -107,6 +107,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [memory-brake](memory-brake.md) | A thread pauses growing workers when memory is nearly gone. | In the same rounds the kernel killed 1 worker, where it had killed 66. |
 | [extra-slots](extra-slots.md) | A node has a fixed pool of slots beyond its CPUs. | Forty jobs run 10 long tasks on 8 CPUs, against 26. |
 | [exclusive-resources](exclusive-resources.md) | A GPU or a custom resource is never lent. A holder that can be replaced is killed for it. | With lending, two processes had one GPU in three known ways. |
+| [placement-groups](placement-groups.md) | A group's creator reserves its bundles in rounds, and groups wait only for their juniors. | One round trip to reserve, and no head node. |
 | [reservations](reservations.md) | A large task reserves CPUs as they come free. | No rival was built. Such a task used to starve. |
 | [node-sets](node-sets.md) | Many jobs that start together divide the cluster. Partly replaced. | The median of ten jobs takes 20 to 23 s, against 16 s on separate clusters. |
 | [stage-maps](stage-maps.md) | The owner maps each stage's indices to nodes, from its first results. | The quarter night sends 1.02 times its data, against 1.9. |

@@ -4,7 +4,7 @@
 
 A node lent all of a worker's resources while the worker was frozen, its owner or its reader was silent, or only silent processes had
 handles to it. It also freed those of a halted worker that stayed for its children. The process still had the GPU's memory, and could go on
-using it, so two processes had one GPU and nobody was told. Three known issues showed that. A placement group would
+using it, so two processes had one GPU and nobody was told. Three known issues showed that. [A placement group](placement-groups.md) would
 have reserved nothing.
 
 ## The options

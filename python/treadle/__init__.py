@@ -20,7 +20,7 @@ tests/project/test_python_layers.py holds the package to that.
 | `_session` | `init` and `shutdown`, and facts about this process and its cluster. |
 | `_options`, `_runtime_env`, `_serialization`, `_daemon` | Option checks, job set-up, pickling, node processes. |
 | `job_config`, `runtime_env` | A job's settings as objects. |
-| `types`, `cloudpickle`, `_ids` | Small modules and classes that Ray programs import. |
+| `types`, `cloudpickle`, `_ids`, `_group_handle` | Small modules and classes that Ray programs import. |
 | `_native`, `exceptions`, `_terminal` | The Rust extension, the error classes, and escaping for terminals. |
 """
 
@@ -29,7 +29,7 @@ from typing import TYPE_CHECKING
 
 from treadle import _hooks as _hooks  # The extension may need this at a moment when nothing can safely be imported.
 from treadle import _native, actor, exceptions, job_config, util
-from treadle._ids import ActorID, JobID, NodeID, TaskID, WorkerID
+from treadle._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID, WorkerID
 from treadle._native import ObjectRef
 from treadle._objects.as_completed import AsCompleted, as_completed
 from treadle._objects.generator import DynamicObjectRefGenerator, ObjectRefGenerator
@@ -83,6 +83,7 @@ __all__ = [
     "NodeID",
     "ObjectRef",
     "ObjectRefGenerator",
+    "PlacementGroupID",
     "TaskID",
     "WorkerID",
     "actor",

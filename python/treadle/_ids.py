@@ -74,3 +74,9 @@ class ActorID(_Id):
     """Identifies an actor. It has the same bytes as the id of the actor's constructor."""
 
     _SIZE = TaskID._SIZE
+
+
+class PlacementGroupID(_Id):
+    """Identifies a placement group."""
+
+    _SIZE = TaskID._SIZE

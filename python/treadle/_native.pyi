@@ -226,6 +226,7 @@ class Failure:
         "cancelled_while_running",  # task_id
         "timed_out",  # seconds
         "unschedulable",  # reason, and actor_id for an actor
+        "group_removed",  # reason, and actor_id for an actor
         "actor_died",  # actor_id, reason, and payload if the constructor raised
         "actor_unavailable",  # actor_id, reason
         "no_room",  # node_id
@@ -482,6 +483,8 @@ class Template:
         collects_items: bool = False,  # Whether the task yields items, and its one result lists their refs.
         # In the driver of a named run, the 16 bytes that describe a function and its options, and its `resume`.
         resume: tuple[bytes | None, bool | None] | None = None,
+        bundle: tuple[str, int | None, bool] | None = None,  # The group, the index, and whether it captures children.
+        may_be_captured: bool = False,
     ) -> Template:
         """`check` must raise if a call's arguments do not fit the function.
 
@@ -513,6 +516,24 @@ class Template:
         If `name` is taken, this creates nothing, and returns a ref to the actor that has it, and its description.
         With `get_if_exists`, it first waits for that actor's owner, even a paused one, to say that the actor lives.
         """
+
+def create_group(
+    bundles: Sequence[tuple[dict[str, float], Sequence[Sequence[tuple[str, Sequence[str], bool]]]]],
+    strategy: str,
+    name: str,
+    preferred_node: str | None,
+    domain_label: str | None,
+) -> str:
+    """Begins to place a group, and returns its id. The group can be found by its name only after `find_group`."""
+
+def find_group(name: str, claimant: str | None = None) -> dict[str, Any] | None:
+    """Describes the group that has this name. If there is none, `claimant` gets the name."""
+
+def describe_groups(group: str | None = None) -> list[dict[str, Any]]: ...
+def when_group_is_ready(group: str, value: object) -> ObjectRef[Any]: ...
+def remove_group(group: str) -> None: ...
+def current_group() -> tuple[str, bool] | None:
+    """Returns the group of this worker's actor or task, and whether that captures its children."""
 
 def find_actor(name: str) -> tuple[ObjectRef[Any], bytes] | None:
     """Returns a weak ref to this job's actor of that name, and the actor's description, if there is such an actor.

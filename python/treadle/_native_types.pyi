@@ -66,6 +66,9 @@ class ExplanationStep(TypedDict):
         "ready",
         "infeasible",
         "busy",
+        "group",  # The task waits for its placement group, which is the next step.
+        "group_busy",
+        "group_infeasible",
         "kept",  # A process of the job `job_id` keeps some of the resources during a silence.
         "fetching",
         "worker_starting",

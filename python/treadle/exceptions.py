@@ -156,6 +156,10 @@ class TaskUnschedulableError(RayError):
     """The task is tied to a node that is gone, or that can never run it."""
 
 
+class TaskPlacementGroupRemoved(TaskUnschedulableError):
+    """The placement group was removed before the task had finished, or before the group was ready."""
+
+
 class GeneratorDivergedError(RayError):
     """The generator was retried after it had yielded items, and yielded other ones, so its stream cannot go on."""
 
@@ -208,6 +212,10 @@ class ActorUnavailableError(RayActorError):
 
 class ActorUnschedulableError(RayError):
     """The actor is tied to a node that is gone, or that can never run it."""
+
+
+class ActorPlacementGroupRemoved(ActorUnschedulableError):
+    """The placement group was removed before the actor had started."""
 
 
 class PendingCallsLimitExceeded(RayError):

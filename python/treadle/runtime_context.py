@@ -6,7 +6,7 @@ import os
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native
-from treadle._ids import ActorID, JobID, NodeID, TaskID
+from treadle._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
 from treadle._runtime_env import task_environment
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._session import current, lifecycle
@@ -60,6 +60,20 @@ class RuntimeContext:
     def get_actor_name(self) -> str | None:
         """Returns the current actor's name, which is empty if it has none. Returns `None` outside an actor."""
         return (current.actor.name or "") if current.actor else None
+
+    def get_placement_group_id(self) -> str | None:
+        group = _native.current_group()
+        return group[0] if group else None
+
+    @property
+    def current_placement_group_id(self) -> PlacementGroupID:
+        group_id = self.get_placement_group_id()
+        return PlacementGroupID.from_hex(group_id) if group_id else PlacementGroupID.nil()
+
+    @property
+    def should_capture_child_tasks_in_placement_group(self) -> bool:
+        group = _native.current_group()
+        return group is not None and group[1]
 
     def get_session_name(self) -> str:
         """Returns a name for the cluster, which is the same in every process and every job that uses its key."""

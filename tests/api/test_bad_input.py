@@ -58,10 +58,8 @@ def test_a_wrong_option_is_refused_by_name(remote, option, value, error):
     [
         (lambda: Keeper.options(name="kept", lifetime="detached").remote(), "detached"),
         (lambda: echo.options(runtime_env={"conda": "base"}).remote(1), "conda"),
-        (lambda: echo.options(placement_group=object()).remote(1), "placement.group"),
-        (lambda: treadle.util.placement_group([{"CPU": 1}]), "placement.group"),
     ],
-    ids=["detached", "pip", "placement group option", "placement group"],
+    ids=["detached", "pip"],
 )
 def test_what_is_not_supported_is_refused_by_name(use, name):
     with pytest.raises(NotImplementedError, match=f"(?i){name}"):

@@ -61,13 +61,13 @@ def test_each_module_is_treadles_own_and_what_treadle_lacks_cannot_be_imported(r
             module = importlib.import_module(f"ray.{name}")
             assert module is importlib.import_module(f"treadle.{name}") and module.__spec__.name == f"treadle.{name}"
         assert ObjectID is ObjectRef is treadle.ObjectRef
-        for name in ("tune", "data.extensions", "_private.ray_option_utils", "util.placement_group"):
+        for name in ("tune", "data.extensions", "_private.ray_option_utils", "util.collective"):
             try:
                 importlib.import_module(f"ray.{name}")
             except ModuleNotFoundError as error:
                 print(error.name)
     """)
-    assert printed == ["ray.tune", "ray.data", "ray._private.ray_option_utils", "ray.util.placement_group"]
+    assert printed == ["ray.tune", "ray.data", "ray._private.ray_option_utils", "ray.util.collective"]
 
 
 @pytest.mark.parametrize(("release", "reason"), [(None, "Ray is not installed"), ("2.9.0", "Ray 2.9.0 is installed")])

@@ -45,6 +45,7 @@ mod _native {
         completion_queue::CompletionQueue,
         failure::Failure,
         get::get,
+        groups::{create_group, describe_groups, find_group, id_of_current_group, remove_group, when_group_is_ready},
         input_stream::InputStream,
         introspection::{FreedObjects, nodes_of_own_actors, phase_of, place_of},
         objects::{

@@ -64,6 +64,12 @@ fn the_first_seeds_with_spot_machines_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_placement_groups_keep_every_promise() {
+    assert_all_pass(100_000_000_000..100_000_000_100_u64);
+    assert_all_pass(105_000_000_000..105_000_000_020_u64);
+}
+
+#[test]
 fn seeds_that_once_failed_keep_every_promise() {
     let lines = include_str!("once-failed.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));

@@ -95,6 +95,12 @@ def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
             return f"{waits} on {node} for {_amounts(resources) or 'a worker'} to come free"
         case "busy":
             return f"waits in line because every node that has {_amounts(resources) or 'room for it'} is busy"
+        case "group":
+            return "waits for its bundles from"
+        case "group_busy":
+            return f"{waits} until {_amounts(resources)} are free at the same time"
+        case "group_infeasible":
+            return f"{waits} because even idle nodes could not take its bundles ({_amounts(resources)} in all)"
         case "kept":
             return (
                 f"{waits} on {node} for {_amounts(resources)}, but a process of job {step.get('job_id')} keeps some of "

@@ -8,10 +8,15 @@ from __future__ import annotations
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal, TypedDict
 
-from treadle._options import checks, labels
+from treadle._group_handle import PlacementGroup
+from treadle._options import checks, groups, labels
 from treadle._options.checks import Check
 from treadle.exceptions import UnsupportedError
-from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy
+from treadle.util.scheduling_strategies import (
+    NodeAffinitySchedulingStrategy,
+    NodeLabelSchedulingStrategy,
+    PlacementGroupSchedulingStrategy,
+)
 
 
 class _Placement(TypedDict, total=False):
@@ -20,8 +25,16 @@ class _Placement(TypedDict, total=False):
     memory: float | None
     resources: Mapping[str, float] | None
     scheduling_strategy: (
-        Literal["DEFAULT", "SPREAD"] | NodeAffinitySchedulingStrategy | NodeLabelSchedulingStrategy | None
+        Literal["DEFAULT", "SPREAD"]
+        | NodeAffinitySchedulingStrategy
+        | NodeLabelSchedulingStrategy
+        | PlacementGroupSchedulingStrategy
+        | None
     )
+    # These three are Ray's older form of `PlacementGroupSchedulingStrategy`.
+    placement_group: PlacementGroup | Literal["default"] | None
+    placement_group_bundle_index: int | None
+    placement_group_capture_child_tasks: bool | None
     accelerator_type: str | None
     label_selector: Mapping[str, str] | None
     fallback_strategy: Sequence[Mapping[str, Mapping[str, str]]] | None
@@ -92,6 +105,9 @@ _PLACEMENT: dict[str, Check] = {
     "memory": checks.amount,
     "resources": checks.resources,
     "scheduling_strategy": checks.strategy,
+    "placement_group": groups.check_group,
+    "placement_group_bundle_index": checks.count(-1),
+    "placement_group_capture_child_tasks": checks.of_type(bool),
     "accelerator_type": checks.of_type(str),
     "label_selector": labels.check_selector,
     "fallback_strategy": labels.check_fallbacks,
@@ -136,9 +152,6 @@ _CHECKS = {
     "actor": _COMMON | _PLACEMENT | _METHOD | _ACTOR,
 }
 _UNSUPPORTED = {
-    "placement_group": "Use custom resources or NodeAffinitySchedulingStrategy.",
-    "placement_group_bundle_index": "Use custom resources or NodeAffinitySchedulingStrategy.",
-    "placement_group_capture_child_tasks": "Use custom resources or NodeAffinitySchedulingStrategy.",
     "object_store_memory": "A full store spills to disk.",
     "tensor_transport": "Tensors travel as other values do.",
 }
@@ -160,7 +173,11 @@ def checked(subject: Literal["task", "actor", "method"], options: Mapping[str, A
 
 def merged(base: Options, overrides: Options) -> Options:
     """Returns `base` with `overrides` on top, without the options that are left at their defaults."""
-    return {name: _snapshot(value) for name, value in (base | overrides).items() if value is not None}
+    options = base | overrides
+    # Here alone `None` is not the default: it takes a task out of the group that would capture it.
+    if options.get("placement_group", "default") is None and options.get("scheduling_strategy") is None:
+        options["scheduling_strategy"] = "DEFAULT"
+    return {name: _snapshot(value) for name, value in options.items() if value is not None}
 
 
 def _snapshot(value: object) -> object:

@@ -9,7 +9,11 @@ from types import ModuleType
 from typing import Any
 
 from treadle.exceptions import UnsupportedError
-from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy
+from treadle.util.scheduling_strategies import (
+    NodeAffinitySchedulingStrategy,
+    NodeLabelSchedulingStrategy,
+    PlacementGroupSchedulingStrategy,
+)
 
 _SMALLEST_AMOUNT = 0.0001
 _LARGEST_COUNT = 2**32 - 2
@@ -98,7 +102,9 @@ def retry_exceptions(name: str, value: Any) -> None:
 
 
 def strategy(name: str, value: Any) -> None:
-    _expect(name, value, str, NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy)
+    _expect(
+        name, value, str, NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy, PlacementGroupSchedulingStrategy
+    )
     if isinstance(value, str) and value not in ("DEFAULT", "SPREAD"):
         raise ValueError(f"The option '{name}' must be 'DEFAULT', 'SPREAD' or a strategy object, not {value!r}.")
 

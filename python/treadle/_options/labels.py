@@ -6,14 +6,14 @@ from typing import Any
 from treadle import _native
 from treadle.util.scheduling_strategies import LabelRequirement, NodeLabelSchedulingStrategy
 
-_NODE_ID_LABEL = "ray.io/node-id"
+NODE_ID_LABEL = "ray.io/node-id"
 
 
 def check_node_labels(labels: Any) -> None:
     for key, value in _string_pairs("labels", labels):
         _native.check_label(key, value)
-    if _NODE_ID_LABEL in labels:
-        raise ValueError(f"Leave the label {_NODE_ID_LABEL!r} out, because each node sets it by itself.")
+    if NODE_ID_LABEL in labels:
+        raise ValueError(f"Leave the label {NODE_ID_LABEL!r} out, because each node sets it by itself.")
 
 
 def check_selector(name: str, value: Any) -> None:

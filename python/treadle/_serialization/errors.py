@@ -266,6 +266,10 @@ def failure_error(failure: Failure) -> RayError:
             return exceptions.TaskTimeoutError(
                 f"The task for object {failure.object_id} was stopped at its timeout of {failure.seconds:g} s."
             )
+        case "group_removed":
+            if failure.actor_id is None:
+                return exceptions.TaskPlacementGroupRemoved(f"The task cannot run: {failure.reason}.")
+            return exceptions.ActorPlacementGroupRemoved(f"Actor {failure.actor_id} cannot start: {failure.reason}.")
         case "unschedulable":
             advice = f"cannot be scheduled: {failure.reason}. Choose another node, or pass soft=True."
             if failure.actor_id is None:

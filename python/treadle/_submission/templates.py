@@ -10,11 +10,15 @@ from typing import Any, NamedTuple
 
 from treadle import _native, _resuming
 from treadle._objects.generator import ObjectRefGenerator
-from treadle._options import Options, labels
+from treadle._options import Options, groups, labels
 from treadle._runtime_env import preloading, task_environment
 from treadle._serialization.pickling import DefinitionPickler, dumps, result_reducers
 from treadle._session import lifecycle
-from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy
+from treadle.util.scheduling_strategies import (
+    NodeAffinitySchedulingStrategy,
+    NodeLabelSchedulingStrategy,
+    PlacementGroupSchedulingStrategy,
+)
 
 # A node offers one unit of the resource that names its accelerator, and a task takes this share of it, as in Ray.
 _ACCELERATOR_SHARE = 0.001
@@ -139,12 +143,15 @@ def placement_keywords(options: Options, default_cpus: float) -> dict[str, Any]:
         built_in["memory"] = int(options["memory"])
     if "accelerator_type" in options:
         built_in[f"accelerator_type:{options['accelerator_type']}"] = _ACCELERATOR_SHARE
-    keywords = {"resources": {**options.get("resources", {}), **built_in}, "spread": strategy == "SPREAD"}
+    keywords: dict[str, Any] = {
+        "resources": {**options.get("resources", {}), **built_in},
+        "spread": strategy == "SPREAD",
+    }
     if isinstance(strategy, NodeAffinitySchedulingStrategy):
         keywords |= {"node_id": strategy.node_id, "soft": strategy.soft}
     if isinstance(strategy, NodeLabelSchedulingStrategy) or not _LABEL_OPTIONS.isdisjoint(options):
         keywords["label_selector"] = labels.alternatives(options)
-    return keywords
+    return keywords | groups.template_keywords(options, keywords["resources"])
 
 
 def call_keywords(options: Options, yields: bool, retries: int, method: str = "") -> dict[str, Any]:
@@ -193,6 +200,8 @@ def as_cache_key(value: Any) -> Hashable:
         return tuple([(name, as_cache_key(item)) for name, item in value.items()])
     if isinstance(value, NodeAffinitySchedulingStrategy):
         return value.node_id, value.soft
+    if isinstance(value, PlacementGroupSchedulingStrategy):
+        return tuple(vars(value).values())
     if isinstance(value, NodeLabelSchedulingStrategy):
         return value.hard, value.soft
     return tuple(map(as_cache_key, value)) if isinstance(value, list | tuple) else value

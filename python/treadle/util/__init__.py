@@ -1,33 +1,36 @@
 """Helpers that Ray keeps under `ray.util`."""
 
 import importlib
-from typing import TYPE_CHECKING, NoReturn
+from typing import TYPE_CHECKING
 
 from treadle._serialization.pickling import deregister_serializer, register_serializer
 from treadle._session.cluster_info import get_node_ip_address
-from treadle.exceptions import UnsupportedError
 from treadle.util import scheduling_strategies
+from treadle.util.placement_group import (
+    get_current_placement_group,
+    get_placement_group,
+    placement_group,
+    placement_group_table,
+    remove_placement_group,
+)
 
 __all__ = [
     "ActorPool",
     "as_completed",
     "deregister_serializer",
+    "get_current_placement_group",
     "get_node_ip_address",
+    "get_placement_group",
     "inspect_serializability",
     "list_named_actors",
     "log_once",
     "map_unordered",
     "placement_group",
+    "placement_group_table",
     "register_serializer",
+    "remove_placement_group",
     "scheduling_strategies",
 ]
-
-
-def placement_group(*_args: object, **_kwargs: object) -> NoReturn:
-    """Raises `UnsupportedError`, because Treadle has no placement groups."""
-    raise UnsupportedError(
-        "Treadle does not support placement groups. Use custom resources or NodeAffinitySchedulingStrategy."
-    )
 
 
 if TYPE_CHECKING:

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from treadle.exceptions import UnsupportedError
+from treadle._group_handle import PlacementGroup
 
 _NODE_ID_DIGITS = 16
 
@@ -101,9 +101,27 @@ def _requirements(parameter: str, conditions: _LabelConditions | None) -> tuple[
 
 
 class PlacementGroupSchedulingStrategy:
-    """Raises `UnsupportedError` when it is made, because Treadle has no placement groups."""
+    """Runs a task or an actor in one bundle of a placement group, or in any of its bundles if the index is -1.
 
-    def __init__(self, *_args: object, **_kwargs: object) -> None:
-        raise UnsupportedError(
-            "Treadle does not support placement groups. Use custom resources or NodeAffinitySchedulingStrategy."
-        )
+    With `placement_group_capture_child_tasks`, the tasks and actors that it submits run in the group too, unless they
+    have a strategy of their own. A group of `None` stands for no group.
+    """
+
+    def __init__(
+        self,
+        placement_group: PlacementGroup | None,
+        placement_group_bundle_index: int = -1,
+        placement_group_capture_child_tasks: bool | None = None,
+    ) -> None:
+        if not isinstance(placement_group, PlacementGroup | None) or not isinstance(placement_group_bundle_index, int):
+            raise TypeError(
+                f"This takes a PlacementGroup and an int, not {placement_group!r} and {placement_group_bundle_index!r}."
+            )
+        self.placement_group = placement_group
+        self.placement_group_bundle_index = placement_group_bundle_index
+        self.placement_group_capture_child_tasks = placement_group_capture_child_tasks
+
+
+SchedulingStrategyT = (
+    str | NodeAffinitySchedulingStrategy | NodeLabelSchedulingStrategy | PlacementGroupSchedulingStrategy | None
+)

@@ -67,7 +67,7 @@ use self::schedule::Ticker;
 use self::sharing::Sharing;
 use self::store::Store;
 use self::subscriptions::Subscriptions;
-use crate::protocol::ids::{AttemptId, JobId, NodeId};
+use crate::protocol::ids::{AttemptId, JobId, NodeId, RecordId};
 use crate::protocol::job::JobStats;
 use crate::protocol::member::{Isolation, Member, MemberState, MemberStatus};
 use crate::protocol::report::NodeReport;
@@ -249,6 +249,11 @@ impl Node {
     /// its oracle against this list.
     pub fn stored_pieces(&self) -> impl Iterator<Item = (AttemptId, u32, Extent)> {
         self.store.admitted_pieces()
+    }
+
+    /// Lists each reserved bundle by its group and its index, with the time until which tasks may start in it. The simulator checks this list.
+    pub fn bundles(&self) -> impl Iterator<Item = ((RecordId, u32), Time)> {
+        self.executor.bundles()
     }
 
     /// Panics if a component's state is inconsistent, either in itself or with the components below it. It may be

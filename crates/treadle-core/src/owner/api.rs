@@ -23,6 +23,7 @@ use super::types::{
 };
 use crate::protocol::effects::SideEffect;
 use crate::protocol::failure::Failure;
+use crate::protocol::groups::{GroupQuestion, GroupShape};
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
@@ -420,6 +421,29 @@ impl Owner {
     }
 }
 
+/// These calls create, await and remove placement groups.
+impl Owner {
+    /// The group lasts until it is removed or this process ends. To give it its name, ask [`GroupQuestion::Name`] next.
+    pub fn create_group(&mut self, shape: GroupShape, name: String) -> RecordId {
+        self.groups.create(&mut self.ctx, &mut self.objects, &mut self.placement, shape, name)
+    }
+
+    /// Returns an object that is saved once the group has all its bundles, and fails if the group is removed first. `value`
+    /// binds the piece to the object's id. The caller gets one ref to the object.
+    pub fn when_group_is_ready(&mut self, group: RecordId, value: impl FnOnce(ObjectId) -> Bytes) -> ObjectId {
+        let object = self.groups.ready(&mut self.ctx, &mut self.objects, &mut self.placement, group, value);
+        self.route_component_events();
+        object
+    }
+
+    /// The answer is `Groups` or `Unanswered`.
+    pub fn ask_about_groups(&mut self, question: GroupQuestion) -> Step {
+        let step = self.groups.ask(&mut self.ctx, &mut self.objects, &mut self.placement, question);
+        self.route_component_events();
+        step
+    }
+}
+
 /// A worker's main loop uses these calls to take tasks, and to report how they ended.
 impl Owner {
     pub fn next_task(&mut self, now: Time) -> Option<Assignment> {
@@ -510,7 +534,7 @@ impl Owner {
     pub fn finish(&mut self, now: Time, task: RecordId, ending: Ending, took: Duration) {
         let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
         if worker.running_function().is_some() {
-            worker.announce_dependents(ctx, tasks.unfinished_count() > 0);
+            worker.announce_dependents(ctx, tasks.unfinished_count() > 0 || self.groups.has_any());
         }
         self.progress_reporter.profiler.before_own_result(ctx);
         worker.finish(ctx, objects, inheritance, task, ending, (now, took));
@@ -699,7 +723,10 @@ impl Owner {
     pub(super) fn explanation(&self, target: ExplainTarget) -> Explanation {
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
         match target {
-            ExplainTarget::Owner(record) => explain_as_owner(ctx, objects, placement, tasks, record),
+            ExplainTarget::Owner(record) => self
+                .groups
+                .explain(ctx, record)
+                .unwrap_or_else(|| explain_as_owner(ctx, objects, placement, tasks, record)),
             ExplainTarget::Node(_, attempt_id) | ExplainTarget::Worker(_, attempt_id) => {
                 explain_as_worker(ctx, objects, worker, attempt_id)
             }

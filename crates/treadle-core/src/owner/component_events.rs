@@ -124,6 +124,7 @@ impl Owner {
         let Self { ctx, objects, reads, inheritance, placement, tasks, worker, recovery, actors, queries, .. } = self;
         if changes.nodes {
             actors.check_all(ctx, objects, placement, tasks);
+            self.groups.review(ctx, objects, placement, actors);
         }
         if changes.owners {
             inheritance.on_owner_health_changed(ctx, objects);

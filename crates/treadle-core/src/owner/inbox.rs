@@ -181,6 +181,7 @@ impl Owner {
             }
             CallsWillBeAnswered { actor, epoch } => tasks.expect_answers_from(actor, epoch),
             AskIfSuperseded(creator) => actors.on_asked_if_superseded(ctx, objects, tasks, node, *creator),
+            Group(notice) => self.groups.on_notice(ctx, objects, placement, node, *notice),
             RenewLease { asked } => actors.on_renew_lease(ctx, node, asked),
 
             Run(reply) => _ = self.if_resumable(|it, below| it.on_reply(below, node, *reply)),
@@ -371,6 +372,7 @@ impl Owner {
             ActorIsEnding(operation) => ctx.answer(operation, Answer::ActorIsEnding),
             AskIfActorLives(operation, actor) => ctx.send_to_owner(from, ActorLives(operation, actors.is_alive(actor))),
             ActorLives(operation, does_live) => ctx.answer(operation, Answer::ActorLives(does_live)),
+            Group(message) => self.groups.on_message(ctx, objects, placement, from, *message),
             RemoveActorName(actor) => actors.remove_name(actor),
             TakeTurn => worker.last_calls_mut().on_turn_given(),
             TurnTaken => actors.on_turn_taken(from),

@@ -18,6 +18,7 @@
 //! - `recovery`: what happens when no replica of a saved record can be reached.
 //! - `actors`: the actors that this process created, and the names of actors.
 //! - `resumption`: what the driver of a named run adopts from that run's earlier lives.
+//! - `groups`: the placement groups that this process created.
 //! - `observability`: what people are told of a job.
 //!
 //! Only five files have an `impl Owner`. This one constructs it, `api` has the calls that Python makes, `inbox` routes what
@@ -28,6 +29,7 @@ mod actors;
 mod api;
 mod component_events;
 mod endings;
+mod groups;
 mod inbox;
 mod inheritance;
 mod introspection;
@@ -51,6 +53,7 @@ mod worker;
 use std::sync::Arc;
 
 use self::actors::Actors;
+use self::groups::Groups;
 use self::inheritance::InheritanceProtocol;
 use self::objects::Objects;
 use self::observability::{ClusterQueries, Metrics, Printing, ProgressReporter};
@@ -87,6 +90,7 @@ pub struct Owner {
     actors: Actors,
     /// Only the driver of a named run has this.
     resumption: Option<Box<Resumption>>,
+    groups: Groups,
     queries: ClusterQueries,
     metrics: Metrics,
     printing: Printing,
@@ -115,6 +119,7 @@ impl Owner {
             recovery: Recovery::default(),
             actors: Actors::default(),
             resumption: None,
+            groups: Groups::default(),
             queries: ClusterQueries::default(),
             metrics: Metrics::default(),
             printing: Printing::default(),
@@ -178,6 +183,7 @@ impl Owner {
         self.recovery.check_invariants(ctx);
         self.actors.check_invariants(ctx, objects, tasks);
         self.resumption.iter().for_each(|it| it.check_invariants(objects));
+        self.groups.check_invariants();
         self.queries.check_invariants(ctx);
         self.printing.check_invariants();
     }

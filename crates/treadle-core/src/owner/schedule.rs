@@ -57,6 +57,7 @@ steps! {
     enum Flush {
         LookAhead,
 Ledger,
+Groups,
         Placement,
         Calls,
         NestedRefs,
@@ -119,6 +120,7 @@ Resumption,
         UnwantedReruns,
         Actors,
         Loans,
+Groups,
         Calls,
         UnreadErrors,
         Endings,
@@ -265,6 +267,8 @@ impl Owner {
         match step {
             Flush::LookAhead => reads.scan_one_chunk(ctx, objects),
             Flush::Ledger => _ = self.if_resumable(|it, below| it.send_page_if_due(below.ctx)),
+            Flush::Groups if self.groups.has_groups_to_place() => self.groups.place(ctx, placement),
+            Flush::Groups => {}
             Flush::Placement => tasks.launch_queued_tasks(ctx, objects, placement),
             Flush::Calls => tasks.send_calls(ctx, objects, placement),
             Flush::NestedRefs => objects.count_more_nested_refs(ctx),
@@ -282,8 +286,10 @@ impl Owner {
                 inheritance.send(ctx, objects);
             }
             Flush::DriverLookups => objects.send_lookups(ctx),
-            Flush::Dependents if worker.has_news_of_dependents(tasks.unfinished_count() > 0) => {
-                worker.announce_dependents(ctx, tasks.unfinished_count() > 0)
+            Flush::Dependents
+                if worker.has_news_of_dependents(tasks.unfinished_count() > 0 || self.groups.has_any()) =>
+            {
+                worker.announce_dependents(ctx, tasks.unfinished_count() > 0 || self.groups.has_any())
             }
             Flush::Dependents => {}
             Flush::HandBack => worker.hand_back_if_overdue(ctx),
@@ -311,6 +317,7 @@ impl Owner {
         match step {
             Flush::LookAhead => now_if(reads.has_chunks_to_scan()),
             Flush::Ledger => self.resumption.as_ref()?.page_due_at(),
+            Flush::Groups => now_if(self.groups.has_groups_to_place()),
             Flush::Placement => now_if(placement.has_tasks_to_place() || tasks.has_readers_to_release()),
             Flush::Calls => now_if(tasks.calls().has_dirty_queues()),
             Flush::NestedRefs => now_if(objects.has_uncounted_nested_refs()),
@@ -319,7 +326,9 @@ impl Owner {
             Flush::WindDownQuestion => now_if(self.actors.wind_down().has_message_due(ctx)),
             Flush::Inheritance => now_if(inheritance.has_unsent(objects)),
             Flush::DriverLookups => now_if(objects.has_unsent_lookups()),
-            Flush::Dependents => now_if(worker.has_news_of_dependents(tasks.unfinished_count() > 0)),
+            Flush::Dependents => {
+                now_if(worker.has_news_of_dependents(tasks.unfinished_count() > 0 || self.groups.has_any()))
+            }
             Flush::HandBack => worker.hand_back_at(ctx),
             Flush::Notifications => now_if(objects.can_send_notifications(ctx)),
             Flush::Metrics => now_if(self.metrics.can_send(ctx)),
@@ -419,6 +428,10 @@ impl Owner {
             Periodic::UnwantedReruns => tasks.expire_unwanted_reruns(ctx),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
             Periodic::Loans => actors.review_loans(ctx, objects, tasks),
+            Periodic::Groups => {
+                self.groups.review(ctx, objects, placement, actors);
+                self.groups.review_creators(ctx, objects, placement);
+            }
             Periodic::Calls => tasks.recheck_calls(),
             Periodic::UnreadErrors => self.report_unread_errors(Unread::Dropped),
             Periodic::Endings => self.print_failed_endings(),
@@ -436,6 +449,7 @@ impl Owner {
         match step {
             Periodic::Retransmission => session.transport_needs_ticks(ctx),
             Periodic::Link => session.needs_ticks(ctx) || ctx.open_operations() > 0 || !objects.is_empty(),
+            Periodic::Groups => self.groups.has_any(),
             Periodic::Progress => {
                 self.progress_reporter.has_news(tasks.counter())
                     || self.progress_reporter.profiler.has_unsent(&self.ctx)
@@ -520,7 +534,7 @@ impl Owner {
             RetirePolicy::WhenIdle | RetirePolicy::OutOfTime | RetirePolicy::Replaced => {
                 self.end_unneeded_tasks(policy)
             }
-            _ => self.tasks.unfinished_count() > 0,
+            _ => self.tasks.unfinished_count() > 0 || self.groups.has_any(),
         };
         let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
         // The exit of their owner would have the unwanted reruns interrupted. A drain may do that at its timeout, and
@@ -530,7 +544,9 @@ impl Owner {
         let awaits_reruns = policy < RetirePolicy::OutOfTime
             && tasks.unwanted_reruns().nodes().any(|node| !(is_draining && ctx.is_given_up(node)));
         let are_any_awaited = are_any_awaited || awaits_reruns;
-        let are_any_unfinished = tasks.unfinished_count() > 0 || awaits_reruns;
+        let are_any_unfinished = tasks.unfinished_count() > 0
+            || awaits_reruns
+            || (policy == RetirePolicy::WhenUnneeded && self.groups.has_any());
         let own_tasks = OwnTasks { are_any_unfinished, are_any_awaited };
         worker.exit_if_ready(ctx, objects, inheritance, own_tasks, |objects| estate(objects, tasks));
     }
@@ -619,9 +635,15 @@ impl Owner {
             .extend(tasks.in_flight().nodes().chain(tasks.calls().hosts()).chain(actors.hosts()).map(Endpoint::Node));
         watching.extend(self.resumption.iter().flat_map(|it| it.watched_nodes()).map(Endpoint::Node));
         watching.extend(tasks.awaited_holders_of_leftovers().map(Endpoint::Owner));
-        watching.extend(tasks.unwanted_reruns().nodes().map(Endpoint::Node).chain(actors.witnesses(ctx, tasks)));
+        watching.extend(tasks.unwanted_reruns().nodes().map(Endpoint::Node).chain(actors.witnesses(
+            ctx,
+            tasks,
+            self.groups.watched_nodes(),
+        )));
         watching.extend(objects.owners_of_borrowed_records().chain(worker.stream_readers()).map(Endpoint::Owner));
         watching.extend(inheritance.watched_processes(ctx, objects).map(Endpoint::Owner));
+        watching.extend(self.groups.watched_nodes().map(Endpoint::Node));
+        watching.extend(placement.groups().creators().filter(|&it| it != ctx.id()).map(Endpoint::Owner));
         let awaits_driver = actors.awaits_driver() || worker.last_calls().awaits_driver(ctx);
         watching.extend(awaits_driver.then(|| Endpoint::Owner(ctx.driver_id())));
         let is_ending = worker.is_retiring_at_once() || worker.last_calls().is_in_its_turn();

@@ -9,6 +9,7 @@ use super::outage::Outage;
 use crate::protocol::effects::SideEffect;
 use crate::protocol::failure::{Failure, Interruption, Loss};
 use crate::protocol::frame::Frame;
+use crate::protocol::groups::GroupView;
 use crate::protocol::ids::{Attempt, NodeId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::member::{Isolation, Member, MemberState};
 use crate::protocol::message::{Explanation, HistoryPage, LineageEntry, Listing, NamedActor, Sources};
@@ -213,6 +214,7 @@ pub enum Answer {
     Name(Option<NamedActor>),
     /// The names of the job's living actors.
     Names(Vec<String>),
+    Groups(Vec<Arc<GroupView>>),
     Membership(Vec<MemberState>),
     /// One report from each node that is answering.
     Reports(Vec<NodeReport>),

@@ -5,6 +5,7 @@ pub mod backlog;
 pub mod effects;
 pub mod failure;
 pub mod frame;
+pub mod groups;
 pub mod ids;
 pub mod job;
 pub mod labels;

@@ -3,8 +3,12 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::iter::Sum;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+
+use crate::protocol::ids::RecordId;
 
 /// The amount that stands for one CPU, one GPU, or one of any custom resource.
 pub const UNIT: u64 = 10_000;
@@ -19,6 +23,33 @@ pub struct Resources {
     /// CPUs are stored outside the map, because nearly every task asks for nothing else.
     pub cpu: u64,
     named: BTreeMap<String, u64>,
+    /// A task with this takes the amounts from a placement group, and not from its node. It is part of the resources because
+    /// such tasks must be queued, and signalled as busy, apart from all others.
+    pub bundle: Option<Box<BundleChoice>>,
+}
+
+/// The bundles that a task may run in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BundleChoice {
+    pub group: RecordId,
+    /// `None` stands for any of the group's bundles.
+    pub index: Option<u32>,
+    /// Whether the task's children run in the group too, unless they say otherwise.
+    pub captures_children: bool,
+}
+
+impl BundleChoice {
+    pub fn indices(&self) -> RangeInclusive<u32> {
+        self.index.unwrap_or(0)..=self.index.unwrap_or(u32::MAX)
+    }
+}
+
+impl<'a> Sum<&'a Resources> for Resources {
+    fn sum<I: Iterator<Item = &'a Resources>>(parts: I) -> Self {
+        let mut sum = Self::default();
+        parts.for_each(|part| sum.add(part));
+        sum
+    }
 }
 
 impl Resources {
@@ -59,6 +90,10 @@ impl Resources {
     /// Returns the amounts of all resources other than CPUs.
     pub fn named(&self) -> impl Iterator<Item = (&str, u64)> {
         self.named.iter().map(|(name, &amount)| (name.as_str(), amount))
+    }
+
+    pub fn group(&self) -> Option<RecordId> {
+        self.bundle.as_ref().map(|choice| choice.group)
     }
 
     pub fn has_named(&self) -> bool {

@@ -118,7 +118,8 @@ impl Template {
 
     /// Whether the task may keep, for as long as its owner is silent, something that cannot be lent.
     pub fn needs_tenure(&self) -> bool {
-        (self.kind == Kind::Actor || self.returns.yields_items()) && self.resources.has_named()
+        (self.kind == Kind::Actor || self.returns.yields_items())
+            && (self.resources.has_named() || self.resources.bundle.is_some())
     }
 
     pub fn constraint(&self) -> Constraint {

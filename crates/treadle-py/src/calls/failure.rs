@@ -2,6 +2,7 @@
 
 use pyo3::prelude::*;
 use treadle_core::protocol::failure::{self, Interruption, Loss};
+use treadle_core::protocol::groups::GROUP_REMOVED;
 use treadle_core::protocol::ids::ObjectId;
 use treadle_core::protocol::wire;
 
@@ -36,7 +37,8 @@ impl Failure {
             CancelledWhileRunning { task } => Self { task_id: Some(task.to_string()), ..of("cancelled_while_running") },
             TimedOut(limit) => Self { seconds: Some(limit.as_secs_f64()), ..of("timed_out") },
             Unschedulable { actor, reason } => {
-                Self { actor_id: actor.map(|id| id.to_string()), reason: Some(reason), ..of("unschedulable") }
+                let kind = if reason == GROUP_REMOVED { "group_removed" } else { "unschedulable" };
+                Self { actor_id: actor.map(|id| id.to_string()), reason: Some(reason), ..of(kind) }
             }
             ActorDied { actor, reason, cause } => Self {
                 actor_id: Some(actor.to_string()),

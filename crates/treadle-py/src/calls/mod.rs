@@ -8,6 +8,7 @@ pub mod cluster;
 pub mod completion_queue;
 pub mod failure;
 pub mod get;
+pub mod groups;
 pub mod input_stream;
 pub mod introspection;
 pub mod objects;

@@ -18,14 +18,13 @@ use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
 use treadle_core::owner::{Call, LONG_ARGUMENT_BYTES, Status, Submission, Target, Verdict};
 use treadle_core::protocol::effects::EffectPolicy;
 use treadle_core::protocol::ids::{FunctionId, RecordId};
-use treadle_core::protocol::labels::{LabelRequirement, LabelSelector};
 use treadle_core::protocol::piece;
-use treadle_core::protocol::resources::Resources;
+use treadle_core::protocol::resources::BundleChoice;
 use treadle_core::protocol::task::{self, Kind, Returns, Strategy};
 
 use super::actors;
 use super::stream::Stream;
-use crate::convert::parse_node_id;
+use crate::convert::{self, parse_node_id};
 use crate::hooks::Problem;
 use crate::refs::{ObjectRef, lazy};
 use crate::session::{self, Session};
@@ -33,6 +32,7 @@ use crate::sync::lock;
 use crate::values::arguments::Arguments;
 use crate::values::encode::Encoded;
 use crate::values::pack;
+use crate::worker::current_group;
 use crate::worker::task::{ancestry, running};
 use crate::{hooks, interpreter};
 
@@ -119,19 +119,20 @@ struct Prepared {
     /// In the driver of a named run, a hash of a plain function with its options, or why its tasks always run.
     fingerprint: Option<Result<[u8; 16], Verdict>>,
     is_vouched_for: bool,
+    /// The user has not said where the task runs, so it follows a parent whose placement group captures its children.
+    may_be_captured: bool,
     check: Option<Py<PyAny>>,
     /// The number of positional arguments that `check` last accepted.
     accepted: AtomicUsize,
     /// The folder that this process was in at the last call, and the template for calls from there.
     last_used: Mutex<Option<(PathBuf, Arc<task::Template>)>>,
-    last_that_streamed: Mutex<Option<Arc<task::Template>>>,
+    last_variant: Mutex<Option<Arc<task::Template>>>,
 }
 
 impl Prepared {
     /// Consecutive calls of the same shape share one template.
-    fn template_that_streams(&self, mut template: Arc<task::Template>, from: Option<u32>) -> Arc<task::Template> {
-        Arc::make_mut(&mut template).streams_inputs_from = from;
-        let mut last = lock(&self.last_that_streamed);
+    fn shared_variant(&self, template: Arc<task::Template>) -> Arc<task::Template> {
+        let mut last = lock(&self.last_variant);
         last.take_if(|last| *last != template);
         Arc::clone(last.get_or_insert(template))
     }
@@ -174,6 +175,7 @@ impl Template {
         concurrency_group = 0, details = b"".as_slice(), preload = b"".as_slice(), environment = b"".as_slice(),
         installs_packages = false, archives = Vec::new(),
         label_selector = Vec::new(), check = None, collects_items = false, resume = None,
+        bundle = None, may_be_captured = false,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
     fn new(
@@ -200,10 +202,12 @@ impl Template {
         environment: &[u8],
         installs_packages: bool,
         archives: Vec<Py<ObjectRef>>,
-        label_selector: Vec<Vec<(String, Vec<String>, bool)>>,
+        label_selector: convert::Alternatives,
         check: Option<Py<PyAny>>,
         collects_items: bool,
         resume: Option<(Option<[u8; 16]>, Option<bool>)>,
+        bundle: Option<(String, Option<u32>, bool)>,
+        may_be_captured: bool,
     ) -> PyResult<Self> {
         let kind = match (kind, &function) {
             ("function", Some(_)) => Kind::Function,
@@ -222,12 +226,15 @@ impl Template {
                 session::connect::current(py)?.with(|owner| owner.job().is_some_and(|job| job.origin.is_idempotent))?
             }
         };
-        let requirement = |(key, values, is_negated)| LabelRequirement { key, values, is_negated };
-        let alternatives = label_selector.into_iter().map(|it| it.into_iter().map(requirement).collect()).collect();
         let fingerprint = resume.filter(|_| num_returns.is_some() && !collects_items).map(|resume| match resume {
             (_, Some(false)) => Err(Verdict::Declined),
             (fingerprint, _) => fingerprint.ok_or(Verdict::Indescribable),
         });
+        let mut resources = convert::resources(&resources.unwrap_or_default());
+        if let Some((group, index, captures_children)) = bundle {
+            resources.bundle =
+                Some(BundleChoice { group: convert::parse_group_id(&group)?, index, captures_children }.into());
+        }
         let template = Arc::new(task::Template {
             kind,
             function: FunctionId(function_id),
@@ -237,11 +244,9 @@ impl Template {
                 Some(count) => Returns::Fixed(count.max(1)),
                 None => Returns::Stream,
             },
-            resources: Resources::from_amounts(
-                resources.iter().flatten().map(|(name, &amount)| (name.as_str(), amount)),
-            ),
+            resources,
             strategy,
-            label_selector: LabelSelector { alternatives },
+            label_selector: convert::label_selector(label_selector),
             retries: retries.try_into().unwrap_or(u32::MAX),
             is_idempotent,
             effects: if matches!((fingerprint, resume), (Some(Ok(_)), Some((_, None)))) {
@@ -273,10 +278,11 @@ impl Template {
                 returns_nothing,
                 fingerprint,
                 is_vouched_for: matches!(resume, Some((_, Some(true)))),
+                may_be_captured,
                 check,
                 accepted,
                 last_used: Mutex::default(),
-                last_that_streamed: Mutex::default(),
+                last_variant: Mutex::default(),
             }),
             actor: None,
             max_pending_calls: None,
@@ -423,8 +429,14 @@ impl Template {
             (None, Some(actor)) => Target::Actor(actor.get().id()?.record),
             (None, None) => return Err(PyTypeError::new_err("Bind a method's template to an actor, and call that.")),
         };
-        if arguments.streams_inputs_from.is_some() {
-            template = self.prepared.template_that_streams(template, arguments.streams_inputs_from);
+        let captor = current_group::get().filter(|it| it.captures_children && self.prepared.may_be_captured);
+        if arguments.streams_inputs_from.is_some() || captor.is_some() {
+            let variant = Arc::make_mut(&mut template);
+            variant.streams_inputs_from = arguments.streams_inputs_from;
+            if let Some(captor) = captor {
+                variant.resources.bundle = Some(BundleChoice { index: None, ..captor }.into());
+            }
+            template = self.prepared.shared_variant(template);
         }
         let parent = if session.is_worker { running::submitting_task(py)? } else { None };
         if session.is_worker

@@ -183,6 +183,18 @@ pub fn put_in_memory(py: Python<'_>, session: &Session, value: Encoded) -> PyRes
     Ok(ObjectRef::adopt(session, object))
 }
 
+/// Makes an object that will have this value, which has no refs inside, once the placement group is ready.
+pub fn when_group_is_ready(py: Python<'_>, session: &Session, group: RecordId, value: Encoded) -> PyResult<ObjectRef> {
+    let mut piece = WrittenPieces::write(py, slice::from_ref(&value), None)?;
+    let bound_to = |object| {
+        piece::bind(piece.bytes(), IdHash::of(object));
+        piece.freeze()
+    };
+    let object = session.with(|owner| owner.when_group_is_ready(group, bound_to))?;
+    session.note_new_record();
+    Ok(ObjectRef::adopt(session, object))
+}
+
 fn put_and_then(
     py: Python<'_>,
     session: &Session,

@@ -9,6 +9,7 @@ pub mod serve;
 pub mod task;
 pub mod zeroed_arrays;
 
+pub mod current_group;
 pub mod effects;
 mod functions;
 mod peak_memory;

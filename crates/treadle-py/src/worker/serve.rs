@@ -133,6 +133,7 @@ pub fn serve<'py>(
                 if functions::must_park_before(assignment.template.function) {
                     dispatch_cache.park_refs(py);
                 }
+                super::current_group::enter(&assignment.template);
                 heap::prepare_for(&assignment.template);
                 title.show_running(&assignment.template);
                 let task = Bound::new(py, Task::new(&session, assignment, cancellation))?;

@@ -124,9 +124,9 @@ impl Oracle {
                 };
                 tasks.any(may_diverge).then_some(Allowed(AllowedError::NoRetryLeft))
             }
-            Failure::Unschedulable { .. } => {
-                tasks.any(|(_, task)| self.lost_its_node(task)).then_some(ProgramAskedForIt)
-            }
+            Failure::Unschedulable { .. } => tasks
+                .any(|(_, task)| self.lost_its_node(task) || self.lost_its_group(task))
+                .then_some(ProgramAskedForIt),
             Failure::WorkerCrashed { .. } | Failure::NodeDied(_) => {
                 tasks.any(|(id, _)| self.died_with_no_retry_left(id)).then_some(Allowed(AllowedError::NoRetryLeft))
             }

@@ -8,6 +8,7 @@
 //! - `reachability`, `replicas`, `heirs` and `silences` record what the faults really did.
 //! - `errors`, `losses` and `retries` accept an error only if it is one of the `allowed_errors`.
 //! - `repeats` checks that no task is started again too soon, and that a superseded attempt is stopped.
+//! - `groups` checks that no bundle is reserved twice, or leaked.
 //! - `deadlines` checks that every waiter is answered in time.
 //! - `diagnosis` writes the message for an error that is not allowed.
 
@@ -16,6 +17,7 @@ mod allowed_errors;
 mod deadlines;
 mod diagnosis;
 mod errors;
+mod groups;
 mod heirs;
 mod lineage;
 mod losses;
@@ -82,6 +84,7 @@ pub struct Oracle {
     /// message.
     possibly_dangling: Set<RecordId>,
     actors: Map<RecordId, Actor>,
+    groups: groups::Groups,
     records: Map<RecordId, RecordHistory>,
     pieces: Map<(AttemptId, u32), PieceHistory>,
     returned: Map<ObjectId, Vec<ReturnedRef>>,

@@ -313,7 +313,9 @@ impl Oracle {
         let was_made_in = |run: &Run| run.worker == owner && Some(run.since) <= made_at && run.until.is_none_or(is_hit);
         let was_running = |task: &Task| task.runs.iter().any(was_made_in);
         !self.is_alive(owner.into())
-            && self.tasks.iter().any(|(&id, task)| was_running(task) && self.cancels_of(id).any(|it| it.force))
+            && self.tasks.iter().any(|(&id, task)| {
+                was_running(task) && (self.lost_its_group(task) || self.cancels_of(id).any(|it| it.force))
+            })
     }
 
     fn has_created_records(&self, worker: OwnerId) -> bool {

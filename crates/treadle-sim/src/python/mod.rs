@@ -4,12 +4,13 @@
 //! Python.
 //!
 //! - `script` is one thread, and chooses its next step.
-//! - `calls`, `actors` and `reads` are the steps: submissions and puts, actor operations, and blocking calls.
+//! - `calls`, `actors`, `groups` and `reads` are the steps: submissions and puts, actor operations, placement groups, and blocking calls.
 //! - `task` is a worker's side of a task.
 //! - `refs` and `value` stand in for Python's variables and pickles.
 
 mod actors;
 mod calls;
+mod groups;
 mod observing;
 mod reads;
 mod refs;
@@ -59,6 +60,7 @@ impl Context<'_> {
 pub struct Interpreter {
     threads: Vec<Script>,
     instance: Option<Instance>,
+    groups: groups::Groups,
     woken: Set<OperationId>,
     /// The settings of the environment that this worker has installed or has run a task in.
     environment: Option<Blob>,
@@ -82,6 +84,7 @@ impl Interpreter {
         if self.told_to_exit {
             return self.leave(ctx);
         }
+        self.groups.remove_due(ctx);
         if std::mem::take(&mut self.told_to_wind_down) {
             if let Some(mut instance) = self.instance.take() {
                 instance.kept.release_all(ctx);
@@ -94,6 +97,7 @@ impl Interpreter {
         self.take_tasks(ctx);
         for mut thread in std::mem::take(&mut self.threads) {
             thread.resume(ctx, &mut self.woken);
+            self.groups.take_from(&mut thread.new_groups);
             match thread.role {
                 Role::Task(_) if thread.is_idle() => {
                     thread.finish_task(ctx, &mut self.instance);
@@ -151,6 +155,7 @@ impl Interpreter {
             .iter()
             .filter_map(Script::due)
             .chain(self.installing_until)
+            .chain(self.groups.next_due().filter(|_| !self.told_to_exit))
             .chain(self.wants_task().then_some(Time(0)))
             .min()
     }
@@ -173,7 +178,7 @@ impl Interpreter {
 
     /// Stops every thread where it is. The refs that the threads and the actor held are never released.
     pub fn halt(&mut self) {
-        *self = Self::default();
+        *self = Self { groups: std::mem::take(&mut self.groups), ..Self::default() };
     }
 
     pub fn exit(&mut self) {

@@ -7,6 +7,7 @@ use treadle_core::protocol::ids::{ObjectId, OperationId, RecordId};
 use treadle_core::protocol::time::Time;
 
 use super::Context;
+use super::groups::Groups;
 use super::reads::{Blocked, Request};
 use super::refs::Refs;
 use super::task::Running;
@@ -34,6 +35,7 @@ pub struct Script {
     pub(super) asleep_until: Option<Time>,
     /// The refs that the current step has pickled into a value or a task's arguments.
     pub(super) passed_on: Vec<Ref>,
+    pub(super) new_groups: Groups,
     steps_left: u32,
     to_reread: Vec<ObjectId>,
     /// The objects of a list that the task gets one at a time, before its other steps.
@@ -51,6 +53,7 @@ impl Script {
             blocked: None,
             asleep_until,
             passed_on,
+            new_groups: Groups::default(),
             steps_left: steps,
             to_reread,
             to_get_in_order: VecDeque::new(),
@@ -97,6 +100,7 @@ impl Script {
         match ctx.rng.within(0..24) {
             _ if forwards_refs => self.call_function(ctx),
             5..=11 if features.forwards_refs && driver && ctx.rng.one_in(2) => self.follow_a_borrowed_ref(ctx),
+            2 | 3 | 23 if may_submit && features.groups => self.use_group(ctx),
             0..=3 if may_submit => self.call_function(ctx),
             4 if may_submit && self.depth() < 2 => self.shuffle(ctx),
             5 if may_submit && features.streams => self.start_stream(ctx),

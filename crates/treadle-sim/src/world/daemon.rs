@@ -9,7 +9,7 @@ use treadle_core::node::{Effect, Event, IoJob, IoJobId, Node};
 use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId, Zone};
 use treadle_core::protocol::link_quality::StallNotice;
 use treadle_core::protocol::member::Member;
-use treadle_core::protocol::resources::{CPU, Resources};
+use treadle_core::protocol::resources::{CPU, GPU, Resources};
 use treadle_core::protocol::speed::Speed;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, SPEED_TEST_LASTS, TICK};
@@ -143,7 +143,11 @@ impl World {
             port: site.0,
             http_port: 0,
             pid: 0,
-            resources: Resources::from_amounts([(CPU, cpus.into()), (ACTOR_RESOURCE, 1000.0)]),
+            resources: Resources::from_amounts([
+                (CPU, cpus.into()),
+                (ACTOR_RESOURCE, 1000.0),
+                (GPU, if self.plan.features.groups { 2.0 } else { 0.0 }),
+            ]),
             store_bytes: self.plan.store_bytes,
             labels: Default::default(),
             python: None,
@@ -207,6 +211,9 @@ impl World {
         let mut effects = Vec::new();
         let rest = daemon.node.poll(local, &mut effects) - local;
         daemon.polls += 1;
+        if self.plan.features.groups {
+            self.oracle.check_bundles(id, daemon.node.bundles().map(|(bundle, until)| (bundle, until - local)));
+        }
         daemon.late_turns += u32::from(daemon.deadline.is_some_and(|deadline| now > deadline) && !rest.is_zero());
         assert!(daemon.late_turns <= 1, "a node stayed beyond its deadline: {id:?}");
         if daemon.polls.is_multiple_of(CHECK_INVARIANTS_EVERY) {

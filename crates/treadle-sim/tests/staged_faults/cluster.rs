@@ -14,7 +14,7 @@ use treadle_core::protocol::job::JobOrigin;
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::message::{Message, NodeToNode};
 use treadle_core::protocol::piece;
-use treadle_core::protocol::resources::{CPU, Resources};
+use treadle_core::protocol::resources::{CPU, GPU, Resources};
 use treadle_core::protocol::segment::Segment;
 use treadle_core::protocol::task::{Function, Job, Kind, Returns, Strategy, Template};
 use treadle_core::protocol::time::Time;
@@ -39,6 +39,10 @@ pub struct Cluster {
     /// A node or process that is paused is not polled, and its frames wait for it.
     pub paused: BTreeSet<Endpoint>,
     pub loses: FrameFilter,
+    /// Every frame arrives twice.
+    pub repeats_frames: bool,
+    /// The running task that submissions are made for.
+    pub parent: Option<RecordId>,
     /// After this many more replicas have been pushed to any node, the next has a byte flipped on its way.
     pub damages_push_after: Option<usize>,
     pub node_with_full_disk: Option<NodeId>,
@@ -86,6 +90,8 @@ impl Cluster {
             driver: OwnerId::driver(NodeId::new(0, 0), 0),
             paused: BTreeSet::new(),
             loses: Box::new(|_, _, _| false),
+            repeats_frames: false,
+            parent: None,
             damages_push_after: None,
             node_with_full_disk: None,
             node_with_stalled_disk: None,
@@ -122,7 +128,7 @@ impl Cluster {
             port: 1,
             http_port: 0,
             pid: 0,
-            resources: Resources::from_amounts([(CPU, 2.0)]),
+            resources: Resources::from_amounts([(CPU, 2.0), (GPU, 1.0)]),
             store_bytes: self.store_bytes,
             labels: Default::default(),
             python: None,
@@ -285,7 +291,8 @@ impl Cluster {
         }
     }
 
-    fn hop(&mut self) {
+    /// Polls everything once, and delivers what that has sent.
+    pub fn hop(&mut self) {
         for id in self.processes.keys().copied().filter(|&id| !self.paused.contains(&id.into())).collect::<Vec<_>>() {
             self.poll_process(id);
         }
@@ -296,6 +303,9 @@ impl Cluster {
             if self.paused.contains(&to) {
                 self.frames.push_back((from, to, frame));
             } else if !(self.loses)(from, to, &frame) {
+                if self.repeats_frames {
+                    self.deliver(from, to, frame.clone());
+                }
                 self.deliver(from, to, frame);
             }
         }
@@ -495,7 +505,7 @@ impl Cluster {
             inputs,
             put_bytes: 0,
             nested,
-            parent: None,
+            parent: self.parent,
             call: None,
         };
         self.submit_as_is(caller, submission)

@@ -7,6 +7,7 @@ mod cluster;
 mod damaged_replicas;
 mod deadlines;
 mod dying_workers;
+mod groups;
 mod hours_of_silence;
 mod idle_reads;
 mod known_issues;

@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import importlib
 import logging
+import sys
 from types import SimpleNamespace
 from typing import Any, NoReturn
 
@@ -49,6 +50,11 @@ def prepare_for_library(_package: object) -> None:
 def _init(*args: Any, _redis_password: object = None, **keywords: Any) -> treadle.Context:
     """Stands for `ray.init`, and ignores a password that Modin always passes. The cluster's key takes its place."""
     return treadle.init(*args, **keywords)
+
+
+def _keep_function_placement_group(_util: object) -> None:
+    """Importing the module `ray.util.placement_group` afresh would put it in the place of the function of that name."""
+    sys.modules["ray.util.placement_group"] = sys.modules["treadle.util.placement_group"]
 
 
 def _do_nothing(*_args: object, **_keywords: object) -> None:
@@ -123,4 +129,4 @@ _STAND_INS: dict[str, StandIn] = {
     "ray.util.rpdb": {"_is_ray_debugger_post_mortem_enabled": lambda: False},
 }
 
-ADAPTER = Adapter(patches=[library_actors.PATCHES], stand_ins=_STAND_INS)
+ADAPTER = Adapter(patches=[library_actors.PATCHES, {"ray.util": _keep_function_placement_group}], stand_ins=_STAND_INS)

@@ -46,6 +46,7 @@ impl Executor {
                 break;
             }
         }
+        self.answer_creators(ctx, false);
         self.backpressure.check_all_again();
         self.signal_available(ctx);
     }

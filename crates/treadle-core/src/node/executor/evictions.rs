@@ -70,11 +70,8 @@ impl Executor {
                 }
             }
         }
-        let candidates = [halted, stranded].concat();
-        if !candidates.is_empty() {
-            for victim in self.scheduler.choose_evictions(&self.tasks, &self.workers, &candidates) {
-                self.workers.evict(ctx, victim);
-            }
+        for victim in self.scheduler.choose_evictions(&self.tasks, &self.workers, [halted, stranded].concat()) {
+            self.workers.evict(ctx, victim);
         }
     }
 

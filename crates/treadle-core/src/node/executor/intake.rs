@@ -58,6 +58,8 @@ impl Executor {
         }
         self.job_of(owner).into_iter().for_each(|job| self.jobs.close_progress(job, owner));
         if self.clients.remove(&owner).is_some() {
+            self.give_up_groups(ctx, |_, group| group.owner == owner);
+            self.stop_work_in(ctx, |group| group.owner == owner);
             for attempt_id in self.tasks.select(|id, task| id.record.owner == owner && task.batch.call.is_none()) {
                 self.cancel(ctx, attempt_id, false, ChildPolicy::Orphaned);
             }
@@ -69,6 +71,7 @@ impl Executor {
         if !self.jobs.remove(job) {
             return false;
         }
+        self.give_up_groups(ctx, |its_job, _| its_job == job);
         self.ended_actors.end_job(job);
         self.scheduler.remove_job(job);
         self.installations.remove_job(job);
@@ -299,7 +302,7 @@ impl Executor {
 
     pub fn renew_leases(&mut self, ctx: &mut Context) {
         self.actors.forget_dead_callers(ctx);
-        self.leases.renew_only(ctx, self.actors.owners().collect());
+        self.leases.renew_only(ctx, self.actors.owners().chain(self.scheduler.creators_of_groups()).collect());
     }
 
     /// Makes room for other work beside the actors that may never be used again.
@@ -312,6 +315,7 @@ impl Executor {
             self.scheduler.set_cpus_lent(worker, is_out_of_reach);
         }
         self.evict_for_waiting_work(ctx);
+        self.review_groups(ctx);
         if self.has_actors()
             && self.scheduler.has_task_that_waits_for(self.actors.workers(&self.leases).map(|(it, _)| it), &self.tasks)
         {
@@ -349,6 +353,7 @@ impl Executor {
 
     pub fn on_lease_granted(&mut self, ctx: &mut Context, owner: OwnerId, asked: Time) {
         let Some(until) = self.leases.on_granted(owner, asked) else { return };
+        self.extend_leases_of_groups(owner, until);
         self.actors.owned_by(owner).for_each(|(.., worker)| ctx.send_to_owner(worker, NodeToOwner::LeaseUntil(until)));
     }
 }

@@ -23,9 +23,9 @@
 //! - `memory_monitor` chooses which worker must end when memory runs out.
 //! - `history` remembers when tasks ran.
 //!
-//! Those modules do not change each other. `Executor` moves a task between them, in this file and four more: `intake`
-//! acts on what owners send, `dispatch` gives tasks to workers, `worker_events` acts on what workers do, and `evictions`
-//! ends the processes whose resources other work needs.
+//! Those modules do not change each other. `Executor` moves a task between them, in this file and five more: `intake`
+//! acts on what owners send, `dispatch` gives tasks to workers, `worker_events` acts on what workers do, `groups` acts
+//! on what placement groups ask for, and `evictions` ends the processes whose resources other work needs.
 
 mod actor_host;
 mod backpressure;
@@ -33,6 +33,7 @@ mod clients;
 mod dispatch;
 mod ended_actors;
 mod evictions;
+mod groups;
 mod history;
 mod idle_workers;
 mod input_batches;
@@ -101,6 +102,8 @@ pub(crate) struct Executor {
     leases: Leases,
     /// When owners may next be asked whether the attempts that created stranded actors still count.
     ask_about_creators_at: Time,
+    /// The creators of pending groups that wait for this node's vacancy, each with the count of releases that it knows.
+    vacancy_askers: Vec<(OwnerId, u64)>,
     ended_actors: EndedActors,
     results: ResultReporter,
     result_batcher: ResultBatcher,
@@ -148,6 +151,7 @@ impl Executor {
             actors: ActorHost::default(),
             leases: Leases::default(),
             ask_about_creators_at: Time(0),
+            vacancy_askers: Vec::new(),
             ended_actors: EndedActors::default(),
             results: ResultReporter::default(),
             result_batcher: ResultBatcher::default(),
@@ -164,9 +168,12 @@ impl Executor {
 
     /// Puts a function or a constructor in the scheduler's queue.
     fn enqueue(&mut self, ctx: &mut Context, attempt_id: AttemptId) {
-        if self.tasks[attempt_id].is_cancelled {
+        let task = &self.tasks[attempt_id];
+        if task.is_cancelled {
             // The worker handed the task back, or died, before it had acted on the cancellation.
             self.end_task(ctx, attempt_id, AttemptResult::failed(Failure::Cancelled { task: attempt_id.record }));
+        } else if self.scheduler.lacks_bundle_for(task.resources()) {
+            self.end_task(ctx, attempt_id, AttemptResult::NoWorker);
         } else if self.is_leaving {
             self.end_task(ctx, attempt_id, AttemptResult::NotStarted);
         } else if !self.scheduler.enqueue(attempt_id, &self.tasks[attempt_id]) {
@@ -310,6 +317,7 @@ impl Executor {
 
     pub fn begin_drain(&mut self, ctx: &mut Context) {
         self.stop_accepting_tasks();
+        self.give_up_groups(ctx, |_, _| true);
         self.hand_back_queued_tasks(ctx);
         self.installations.workers().for_each(|installer| self.workers.kill(ctx, installer));
         self.workers.begin_drain(ctx);

@@ -552,6 +552,7 @@ impl Executor {
         }
         self.ended_actors.stop_awaiting(id);
         self.scheduler.release_slot(id);
+        self.scheduler.note_release();
         worker
             .sent
             .iter()

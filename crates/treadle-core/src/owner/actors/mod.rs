@@ -163,8 +163,15 @@ impl Actors {
     }
 
     /// The endpoints whose health would show whether the silence of an actor's node is this process's own fault.
-    pub fn witnesses(&self, ctx: &Context, tasks: &Tasks) -> impl Iterator<Item = Endpoint> {
-        let is_any_host_silent = self.running_or_starting_on(tasks).any(|node| ctx.health(node) != Health::Healthy);
+    /// `other_hosts` have something else under this process's lease.
+    pub fn witnesses(
+        &self,
+        ctx: &Context,
+        tasks: &Tasks,
+        other_hosts: impl Iterator<Item = NodeId>,
+    ) -> impl Iterator<Item = Endpoint> {
+        let is_any_host_silent =
+            self.running_or_starting_on(tasks).chain(other_hosts).any(|node| ctx.health(node) != Health::Healthy);
         let nodes = ctx.cluster().members().map(|member| Endpoint::Node(member.id));
         let driver = (is_any_host_silent && !ctx.is_driver()).then(|| Endpoint::Owner(ctx.driver_id()));
         is_any_host_silent.then_some(nodes).into_iter().flatten().chain(driver)
@@ -194,6 +201,15 @@ impl Actors {
         if is_superseded {
             ctx.send_to_node(node, OwnerToNode::Superseded(creator.into()));
         }
+    }
+
+    /// Whether what a node keeps under this process's lease may be placed elsewhere. Call this throughout the node's silence.
+    pub fn may_replace_what_is_on(&mut self, ctx: &Context, node: NodeId) -> bool {
+        let health = ctx.health(node);
+        health == Health::Dead
+            || (!self.isolation.may_explain_silence_of(ctx, node)
+                && health == Health::GivenUp
+                && self.leases.has_run_out(ctx, node))
     }
 
     pub fn on_renew_lease(&mut self, ctx: &mut Context, node: NodeId, asked: Time) {

@@ -92,6 +92,9 @@ fn explain_task(
     {
         return sent_to(node, AttemptId { record: id, attempt: Attempt(task.attempts) });
     }
+    if let Some(group) = placement.groups().awaited_by(&task.template.resources) {
+        return waits_for(PendingReason::WaitingForGroup, group);
+    }
     let resources = task.template.resources.clone();
     match placement.infeasible_for(ctx.now(), &task.template) {
         Some(waited) => {

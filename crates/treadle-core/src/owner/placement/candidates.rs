@@ -1,13 +1,15 @@
 //! Which nodes may take the tasks of each scheduling class, and what becomes of the tasks that no node may take.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Placement;
 use super::class::{ClassKey, SchedulingClass};
+use super::{GroupViews, Placement};
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::NodeId;
+use crate::protocol::groups::{GROUP_REMOVED, GroupView};
+use crate::protocol::ids::{NodeId, RecordId};
 use crate::protocol::labels::LabelSelector;
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::resources::Resources;
@@ -52,6 +54,29 @@ fn feasible_nodes(ctx: &Context, ClassKey { resources, strategy, label_selector 
         _ => {}
     }
     feasible.iter().map(|member| (member.id, member.resources.fits(resources).min(MOST_SLOTS) as u32)).collect()
+}
+
+/// The same for a task in a placement group, which only its bundles' nodes can run.
+fn nodes_with_bundles(ctx: &Context, groups: &GroupViews, key: &ClassKey) -> Vec<(NodeId, u32)> {
+    let mut slots = BTreeMap::new();
+    for (node, room) in groups.bundles_for(&key.resources) {
+        let state = node.and_then(|node| ctx.cluster().member_state(node));
+        if let Some(state) = state.filter(|it| key.label_selector.rank(|| it.member.all_labels()).is_some()) {
+            *slots.entry(state.member.id).or_default() += room.min(MOST_SLOTS) as u32;
+        }
+    }
+    slots.into_iter().collect()
+}
+
+/// The tasks wait for as long as a bundle that could take them may yet be reserved.
+fn judge_class_in_group(groups: &GroupViews, group: RecordId, resources: &Resources) -> InfeasibleAction {
+    if groups.is_removed(group) {
+        InfeasibleAction::Fail(GROUP_REMOVED.to_owned())
+    } else if groups.get(group).is_some() && groups.bundles_for(resources).next().is_none() {
+        InfeasibleAction::Fail(format!("no bundle that it may use in its placement group has {resources}"))
+    } else {
+        InfeasibleAction::Wait
+    }
 }
 
 /// A degraded node that this process can reach is still given the tasks that no other node can take.
@@ -130,9 +155,30 @@ impl Placement {
         (0..self.classes.len()).for_each(|index| self.update_candidates_of(ctx, index));
     }
 
+    pub fn groups(&self) -> &GroupViews {
+        &self.groups
+    }
+
+    pub fn follow_group(&mut self, ctx: &mut Context, group: RecordId) {
+        self.groups.follow(ctx, group);
+    }
+
+    pub fn on_group_changed(&mut self, ctx: &mut Context, view: Arc<GroupView>) {
+        let group = Some(view.id);
+        self.groups.update(view);
+        let affected = self.classes.keys().enumerate().filter(|(_, key)| key.resources.group() == group);
+        Vec::from_iter(affected.map(|(index, _)| index)).into_iter().for_each(|it| self.update_candidates_of(ctx, it));
+    }
+
     fn update_candidates_of(&mut self, ctx: &mut Context, index: usize) {
         let (key, class) = self.classes.get_index_mut(index).expect("the index is in range");
-        let mut feasible = feasible_nodes(ctx, key);
+        let mut feasible = match key.resources.group() {
+            Some(group) => {
+                self.groups.follow(ctx, group);
+                nodes_with_bundles(ctx, &self.groups, key)
+            }
+            None => feasible_nodes(ctx, key),
+        };
         let has_usable = feasible.iter().any(|&(node, _)| ctx.is_usable(node));
         let takes_tasks = |node| if has_usable { ctx.is_usable(node) } else { is_last_resort(ctx, node) };
         feasible.iter_mut().filter(|(node, _)| !takes_tasks(*node)).for_each(|(_, slots)| *slots = 0);
@@ -165,7 +211,10 @@ impl Placement {
     pub fn tick_classes(&mut self, ctx: &mut Context) {
         let now = ctx.now();
         let count = self.classes.len();
-        self.classes.retain(|_, class| !class.has_been_idle_for(now, FORGET_CLASS_AFTER));
+        self.classes.retain(|key, class| {
+            let is_over = key.resources.group().is_some_and(|group| self.groups.is_removed(group));
+            !class.has_been_idle_for(now, if is_over { Duration::ZERO } else { FORGET_CLASS_AFTER })
+        });
         if self.classes.len() < count {
             self.classes_by_resources.clear();
             for (index, key) in self.classes.keys().enumerate() {
@@ -193,7 +242,11 @@ impl Placement {
                 class.stuck_since = None;
             }
             let waited = now - *class.stuck_since.get_or_insert(now);
-            match judge_stuck_class(ctx, key, class, waited) {
+            let action = match self.groups.awaited_by(&key.resources) {
+                Some(group) => judge_class_in_group(&self.groups, group, &key.resources),
+                None => judge_stuck_class(ctx, key, class, waited),
+            };
+            match action {
                 InfeasibleAction::Warn(warning) if !class.has_warned => {
                     class.has_warned = true;
                     ctx.warn(warning);

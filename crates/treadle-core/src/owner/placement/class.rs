@@ -63,6 +63,7 @@ impl ClassKey {
         self.strategy == Strategy::Default
             && self.label_selector.is_empty()
             && self.resources.cpu > 0
+            && self.resources.bundle.is_none()
             && self.resources.named().next().is_none()
     }
 }

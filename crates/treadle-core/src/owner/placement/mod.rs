@@ -24,6 +24,7 @@
 //! **Where a new rule goes.**
 //!
 //! - `candidates`: which nodes may take a class's tasks, and what happens when none may.
+//! - `group_views`: where the bundles of placement groups are.
 //! - `locality`: which node one task is best run on.
 //! - `round`: the order in which nodes are filled, and when tasks are recalled.
 //! - `class` and `capacity`: work stealing, the fan-out limit, and how long a node keeps the tasks that prefer it.
@@ -39,6 +40,7 @@ mod capacity;
 mod class;
 mod demand;
 mod estimates;
+mod group_views;
 mod laggards;
 mod locality;
 mod quarantine;
@@ -62,6 +64,7 @@ use self::capacity::NodeCapacity;
 use self::class::{ClassKey, SchedulingClass};
 use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
 use self::estimates::Estimates;
+pub use self::group_views::GroupViews;
 use self::locality::{preference_by_inputs, sample_inputs};
 use self::quarantine::Quarantine;
 pub use self::quarantine::{quarantine, release_from_quarantine};
@@ -105,6 +108,7 @@ pub struct Placement {
     /// The stages, by the number of returns that their tasks have.
     stages: Map<u32, Stage>,
     quarantine: Quarantine,
+    groups: GroupViews,
     /// How many unfinished tasks this process had at the latest round or tick.
     unfinished_tasks: usize,
     /// Whether no other driver uses this driver's node. Drivers that share a node do not all start their tasks there.
@@ -258,6 +262,10 @@ impl Placement {
         let stage_bytes = stages().filter_map(|it| it.expected_bytes(now)).reduce(u64::saturating_add);
         let sinks = stages().max_by_key(|it| it.expected_bytes(now)).and_then(Stage::settled_stretch);
         DataDemand { stored_bytes: objects.stored_bytes(), stage_bytes, sinks, is_reading }
+    }
+
+    pub fn is_in_node_set(&self, node: NodeId) -> bool {
+        self.demand.includes(node)
     }
 
     pub fn has_demand_or_stages(&self) -> bool {

@@ -11,6 +11,7 @@ use crate::owner::placement::{Placement, is_tied_to_expired_node};
 use crate::owner::session::Context;
 use crate::owner::types::CannotForce;
 use crate::protocol::failure::Failure;
+use crate::protocol::groups::group_removed;
 use crate::protocol::ids::RecordId;
 use crate::protocol::message::{ChildPolicy, OwnerToNode, OwnerToOwner};
 use crate::protocol::task::Kind;
@@ -102,7 +103,14 @@ impl Tasks {
     pub fn fail_one_unschedulable_task(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
         let Some((serial, failure)) = placement.next_unschedulable() else { return };
         let id = ctx.own_record(serial);
-        if self.table.get(id).is_some_and(|task| task.state() == TaskState::Queued) {
+        if self.table.get(id).is_none_or(|task| task.state() != TaskState::Queued) {
+            return;
+        }
+        // A saved result outlives its task's placement group, so it is computed again outside that.
+        if self.is_wanted_rerun(objects, id) && !self.in_flight.has_any(serial) && *failure == group_removed() {
+            Arc::make_mut(&mut self.table[id].template).resources.bundle = None;
+            self.enqueue(ctx, objects, placement, id);
+        } else {
             self.fail_to_start(ctx, objects, placement, id, failure);
         }
     }

@@ -10,9 +10,11 @@ use crate::owner::objects::Objects;
 use crate::owner::placement::{Placement, release_from_quarantine};
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
+use crate::protocol::groups::group_removed;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
 use crate::protocol::message::{AttemptReport, AttemptResult, ErrorItem, OutputBody, TaskOutput};
 use crate::protocol::task::{Fate, Kind, Strategy};
+use crate::protocol::timing::TICK;
 
 /// A task that has been handed back this often stops looking for a fit node, because every node may be unfit.
 const MOST_HAND_BACKS: u8 = 64;
@@ -164,6 +166,13 @@ impl Tasks {
             {
                 self.try_again(ctx, objects, placement, id);
             }
+            (AttemptResult::Failed { failure, .. }, _)
+                if kind == Kind::Function
+                    && (is_rerun || task.template.replaces.is_some())
+                    && failure == group_removed() =>
+            {
+                self.try_again(ctx, objects, placement, id)
+            }
             (AttemptResult::Failed { failure, retryable }, _) => {
                 self.retry_or_fail(ctx, objects, placement, id, failure, retryable)
             }
@@ -199,6 +208,11 @@ impl Tasks {
                 } else if retryable || !self.may_other_attempt_succeed(ctx, id) {
                     self.retry_or_fail(ctx, objects, placement, id, failure, retryable);
                 }
+            }
+            // The node may no longer have the task's bundle, and the group's creator has yet to say so.
+            (AttemptResult::NoWorker, _) if task.template.resources.bundle.is_some() => {
+                placement.exclude(&task.template, node, ctx.now() + TICK);
+                self.try_again(ctx, objects, placement, id);
             }
             (AttemptResult::NoWorker, _) => {
                 // A node that can start no worker is unavailable, which is when a soft affinity gives way.

@@ -41,7 +41,8 @@ pub(super) fn move_to_larger_node(ctx: &Context, task: &mut Task, serial: u64, n
     let mut larger: Vec<_> = larger.map(|member| (member.id, memory_of(member))).collect();
     let most = larger.iter().map(|&(_, memory)| memory).max().unwrap_or(0);
     larger.retain(|&(_, memory)| memory >= most - most / 16);
-    let is_pinned = matches!(template.strategy, Strategy::OnNode { soft: false, .. });
+    let is_pinned =
+        matches!(template.strategy, Strategy::OnNode { soft: false, .. }) || template.resources.bundle.is_some();
     if larger.is_empty() || is_pinned || task.is_cancelled {
         return false;
     }

@@ -10,6 +10,7 @@ use super::{
     AttemptReport, Batch, ChildPolicy, Execution, Explanation, HistoryPage, IdRuns, Listing, ReadMiss, RequestId,
     Sources, StreamId,
 };
+use crate::protocol::groups::GroupNotice;
 use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, ObjectId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::MemberState;
 use crate::protocol::piece::IdHash;
@@ -57,6 +58,8 @@ pub enum NodeToOwner {
     /// To the owner of an attempt whose worker is silent, and has left an actor or a generator on this node. Answered by
     /// `Superseded` only if the attempt no longer counts.
     AskIfSuperseded(Box<Creator>),
+    /// To a placement group's creator.
+    Group(Box<GroupNotice>),
 
     /// To the owner of records that this node's processes are waiting for. Answered by `Outcomes`, as each record
     /// becomes ready.

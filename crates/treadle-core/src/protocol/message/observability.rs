@@ -55,6 +55,13 @@ pub enum PendingReason {
     WaitingForResources(Resources),
     /// A process of this job keeps some of these resources during a silence, and may not be killed for them.
     KeptDuringSilence(Resources, JobId),
+    /// The task waits for a bundle of its placement group, which is `next`, to be reserved.
+    WaitingForGroup,
+    /// This is a placement group whose missing bundles need this much in all. `is_feasible` if an idle cluster could take them.
+    GroupPending {
+        missing: Resources,
+        is_feasible: bool,
+    },
     /// The task has been sent on, and the `next` endpoint knows more.
     SentOnward,
     /// The task's node is fetching its inputs.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ActorState, ChildPolicy, ExplainTarget, Explanation, IdRuns, Inheritance, PrintedLines, RequestId};
 use crate::protocol::failure::{Failure, Loss};
+use crate::protocol::groups::GroupMessage;
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::profile::Measurements;
@@ -112,6 +113,8 @@ pub enum OwnerToOwner {
     ActorIsEnding(OperationId),
     /// From an actor's owner, or a process that it has told, to the job's driver: releases the name of an actor that has ended.
     RemoveActorName(RecordId),
+    /// Asks or tells about placement groups.
+    Group(Box<GroupMessage>),
     /// From an actor to the worker that created it: says that it has a `__ray_shutdown__`, or actors of its own.
     MayMakeLastCalls { actor: RecordId, has_hook: bool },
     /// From an ending creator to the worker of one of its actors: has the actor run its hook, and stay. Answered by `TurnTaken`.

@@ -10,6 +10,7 @@ use super::{
 };
 use crate::protocol::backlog::Waiting;
 use crate::protocol::failure::Failure;
+use crate::protocol::groups::GroupRequest;
 use crate::protocol::ids::{
     Attempt, AttemptId, FunctionId, InputListId, JobId, ObjectId, OperationId, OwnerId, RecordId,
 };
@@ -74,6 +75,8 @@ pub enum OwnerToNode {
     GrantLease { asked: Time },
     /// Answers `AskIfSuperseded`.
     Superseded(Box<Creator>),
+    /// From a placement group's creator.
+    Group(Box<GroupRequest>),
 
     /// From an owner to a holder: deletes everything that the holder stores of these attempts.
     DeleteReplicas(Arc<[AttemptId]>),

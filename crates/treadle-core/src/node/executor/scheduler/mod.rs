@@ -8,6 +8,8 @@
 //! - `queues` holds one job's queued tasks and its usage, and `shares` puts the jobs in turn.
 //! - `slots` counts the node's resources, and `extra_slots` grants a few slots beyond the node's CPUs.
 //! - `reservation` holds resources back for a large task, and `admission` limits tasks by the size of their inputs.
+//! - `bundles` holds what placement groups have reserved, and `claims` decides when a group is given more.
+//! - `victims` chooses the processes that must exit for other work to fit.
 //! - `solo_retries` makes room for a task that was killed for lack of memory.
 //! - `waiting_tasks` limits the workers that a job starts while its earlier tasks wait.
 //!
@@ -17,26 +19,31 @@
 //! memory by arrival alone. A rule can use only what the owner sends in a `Batch` and a `TaskSpec`.
 
 mod admission;
+mod bundles;
+mod claims;
 mod extra_slots;
 mod queues;
 mod reservation;
 mod shares;
 mod slots;
 mod solo_retries;
+mod victims;
 mod waiting_tasks;
 
 use std::mem;
 use std::time::Duration;
 
 use self::admission::Admission;
+use self::bundles::Bundles;
+use self::claims::Claims;
 use self::extra_slots::{ExtraSlotRequest, ExtraSlots};
 use self::queues::JobQueues;
 use self::reservation::Reservation;
 use self::shares::{Position, Shares, Turn, Usage};
-use self::slots::{SlotGrant, Slots};
+use self::slots::{Purpose, SlotGrant, Slots};
 use self::solo_retries::SoloRetries;
 use super::tasks::{Task, TaskState, TaskTable};
-use super::worker_pool::{Worker, WorkerPool};
+use super::worker_pool::WorkerPool;
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::resources::{MEMORY, Resources, UNIT};
@@ -71,6 +78,10 @@ pub(super) struct Scheduler {
     shares: Shares,
     slots: Slots,
     extra_slots: ExtraSlots,
+    bundles: Bundles,
+    claims: Claims,
+    /// The workers that may be killed for their resources, as of the last tick.
+    expendable: Vec<OwnerId>,
     /// The slot that each worker holds, with the worker's job.
     grants: Map<OwnerId, (JobId, SlotGrant)>,
     admission: Admission,
@@ -108,6 +119,9 @@ impl Scheduler {
             slots: Slots::new(resources.clone()),
             extra_slots: ExtraSlots::new((resources.cpu / UNIT) as usize),
             grants: Map::default(),
+            bundles: Bundles::default(),
+            claims: Claims::default(),
+            expendable: Vec::new(),
             admission: Admission::default(),
             solo_retries: SoloRetries::default(),
             is_dirty: false,
@@ -252,11 +266,12 @@ impl Scheduler {
     /// Returns the task that should start next, if any can start now. The task stays queued until `grant_slot`.
     pub fn choose_next(&mut self, ctx: &Context, tasks: &TaskTable, workers: &WorkerPool) -> Option<AttemptId> {
         self.put_jobs_in_turn(ctx.now());
+        let review_claims_at = self.review_claims(ctx, tasks, workers);
         let heads = self.jobs.values().flat_map(JobQueues::heads).map(|attempt_id| &tasks[attempt_id]);
         let input_memory = self.admission.review(ctx, tasks, workers, heads);
         let reservations = Reservations { resources: self.reserve_resources(ctx, tasks, workers), input_memory };
         let has_reservation = reservations.resources.is_some() || input_memory.is_some();
-        let mut review_at = has_reservation.then(|| ctx.now() + REVIEW_RESERVATION_AFTER);
+        let mut review_at = has_reservation.then(|| ctx.now() + REVIEW_RESERVATION_AFTER).or(review_claims_at);
         let mut next = None;
         for (id, turn) in self.shares.in_turn() {
             let job = &self.jobs[&id];
@@ -286,7 +301,10 @@ impl Scheduler {
     /// to the regular one, which would otherwise go to a job that is beyond its share.
     fn put_jobs_in_turn(&mut self, now: Time) {
         loop {
-            let usage_of = |id| Usage { cpu: self.jobs[&id].cpu_used(), is_waiting: self.jobs[&id].count() > 0 };
+            let usage_of = |id| Usage {
+                cpu: self.jobs[&id].cpu_used(),
+                is_waiting: self.jobs[&id].count() > 0 || self.claims.has_any_of(id),
+            };
             self.shares.observe(now, usage_of, self.extra_slots.cpus_by_job());
             let is_full =
                 |job: &JobId| self.slots.has_idle_cpu() && self.jobs[job].cpu_used() >= self.slots.total().cpu;
@@ -307,12 +325,19 @@ impl Scheduler {
         let jobs = jobs.filter(|(job, _)| !has_too_much_uncommitted(ctx, job));
         let heads = jobs.flat_map(|(job, turn)| job.heads().map(move |attempt_id| (turn, &tasks[attempt_id])));
         let is_actor = |worker| workers.get(worker).is_some_and(|worker| worker.actor().is_some());
+        let grants = self.grants_from(None).map(|(worker, grant)| (grant, is_actor(worker)));
+        let bundles = self.bundles.iter().map(|(_, bundle)| (&bundle.grant, true));
         Reservation::choose(
             ctx,
             &self.slots,
-            heads,
-            self.grants.iter().map(|(&worker, (_, grant))| (grant, is_actor(worker))),
+            heads.filter(|(_, it)| it.resources().bundle.is_none()),
+            grants.chain(bundles),
         )
+    }
+
+    /// The slots that such a task would be given its resources from.
+    fn slots_for(&self, resources: &Resources) -> &Slots {
+        self.bundles.best_for(resources).map_or(&self.slots, |(_, bundle)| &bundle.slots)
     }
 
     /// Returns what keeps the head of a queue from starting now, if anything does.
@@ -332,7 +357,8 @@ impl Scheduler {
         }
         // The job's extra slots count too, so a free regular slot does not show that the job is within the node's CPUs.
         let is_full = task.resources().cpu > 0 && job.cpu_used() + task.resources().cpu > ctx.member().resources.cpu;
-        let fits = self.slots.fits(task.resources());
+        let bundle = self.bundles.best_for(task.resources()).map(|(_, bundle)| bundle);
+        let fits = bundle.map_or(&self.slots, |it| &it.slots).fits(task.resources());
         let may_have_extra_slot = || {
             self.extra_slots.has_room_for(
                 &task.batch.template,
@@ -341,7 +367,11 @@ impl Scheduler {
             )
         };
         // On a crowded node this is the answer for nearly every job in every round, so it comes before the dearer checks.
-        if is_full || !(fits || may_have_extra_slot()) {
+        let has_no_slot = match bundle {
+            Some(bundle) => !fits || ctx.real_now() >= bundle.usable_until(),
+            None => is_full || !(fits || may_have_extra_slot()),
+        };
+        if has_no_slot {
             return Some(Obstacle::Slot(None));
         }
         if self.solo_retries.holds_back(tasks, workers, attempt_id, task.job)
@@ -357,7 +387,8 @@ impl Scheduler {
             }
         }
         if fits {
-            let is_reserved = reservations.resources.as_ref().is_some_and(|it| it.holds_back(turn, task));
+            let is_reserved =
+                bundle.is_none() && reservations.resources.as_ref().is_some_and(|it| it.holds_back(turn, task));
             return is_reserved.then_some(Obstacle::Slot(None));
         }
         let due = self.extra_slot_due(ctx, workers, job, turn.position, task);
@@ -389,6 +420,7 @@ impl Scheduler {
         task: &Task,
     ) -> Option<Time> {
         if job.cpu_used() + task.resources().cpu > ctx.member().resources.cpu
+            || task.resources().bundle.is_some()
             || !self.slots.fits_but_for_cpus(task.resources())
         {
             return None;
@@ -413,14 +445,16 @@ impl Scheduler {
     }
 
     pub fn has_regular_slot_for(&self, resources: &Resources) -> bool {
-        self.slots.fits(resources)
+        self.slots_for(resources).fits(resources)
     }
 
     /// Returns whether a new task of the job would find a free slot and no queue. That is also true if the job has
     /// ended.
     pub fn could_start_at_once(&self, ctx: &Context, job: JobId, resources: &Resources) -> bool {
         self.jobs.get(&job).is_none_or(|job| {
-            self.slots.fits(resources) && job.queue(resources).is_none() && !has_too_much_uncommitted(ctx, job)
+            self.slots_for(resources).fits(resources)
+                && job.queue(resources).is_none()
+                && !has_too_much_uncommitted(ctx, job)
         })
     }
 
@@ -440,12 +474,15 @@ impl Scheduler {
     ) -> Option<AttemptId> {
         let (_, grant) = self.grants.get(&worker).filter(|(its_job, grant)| *its_job == job && !grant.is_lent())?;
         let (worker, job) = (workers.get(worker)?, &self.jobs[&job]);
-        if worker.is_retiring() || job.queue_count() != 1 || has_too_much_uncommitted(ctx, job) {
+        // A slot must come free if a group waits for it, or if its bundle is gone.
+        let is_wanted = grant.bundle().is_none() && (!self.claims.is_empty() || grant.resources().bundle.is_some());
+        if is_wanted || worker.is_retiring() || job.queue_count() != 1 || has_too_much_uncommitted(ctx, job) {
             return None;
         }
         let (&running, &next) = (worker.sent.iter().next()?, job.queue(grant.resources())?.values().next()?);
         // If a slot is free, the next task is only waiting for a worker to start, and should have that slot.
-        let is_full = !self.slots.fits(grant.resources()) && job.cpu_used() <= ctx.member().resources.cpu;
+        let is_full =
+            !self.slots_for(grant.resources()).fits(grant.resources()) && job.cpu_used() <= ctx.member().resources.cpu;
         let is_held_back = self.solo_retries.holds_back(tasks, workers, next, tasks[next].job);
         (is_full && !is_held_back && tasks[next].may_follow(&tasks[running])).then_some(next)
     }
@@ -454,6 +491,7 @@ impl Scheduler {
     /// worker.
     pub fn take_dispatch_batch(&mut self, tasks: &TaskTable, first: AttemptId) -> Vec<AttemptId> {
         let task = &tasks[first];
+        let cpu_room = self.slots_for(task.resources()).cpu_room(task.resources());
         let job = self.jobs.get_mut(&task.job).expect("a job with a queued task has not ended");
         let mut batch = vec![first];
         let takes_turns = self.shares.in_turn().any(|(other, _)| other != task.job);
@@ -463,7 +501,7 @@ impl Scheduler {
             let by_time = time.div_duration_f32(task.batch.estimate.unwrap_or(time)) as usize;
             let by_time = if task.batch.short { by_time.max(LEAST_VERY_SHORT_TASKS) } else { by_time };
             // The batch leaves some of the queue for the other slots that are free.
-            let fair_share = queue.len().div_ceil(self.slots.cpu_room(task.resources()).clamp(1, 4) as usize);
+            let fair_share = queue.len().div_ceil(cpu_room.clamp(1, 4) as usize);
             let more = by_time.min(fair_share).min(DISPATCH_BATCH_TASKS).saturating_sub(1);
             let may_go_along =
                 |&&other: &&AttemptId| tasks.get(other).is_some_and(|it| it.may_follow(task) && it.has_inputs());
@@ -485,6 +523,12 @@ impl Scheduler {
         worker: OwnerId,
     ) -> Vec<AttemptId> {
         let (now, task, batch) = (ctx.now(), &tasks[first], self.take_dispatch_batch(tasks, first));
+        self.admission.note_admitted(now, first, task);
+        if let Some((id, _)) = self.bundles.best_for(task.resources()) {
+            let slots = self.bundles.slots_of(Some(id), &mut self.slots);
+            self.grants.insert(worker, (task.job, slots.take_for(now, task.resources(), Purpose::WorkerIn(id))));
+            return batch;
+        }
         let job = self.jobs.get_mut(&task.job).expect("a job with a queued task has not ended");
         job.count_cpus(task.resources().cpu as i64);
         let is_extra = !self.slots.fits(task.resources());
@@ -498,7 +542,6 @@ impl Scheduler {
             self.extra_slots.note_regular_grant(now);
         }
         self.grants.insert(worker, (task.job, self.slots.take(now, task.resources(), is_extra)));
-        self.admission.note_admitted(now, first, task);
         batch
     }
 
@@ -507,7 +550,7 @@ impl Scheduler {
         self.is_dirty = true;
         if let Some((job, grant)) = self.grants.remove(&worker) {
             self.extra_slots.release(worker);
-            let change = self.slots.give_back(&grant);
+            let change = self.bundles.slots_of(grant.bundle(), &mut self.slots).give_back(&grant);
             self.count_cpus(job, change);
         }
     }
@@ -515,7 +558,7 @@ impl Scheduler {
     /// Lets other tasks use the worker's CPUs while the worker is blocked or frozen, or takes those CPUs back.
     pub fn set_cpus_lent(&mut self, worker: OwnerId, is_lent: bool) {
         let Some((job, grant)) = self.grants.get_mut(&worker).filter(|(_, it)| it.is_lent() != is_lent) else { return };
-        let (job, change) = (*job, self.slots.set_lent(grant, is_lent));
+        let (job, change) = (*job, self.bundles.slots_of(grant.bundle(), &mut self.slots).set_lent(grant, is_lent));
         if is_lent {
             self.move_to_regular_slot(worker);
         }
@@ -526,7 +569,9 @@ impl Scheduler {
     /// Those CPUs still count against the job itself, and its later tasks take slots as usual.
     pub fn set_driver_silent(&mut self, job: JobId, is_silent: bool) {
         if self.jobs.get_mut(&job).is_some_and(|job| job.set_driver_silent(is_silent)) {
-            for (&worker, (_, grant)) in self.grants.iter_mut().filter(|(_, (its_job, _))| *its_job == job) {
+            for (&worker, (_, grant)) in
+                self.grants.iter_mut().filter(|(_, (its_job, grant))| *its_job == job && grant.bundle().is_none())
+            {
                 self.extra_slots.release(worker);
                 self.slots.make_regular(grant);
                 self.slots.set_surrendered(grant, is_silent);
@@ -540,42 +585,26 @@ impl Scheduler {
         self.resources_of(worker).is_some_and(Resources::has_named)
     }
 
-    /// Chooses the `candidates`, earliest first, that must exit if a queued task is to have what it needs beside CPUs.
-    pub fn choose_evictions(&self, tasks: &TaskTable, workers: &WorkerPool, candidates: &[OwnerId]) -> Vec<OwnerId> {
-        let mut soon = self.slots.clone();
-        for (_, (_, grant)) in self.grants.iter().filter(|(id, _)| workers.get(**id).is_some_and(Worker::is_dying)) {
-            soon.give_back(grant);
-        }
-        let victims_for = |resources: &Resources| {
-            let fits_without = |victims: &[OwnerId]| {
-                let mut slots = soon.clone();
-                victims.iter().for_each(|victim| _ = slots.give_back(&self.grants[victim].1));
-                slots.fits_but_for_cpus(resources)
-            };
-            let mut victims = (!fits_without(&[]) && fits_without(candidates)).then(|| candidates.to_vec())?;
-            for position in (0..victims.len()).rev() {
-                let spared = victims.remove(position);
-                if !fits_without(&victims) {
-                    victims.insert(position, spared);
-                }
-            }
-            Some(victims)
-        };
-        let mut heads = self.jobs.values().flat_map(JobQueues::heads);
-        heads.find_map(|head| victims_for(tasks[head].resources())).unwrap_or_default()
-    }
-
     /// Returns whether some queued task cannot start for as long as these workers keep their slots.
     pub fn has_task_that_waits_for(&self, workers: impl Iterator<Item = OwnerId>, tasks: &TaskTable) -> bool {
         let mut left = self.slots.total().clone();
-        workers.filter_map(|worker| self.grants.get(&worker)).for_each(|(_, grant)| left.subtract(&grant.in_use()));
-        self.jobs.values().flat_map(JobQueues::heads).any(|attempt_id| left.fits(tasks[attempt_id].resources()) == 0)
+        let grants = Vec::from_iter(workers.filter_map(|worker| self.grants.get(&worker)).map(|(_, grant)| grant));
+        grants.iter().for_each(|grant| left.subtract(&grant.in_use()));
+        let heads = self.jobs.values().flat_map(JobQueues::heads).map(|attempt_id| tasks[attempt_id].resources());
+        heads.chain(self.claims.totals()).any(|wanted| match self.bundles.best_for(wanted) {
+            Some((id, bundle)) => !bundle.slots.fits(wanted) && grants.iter().any(|it| it.bundle() == Some(id)),
+            None => left.fits(wanted) == 0,
+        })
     }
 
     /// If the worker holds an extra slot, its task counts against the node's CPUs from now on.
     fn move_to_regular_slot(&mut self, worker: OwnerId) {
         self.extra_slots.release(worker);
-        self.grants.get_mut(&worker).into_iter().for_each(|(_, grant)| self.slots.make_regular(grant));
+        self.grants
+            .get_mut(&worker)
+            .filter(|(_, it)| it.is_extra())
+            .into_iter()
+            .for_each(|(_, grant)| self.slots.make_regular(grant));
     }
 
     fn count_cpus(&mut self, job: JobId, change: i64) {
@@ -585,7 +614,7 @@ impl Scheduler {
 
     /// Returns the GPUs that `grant_slot` would now give to the task that `choose_next` returned.
     pub fn gpus_for(&self, resources: &Resources) -> Vec<u32> {
-        self.slots.choose_gpus(resources).expect("the task was chosen because it fits")
+        self.slots_for(resources).choose_gpus(resources).expect("the task was chosen because it fits")
     }
 
     /// Returns the GPUs of the worker's slot, or `None` if the worker has no slot.
@@ -604,7 +633,8 @@ impl Scheduler {
 
     pub fn cpu_used_by(&self, job: JobId) -> u64 {
         let kept = self.grants.values().filter(|(its_job, grant)| *its_job == job && !grant.is_surrendered());
-        kept.map(|(_, grant)| grant.cpu_of_job()).sum()
+        let bundles = self.bundles.iter().filter(|(_, it)| it.job == job && !it.grant.is_surrendered());
+        kept.map(|(_, grant)| grant).chain(bundles.map(|(_, it)| &it.grant)).map(SlotGrant::cpu_of_job).sum()
     }
 
     pub fn is_driver_silent(&self, job: JobId) -> bool {
@@ -617,7 +647,12 @@ impl Scheduler {
         workers: &WorkerPool,
         uncommitted_bytes_of: impl Fn(JobId) -> u64,
     ) {
-        self.slots.check_invariants(self.grants.values().map(|(_, grant)| grant));
+        let of_bundles = self.bundles.iter().map(|(_, bundle)| &bundle.grant);
+        self.slots.check_invariants(self.grants_from(None).map(|(_, grant)| grant).chain(of_bundles));
+        for (id, bundle) in self.bundles.iter() {
+            assert!(self.jobs.contains_key(&bundle.job), "a bundle has outlived its job: {id:?}");
+            bundle.slots.check_invariants(self.grants_from(Some(id)).map(|(_, grant)| grant));
+        }
         self.solo_retries.check_invariants(tasks);
         let in_extra_slots: Set<OwnerId> =
             self.grants.iter().filter(|(_, (_, it))| it.is_extra()).map(|(&id, _)| id).collect();
@@ -632,9 +667,15 @@ impl Scheduler {
         }
         for (&id, job) in &self.jobs {
             let cpu_used: u64 = self.grants.values().filter(|(job, _)| *job == id).map(|(_, it)| it.cpu_of_job()).sum();
+            let of_bundles = self.bundles.iter().filter(|(_, it)| it.job == id).map(|(_, it)| it.grant.cpu_of_job());
+            let cpu_used = cpu_used + of_bundles.sum::<u64>();
             let counted = (job.cpu_used(), job.uncommitted_bytes());
             assert_eq!(counted, (cpu_used, uncommitted_bytes_of(id)), "a job's usage is miscounted: {id:?}");
         }
+        assert!(
+            !self.queued_tasks().any(|it| tasks.get(it).is_some_and(|it| self.lacks_bundle_for(it.resources()))),
+            "a task waits for a bundle that is not here"
+        );
         let is_queued = |task: &Task| task.state == TaskState::Queued && task.batch.call.is_none();
         assert!(
             self.queued_tasks().all(|it| tasks.get(it).is_some_and(is_queued)),

@@ -155,6 +155,10 @@ impl JobQueues {
         self.queues.values().flat_map(|queue| queue.tasks.values().copied())
     }
 
+    pub fn tasks_that_need(&self, is_selected: impl Fn(&Resources) -> bool) -> impl Iterator<Item = AttemptId> {
+        self.queues.iter().filter(move |(it, _)| is_selected(it)).flat_map(|(_, queue)| queue.tasks.values().copied())
+    }
+
     pub fn insert(&mut self, attempt_id: AttemptId, task: &Task) {
         self.change(task.resources(), |queue| {
             queue.tasks.insert(task.rank, attempt_id);

@@ -22,7 +22,7 @@ pub(super) struct Reservation<'t> {
 
 impl<'t> Reservation<'t> {
     /// Of the queue heads that do not fit while some other head does, this chooses the first in turn that can expect to
-    /// fit soon. Each of the `grants` comes with whether an actor holds it.
+    /// fit soon. Each of the `grants` comes with whether an actor or a bundle holds it.
     pub fn choose<'g>(
         ctx: &Context,
         slots: &Slots,

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use crate::protocol::ids::RecordId;
 use crate::protocol::resources::{CPU, GPU, Resources, UNIT};
 use crate::protocol::time::Time;
 
@@ -12,9 +13,13 @@ pub(super) struct Slots {
     used: Resources,
     /// The fraction of each GPU that is in use.
     gpus: Vec<u64>,
+    /// The part of `used` that is only set aside, for groups that wait for more.
+    earmarked: Resources,
+    /// The CPUs of all bundles. Tasks may borrow those of a silent creator's, but no other bundle may have them.
+    cpu_of_bundles: u64,
 }
 
-/// The resources that one worker holds.
+/// The resources that one worker or one bundle holds.
 #[derive(Debug)]
 pub(super) struct SlotGrant {
     resources: Resources,
@@ -25,10 +30,26 @@ pub(super) struct SlotGrant {
     is_surrendered: bool,
     /// The grant is for one of the extra slots, which are counted apart from the node's CPUs.
     is_extra: bool,
+    purpose: Purpose,
     since: Time,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Worker,
+    /// The grant is from the slots of this bundle, and not from the node's.
+    WorkerIn(BundleId),
+    Bundle,
+}
+
+/// A placement group, and the index of one of its bundles.
+pub(super) type BundleId = (RecordId, u32);
+
 impl SlotGrant {
+    pub fn bundle(&self) -> Option<BundleId> {
+        if let Purpose::WorkerIn(bundle) = self.purpose { Some(bundle) } else { None }
+    }
+
     pub fn resources(&self) -> &Resources {
         &self.resources
     }
@@ -57,12 +78,13 @@ impl SlotGrant {
     }
 
     fn cpu_of_node(&self) -> u64 {
-        if self.is_extra || self.is_surrendered { 0 } else { self.cpu_of_job() }
+        if self.is_extra || self.is_surrendered || self.is_lent { 0 } else { self.resources.cpu }
     }
 
     /// Returns the CPUs that count against the grant's job just now, even if the slot is extra or is surrendered.
     pub fn cpu_of_job(&self) -> u64 {
-        if self.is_lent { 0 } else { self.resources.cpu }
+        // A bundle counts in full, whatever runs in it.
+        if self.is_lent || self.bundle().is_some() { 0 } else { self.resources.cpu }
     }
 
     pub fn is_surrendered(&self) -> bool {
@@ -73,7 +95,7 @@ impl SlotGrant {
 impl Slots {
     pub fn new(total: Resources) -> Self {
         let gpus = vec![0; total.get(GPU).div_ceil(UNIT) as usize];
-        Self { gpus, total, used: Resources::default() }
+        Self { gpus, total, used: Resources::default(), earmarked: Resources::default(), cpu_of_bundles: 0 }
     }
 
     pub fn total(&self) -> &Resources {
@@ -139,10 +161,56 @@ impl Slots {
             is_lent: false,
             is_surrendered: false,
             is_extra,
+            purpose: Purpose::Worker,
             since: now,
         };
         self.used.add(&grant.in_use());
         grant
+    }
+
+    pub fn take_for(&mut self, now: Time, resources: &Resources, purpose: Purpose) -> SlotGrant {
+        if purpose == Purpose::Bundle {
+            self.cpu_of_bundles += resources.cpu;
+        }
+        SlotGrant { purpose, ..self.take(now, resources, false) }
+    }
+
+    /// The slots inside a bundle. Its GPUs keep the numbers that they have on the node.
+    pub fn inside(&self, bundle: &SlotGrant) -> Self {
+        let mut gpus = vec![UNIT; self.gpus.len()];
+        bundle.gpus.iter().for_each(|&gpu| gpus[gpu as usize] = 0);
+        Self { gpus, ..Self::new(bundle.resources.clone()) }
+    }
+
+    /// Takes over a grant from a bundle that has just been given back.
+    pub fn adopt(&mut self, grant: &mut SlotGrant) {
+        grant.purpose = Purpose::Worker;
+        self.used.add(&grant.in_use());
+        grant.gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] += grant.resources.get(GPU).min(UNIT));
+    }
+
+    pub fn available_to_bundles(&self) -> Resources {
+        let mut available = self.available();
+        available.cpu = available.cpu.min(self.cpu_outside_bundles());
+        available
+    }
+
+    pub fn cpu_outside_bundles(&self) -> u64 {
+        self.total.cpu - self.cpu_of_bundles
+    }
+
+    /// Sets aside as much of `wanted` as is free, and returns that.
+    pub fn earmark(&mut self, wanted: &Resources) -> Resources {
+        let (mut lacking, mut earmark) = (wanted.clone(), wanted.clone());
+        lacking.subtract(&self.available());
+        earmark.subtract(&lacking);
+        self.used.add(&earmark);
+        self.earmarked.add(&earmark);
+        earmark
+    }
+
+    pub fn clear_earmarks(&mut self) {
+        self.used.subtract(&std::mem::take(&mut self.earmarked));
     }
 
     /// From now on the grant counts against the node's CPUs, even if that overcommits them.
@@ -171,12 +239,16 @@ impl Slots {
     /// Frees the grant's resources, and returns the change in the CPUs that the grant is using.
     pub fn give_back(&mut self, grant: &SlotGrant) -> i64 {
         self.used.subtract(&grant.in_use());
+        if grant.purpose == Purpose::Bundle {
+            self.cpu_of_bundles -= grant.resources.cpu;
+        }
         grant.gpus.iter().for_each(|&gpu| self.gpus[gpu as usize] -= grant.resources.get(GPU).min(UNIT));
         -(grant.cpu_of_job() as i64)
     }
 
     pub fn check_invariants<'g>(&self, grants: impl Iterator<Item = &'g SlotGrant>) {
-        let (mut granted, mut gpus) = (Resources::default(), vec![0; self.gpus.len()]);
+        let (mut granted, mut gpus) = (self.earmarked.clone(), vec![0; self.gpus.len()]);
+        assert!(self.cpu_of_bundles <= self.total.cpu, "CPUs are reserved twice");
         for grant in grants {
             granted.add(&grant.in_use());
             grant.gpus.iter().for_each(|&gpu| gpus[gpu as usize] += grant.in_use().get(GPU).min(UNIT));
@@ -185,7 +257,12 @@ impl Slots {
             assert_eq!(self.used.get(name), granted.get(name), "a resource has leaked: {name}");
             assert!(name == CPU || granted.get(name) <= total, "a resource is overcommitted: {name}");
         }
-        assert_eq!(gpus, self.gpus, "a share of a GPU has leaked");
+        // In a bundle, the node's other GPUs are marked as full.
+        let others = self.gpus.len() - self.total.get(GPU).div_ceil(UNIT) as usize;
+        let differences =
+            Vec::from_iter(gpus.into_iter().zip(self.gpus.clone()).filter(|(granted, used)| granted != used));
+        assert_eq!(differences, vec![(0, UNIT); others], "a share of a GPU has leaked");
+        assert!(self.gpus.iter().all(|&used| used <= UNIT), "a GPU is overcommitted");
     }
 }
 

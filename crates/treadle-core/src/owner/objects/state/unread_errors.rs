@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::{mem, ptr};
 
 use crate::protocol::failure::{EXITED, Failure, KILLED};
+use crate::protocol::groups::GROUP_REMOVED;
 use crate::protocol::ids::RecordId;
 use crate::{Map, Set};
 
@@ -81,7 +82,8 @@ impl UnreadErrors {
             Failure::ActorDied { reason, .. } if self.is_last_call(id) => {
                 reason == EXITED && self.exiting_calls.contains(&id)
             }
-            Failure::ActorDied { reason, .. } => reason == KILLED || reason == EXITED,
+            Failure::ActorDied { reason, .. } => [KILLED, EXITED, GROUP_REMOVED].contains(&reason.as_str()),
+            Failure::Unschedulable { reason, .. } => reason == GROUP_REMOVED,
             _ => false,
         };
         if !is_asked_for {

@@ -1,0 +1,150 @@
+//! Two groups race for the same GPUs, while one fault strikes at each step of their reservation in turn.
+
+use treadle_core::Map;
+use treadle_core::node::Event;
+use treadle_core::owner::{Answer, Ending, Step};
+use treadle_core::protocol::groups::{Bundle, GroupQuestion, GroupShape, GroupState};
+use treadle_core::protocol::ids::{OwnerId, RecordId};
+use treadle_core::protocol::resources::{BundleChoice, GPU, Resources, UNIT};
+use treadle_core::protocol::task::{Kind, Returns, Strategy, Template};
+use treadle_core::protocol::timing::TICK;
+
+use crate::cluster::{Cluster, SMALL, output, seconds};
+
+const MACHINES: usize = 4;
+/// Both groups have been through at least one whole round after this many exchanges of frames.
+const STEPS: usize = 16;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    KillNode(usize),
+    Vanish(usize),
+    Cut(usize),
+    Pause(usize),
+    Drain(usize),
+    KillCreator,
+    PauseCreator,
+    Remove,
+}
+
+fn gpu() -> Resources {
+    Resources::from_amounts([(GPU, 1.0)])
+}
+
+fn create(cluster: &mut Cluster, creator: OwnerId, bundles: usize) -> RecordId {
+    let bundles = vec![Bundle { resources: gpu(), ..Bundle::default() }; bundles];
+    cluster.owner(creator).create_group(GroupShape { bundles, ..GroupShape::default() }, String::new())
+}
+
+fn remove(cluster: &mut Cluster, group: RecordId) {
+    cluster.owner(group.owner).ask_about_groups(GroupQuestion::Remove(group));
+}
+
+/// Returns the machine on which each bundle can be used, and checks that there is only one.
+fn usable_bundles(cluster: &Cluster) -> Map<(RecordId, u32), usize> {
+    let mut usable = Map::default();
+    for (machine, node) in (0..MACHINES).filter_map(|machine| Some((machine, cluster.node(machine)?))) {
+        node.check_invariants();
+        for (bundle, _) in node.bundles().filter(|&(_, until)| until > cluster.now) {
+            assert_eq!(usable.insert(bundle, machine), None, "{bundle:?} is reserved twice");
+        }
+    }
+    usable
+}
+
+/// Whether the creator says that the group is ready, and each bundle is where the creator says.
+fn is_whole(cluster: &mut Cluster, group: RecordId) -> bool {
+    let usable = usable_bundles(cluster);
+    let Step::Done(Answer::Groups(views)) = cluster.owner(group.owner).ask_about_groups(GroupQuestion::Describe(group))
+    else {
+        panic!("a creator knows its groups");
+    };
+    let mut nodes = (0..).zip(&views[0].nodes);
+    views[0].state == GroupState::Created
+        && nodes.all(|(index, &node)| usable.get(&(group, index)).map(|&it| cluster.node_id(it)) == node)
+}
+
+fn race(fault: Fault, step: usize) {
+    println!("{fault:?} at step {step}");
+    let mut cluster = Cluster::start(MACHINES);
+    let worker = cluster.start_actor(0);
+    cluster.repeats_frames = true;
+    let mut groups = [cluster.driver, worker].map(|creator| create(&mut cluster, creator, MACHINES - 1)).to_vec();
+    for _ in 0..step {
+        cluster.hop();
+        usable_bundles(&cluster);
+    }
+    match fault {
+        Fault::KillNode(machine) => {
+            cluster.kill_node(cluster.node_id(machine));
+            cluster.prove_dead(cluster.node_id(machine));
+        }
+        Fault::Vanish(machine) => cluster.kill_node(cluster.node_id(machine)),
+        Fault::Cut(machine) => cluster.cut_off(machine),
+        Fault::Pause(machine) => _ = cluster.paused.insert(cluster.node_id(machine).into()),
+        Fault::Drain(machine) => cluster.tell(cluster.node_id(machine), Event::Drain),
+        Fault::KillCreator => cluster.kill_worker(groups.remove(1).owner),
+        Fault::PauseCreator => _ = cluster.paused.insert(worker.into()),
+        Fault::Remove => remove(&mut cluster, groups.remove(0)),
+    }
+    for _ in 0..seconds(22).div_duration_f32(TICK) as u32 {
+        cluster.run_for(TICK);
+        usable_bundles(&cluster);
+    }
+    cluster.run_until(|cluster| groups.iter().find(|&&group| is_whole(cluster, group)));
+    cluster.heal();
+    cluster.paused.clear();
+    while !groups.is_empty() {
+        let position = cluster.run_until(|cluster| groups.iter().position(|&group| is_whole(cluster, group)));
+        remove(&mut cluster, groups.remove(position));
+    }
+    cluster.run_until(|cluster| {
+        let mut nodes = (0..MACHINES).filter_map(|machine| cluster.node(machine));
+        nodes.all(|node| node.bundles().count() == 0 && node.report().available.get(GPU) == UNIT).then_some(())
+    });
+}
+
+fn at_every_step(faults: impl IntoIterator<Item = Fault>) {
+    faults.into_iter().for_each(|fault| (0..STEPS).for_each(|step| race(fault, step)));
+}
+
+#[test]
+fn a_node_dies_or_drains_at_every_step_of_a_reservation() {
+    at_every_step((1..3).flat_map(|it| [Fault::KillNode(it), Fault::Vanish(it), Fault::Drain(it)]));
+}
+
+#[test]
+fn a_node_falls_silent_at_every_step_of_a_reservation() {
+    at_every_step((1..3).flat_map(|it| [Fault::Cut(it), Fault::Pause(it)]));
+}
+
+#[test]
+fn a_creator_fails_or_gives_up_at_every_step_of_a_reservation() {
+    at_every_step([Fault::KillCreator, Fault::PauseCreator, Fault::Remove]);
+}
+
+#[test]
+fn a_retry_gets_the_bundles_in_which_its_frozen_first_attempt_has_left_an_actor() {
+    let mut cluster = Cluster::start(MACHINES);
+    let (task, first) = cluster.start_task(cluster.driver, 1);
+    let (group, mut resources) = (create(&mut cluster, first, MACHINES), gpu());
+    resources.bundle = Some(BundleChoice { group, index: None, captures_children: false }.into());
+    let constructor = Template {
+        kind: Kind::Actor,
+        retries: 0,
+        resources,
+        strategy: Strategy::Default,
+        ..cluster.template(0, Returns::Fixed(1))
+    };
+    cluster.parent = Some(task);
+    let actor = cluster.submit(first, constructor);
+    let host = cluster.start_attempt(actor);
+    cluster.finish(host, actor, Ending::Returned(output(actor, 1, SMALL, &[])));
+    cluster.paused.insert(first.into());
+    let second = cluster.start_attempt(task);
+    cluster.run_for(seconds(20));
+    assert!(cluster.is_running(host), "nothing needs its GPU yet");
+    let group = create(&mut cluster, second, MACHINES);
+    cluster.run_until(|cluster| is_whole(cluster, group).then_some(()));
+    assert!(!cluster.is_running(host));
+}
