@@ -362,10 +362,11 @@ class CompletionQueue:
     """Reports refs as they stop being pending. The cost for each ref does not grow with their number."""
 
     def __new__(cls) -> CompletionQueue: ...
-    def watch(self, ref: ObjectRef[Any], token: int) -> None:
+    def watch(self, ref: ObjectRef[Any], token: int, *, needs_value: bool = True) -> None:
         """Queues `token`, an unsigned 64-bit number, once `ref` is no longer pending.
 
-        The caller must keep `ref` alive until it has taken the token.
+        The caller must keep `ref` alive until it has taken the token. Without `needs_value`, a result that an earlier
+        life of the run has freed counts as ready, and is not made again.
         """
 
     def unwatch(self, ref: ObjectRef[Any], token: int) -> None:

@@ -7,7 +7,7 @@ import json
 from collections.abc import Callable
 from typing import Any, Literal, NoReturn, TypeVar, Unpack, overload
 
-from treadle import _native, _options
+from treadle import _native, _options, _resuming
 from treadle._options import ActorOptions, MethodOptions, Options
 from treadle._runtime_env import task_environment
 from treadle._runtime_env.job_setup import JobSetup
@@ -102,6 +102,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
         # As in Ray, an actor holds no CPU by default, unless it asks for something else.
         default_cpus = 1 if options.get("num_gpus") or options.get("resources") else 0
         class_id, pickled = self._definition.pickled()
+        worker_keywords = self._definition.worker_keywords(options)
         return _native.Template(
             "actor",
             class_id,
@@ -112,7 +113,8 @@ class ActorClass(Submitter[Target_co, Out_co]):
                 ActorDetails(options.get("name"), interface, self._is_async, (self._concurrency, *groups.values()))
             ),
             check=(constructor.signature if constructor else _ANY_ARGUMENTS).check,
-            **self._definition.worker_keywords(options),
+            resume=_resuming.describe_call(self._definition.description, options, worker_keywords["environment"]),
+            **worker_keywords,
             **templates.placement_keywords(options, default_cpus),
         )
 

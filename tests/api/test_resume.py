@@ -69,14 +69,16 @@ STAGES = """
     refs = [bytes([part]) for part in range(6)]
     for number in range(3):
         refs = [stage.remote(number, ref) for ref in refs]
-        finish(refs)
+        finish(refs) if number else list(treadle.as_completed(refs))
     refs = [last.remote(ref) for ref in refs]
     finish(refs)
     print(treadle.get(refs))
 """
 
 
-@pytest.mark.parametrize("init", ["", "treadle.init(runtime_env={'working_dir': '.'})"], ids=["shared", "shipped"])
+@pytest.mark.parametrize(
+    "init", ["treadle.init(patience=60)", "treadle.init(runtime_env={'working_dir': '.'})"], ids=["patient", "shipped"]
+)
 def test_a_fix_to_the_last_stage_keeps_the_earlier_ones_although_the_script_had_dropped_them(run, init):
     assert "ZeroDivisionError" in run.live(f"\n    {init}" + STAGES.replace("BODY", "1 / 0"), 1).stderr
     life = run.live(f"\n    # Every line moves.\n    {init}" + STAGES.replace("BODY", "data[0]"))
@@ -162,6 +164,7 @@ def test_whatever_has_changed_runs_again_and_nothing_else_does(run):
             task.options(runtime_env={"env_vars": {"MODE": str(LIFE)}}).remote("environment"),
             task.options(resources={"ab"[LIFE - 1]: 1}).remote("resources"),
         ]
+        treadle.Executor().submit(make, "kept").result()
         treadle.get(refs)
         crash_in(1)
     """
@@ -188,6 +191,48 @@ def test_a_change_to_a_module_that_only_tasks_import_is_noticed(run, init):
     assert [run.live(script, KILLED).ran for _ in range(2)] == [{"scaled": 1}, {}]
     (run.folder / "parts/inner.py").write_text("FACTOR = 22")
     assert run.live(script).stdout == "22\n"
+
+
+def test_a_change_to_a_module_that_no_file_of_the_drivers_names_is_noticed(run):
+    script = """
+        exec("def value():\\n import settings\\n return ran('value') or bytes([settings.VALUE]) * LARGE")
+        task = treadle.remote(runtime_env={"env_vars": {"PYTHONPATH": os.path.abspath("library")}})(value)
+        print(treadle.get(ref := task.remote())[0])
+        crash_in(1, 2)
+    """
+    (run.folder / "library").mkdir()
+    (run.folder / "library/settings.py").write_text("VALUE = 1")
+    assert [run.live(script, KILLED).ran for _ in range(2)] == [{"value": 1}, {}]
+    (run.folder / "library/settings.py").write_text("VALUE = 22")
+    assert run.live(script).stdout == "22\n"
+
+
+def test_a_task_that_vouches_for_its_calls_to_an_actor_is_adopted_while_the_actor_is_made_alike(run):
+    script = """
+        @treadle.remote
+        class Model:
+            def __init__(self, weight):
+                self.weight = weight
+
+            def score(self):
+                return self.weight
+
+        score = treadle.remote(resume=True)(lambda model: ran("score") or treadle.get(model.score.remote()))
+        print(treadle.get([score.remote(Model.remote(weight)) for weight in (7, LIFE)]))
+        crash_in(1)
+    """
+    run.live(script, KILLED)
+    life = run.live(script)
+    assert (life.ran, life.stdout) == ({"score": 1}, "[7, 2]\n")
+
+
+def test_a_driver_that_the_script_starts_is_no_life_of_its_run(run):
+    run.live("""
+        import subprocess
+        treadle.init()
+        subprocess.run([sys.executable, "-c", "import treadle; treadle.init()"], check=True)
+        settle()
+    """)
 
 
 def test_an_adopted_instance_belongs_to_the_scripts_own_class(run):

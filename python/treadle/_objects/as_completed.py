@@ -38,7 +38,7 @@ class AsCompleted(Generic[T]):
         token = next(self._tokens)
         self._refs[token] = ref
         try:
-            self._completions.watch(ref, token)
+            self._completions.watch(ref, token, needs_value=False)
         except Exception:
             del self._refs[token]
             raise

@@ -26,15 +26,16 @@ def progress(refs: Iterable[ObjectRef[Any]], description: str = "") -> None:
         _native.CompletionQueue(),
     )
     for token, (ref, _) in enumerate(groups):
-        completions.watch(ref, token)
+        completions.watch(ref, token, needs_value=False)
     total, done, failed = sum(count for _, count in groups), 0, 0
     with open_bar(total, description) as bar:
         while done < total:
             step = 0
             for token in completions.take(_BATCH, _REDRAW_SECONDS):
                 ref, count = groups[token]
-                if not _native.is_ready(ref):  # It was held up for a moment, and is pending again.
-                    completions.watch(ref, token)
+                is_adopted, _ = _native.adoption_of(ref) or (False, "")
+                if not is_adopted and not _native.is_ready(ref):  # It was held up for a moment, and is pending again.
+                    completions.watch(ref, token, needs_value=False)
                 elif (failure := _native.failure_of(ref)) is not None and failure.interruption is not None:
                     raise errors.failure_error(failure)
                 else:

@@ -16,13 +16,17 @@ if TYPE_CHECKING:
     from treadle._resuming.descriptions import Describer
 
 _LONGEST_NAME = 200
+# A driver puts its pid and its run here. A child that took up `$TREADLE_RESUME` too would stop its parent's job.
+_HELD = "TREADLE_RUN_OF_PARENT"
 # This is set while the process is the driver of a named run.
 _describer: Describer | None = None
 
 
 def checked_name(name: object) -> str | None:
-    if name is None and (name := os.environ.get("TREADLE_RESUME") or None) is None:
-        return None
+    if name is None:
+        name = os.environ.get("TREADLE_RESUME", "")
+        if name in ("", os.environ.get(_HELD, "").partition(" ")[2]):
+            return None
     if not isinstance(name, str):
         raise TypeError(f"resume must be the name of a run, such as 'sales-2027-01-08', not {name!r}.")
     if not 0 < len(name) <= _LONGEST_NAME or not name.isprintable():
@@ -42,12 +46,15 @@ def begin_life(name: str, *, is_embedded: bool) -> None:
     earlier_lives, finished_tasks = _native.open_run(name)
     code.name_classes_after(name)
     _describer = Describer()
+    os.environ[_HELD] = f"{os.getpid()} {name}"
     if earlier_lives:
         _say(f"This is life {earlier_lives + 1} of the run {name!r}, with {finished_tasks} finished tasks on record.")
 
 
 def end_life() -> None:
     global _describer
+    if os.environ.get(_HELD, "").startswith(f"{os.getpid()} "):
+        del os.environ[_HELD]
     if _describer is not None:
         from treadle._serialization import code
 

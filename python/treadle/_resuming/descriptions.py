@@ -9,6 +9,8 @@ from __future__ import annotations
 import hashlib
 import io
 import json
+import os
+import sys
 import zipfile
 from collections.abc import Mapping
 from types import CodeType, FunctionType
@@ -16,7 +18,7 @@ from typing import Any
 
 from treadle import _native
 from treadle._native import ObjectRef
-from treadle._resuming.modules import OwnModules, script_path
+from treadle._resuming.modules import OwnModules, names_in_code, script_path
 from treadle._runtime_env import packages
 from treadle._runtime_env.job_setup import CodePackage, JobSetup
 from treadle._serialization import code, pickling
@@ -30,6 +32,7 @@ class _Pickler(pickling._ResultPickler):
 
     def __init__(self, refs: list[ObjectRef[Any]]) -> None:
         super().__init__("described")
+        self.modules: set[str] = set()
         self._places = {ref: place for place, ref in enumerate(refs)}
 
     def persistent_id(self, obj: Any) -> object:
@@ -37,7 +40,10 @@ class _Pickler(pickling._ResultPickler):
 
     def _reduce(self, obj: Any) -> Any:
         if type(obj) is CodeType:
+            self.modules.update(names_in_code(obj))
             return code.reduce_code(obj.replace(co_filename="", co_firstlineno=1, co_linetable=b""))
+        if "_treadle_describe" in vars(type(obj)):
+            return type(obj), (obj._treadle_describe(),)
         return (pickling.Copied, (obj.value,)) if type(obj) is pickling.Copied else super()._reduce(obj)
 
     def _reduce_definition(self, definition: Any) -> Any:
@@ -49,13 +55,15 @@ class _Pickler(pickling._ResultPickler):
 class Describer:
     def __init__(self) -> None:
         self._modules = OwnModules()
-        self._environments: dict[bytes, str] = {}
+        self._named_modules: set[str] = set()
+        self._environments: dict[bytes, tuple[str, OwnModules | None]] = {}
 
     def of_value(self, value: object, refs: list[ObjectRef[Any]]) -> bytes | None:
         """`refs` are the refs inside the value, in the order in which it was sent."""
         try:
-            pickled, *buffers = _Pickler(refs).parts((value, len(refs)))
-            digest = hashlib.blake2b(self._modules.digest(), digest_size=16)
+            pickled, *buffers = (pickler := _Pickler(refs)).parts((value, len(refs)))
+            self._named_modules |= pickler.modules
+            digest = hashlib.blake2b(self._modules.digest(pickler.modules), digest_size=16)
         except Exception:  # Pickling runs the value's own code, which may raise anything.
             return None
         for part in (pickled, *(buffer.raw() for buffer in buffers)):
@@ -64,9 +72,15 @@ class Describer:
 
     def of_call(self, function: bytes, options: Mapping[str, Any], environment: bytes) -> bytes | None:
         if environment not in self._environments:
-            self._environments[environment] = _describe_setup(JobSetup.of_this_job().with_environment(environment))
+            setup = JobSetup.of_this_job().with_environment(environment)
+            folders = [*setup.env_vars.get("PYTHONPATH", "").split(os.pathsep), *setup.module_path]
+            only_in_workers = [it for it in folders if it and it not in map(os.path.abspath, sys.path)]
+            modules = OwnModules(only_in_workers) if only_in_workers else None
+            self._environments[environment] = _describe_setup(setup), modules
+        settings, modules = self._environments[environment]
+        of_modules = modules and modules.digest(self._named_modules.copy())
         names = sorted(options.keys() - _IGNORED_OPTIONS - {"runtime_env"})
-        return self.of_value((function, [(name, options[name]) for name in names], self._environments[environment]), [])
+        return self.of_value((function, [(name, options[name]) for name in names], settings, of_modules), [])
 
 
 def _describe_setup(setup: JobSetup) -> str:

@@ -7,13 +7,15 @@ or if the script or a module that counts names it anywhere, since a task may imp
 from __future__ import annotations
 
 import ast
+import dis
 import hashlib
 import os
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
+from types import CodeType
 
 
 def script_path() -> str:
@@ -23,18 +25,23 @@ def script_path() -> str:
 
 
 class OwnModules:
-    def __init__(self) -> None:
+    """With `folders`, these are the modules that a worker would find there, whatever the driver has imported."""
+
+    def __init__(self, folders: list[str] | None = None) -> None:
+        self._folders = folders
         self._lock = threading.RLock()
-        self._seen: set[str] = set()
+        # The names that have been looked for, each with whether it had been imported by then.
+        self._seen: set[tuple[str, bool]] = set()
         self._imported = 0
         self._digests: dict[str, bytes] = {}
         self._digest = b""
 
-    def digest(self) -> bytes:
+    def digest(self, names: Collection[str]) -> bytes:
+        """From now on, these modules count too."""
         with self._lock:
-            if self._imported != len(sys.modules):
+            if self._imported != len(sys.modules) or any((it, it in sys.modules) not in self._seen for it in names):
                 imported = list(sys.modules)
-                self._add([*imported, *(() if self._imported else _names_in_script())])
+                self._add([*names, *imported, *(() if self._imported else _names_in_script())])
                 self._digest = hashlib.blake2b(repr(sorted(self._digests.items())).encode()).digest()
                 self._imported = len(imported)
             return self._digest
@@ -42,37 +49,52 @@ class OwnModules:
     def _add(self, names: list[str]) -> None:
         seen = set(self._seen)
         while names:
-            if (name := names.pop()) in seen:
+            if (entry := (name := names.pop(), name in sys.modules)) in seen:
                 continue
-            seen.add(name)
+            seen.add(entry)
             names.append(name.rpartition(".")[0])
-            if (spec := _own_spec(name)) is not None and spec.has_location:
+            if (spec := _own_spec(name, self._folders)) is not None and spec.has_location:
                 content = spec.loader.get_data(spec.origin)  # type: ignore[union-attr]
                 self._digests[name] = hashlib.blake2b(content).digest()
                 names += _names_in(content, spec.parent or "") if str(spec.origin).endswith(".py") else ()
         self._seen = seen
 
 
-def _own_spec(name: str) -> ModuleSpec | None:
+def _own_spec(name: str, path: list[str] | None) -> ModuleSpec | None:
     """Finds a module without running it or its packages."""
     parent, top = name.rpartition(".")[0], name.partition(".")[0]
     if top in ("", "__main__", "__mp_main__", "treadle"):
         return None
     # A lazy module would be loaded by an ordinary look at its attributes.
-    module = sys.modules.get(name)
+    module = None if path else sys.modules.get(name)
     spec = object.__getattribute__(module, "__dict__").get("__spec__") if isinstance(module, type(sys)) else None
     if not isinstance(spec, ModuleSpec) and parent:
-        folders = getattr(_own_spec(parent), "submodule_search_locations", None)
+        folders = getattr(_own_spec(parent, path), "submodule_search_locations", None)
         # Under its full name, a namespace package would look for its parent among the imported modules.
         if folders and (spec := PathFinder.find_spec(name.rpartition(".")[2], list(folders))):
             spec.name = name
     elif not isinstance(spec, ModuleSpec):
-        spec = PathFinder.find_spec(name)
+        spec = PathFinder.find_spec(name, path)
     if not isinstance(spec, ModuleSpec):
         return None
     place = spec.origin or next(iter(spec.submodule_search_locations or ()), "")
     is_installed = "/site-packages/" in place or "/dist-packages/" in place
     return None if is_installed or place.startswith(os.path.dirname(os.__file__)) else spec
+
+
+def names_in_code(code: CodeType) -> Iterator[str]:
+    """Does for a function what `_names_in` does for a file, since one from a notebook or from `python -c` has none."""
+    module = ""
+    for instruction in dis.get_instructions(code):
+        if instruction.opname == "IMPORT_NAME":
+            yield (module := instruction.argval)
+        elif instruction.opname == "IMPORT_FROM":
+            yield f"{module}.{instruction.argval}"
+    yield from filter(_may_name_a_module, code.co_consts)
+
+
+def _may_name_a_module(text: object) -> bool:
+    return isinstance(text, str) and all(map(str.isidentifier, text.split("."))) and text != Path(sys.argv[0]).stem
 
 
 def _names_in_script() -> list[str]:
@@ -87,12 +109,11 @@ def _names_in(source: bytes, package: str) -> Iterator[str]:
         tree = ast.parse(source)
     except (SyntaxError, ValueError):
         return
-    script = Path(script_path()).stem
     for node in ast.walk(tree):
         if isinstance(node, ast.Import):
             yield from (alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom):
             above = package.rsplit(".", node.level - 1)[0] if node.level else ""
             yield from (".".join(filter(None, (above, node.module, alias.name))) for alias in node.names)
-        elif isinstance(node, ast.Constant) and isinstance(text := node.value, str) and text != script:
-            yield text if all(map(str.isidentifier, text.split("."))) else ""
+        elif isinstance(node, ast.Constant) and _may_name_a_module(node.value):
+            yield str(node.value)

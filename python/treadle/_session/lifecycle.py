@@ -223,7 +223,6 @@ def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv, run: str | None) -> No
                 "The node stopped answering as this driver connected to it. Try another node."
             )
         setup.check_nodes(nodes)
-        drift.note_start()
         task_folder.note_start(None)
         archives: dict[str, _native.ObjectRef[bytes]] = {}
         _native.set_job_setup(packed.laid_over(setup.with_hash_seed_of(nodes), archives, is_for_job=True).encode())
@@ -231,6 +230,7 @@ def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv, run: str | None) -> No
         _driver.output_printer = OutputPrinter(setup.log_to_driver)
         if run is not None:
             _resuming.begin_life(run, is_embedded=_driver.embedded is not None)
+        drift.note_start()
         if _driver.embedded is None:
             job_ending.call_before_immediate_exit(_report_exit_status)
     except BaseException:

@@ -73,6 +73,10 @@ class ActorHandle(Generic[T_co]):
         mark_actor(self._treadle_ref)
         return ActorHandle, (self._treadle_ref, self._treadle_interface)
 
+    def _treadle_describe(self) -> object:
+        """What stands for this in a named run. The interface has a random id, and the ref's key covers the class."""
+        return self._treadle_ref
+
     def __eq__(self, other: object) -> bool:
         return isinstance(other, ActorHandle) and self._actor_id == other._actor_id
 

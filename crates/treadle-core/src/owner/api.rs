@@ -232,6 +232,15 @@ impl Owner {
         self.route_component_events();
     }
 
+    /// Is like [`Self::follow`], but an adopted result that would have to be made again counts as ready, and is not made.
+    pub fn follow_as_wait_does(&mut self, queue: OperationId, record: RecordId, token: u64) {
+        if self.verdict(record) == Some(Verdict::Adopted) {
+            return self.reads.push_token(&mut self.ctx, queue, token);
+        }
+        self.reads.follow(&mut self.ctx, &mut self.objects, queue, record, token);
+        self.route_component_events();
+    }
+
     /// Undoes [`Self::follow`]. The token still comes if the record has already stopped being pending.
     pub fn unfollow(&mut self, queue: OperationId, record: RecordId, token: u64) {
         super::reads::Reads::unfollow(&mut self.objects, queue, record, token);

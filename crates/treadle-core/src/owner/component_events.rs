@@ -6,6 +6,7 @@ use super::objects::{ObjectEvent, Watcher};
 use super::resumption::{Below, Resumption};
 use super::session::HealthChanges;
 use super::tasks::{TaskEvent, actor_died};
+use super::types::Verdict;
 use super::worker::ChildrenToCancel;
 use crate::protocol::failure::EXITED;
 use crate::protocol::ids::{OperationId, RecordId};
@@ -78,6 +79,12 @@ impl Owner {
             Watcher::InputList(list) => tasks.on_listed_input_changed(ctx, objects, list, id),
             Watcher::Task(serial) => tasks.on_inline_input_changed(ctx, objects, placement, ctx.own_record(serial), id),
             Watcher::Operation(operation, count) => reads.on_awaited_record_changed(ctx, objects, operation, id, count),
+            // An adopted result may stay pending, and yet count as ready.
+            Watcher::CompletionQueue { queue, token }
+                if self.resumption.as_ref().is_some_and(|it| it.verdict(id) == Verdict::Adopted) =>
+            {
+                reads.push_token(ctx, OperationId(queue.into()), token)
+            }
             Watcher::CompletionQueue { queue, token } => {
                 reads.on_followed_record_changed(ctx, objects, queue, id, token)
             }

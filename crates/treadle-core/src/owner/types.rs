@@ -67,7 +67,7 @@ pub struct Submission {
     pub nested: Vec<Span>,
     /// The running task that is submitting this one. It decides the new task's depth, and cancels it recursively.
     pub parent: Option<RecordId>,
-    /// This is set for a plain function that the driver of a named run submits.
+    /// This is set for a plain function or a constructor that the driver of a named run submits.
     pub call: Option<Box<Call>>,
 }
 

@@ -116,7 +116,7 @@ struct Prepared {
     /// The archives that the environment names. Each task keeps them alive, as it does what its function has captured.
     archives: Vec<Py<ObjectRef>>,
     returns_nothing: bool,
-    /// In the driver of a named run, a hash of a plain function with its options, or why its tasks always run.
+    /// In the driver of a named run, a hash of a class or a plain function with its options, or why its tasks always run.
     fingerprint: Option<Result<[u8; 16], Verdict>>,
     is_vouched_for: bool,
     /// The user has not said where the task runs, so it follows a parent whose placement group captures its children.
@@ -130,6 +130,10 @@ struct Prepared {
 }
 
 impl Prepared {
+    fn has_fingerprint(&self) -> bool {
+        matches!(self.fingerprint, Some(Ok(_)))
+    }
+
     /// Consecutive calls of the same shape share one template.
     fn shared_variant(&self, template: Arc<task::Template>) -> Arc<task::Template> {
         let mut last = lock(&self.last_variant);
@@ -249,7 +253,7 @@ impl Template {
             label_selector: convert::label_selector(label_selector),
             retries: retries.try_into().unwrap_or(u32::MAX),
             is_idempotent,
-            effects: if matches!((fingerprint, resume), (Some(Ok(_)), Some((_, None)))) {
+            effects: if matches!((kind, fingerprint, resume), (Kind::Function, Some(Ok(_)), Some((_, None)))) {
                 EffectPolicy::Watched
             } else {
                 EffectPolicy::Ignored
@@ -334,7 +338,7 @@ impl Template {
         let py = args.py();
         self.check(args, Some(kwargs))?;
         let session = self.session(py)?;
-        let mut arguments = Arguments::encode(&session, args, Some(kwargs), false)?;
+        let mut arguments = Arguments::encode(&session, args, Some(kwargs), self.prepared.has_fingerprint())?;
         let constructor = self.submission(py, &session, &mut arguments, name.is_some())?;
         actors::create(py, &session, constructor, name, description, get_if_exists)
     }
@@ -351,8 +355,7 @@ impl Template {
         self.check(args, kwargs)?;
         let session = self.session(py)?;
         // `arguments` keeps the refs that the task needs alive until the task has been submitted.
-        let mut arguments =
-            Arguments::encode(&session, args, kwargs, matches!(self.prepared.fingerprint, Some(Ok(_))))?;
+        let mut arguments = Arguments::encode(&session, args, kwargs, self.prepared.has_fingerprint())?;
         let submission = self.submission(py, &session, &mut arguments, false)?;
         let task = session.submit(py, submission, || self.check_pending_calls(&session))?;
         Ok((session, task))

@@ -79,6 +79,10 @@ impl Reads {
         Waits::unfollow(objects, queue, record, token);
     }
 
+    pub fn push_token(&mut self, ctx: &mut Context, queue: OperationId, token: u64) {
+        self.waits.push_token(ctx, queue, token);
+    }
+
     pub fn take_tokens(&mut self, queue: OperationId, most: usize) -> Vec<u64> {
         self.waits.take_tokens(queue, most)
     }

@@ -47,6 +47,7 @@ use crate::protocol::ids::{NodeId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::message::{AttemptReport, AttemptResult, OutputBody, OwnerToNode, TaskOutput};
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::resume::{RunName, RunReply, RunRequest, RunState};
+use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 use crate::ref_counts::RefCounts;
 
@@ -118,7 +119,7 @@ impl Resumption {
 
     pub fn on_reply(&mut self, below: &mut Below, node: NodeId, reply: RunReply) {
         if let Some(opening) = &mut self.opening {
-            opening.on_reply(&mut self.run, node, reply);
+            opening.on_reply(below.ctx, &mut self.run, node, reply);
             self.advance_opening(below);
         }
     }
@@ -180,6 +181,10 @@ impl Resumption {
         });
         let note = self.notes.get_mut(&id).expect("it was just made");
         (note.key, note.verdict) = (key.ok(), key.err().unwrap_or(Verdict::NewCall));
+        if below.tasks.get(id).is_some_and(|task| task.template.kind == Kind::Actor) {
+            self.note_actor(below, id);
+        }
+        let note = self.notes.get_mut(&id).expect("it was just made");
         let Some((key, mut entry)) = note.key.and_then(|key| self.earlier.remove_entry(&key)) else {
             self.demand_inputs(below, id);
             return below.tasks.release_held(below.ctx, below.objects, below.placement, id);
@@ -196,6 +201,16 @@ impl Resumption {
         self.work.push_back(Work::Examine(id));
     }
 
+    /// An actor is never adopted. But a task that was given its handle may vouch for itself, if the actor is made in the same way.
+    fn note_actor(&mut self, below: &Below, id: RecordId) {
+        let contents = self.contents_of_inputs(below, id);
+        let note = self.notes.get_mut(&id).expect("the caller has made the note");
+        note.verdict = Verdict::NoPlainTask;
+        if let (Contents::Known { digests, is_only_promised: false, .. }, Some(_)) = (contents, note.key) {
+            note.digest = Some(digests);
+        }
+    }
+
     /// Call this before `tasks` is given the report, while the task still has its inputs. A result that breaks its task's
     /// promise is turned into a failure.
     pub fn before_attempt_ends(&mut self, below: &mut Below, report: &mut AttemptReport) -> Option<Box<Finished>> {
@@ -203,7 +218,7 @@ impl Resumption {
         if id.item > 0 || !below.tasks.in_flight().contains(report.attempt_id) {
             return None;
         }
-        match (&report.result, self.notes.get(&id)) {
+        match (&report.result, self.notes.get(&id).filter(|note| note.verdict != Verdict::NoPlainTask)) {
             (AttemptResult::Succeeded(output), Some(note)) if !below.objects[id].is_pending() => {
                 // The rerun will be refused, and a later life would only meet the same loss.
                 if note.verdict == Verdict::Adopted && note.digest != Some(output.digest) {

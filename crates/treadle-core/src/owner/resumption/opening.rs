@@ -36,7 +36,9 @@ pub(super) struct Opening {
 
 impl Opening {
     pub fn begin(ctx: &mut Context, run: &RunState) -> Self {
-        let nodes = Vec::from_iter(ctx.cluster().known_nodes().filter(|&node| ctx.may_answer(node)));
+        let nodes = Vec::from_iter(
+            ctx.cluster().known_nodes().filter(|&node| ctx.may_be_alive(node) && !ctx.is_given_up(node)),
+        );
         nodes.iter().for_each(|&node| send(ctx, node, RunRequest::Survey(run.name.clone())));
         Self {
             operation: ctx.open_operation(),
@@ -54,9 +56,9 @@ impl Opening {
         self.awaited.keys().copied()
     }
 
-    pub fn on_reply(&mut self, run: &mut RunState, node: NodeId, reply: RunReply) {
+    pub fn on_reply(&mut self, ctx: &mut Context, run: &mut RunState, node: NodeId, reply: RunReply) {
         match reply {
-            RunReply::Known { .. } if self.is_claiming => {}
+            RunReply::Known { .. } if self.is_claiming => self.claim_at(ctx, run, node),
             RunReply::Known { state, ledgers } => {
                 state.iter().for_each(|state| run.merge(state));
                 for (life, pages) in ledgers {
@@ -75,6 +77,12 @@ impl Opening {
         }
     }
 
+    fn claim_at(&mut self, ctx: &mut Context, run: &RunState, node: NodeId) {
+        let kept_there = self.keepers.iter().filter(|(_, keepers)| keepers.iter().any(|it| it.1 == node));
+        send(ctx, node, RunRequest::Claim { state: run.clone(), ledgers: kept_there.map(|it| *it.0).collect() });
+        self.awaited.insert(node, Vec::new());
+    }
+
     /// Returns whether the life may begin.
     pub fn advance(&mut self, ctx: &mut Context, run: &mut RunState) -> bool {
         if ctx.now() < self.round_ends_at && self.awaited().any(|node| ctx.may_answer(node)) {
@@ -89,11 +97,8 @@ impl Opening {
             keepers.truncate(COPIES_READ);
             run.may_adopt_from(*life)
         });
-        for &node in &self.surveyed {
-            let kept_there = self.keepers.iter().filter(|(_, keepers)| keepers.iter().any(|it| it.1 == node));
-            send(ctx, node, RunRequest::Claim { state: run.clone(), ledgers: kept_there.map(|it| *it.0).collect() });
-        }
-        self.awaited = self.surveyed.iter().map(|&node| (node, Vec::new())).collect();
+        self.awaited.clear();
+        mem::take(&mut self.surveyed).into_iter().for_each(|node| self.claim_at(ctx, run, node));
         self.round_ends_at = ctx.now() + GIVE_UP_AFTER;
         run.lives().len() == 1 || self.awaited.is_empty()
     }
