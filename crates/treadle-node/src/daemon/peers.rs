@@ -289,7 +289,7 @@ mod tests {
         let (has_joined, departure, drain_callers) = Default::default();
         let (jobs, drivers) = (Jobs::new(&config_in(Path::new("unused")), &member), Default::default());
         let context = Arc::new(Context {
-            program_metrics: crate::daemon::ProgramMetrics::start(),
+            program_metrics: runtime.block_on(async { crate::daemon::ProgramMetrics::start() }),
             member,
             _machine: treadle_net::Machine::claim(&key),
             key,
