@@ -10,7 +10,7 @@
 # make soak    runs jobs on a small cluster for MINUTES, and fails if memory, descriptors or the cost of a job grow
 # make fuzz    feeds mutated inputs to every decoder for MINUTES
 # make check-attacks   attacks real nodes without the key; needs root
-# make check-libraries runs Ray's own libraries, Modin and Daft, in environments of their own
+# make check-libraries runs Ray's own libraries, Modin, Daft and Prefect, in environments of their own
 # make check-wheel     installs a wheel into a clean environment, and runs the quick start from it
 # make check-versions  builds the commit OLDER, and checks that it and this build refuse each other
 # make format  rewrites what the format checks would refuse
@@ -109,8 +109,9 @@ check-attacks: build
 check-libraries: build .venv-ray/bin/treadle
 	PYTHONPATH=tests .venv-ray/bin/pytest check/ray_libraries
 	test -x .venv-libraries/bin/pip || $(PYTHON) -m venv .venv-libraries
-	.venv-libraries/bin/python packaging/develop.py daft modin
-	.venv-libraries/bin/pip install --quiet flask-cors 'moto[s3]' psutil pytest pytest-timeout sqlalchemy
+	.venv-libraries/bin/python packaging/develop.py daft dask modin
+	.venv-libraries/bin/pip install --quiet flask-cors 'moto[s3]' prefect psutil pytest pytest-timeout sqlalchemy
+	.venv-libraries/bin/pip install --quiet --no-deps prefect-ray
 	PYTHONPATH=tests .venv-libraries/bin/pytest check/libraries
 
 check-wheel: build

@@ -82,13 +82,24 @@ def limit(fleet: Fleet, victim: Any) -> None:
     assert len(answer.result(60)["v"]) == FILES * ROWS - 1, len(answer.result()["v"])
 
 
+def deaths(fleet: Fleet, victim: Any) -> None:
+    """Every node but the driver's dies: one in the middle of a query, and the others between two queries."""
+    query = source(victim.node_id, FILES).groupby("k").sum("v")
+    answer = ThreadPoolExecutor().submit(query.to_pydict)
+    wait_until(held.exists)
+    fleet.kill(victim)
+    is_open.touch()
+    assert answer.result(60)["v"] == [ROWS] * FILES, answer.result()
+    fleet.kill(*(node for node in others if node is not victim))
+    assert daft.read_parquet(f"{folder}/*.parquet").sum("v").to_pydict() == {"v": [ROWS * FILES]}
+
+
 for number in range(FILES):
     pandas.DataFrame({"k": [number] * ROWS, "v": 1}).to_parquet(folder / f"{number}.parquet")
 with Fleet(networked=case == "limit", cpus=2) as fleet, treadle.init(fleet.start(1)[0].address):
     daft.set_runner_ray()
     daft.set_execution_config(scan_tasks_min_size_bytes=1, scan_tasks_max_size_bytes=10)
-    daft.from_pydict({"id": [1]}).sum("id").collect()  # Daft cannot lose its scheduler, so that starts first.
     others = fleet.start(2)
     while not all(node.workers() for node in others):
         daft.read_parquet(f"{folder}/*.parquet").sum("v").collect()
-    {"sums": sums, "limit": limit}[case](fleet, others[1])
+    {"sums": sums, "limit": limit, "deaths": deaths}[case](fleet, others[1])

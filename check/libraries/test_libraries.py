@@ -61,3 +61,15 @@ def test_a_query_that_shuffles_agrees_with_pandas(library: str, tables: Path) ->
     printed = subprocess.check_output([sys.executable, script, tables], text=True)
     tasks_run = int(printed.split()[-1])
     assert tasks_run >= FILES, "the library ran the query in its driver"
+
+
+def test_daft_converts_to_and_from_dask() -> None:
+    subprocess.run([sys.executable, Path(__file__).with_name("daft_and_dask.py")], check=True)
+
+
+def test_prefect_runs_a_flows_tasks(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.delenv("PREFECT_API_URL", raising=False)
+    monkeypatch.setenv("PREFECT_HOME", str(tmp_path))
+    monkeypatch.setenv("PREFECT_SERVER_ANALYTICS_ENABLED", "false")
+    monkeypatch.setenv("PREFECT_SERVER_EPHEMERAL_STARTUP_TIMEOUT_SECONDS", "120")
+    subprocess.run([sys.executable, Path(__file__).with_name("prefect_flow.py")], check=True)

@@ -220,6 +220,9 @@ def test_dafts_sinks_write_in_the_calling_process_although_daft_was_imported_fir
         "runners/ray_runner": """
             generate_query_name = None
 
+            class RayPartitionSet:
+                to_dask_dataframe = None
+
             class RayRunner:
                 run = lambda self, builder: "run on the cluster"
                 run_iter = lambda self, builder: [self, self]
@@ -273,8 +276,7 @@ def test_daft_replaces_a_silent_worker_and_its_limits_refuse_that_worker_first(r
 
             class RaySwordfishTaskHandle:
                 result_handle = property(lambda self: self)
-                async def completed(self):
-                    raise silence()
+                completed = lambda self: ray.put(None)
                 async def _get_result(self): ...
 
             class RaySwordfishActorHandle:
@@ -292,7 +294,7 @@ def test_daft_replaces_a_silent_worker_and_its_limits_refuse_that_worker_first(r
     printed = run("""
         treadle.install_as_ray()
         treadle.init(ADDRESS)
-        import asyncio
+        import asyncio, types
         from daft.execution import ray_distributed_limit as limit
         from daft.runners import flotilla
 
@@ -307,10 +309,12 @@ def test_daft_replaces_a_silent_worker_and_its_limits_refuse_that_worker_first(r
         counter = limit.LimitCounterHandle(limit.LimitCounterActor.remote())
         silent, healthy = Worker.remote(), Worker.remote()
         treadle.kill = lambda actor: print("killed", actor is silent)  # Until the fault ends, the worker goes on.
+        treadle._native.failure_of = lambda ref: types.SimpleNamespace(loss="actor_silent")
         (worker := flotilla.RaySwordfishActorHandle()).actor_handle = silent
         asyncio.run(worker.submit_task(None)._get_result())
         print(treadle.get([silent.claim.remote(counter), healthy.claim.remote(counter)]))
         print(flotilla.start_ray_workers(["healthy", "silent"]))
+        assert flotilla.get_head_node_id() == treadle.get_runtime_context().get_node_id()
     """)
     assert printed == ["killed True", "['refused', ('task', 5)]", "started"]
 

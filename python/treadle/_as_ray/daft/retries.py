@@ -46,6 +46,8 @@ def _adapt_scheduler(module: Any) -> None:
     module.RaySwordfishActorHandle.submit_task = submit_and_remember
     module.RaySwordfishTaskHandle._get_result = get_result_or_dismiss
     module.start_ray_workers = start_workers_that_answer
+    # Daft cannot replace its scheduler, which it puts on the head node. The driver's node takes that place.
+    module.get_head_node_id = lambda: module.ray.get_runtime_context().get_node_id()
 
 
 async def _meets_a_silent_actor(ref: _native.ObjectRef[Any]) -> bool:
