@@ -147,3 +147,36 @@ def test_tasks_read_a_streaming_split() -> None:
     parts = ray.data.range(1000).streaming_split(2, equal=True)
     first, second = ray.get([ray.remote(read).remote(part) for part in parts])
     assert len(first) == len(second) and sorted(first + second) == list(range(1000))
+
+
+@pytest.mark.usefixtures("job")
+def test_files_appear_only_when_the_whole_write_has_succeeded(tmp_path: Path) -> None:
+    def fail_after_the_others(row: Any) -> Any:
+        if row["id"] == 3:
+            eventually(lambda: list(tmp_path.rglob("*.parquet")))
+            raise ZeroDivisionError
+        return row
+
+    rows = ray.data.range(4, override_num_blocks=4).map(lambda row: row | {"odd": row["id"] % 2})
+    with pytest.raises(ray.exceptions.UserCodeException):
+        rows.map(fail_after_the_others).write_parquet(str(tmp_path))
+    assert not list(tmp_path.glob("*.parquet"))
+    for mode, count in [("append", 4), ("append", 8), ("ignore", 8), ("overwrite", 4)]:
+        rows.write_parquet(str(tmp_path / "output"), partition_cols=["odd"], mode=mode)
+        assert len(pd.read_parquet(tmp_path / "output")) == count
+        assert sorted(os.listdir(tmp_path / "output")) == ["odd=0", "odd=1"]
+
+
+@pytest.mark.usefixtures("job")
+def test_a_shuffle_whose_maps_are_divided_keeps_every_row() -> None:
+    rows = ray.data.range(16 * MIB, override_num_blocks=32).sort("id", descending=True)
+    ids = np.concatenate([batch["id"] for batch in rows.iter_batches(batch_size=None)])
+    assert np.array_equal(ids[::-1], np.arange(16 * MIB))
+
+
+@pytest.mark.usefixtures("job")
+def test_workers_are_forked_from_a_process_that_has_imported_data() -> None:
+    def look(_row: Any) -> Any:
+        return {"has_protobuf": any("_upb" in it.path for it in psutil.Process(os.getppid()).memory_maps())}
+
+    assert ray.data.range(1).map(look).take_all() == [{"has_protobuf": True}]

@@ -19,7 +19,6 @@ def obstacle() -> str | None:
     return None if installed[1] == RELEASE else f"Ray {installed[1]} is installed"
 
 
-@functools.cache
 def open_folder() -> str:
     """Returns the folder of the package `ray`, and makes the packages that it bundles importable."""
     installed = _installed()

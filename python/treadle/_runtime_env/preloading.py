@@ -15,7 +15,7 @@ import importlib.util
 import os
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from importlib.machinery import PathFinder
 from types import ModuleType
 from typing import NamedTuple
@@ -31,6 +31,8 @@ _ALLOCATOR = "/libtreadle_alloc.so"
 _LIBRARIES = ("pyarrow", "pandas")
 # Importing any module of these packages imports both libraries.
 _IMPORTERS = ("ray.data.", "ray.train.", "ray.tune.")
+# This takes a further second. A request has `as_ray` if it is to be imported too.
+_RAY_DATA = "ray.data"
 # Either library brings in all of these: pyarrow imports pandas as soon as it is asked to make an array.
 _MODULES = ("numpy", "numpy.random", "pyarrow", "pyarrow.compute", "pandas")
 # Without these variables, OpenBLAS and pyarrow's jemalloc start threads. A task with one CPU gets `OMP_NUM_THREADS=1`
@@ -53,11 +55,11 @@ def imports_libraries(modules: Iterable[str]) -> bool:
 def encode_request(cpus: float) -> bytes:
     """Returns the preload request for a task that uses the libraries. It is empty if the worker must import them."""
     # A task with more CPUs needs more threads in OpenBLAS, and a zygote can have none.
-    return _request_of(_native.identity()["job_id"]) if cpus < 2 else b""
+    return _request_of(_native.identity()["job_id"], _RAY_DATA in sys.modules) if cpus < 2 else b""
 
 
 @functools.lru_cache(maxsize=1)
-def _request_of(_job_id: str | None) -> bytes:
+def _request_of(_job_id: str | None, uses_ray_data: bool) -> bytes:
     """Leaves out the job's own folders, so that jobs with the same packages and variables share a zygote."""
     setup = JobSetup.of_this_job()
     own_folders, installed = split_at_standard_library(setup.module_path)
@@ -72,7 +74,12 @@ def _request_of(_job_id: str | None) -> bytes:
     ):
         return b""
     shared = setup._replace(
-        module_path=installed, folder="", code_packages=[], namespace="", log_to_driver=False, as_ray=False
+        module_path=installed,
+        folder="",
+        code_packages=[],
+        namespace="",
+        log_to_driver=False,
+        as_ray=setup.as_ray and uses_ray_data,
     )
     places = setup.places._replace(identities={entry: setup.places.identities.get(entry) for entry in installed})
     encoded = shared._replace(drivers_packages="", places=places).encode()
@@ -120,7 +127,7 @@ def _names_in(folder: str) -> set[str]:
     return set()
 
 
-def preload() -> Preloaded | None:
+def preload(install_as_ray: Callable[[], None]) -> Preloaded | None:
     """Imports the libraries in a zygote, if the node has requested that.
 
     A fork does not carry threads over, and a worker closes the files that it inherits. So if the imports fail, start a
@@ -137,6 +144,8 @@ def preload() -> Preloaded | None:
     site_folders = package_versions.site_folders([*setup.module_path, *module_path])
     names: dict[str, object] = {folder: _names_in(folder) for folder in site_folders}
     try:
+        if setup.as_ray:
+            install_as_ray()
         _import_all(setup)
     except Exception as error:
         print(f"Each worker will import pyarrow and pandas itself: {error!r}", file=sys.stderr, flush=True)
@@ -152,7 +161,7 @@ def _import_all(setup: JobSetup) -> None:
     variables, descriptors = dict(os.environ), os.listdir("/proc/self/fd")
     setup.set_environment({})
     os.environ.update(_NO_THREADS | dict(os.environ))
-    for module in _MODULES:
+    for module in (*_MODULES, _RAY_DATA) if setup.as_ray else _MODULES:
         if importlib.util.find_spec(module.partition(".")[0]) is not None:
             importlib.import_module(module)
         if len(os.listdir("/proc/self/task")) > 1 or os.listdir("/proc/self/fd") != descriptors:

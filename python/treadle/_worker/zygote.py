@@ -25,6 +25,7 @@ from typing import NamedTuple, NoReturn
 
 from treadle._runtime_env import preloading
 from treadle._runtime_env.code_cache import CodeCache
+from treadle._session.lifecycle import install_as_ray
 from treadle._worker import descendants, process
 from treadle._worker.output_pipes import OutputPipes
 
@@ -203,7 +204,7 @@ def main() -> None:
     _offer_to_kernel(_ZYGOTE_OOM_SCORE)
     for module in _PRELOADED:
         importlib.import_module(module)
-    preloaded = preloading.preload()
+    preloaded = preloading.preload(install_as_ray)
     # The garbage collector writes to every object that it visits, so each worker would get its own copy of these pages.
     gc.freeze()
     socket, key_file, node_id, *worker = sys.argv[1:]

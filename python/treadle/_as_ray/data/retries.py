@@ -30,17 +30,21 @@ class _Attempt(NamedTuple):
 _attempts: weakref.WeakKeyDictionary[_native.Task, _Attempt] = weakref.WeakKeyDictionary()
 
 
-def _as_first_accepted(metadata: Any) -> Any:
-    """Takes the running task's next metadata, which must be in the next value that it yields or returns."""
+def first_accepted(text: str) -> str:
+    """Returns what an earlier attempt at the running task gave at this point, if its next value was accepted."""
     if (task := _native.current_task()) is None:
-        return metadata
+        return text
     attempt = _attempts.get(task) or _attempts.setdefault(task, _Attempt(rerun_notes.read(task), itertools.count()))
-    key = f"metadata {next(attempt.positions)}"
-    if (varying := attempt.noted.get(key)) is None:
-        varying = base64.b64encode(pickle.dumps({name: getattr(metadata, name) for name in _VARYING_FIELDS})).decode()
-        rerun_notes.add(task, key, varying)
-    # The first attempt uses the copy too, since a pickle depends on which of its equal parts are one object.
-    return dataclasses.replace(metadata, **pickle.loads(base64.b64decode(varying)))
+    key = f"data {next(attempt.positions)}"
+    if key not in attempt.noted:
+        rerun_notes.add(task, key, text)
+    return attempt.noted.get(key, text)
+
+
+def _as_first_accepted(metadata: Any) -> Any:
+    varying = base64.b64encode(pickle.dumps({name: getattr(metadata, name) for name in _VARYING_FIELDS})).decode()
+    # The first attempt uses a copy too, since a pickle depends on which of its equal parts are one object.
+    return dataclasses.replace(metadata, **pickle.loads(base64.b64decode(first_accepted(varying))))
 
 
 def _patch_yielding(module: Any) -> None:

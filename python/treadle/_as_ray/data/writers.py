@@ -1,0 +1,80 @@
+"""Stages the files that Data writes to a shared folder, and commits those of the attempts that count.
+
+Every attempt at one of Data's tasks writes the same file names. An object store replaces a whole file at once, so a
+repeat does no harm there. In a folder, an attempt that wakes late would cut short the file of its successor.
+"""
+
+from __future__ import annotations
+
+import copy
+import os
+import shutil
+from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+from fsspec.implementations.local import LocalFileSystem
+
+from treadle._as_ray.data.retries import first_accepted
+from treadle._output.folder import StagedFile, StagingFolder, absolute
+from treadle._output.staging import Staging
+
+
+def _write_staged(sink: Any, folder: StagingFolder, blocks: Any, context: Any) -> tuple[str, list[str]]:
+    """Returns the folder of the attempt that counts, and the paths of the files within it."""
+    folder.require()
+    sink = copy.copy(sink)
+    sink.path, sink.try_create_dir = folder.new_path(), True
+    os.mkdir(sink.path)
+    try:
+        sink.write(blocks, context)
+    finally:
+        if not folder.exists():  # The write has ended, and pyarrow may have made the folder again.
+            shutil.rmtree(folder.path, ignore_errors=True)
+    files = sorted(str(file.relative_to(sink.path)) for file in Path(sink.path).rglob("*") if file.is_file())
+    return first_accepted(sink.path), files
+
+
+def _can_be_staged(dataset: Any, sink: Any) -> bool:
+    from pyarrow import fs
+    from ray.data.datasource.file_datasink import _FileDatasink
+
+    return (
+        isinstance(sink, _FileDatasink)
+        and type(sink).__module__.startswith("ray.data.")  # A program's own sink may use its path in any way.
+        and isinstance(sink.filesystem.unwrap(), fs.LocalFileSystem)
+        and sink.supports_distributed_writes
+        and dataset.context.checkpoint_config is None  # A checkpoint says that a task's files are in place.
+    )
+
+
+def _patch_dataset(module: Any) -> None:
+    write = module.Dataset.write_datasink
+
+    def write_and_commit(dataset: Any, datasink: Any, **options: Any) -> None:
+        with Staging() as staging:
+            folder = None
+            if _can_be_staged(dataset, datasink):
+                datasink.on_write_start()  # This applies the `mode`, only once.
+                if not datasink._skip_write:
+                    folder = staging.shared_folder(LocalFileSystem(), absolute(datasink.path))
+            if folder is None:
+                write(dataset, datasink, **options)
+                return
+            staged, outcome = copy.copy(datasink), SimpleNamespace()
+            staged.write = partial(_write_staged, datasink, folder)
+            staged.on_write_complete = partial(setattr, outcome, "result")
+            write(dataset, staged, **options)
+            staging.commit(
+                [
+                    [StagedFile(folder, f"{source}/{file}", f"{folder.output}/{file}") for file in files]
+                    for source, files in outcome.result.write_returns
+                ]
+            )
+        datasink.on_write_complete(outcome.result)
+
+    module.Dataset.write_datasink = write_and_commit
+
+
+PATCHES = {"ray.data.dataset": _patch_dataset}
