@@ -67,3 +67,18 @@ def test_each_row_is_written_once(stage: str, fault: str, gate: Gate, tmp_path: 
     assert gate.arrivals()
     table = parquet.read_table(tmp_path / "output").sort_by("id")
     assert np.array_equal(table["id"], np.arange(ROWS)) and np.array_equal(table[column], np.arange(ROWS) + 1)
+
+
+def test_a_lost_block_is_ready_to_a_library_but_an_error_to_the_program() -> None:
+    with Fleet(cpus=1) as fleet, ray.init(fleet.start(1)[0].address):
+        [holder] = fleet.start(1)
+        there = ray.util.scheduling_strategies.NodeAffinitySchedulingStrategy(holder.node_id, soft=False)
+        lost = ray.remote(copies=1, max_retries=0, scheduling_strategy=there)(lambda: bytes(1 << 20)).remote()
+        ray.wait([lost])
+        fleet.kill(holder)
+        with pytest.raises(ray.exceptions.ObjectLostError):
+            ray.get(lost)
+        refs = [ray.put(1), lost, ray.put(2)]
+        assert ray.data.dataset.ray.wait(refs, num_returns=3) == (refs, [])
+        with pytest.raises(ray.exceptions.ObjectLostError):
+            ray.wait(refs, num_returns=3)

@@ -52,12 +52,15 @@ def test_any_text_in_a_tag_stays_text():
     eventually(lambda: samples() == {r'ray_odd{file="a\"} 2\ntreadle_cpus 0 \\"}': 1})
 
 
-def test_a_job_with_too_many_series_loses_only_the_further_ones():
+def test_a_job_with_too_many_series_loses_those_that_changed_longest_ago():
     gauge = Gauge("many", "One too many", tag_keys=("number",))
-    for number in range(10_001):
-        gauge.set(1, {"number": str(number)})
-    eventually(lambda: any(scrape(url).get("treadle_metric_changes_dropped_total") == 1 for url in metrics_urls()))
-    assert len(samples()) == 10_000
+    for start, end in [(0, 1000), (1000, 10_000)]:
+        for number in range(start, end):
+            gauge.set(number, {"number": str(number)})
+        eventually(lambda: len(samples()) == end)  # noqa: B023
+    gauge.set(10_000, {"number": "last"})
+    eventually(lambda: sorted(samples().values()) == list(range(1000, 10_001)))
+    assert any(scrape(url).get("treadle_metric_series_dropped_total") == 1000 for url in metrics_urls())
 
 
 @pytest.mark.parametrize(

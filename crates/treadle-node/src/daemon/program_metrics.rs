@@ -11,6 +11,7 @@ use treadle_core::Map;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::metrics::{Measurement, MetricValue, Series};
 
+/// A job that needs more loses the tenth of its series that have gone unchanged for longest.
 const MOST_SERIES_PER_JOB: usize = 10_000;
 /// An ended job's last values stay for this long, so that Prometheus sees them.
 const KEEP_AFTER_END: Duration = Duration::from_secs(120);
@@ -64,9 +65,11 @@ impl ProgramMetrics {
 
 #[derive(Debug, Default)]
 struct Totals {
-    values: BTreeMap<(Series, JobId), Measurement>,
+    /// Each has the number of its last change.
+    values: BTreeMap<(Series, JobId), (Measurement, u64)>,
     jobs: Map<JobId, JobUsage>,
-    changes_dropped: u64,
+    changes: u64,
+    series_dropped: u64,
 }
 
 #[derive(Debug, Default)]
@@ -77,18 +80,31 @@ struct JobUsage {
 
 impl Totals {
     fn apply(&mut self, job: JobId, changes: Vec<(Series, Measurement)>) {
-        let usage = self.jobs.entry(job).or_default();
         for (series, change) in changes {
+            self.changes += 1;
             let key = (series, job);
-            if let Some(measurement) = self.values.get_mut(&key) {
+            if let Some((measurement, last_change)) = self.values.get_mut(&key) {
                 measurement.value.apply(change.value);
-            } else if usage.series < MOST_SERIES_PER_JOB {
-                usage.series += 1;
-                self.values.insert(key, change);
+                *last_change = self.changes;
             } else {
-                self.changes_dropped += 1;
+                self.make_room_for_series(job);
+                self.values.insert(key, (change, self.changes));
             }
         }
+    }
+
+    fn make_room_for_series(&mut self, job: JobId) {
+        let usage = self.jobs.entry(job).or_default();
+        if usage.series == MOST_SERIES_PER_JOB {
+            let of_job = self.values.iter().filter(|((_, its_job), _)| *its_job == job);
+            let mut last_changes: Vec<u64> = of_job.map(|(_, (_, last_change))| *last_change).collect();
+            let dropped = MOST_SERIES_PER_JOB / 10;
+            let oldest_kept = *last_changes.select_nth_unstable(dropped).1;
+            self.values.retain(|(_, its_job), (_, last_change)| *its_job != job || *last_change >= oldest_kept);
+            usage.series -= dropped;
+            self.series_dropped += dropped as u64;
+        }
+        usage.series += 1;
     }
 
     fn on_job_ended(&mut self, job: JobId, now: Instant) {
@@ -108,7 +124,7 @@ impl Totals {
 impl Display for Totals {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let mut family = None;
-        for ((Series { name, tags }, job), Measurement { description, value }) in &self.values {
+        for ((Series { name, tags }, job), (Measurement { description, value }, _)) in &self.values {
             if family.is_none_or(|(last, _)| last != name) {
                 family = Some((name, discriminant(value)));
                 let kind = match value {
@@ -139,9 +155,9 @@ impl Display for Totals {
                 }
             }
         }
-        let name = "treadle_metric_changes_dropped";
-        writeln!(out, "# HELP {name} Changes that were dropped because their job has too many series.")?;
-        writeln!(out, "# TYPE {name} counter\n{name}_total {}", self.changes_dropped)
+        let name = "treadle_metric_series_dropped";
+        writeln!(out, "# HELP {name} Series that were dropped because their job had too many.")?;
+        writeln!(out, "# TYPE {name} counter\n{name}_total {}", self.series_dropped)
     }
 }
 

@@ -44,7 +44,7 @@ class _CoreWorker:
         return False
 
     def get_local_memory_store_bytes_used(self) -> int:
-        """Data would only warn of a large figure. An owner moves small values to the stores before they pile up."""
+        """This is not measured. Data would use it only for a warning about Ray's own driver."""
         return 0
 
 

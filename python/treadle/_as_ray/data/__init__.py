@@ -3,14 +3,25 @@
 | Module | What it is for |
 |---|---|
 | `retries` | Makes a task's second attempt yield the same bytes as its first. |
+| `listing`, `seeds` | Do the same for the listing of files, and for what is random. |
 | `scheduling` | Tells Data's scheduling loop of freed blocks and of finished tasks. |
+| `shuffles` | Divides large maps, and sends the reducers' shared arguments once. |
+| `writers` | Stages and commits the files that are written to a folder. |
 """
 
 from treadle._as_ray import core
 from treadle._as_ray.adapter import Adapter
-from treadle._as_ray.data import retries, scheduling
+from treadle._as_ray.data import listing, retries, scheduling, seeds, shuffles, writers
 
 ADAPTER = Adapter(
-    patches=[{"ray.data": core.prepare_for_library}, retries.PATCHES, scheduling.PATCHES],
+    patches=[
+        {"ray.data": core.prepare_for_library},
+        listing.PATCHES,
+        retries.PATCHES,
+        scheduling.PATCHES,
+        seeds.PATCHES,
+        shuffles.PATCHES,
+        writers.PATCHES,
+    ],
     from_wheel=["ray.air", "ray.data", *core.WHEEL_HELPERS],
 )

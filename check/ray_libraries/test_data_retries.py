@@ -1,0 +1,79 @@
+"""A task that dies after it has yielded some blocks is retried, whichever of Data's operators made those blocks."""
+
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import fsspec
+import numpy as np
+import pyarrow
+import pytest
+import ray
+import ray.data
+from pyarrow import csv, parquet
+from ray.data._internal.execution.interfaces import TaskContext
+
+from support.signals import Log
+
+pytestmark = pytest.mark.usefixtures("job")
+
+FILES, ROWS = 48, 240_000
+
+
+def in_files(folder: Path, write: Callable[[Any, Path], None], suffix: str) -> str:
+    for number, ids in enumerate(np.split(np.arange(ROWS), FILES)):
+        (part := folder / f"part={number}").mkdir(parents=True)
+        write(pyarrow.table({"id": ids}), part / f"rows.{suffix}")
+    return str(folder)
+
+
+def numbers() -> Any:
+    return ray.data.range(ROWS, override_num_blocks=4)
+
+
+SOURCES: dict[str, Callable[[Path], Any]] = {
+    "parquet": lambda folder: ray.data.read_parquet(in_files(folder, parquet.write_table, "parquet")),
+    "csv": lambda folder: ray.data.read_csv(in_files(folder, csv.write_csv, "csv"), override_num_blocks=2),
+    "join": lambda _: numbers().join(numbers(), "inner", num_partitions=2),
+    "groupby": lambda _: numbers().groupby("id", num_partitions=2).count(),
+    "sort": lambda _: numbers().sort("id"),
+    "sample": lambda _: numbers().random_sample(0.5),
+}
+
+
+def sorted_ids(rows: Any) -> Any:
+    return np.sort(np.concatenate([batch["id"] for batch in rows.iter_batches(batch_size=None)]))
+
+
+@pytest.mark.parametrize("source", SOURCES)
+def test_a_retry_goes_on_where_its_task_died(source: str, tmp_path: Path, log: Log) -> None:
+    def die_once(batch: Any) -> Any:
+        state = TaskContext.get_current().kwargs
+        state["batches"] = state.get("batches", 0) + 1
+        if state["batches"] == 8 and log.add() <= 2:
+            os._exit(1)
+        return {"id": batch["id"], "ballast": np.zeros((len(batch["id"]), 500), np.uint8)}
+
+    rows = SOURCES[source](tmp_path / "input")
+    rows.context.target_max_block_size = 1 << 20
+    ids = sorted_ids(rows.map_batches(die_once, batch_size=3000))
+    assert log.lines()
+    if source == "sample":
+        assert len(np.unique(ids)) == len(ids) == pytest.approx(ROWS / 2, rel=0.05)
+    else:
+        assert np.array_equal(ids, np.arange(ROWS))
+
+
+@pytest.mark.parametrize("shuffle", [None, "files"])
+def test_a_listing_survives_the_death_of_a_reader(shuffle: Any, tmp_path: Path, log: Log) -> None:
+    class Deadly(pyarrow.fs.FSSpecHandler):  # type: ignore[misc]
+        def open_input_file(self, path: str) -> Any:
+            if ray.get_runtime_context().get_actor_id() and "part=4/" in path and log.add() == 1:
+                os._exit(1)
+            return super().open_input_file(path)
+
+    files = pyarrow.fs.PyFileSystem(Deadly(fsspec.filesystem("file")))
+    folder = in_files(tmp_path / "input", parquet.write_table, "parquet")
+    assert np.array_equal(sorted_ids(ray.data.read_parquet(folder, filesystem=files, shuffle=shuffle)), np.arange(ROWS))
+    assert len(log.lines()) > 1
