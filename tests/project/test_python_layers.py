@@ -33,7 +33,8 @@ LAYERS = [
     {"_hooks", "util"},
     {"treadle"},
     {"_output"},
-    {"_as_ray", "_dask", "cluster_utils", "job_submission"},
+    {"_dask", "cluster_utils", "job_submission"},
+    {"_as_ray"},
     {"util.dask", "util.joblib", "util.metrics", "util.multiprocessing", "util.queue", "util.state"},
 ]
 LEVELS = {part: level for level, layer in enumerate(LAYERS) for part in layer}

@@ -9,8 +9,8 @@ from typing import Any
 
 import treadle
 
-# Data merges up to 1 GiB of a node's blocks into one map, because each piece is dear on Ray. That leaves the node's other
-# CPUs idle. A map is not divided below this size, or into more pieces than the driver's Python handles in about a second.
+# Data merges up to 1 GiB of a node's blocks into one map, because each piece is dear on Ray. That leaves the node's
+# other CPUs idle. A map is not divided below this size, or into more pieces than the driver handles in about a second.
 _LEAST_MAP_BYTES = 16 << 20
 _MOST_PIECES = 16_384
 # The arguments that all of one shuffle's reducers share.
