@@ -42,3 +42,20 @@ Backups are spilled early on purpose, and nothing waits for that, so only bytes 
 - `Usage` was first stored inline in the report, which made every message 16 bytes larger than a pointer to it does.
 - Resetting the kernel's high-water mark would give each task's exact peak of memory. We left it, since programs read that mark
   themselves. So memory is known only for an attempt that raises the mark or meets one of its node's samples.
+
+## The cost
+
+The machine was busy with other work, and the clock could not settle this. These are twelve runs of `bench/micro.py` each, in turn, on four shared
+cores, in thousands a second as least / median / most.
+
+| Case | Before | After |
+|---|---|---|
+| Task round trips | 2.9 / 4.2 / 6.6 | 2.5 / 3.2 / 5.4 |
+| Tasks from one driver | 67 / 116 / 131 | 60 / 100 / 151 |
+| Tasks from many owners | 55 / 85 / 174 | 48 / 78 / 141 |
+| Chain hops | 3.1 / 3.8 / 5.4 | 2.6 / 4.3 / 5.6 |
+| Actor round trips | 3.4 / 4.2 / 4.6 | 3.1 / 3.8 / 6.4 |
+| Actor calls | 97 / 160 / 240 | 128 / 164 / 228 |
+
+So we sampled all processes with `perf record`. `Owner::on_attempt_ended`, into which all of the summing is inlined, has 0.42% of the CPU time for tasks from one
+driver, 0.60% for actor calls and 0.14% for round trips. That includes what it did before, and leaves out one comparison of names and a few additions in the worker and the node.

@@ -10,6 +10,7 @@ import codecs
 import contextlib
 import enum
 import json
+import os
 import secrets
 import shlex
 import subprocess
@@ -101,12 +102,16 @@ class JobSubmissionClient:
         if create_cluster_if_needed:
             raise UnsupportedError("Treadle does not support create_cluster_if_needed. Run `treadle up` first.")
         self._metadata = dict(metadata or {})
-        self._options = [f"--address={address.rpartition('://')[2].rstrip('/')}"] if address else []
+        self._address = address or os.environ.get("TREADLE_ADDRESS") or "auto"
+        self._options = [f"--address={self._address.rpartition('://')[2].rstrip('/')}"]
         self._options += [f"--key-file={key_file}"] if key_file else []
         try:
             self._run("status", "--brief")
         except RuntimeError as error:
             raise ConnectionError(f"{error}. Give a node's own address, and not that of a dashboard.") from None
+
+    def get_address(self) -> str:
+        return self._address
 
     def submit_job(
         self,

@@ -106,6 +106,46 @@ def test_a_paused_life_is_replaced_and_is_killed_when_it_wakes(tmp_path):
         assert len(job.starts()) == listed(second)["lives"] == 2
 
 
+RESUMED = """
+import os, sys, time, treadle
+
+@treadle.remote(resume=True)
+def load(nth, folder):
+    with open(f"{folder}/runs", "a") as runs:
+        print(nth, file=runs)
+    return bytes([nth]) * 500_000
+
+with open(f"{sys.argv[1]}/starts", "a") as starts:
+    starts.write(f"{os.environ['TREADLE_ADDRESS']} {os.getpid()}\\n")
+treadle.init()
+blocks = [load.remote(nth, sys.argv[1]) for nth in range(8)]
+total = sum(block[0] for block in treadle.get(blocks))
+# These return only once the driver has sent the last page of its ledger, and every node has had it.
+for _ in range(2):
+    treadle.get(treadle.remote(lambda: time.sleep(0.02)).remote())
+treadle.available_resources()
+print("total", total)
+while not os.path.exists(f"{sys.argv[1]}/go"):
+    time.sleep(0.05)
+"""
+
+
+@pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "paused"])
+def test_the_next_life_resumes_the_run(is_killed, tmp_path):
+    job = Job(tmp_path)
+    job.arguments = ["--name=nightly", "--retries=1", "python", "-c", RESUMED, tmp_path]
+    with Fleet() as fleet:
+        first, other, *_ = fleet.start(4)
+        job.submit(first, "--no-wait")
+        eventually(lambda: "total 28" in listed(other)["output"]["text"])
+        fleet.kill(first) if is_killed else first.freeze()
+        eventually(lambda: (it := listed(other))["lives"] == 2 and "total 28" in it["output"]["text"], WITHIN_S)
+        first.thaw()
+        job.await_end_of_life(1)
+        job.finish(other)
+        assert len((tmp_path / "runs").read_text().split()) == 8
+
+
 def test_an_id_whose_node_is_silent_starts_nothing_until_its_job_is_stopped(tmp_path):
     job = Job(tmp_path, "--id=sales")
     with Fleet() as fleet:

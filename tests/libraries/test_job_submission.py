@@ -62,7 +62,7 @@ def test_jobs_are_listed_and_stopped_and_say_why_they_failed(client):
     for _ in range(2):
         assert client.submit_job(entrypoint="sleep 1000", submission_id="--long") == "--long"
     eventually(lambda: client.get_job_status(failing).is_terminal())
-    failed, running = client.list_jobs()
+    failed, running = JobSubmissionClient(client.get_address()).list_jobs()
     assert (failed.status, failed.driver_exit_code, failed.error_type) == ("FAILED", 1, "ZeroDivisionError")
     assert (failed.metadata, failed.entrypoint) == ({"run": "7", "team": "sales"}, "python -c '1 / 0'")
     assert (running.submission_id, running.status, running.end_time) == ("--long", "RUNNING", None)
