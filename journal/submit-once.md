@@ -34,7 +34,13 @@ half of the members, none of which may list that node as running. Exactly half i
 
 A runner gives its command 3 s to end when its node dies. The next life waits 3.5 s for that, which is most of what a kill costs. A pause or a cut costs 15 s.
 
-## What it costs other jobs
+A command with an id or retries begins only when the replicas have its record, or have had 2 s to take it. At first every command did, which on a busy disk can
+add a second to a job that gains nothing by it.
 
-Every command now begins only when the replicas have its record, or have had 2 s to take it. `submit` already waited for that before it returned, and
-the runner's Python starts meanwhile.
+## What was tried on it
+
+The black-box check's first workload had lives of 15 s, and in ten faults none was struck, since faults are about 25 s apart. Its jobs now last for four faults. In
+ten kills, drains and partitions, ten jobs had 17 lives. Two pairs overlapped, each in a partition of 38 s, and the earlier life was last seen about 1 s after the heal.
+
+The real `PipesRayJobClient` of dagster-ray ran an asset through `JobSubmissionClient`. It showed that we had missed `get_address`, which Ray's class inherits.
+Of Airflow's operators we only read Astronomer's.

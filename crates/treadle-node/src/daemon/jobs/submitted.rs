@@ -358,10 +358,18 @@ impl Launch {
         async move { drop(live.wait_for(|live| live.ending.is_some()).await) }
     }
 
-    /// Starts the command once the replicas know of its job, so that it leaves a record even if it takes its machine down.
+    /// Starts the command, and returns once the replicas know of its job.
     pub async fn run(self) {
-        await_durable(&self.supervisor.context, self.id()).await;
+        let (context, job) = (self.supervisor.context.clone(), self.id());
+        // A census must find the record even if the command takes its machine down.
+        let is_recorded_first = self.submission.id.is_some() || self.life.is_some();
+        if is_recorded_first {
+            await_durable(&context, job).await;
+        }
         tokio::spawn(self.supervisor.run(self.runner, self.output, self.submission.runner_input()));
+        if !is_recorded_first {
+            await_durable(&context, job).await;
+        }
     }
 }
 
