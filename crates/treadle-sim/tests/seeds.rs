@@ -29,6 +29,11 @@ fn the_first_seeds_with_an_hour_of_silence_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_patience_keep_every_promise() {
+    assert_all_pass(20_000_000_000..20_000_000_100_u64);
+}
+
+#[test]
 fn the_first_storms_keep_every_promise() {
     assert_all_pass(5_000_000_000..5_000_000_050_u64);
 }

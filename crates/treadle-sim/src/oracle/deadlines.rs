@@ -25,8 +25,13 @@ pub struct Waiter {
 }
 
 impl Oracle {
+    /// Patience begins with a first error, and the read that is under way when it runs out may take as long as the first did.
+    fn longest_wait(&self) -> Duration {
+        if self.patience.0.is_zero() { PROMISED_LIMIT } else { 2 * PROMISED_LIMIT + self.patience.0 }
+    }
+
     pub fn check_not_overdue(&self, reader: OwnerId, waiter: &Waiter) {
-        if self.now - waiter.since <= PROMISED_LIMIT || self.job_has_ended(reader) && !reader.is_driver() {
+        if self.now - waiter.since <= self.longest_wait() || self.job_has_ended(reader) && !reader.is_driver() {
             return;
         }
         let period = self.last_thirty_seconds_of(reader);
@@ -92,10 +97,10 @@ impl Oracle {
 
     /// Returns the shortest period up to now in which this process has run for 30 s.
     fn last_thirty_seconds_of(&self, process: OwnerId) -> Period {
-        let mut period = Period { from: self.now.earlier_by(PROMISED_LIMIT), until: self.now };
+        let mut period = Period { from: self.now.earlier_by(self.longest_wait()), until: self.now };
         loop {
             let running = self.time_while(period, |time| !self.was_paused(process.into(), time));
-            let short_by = PROMISED_LIMIT.saturating_sub(running);
+            let short_by = self.longest_wait().saturating_sub(running);
             if short_by == Duration::ZERO || period.from == Time(0) {
                 return period;
             }

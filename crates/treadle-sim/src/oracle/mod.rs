@@ -36,6 +36,7 @@ use std::ops::AddAssign;
 use std::time::Duration;
 
 use treadle_core::protocol::ids::{AttemptId, Endpoint, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::patience::Patience;
 use treadle_core::protocol::time::Time;
 use treadle_core::{Map, Set};
 
@@ -57,6 +58,7 @@ use crate::world::Site;
 pub struct Oracle {
     pub now: Time,
     pub stats: RunStats,
+    pub patience: Patience,
     /// Whether the run has reached the phase in which programs drop every ref that they hold.
     pub is_releasing_refs: bool,
     /// When a program last did something, or will wake from a sleep.

@@ -99,6 +99,8 @@ impl World {
     pub fn new(seed: u64, trace: Trace) -> Self {
         let mut rng = Rng::new(seed);
         let plan = Plan::draw(seed, &mut rng);
+        let mut oracle = Oracle::default();
+        oracle.patience = plan.patience;
 
         Self {
             topology: Topology::new(plan.machines, plan.has_large_machine, &mut rng),
@@ -107,7 +109,7 @@ impl World {
             rng,
             event_queue: EventQueue::new(),
             trace,
-            oracle: Oracle::default(),
+            oracle,
             phase: Phase::Forming,
             links: Links::default(),
             samplers: BTreeMap::new(),

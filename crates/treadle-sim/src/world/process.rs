@@ -55,7 +55,8 @@ impl World {
         // These follow from the node that was drawn, so that they use up no random number.
         let variety = members.iter().position(|it| it.id == member.id).unwrap_or(0) + nth as usize;
         let priority = ["1", "0.01", "100"][variety % 3].parse().expect("the priority is in range");
-        let origin = JobOrigin { user: (variety % 2).to_string(), priority, ..Default::default() };
+        let origin =
+            JobOrigin { user: (variety % 2).to_string(), priority, patience: self.plan.patience, ..Default::default() };
         let job = Job { id: JobId { driver: id }, origin, setup: Default::default() };
         let mut owner = Owner::driver(job, member, self.rng.bits(), self.now() + self.topology.uptime(site));
         owner.set_remote(remote);
