@@ -68,6 +68,8 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [one-deadline](one-deadline.md) | A waiter is told 20 s after its source was last good. | 8 s of detection and 22 s of rerun missed the promise of 30 s. |
 | [chained-silences](chained-silences.md) | A move, a pause or a hand-off does not restart a deadline. | Staged waiters were told after up to 34.5 s. |
 | [read-deadlines](read-deadlines.md) | A deadline belongs to the obstacle, not to each waiter. Replaced. | Queued tasks were told after 18.3 s, and not up to 58.1 s. |
+| [watching-effects](watching-effects.md) | A seccomp filter tells whether an attempt changed a file. | It has 0.2% of the main job's CPU time. |
+| [early-backups](early-backups.md) | A backup that can have no effects is still not safe by default. | 10 of 10 such backups returned half of a file. |
 | [patience](patience.md) | A job may ask its waiters to sit out errors that are not final. | Losing two machines of 30 ended a plain script. |
 | [transient-losses](transient-losses.md) | A loss that may be temporary is never a task's result. | A job survives a driver's pause of 60 s. One of 20 s used to fail it. |
 | [final-losses](final-losses.md) | A loss is final only when every node has reported. | The alternative gave a false final error in the simulator. |

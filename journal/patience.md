@@ -35,6 +35,8 @@ which the rerun may need.
 None without patience: the question is asked only of a failure. An error that takes a read of 25 s to find is noticed only by such a read, so it may
 be raised up to that much after the patience has run out.
 
+With patience, the script that lost two machines gave the right answer 36 s after the loss. None of 2,500 seeds with patient jobs failed.
+
 ## Wrong guesses
 
 - We took every transient error for a nuisance. Daft's adapter uses one to replace a silent worker, and would have waited out the whole patience
