@@ -133,7 +133,7 @@ impl Script {
         let start = running.cursor.next;
         running.cursor.advance(stamps.len(), 0);
         if stamps.len() < running.inputs.len() {
-            ctx.owner.note_inputs_read(running.id, start..running.cursor.next);
+            ctx.owner.note_inputs_read(running.task, start..running.cursor.next);
         }
         running.stamps.extend(stamps);
         if !running.cursor.is_at_end() {
