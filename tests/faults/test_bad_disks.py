@@ -221,7 +221,8 @@ def stored_bytes(fleet):
     return sum(it["store_memory_bytes"] + it["store_spilled_bytes"] for it in metrics)
 
 
-def test_all_that_was_on_one_dead_disk_of_two_is_copied_again_although_nobody_reads_it():
+@pytest.mark.parametrize("fault", ["fail_reads", "stall"])
+def test_all_that_was_on_one_dead_disk_of_two_is_copied_again_although_nobody_reads_it(fault):
     need(disk=True)
     size = 100_000
     with Fleet(object_store_memory="1MiB") as fleet:
@@ -233,7 +234,7 @@ def test_all_that_was_on_one_dead_disk_of_two_is_copied_again_although_nobody_re
             on_bad_disk = sum(file.stat().st_size for file in (bad.path / "node/spill").iterdir())
             assert on_bad_disk > 20 * size
             before = stored_bytes(fleet)
-            bad.fail_reads()
+            getattr(bad, fault)()
             eventually(lambda: stored_bytes(fleet) >= before + on_bad_disk, 45)
             fleet.kill(other)
             assert treadle.get(refs) == [value(index, size) for index in range(200)]

@@ -1,4 +1,4 @@
-//! Finds the files of a dead disk, on a node that has several disks.
+//! Finds the files of a dead or hung disk, on a node that has several disks.
 //!
 //! The store judges its disks as one, which works for as long as any read succeeds. Left to that, it would find a dead disk's
 //! replicas only by scrubbing them, and they would have one copy until then.
@@ -6,20 +6,36 @@
 use std::sync::Weak;
 
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use treadle_core::Set;
 use treadle_core::node::{Event, FileId};
-use treadle_core::protocol::timing::{DISK_PROBE_EVERY, REPLACE_UNREADABLE_AFTER};
+use treadle_core::protocol::timing::{DISK_PROBE_EVERY, DISK_UNUSABLE_AFTER, REPLACE_UNREADABLE_AFTER};
 
 use super::direct_io;
 use super::disk::Disk;
 use super::inbox::Inbox;
+use super::spill_quota::Reads;
 
 /// Probes the disk of the folder at this position. A probe that hangs holds up only the next probe of that disk.
-pub async fn watch(disk: Weak<Disk>, folder: usize, inbox: Inbox) {
+pub async fn watch(disk: Weak<Disk>, folder: usize, inbox: Inbox) -> Option<()> {
     for turn in 0.. {
-        let Some(disk) = disk.upgrade() else { return };
-        let Ok(failing) = spawn_blocking(move || failing_files(&disk, folder, turn)).await else { return };
+        let probed = disk.upgrade()?;
+        let mut probe = spawn_blocking(move || has_failed(&probed, folder, turn));
+        let has_failed = loop {
+            if let Ok(has_failed) = timeout(DISK_UNUSABLE_AFTER, &mut probe).await {
+                break has_failed.ok()?;
+            }
+            let hung = give_up_on_reads(&*disk.upgrade()?, folder);
+            inbox.send(Event::FilesFailing(hung)).await;
+        };
+        let probed = disk.upgrade()?;
+        probed.files.quota.set_reads(folder, if has_failed { Reads::Fail } else { Reads::Work });
+        let mut failing = Set::default();
+        if has_failed {
+            failing = spawn_blocking(move || failing_files(&probed, folder)).await.ok()?;
+        } else {
+            drop(probed);
+        }
         if failing.is_empty() {
             sleep(DISK_PROBE_EVERY).await;
         } else {
@@ -27,21 +43,30 @@ pub async fn watch(disk: Weak<Disk>, folder: usize, inbox: Inbox) {
             sleep(REPLACE_UNREADABLE_AFTER).await;
         }
     }
+    None
 }
 
-/// Tries one file, and all of them if that one fails. Returns the store's names for those that fail.
-fn failing_files(Disk { files, runs, .. }: &Disk, folder: usize, turn: usize) -> Set<FileId> {
-    let fails = |&file: &FileId| {
-        // A hole is read without the disk.
-        let run = runs.names_of(file).last().and_then(|&name| runs.get(name));
-        let at = run.and_then(|run| run.layout.first_offset()).unwrap_or(0);
-        files.read(file, |open| direct_io::read(open, at..at + 1)).is_err()
-    };
-    let written = files.quota.written_in(folder);
-    let has_failed = !written.is_empty() && fails(&written[turn % written.len()]);
-    files.quota.set_fails_reads(folder, has_failed);
-    if !has_failed {
-        return Set::default();
-    }
-    written.into_iter().filter(fails).flat_map(|file| runs.names_of(file)).collect()
+/// Has every read of a hung disk fail at once, or the store would wait out each of its replicas in turn. Returns the store's
+/// names for the disk's files.
+fn give_up_on_reads(Disk { files, runs, .. }: &Disk, folder: usize) -> Set<FileId> {
+    files.quota.set_reads(folder, Reads::Hang);
+    files.quota.written_in(folder).into_iter().flat_map(|file| runs.names_of(file)).collect()
+}
+
+fn has_failed(disk: &Disk, folder: usize, turn: usize) -> bool {
+    let written = disk.files.quota.written_in(folder);
+    !written.is_empty() && fails(disk, written[turn % written.len()])
+}
+
+/// Returns the store's names for the files that fail.
+fn failing_files(disk: &Disk, folder: usize) -> Set<FileId> {
+    let failing = disk.files.quota.written_in(folder).into_iter().filter(|&file| fails(disk, file));
+    failing.flat_map(|file| disk.runs.names_of(file)).collect()
+}
+
+fn fails(Disk { files, runs, .. }: &Disk, file: FileId) -> bool {
+    // A hole is read without the disk.
+    let run = runs.names_of(file).last().and_then(|&name| runs.get(name));
+    let at = run.and_then(|run| run.layout.first_offset()).unwrap_or(0);
+    files.read(file, |open| direct_io::read(open, at..at + 1)).is_err()
 }

@@ -62,6 +62,9 @@ impl SpillFiles {
     }
 
     pub fn read<T>(&self, file: FileId, read: impl FnOnce(&File) -> io::Result<T>) -> Result<T, IoError> {
+        if self.quota.is_on_hung_disk(file) {
+            return Err(IoError::Transient);
+        }
         let (now, mut reads) = (Instant::now(), lock(&self.reads));
         let hung = reads.iter().filter(|&&(other, began_at)| other == file && now - began_at >= DISK_SUSPECT_AFTER);
         if hung.count() >= HUNG_READS_FOR_EACH_FILE {

@@ -4,7 +4,7 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -29,7 +29,15 @@ struct SpillDisk {
     most_free_bytes: AtomicU64,
     /// What is being written, which the file system may still count as free.
     unwritten: AtomicU64,
-    fails_reads: AtomicBool,
+    reads: AtomicU8,
+}
+
+/// How the latest probe of a disk has gone, from best to worst.
+#[derive(Clone, Copy)]
+pub enum Reads {
+    Work,
+    Fail,
+    Hang,
 }
 
 #[derive(Default)]
@@ -48,7 +56,7 @@ impl SpillQuota {
             folder: folder.clone(),
             most_free_bytes: size_and_free_bytes(folder).map_or(0, |(_, free)| free).into(),
             unwritten: 0.into(),
-            fails_reads: false.into(),
+            reads: (Reads::Work as u8).into(),
         };
         Self { limit, disks: folders.iter().map(disk).collect(), usage: Mutex::default() }
     }
@@ -60,7 +68,7 @@ impl SpillQuota {
         let mut order = Vec::from_iter(self.disks.iter().enumerate());
         order.rotate_left(self.next_turn());
         order.sort_by_cached_key(|(_, disk)| {
-            (disk.fails_reads.load(Ordering::Relaxed), disk.unwritten.load(Ordering::Relaxed))
+            (disk.reads.load(Ordering::Relaxed), disk.unwritten.load(Ordering::Relaxed))
         });
         let mut errors = Vec::new();
         for (nth, disk) in order {
@@ -115,7 +123,15 @@ impl SpillQuota {
     }
 
     pub fn folder_of(&self, file: FileId) -> &Path {
-        &self.disks[self.usage().files.get(&file).map_or(0, |&(disk, _)| disk)].folder
+        &self.disk_of(file).folder
+    }
+
+    pub fn is_on_hung_disk(&self, file: FileId) -> bool {
+        self.disks.len() > 1 && self.disk_of(file).reads.load(Ordering::Relaxed) == Reads::Hang as u8
+    }
+
+    fn disk_of(&self, file: FileId) -> &SpillDisk {
+        &self.disks[self.usage().files.get(&file).map_or(0, |&(disk, _)| disk)]
     }
 
     /// Lists the complete files in the folder at this position.
@@ -125,8 +141,8 @@ impl SpillQuota {
         in_folder.filter(|file| !being_written.contains(file)).collect()
     }
 
-    pub fn set_fails_reads(&self, folder: usize, fails_reads: bool) {
-        self.disks[folder].fails_reads.store(fails_reads, Ordering::Relaxed);
+    pub fn set_reads(&self, folder: usize, reads: Reads) {
+        self.disks[folder].reads.store(reads as u8, Ordering::Relaxed);
     }
 
     pub fn shrink(&self, file: FileId, to_bytes: u64) {
