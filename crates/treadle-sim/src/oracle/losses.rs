@@ -7,6 +7,7 @@ use treadle_core::Set;
 use treadle_core::protocol::ids::{Endpoint, NodeId, ObjectId, OwnerId, RecordId};
 use treadle_core::protocol::task::Kind;
 use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::GIVE_UP_AFTER;
 
 use super::allowed_errors::AllowedError;
 use super::reachability::Period;
@@ -224,7 +225,7 @@ impl Oracle {
     }
 
     /// Whether an object in a rerun's lineage explains a delay. It does if it was unreachable. It also does if it had
-    /// no replica, and its own task had been sent out again, could run nowhere, or found every node busy.
+    /// no replica, and its own task had been sent out again, might not be yet, could run nowhere, or found every node busy.
     fn holds_up_a_rerun(&self, owner: OwnerId, creator: OwnerId, object: ObjectId, time: Time) -> bool {
         let id = object.record.task();
         if self.replicas(object, time).is_some_and(|replicas| !replicas.is_empty()) || id.owner != creator {
@@ -238,7 +239,15 @@ impl Oracle {
             let mut runs = self.runs().filter(|run| run.worker.home == node);
             runs.any(|run| is_running(run) && self.was_alive(run.worker.into(), time))
         };
+        // No task may be repeated until its holders are given up on, and an owner that has no node counts no silence.
+        let lately = Period { from: time.earlier_by(GIVE_UP_AFTER), until: time };
+        let is_too_soon = || {
+            !task.template.is_idempotent
+                && self.moved_to(owner, lately).is_some()
+                && self.moments(lately).any(|it| self.had_no_node(owner.into(), it))
+        };
         task.attempts.iter().any(|attempt| saved_at < Some(attempt.sent_at))
+            || is_too_soon()
             || self.cannot_run_yet(id, Period { from: time, until: time })
             || self.nodes_with_room(owner.into(), time).all(is_busy)
     }

@@ -91,6 +91,7 @@ impl Script {
         let submission = self.draw_submission(ctx, template, target, inputs.clone(), refs.clone());
         ctx.owner.renew(ctx.permit).expect("no program here can fill a backlog");
         let task = ctx.permit.admit(&submission).expect("it was just renewed");
+        let template = submission.template.clone();
         ctx.owner.submit(task, submission);
         ctx.note(format_args!("submits {task:?} on {inputs:?}, actor {actor:?}: {template:?}"));
         ctx.oracle.submitted(task, template.clone(), inputs, actor, self.task());
