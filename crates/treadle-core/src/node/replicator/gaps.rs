@@ -15,6 +15,8 @@ use crate::protocol::message::NodeToNode;
 pub(super) struct Gaps {
     /// What each holder has last said of its gaps, including this node. No list is empty.
     by_stripe: Map<StripeId, Map<NodeId, Vec<u32>>>,
+    /// What holders have said of stripes that are not in the table yet, in order.
+    deferred: Vec<(StripeId, NodeId, Vec<u32>)>,
 }
 
 impl Gaps {
@@ -24,6 +26,20 @@ impl Gaps {
         } else if let Some(by_holder) = self.by_stripe.get_mut(stripe) {
             by_holder.remove(&holder);
         }
+    }
+
+    pub fn defer(&mut self, stripe: &StripeId, holder: NodeId, gaps: Vec<u32>) {
+        self.deferred.push((stripe.clone(), holder, gaps));
+    }
+
+    pub fn apply_deferred(&mut self, stripe: &StripeId) {
+        for (_, holder, gaps) in Vec::from_iter(self.deferred.extract_if(.., |(of, ..)| of == stripe)) {
+            self.set(stripe, holder, gaps);
+        }
+    }
+
+    pub fn keep_deferred(&mut self, may_enter_table: impl Fn(&StripeId) -> bool) {
+        self.deferred.retain(|(stripe, ..)| may_enter_table(stripe));
     }
 
     /// Tells a new co-holder of this node's gaps, if it has any.

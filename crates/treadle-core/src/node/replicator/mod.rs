@@ -318,6 +318,7 @@ impl Replicator {
     fn track(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, stripe: StripeId, set: ReplicaSet) {
         self.table.insert(stripe.clone(), store.parts().bytes_of(&stripe), set);
         self.review_spare(store, &stripe);
+        self.gaps.apply_deferred(&stripe);
         self.gaps.review(ctx, store, &mut self.table, &stripe);
         peers.publish_that_replicas_exist(ctx);
     }
@@ -375,7 +376,23 @@ impl Replicator {
 
     pub fn on_replica_lost(&mut self, ctx: &mut Context, store: &Store, holder: NodeId, stripe: &StripeId) {
         self.table.update_co_holders(stripe, None, |node| node != holder);
-        self.on_replica_gaps(ctx, store, holder, stripe, Vec::new());
+        let gaps = if self.is_awaiting_acknowledgement(stripe) {
+            store
+                .parts()
+                .sound_pieces(stripe)
+                .iter()
+                .flat_map(|it| it.contents.iter())
+                .map(|(index, _)| index)
+                .collect()
+        } else {
+            Vec::new()
+        };
+        self.on_replica_gaps(ctx, store, holder, stripe, gaps);
+    }
+
+    /// A push is acknowledged in the lane for bulk data, so news of its replica can come first.
+    fn is_awaiting_acknowledgement(&self, stripe: &StripeId) -> bool {
+        self.table.get(stripe).is_none() && self.committer.contains(stripe.attempt_id)
     }
 
     pub fn on_replica_gaps(
@@ -386,6 +403,9 @@ impl Replicator {
         stripe: &StripeId,
         gaps: Vec<u32>,
     ) {
+        if self.is_awaiting_acknowledgement(stripe) {
+            return self.gaps.defer(stripe, holder, gaps);
+        }
         self.gaps.set(stripe, holder, gaps);
         self.gaps.review(ctx, store, &mut self.table, stripe);
     }
@@ -444,7 +464,7 @@ impl Replicator {
     ) {
         let stripes = Vec::from_iter(stripes.into_iter().map(|(attempt_id, indices)| StripeId { attempt_id, indices }));
         stripes.iter().for_each(|stripe| self.table.want_spare(stripe));
-        self.spare_requests.add(owner, id, stripes);
+        self.spare_requests.add(ctx.now(), owner, id, stripes);
         self.assess(ctx, peers);
     }
 
@@ -544,6 +564,7 @@ impl Replicator {
     /// Looks for stripes that need repair, and answers the joining nodes that have waited for this node's repairs.
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers) {
         ctx.memory.set_metadata(Tables::Replicator, self.table.metadata_bytes() + self.scrubber.metadata_bytes());
+        self.gaps.keep_deferred(|stripe| self.committer.contains(stripe.attempt_id));
         self.assess(ctx, peers);
         self.answer_repair_waiters(ctx, peers);
         let Some(Question { id, absent, to }) = self.catch_up.tick(ctx, peers) else { return };

@@ -153,8 +153,8 @@ struct Shortage {
     left_to_co_holder: Option<(u64, Time)>,
     /// A copy has failed, and none has succeeded since.
     has_failed: bool,
-    /// The latest copy was taken by no node.
-    has_found_no_room: bool,
+    /// When the latest copy ended, if no node took it.
+    found_no_room_at: Option<Time>,
     retry_at: Time,
 }
 
@@ -215,7 +215,7 @@ impl RepairPlanner {
                 cursor: None,
                 left_to_co_holder: None,
                 has_failed: false,
-                has_found_no_room: false,
+                found_no_room_at: None,
                 retry_at: now,
             };
             let mut shortage = Shortage { goal, safety, ..known.swap_remove(set).unwrap_or(fresh) };
@@ -413,15 +413,15 @@ impl RepairPlanner {
     }
 
     /// Call this when the push of a copy has ended, before [`Self::finished`].
-    pub fn note_room(&mut self, stripe: &StripeId, has_found_room: bool) {
+    pub fn note_room(&mut self, now: Time, stripe: &StripeId, has_found_room: bool) {
         if let Some(shortage) = self.shortages.get_mut(&self.running[stripe].set) {
-            shortage.has_found_no_room = !has_found_room;
+            shortage.found_no_room_at = (!has_found_room).then_some(now);
         }
     }
 
-    /// Whether these stripes lacked a replica at the last assessment, and some node may have room for it.
-    pub fn expects_to_copy(&self, set: &ReplicaSet) -> bool {
-        self.shortages.get(set).is_some_and(|shortage| !shortage.has_found_no_room)
+    /// Whether these stripes lacked a replica at the last assessment, and no copy of one has been refused from `since` on.
+    pub fn expects_to_copy(&self, set: &ReplicaSet, since: Time) -> bool {
+        self.shortages.get(set).is_some_and(|shortage| shortage.found_no_room_at < Some(since))
     }
 
     /// Returns whether `start` should be called again without waiting for the next tick.

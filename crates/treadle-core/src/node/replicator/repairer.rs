@@ -174,7 +174,7 @@ impl Repairer {
 
     /// A copy that left out an unreadable piece has not ended the shortage, so the next must wait as after a failure.
     pub fn on_push_ended(&mut self, ctx: &Context, store: &Store, EndedPush { stripe, holder, .. }: &EndedPush) {
-        self.planner.note_room(stripe, holder.is_some());
+        self.planner.note_room(ctx.now(), stripe, holder.is_some());
         let mut gaps = store.parts().gaps(stripe.attempt_id, stripe.indices.clone());
         self.planner.finished(ctx.now(), stripe, holder.is_none() || gaps.any(|(_, flaw)| flaw == Flaw::Unreadable));
     }

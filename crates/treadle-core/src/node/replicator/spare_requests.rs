@@ -6,11 +6,12 @@ use crate::node::context::Context;
 use crate::node::store::StripeId;
 use crate::protocol::ids::OwnerId;
 use crate::protocol::message::{NodeToOwner, RequestId};
+use crate::protocol::time::Time;
 
 #[derive(Debug, Default)]
 pub(super) struct SpareRequests {
-    /// Each request has the stripes that may still be copied.
-    waiting: Vec<(OwnerId, RequestId, Vec<StripeId>)>,
+    /// Each request has the time at which it came, and the stripes that may still be copied.
+    waiting: Vec<(OwnerId, RequestId, Time, Vec<StripeId>)>,
 }
 
 impl SpareRequests {
@@ -18,14 +19,14 @@ impl SpareRequests {
         self.waiting.is_empty()
     }
 
-    pub fn add(&mut self, owner: OwnerId, id: RequestId, stripes: Vec<StripeId>) {
-        self.waiting.push((owner, id, stripes));
+    pub fn add(&mut self, now: Time, owner: OwnerId, id: RequestId, stripes: Vec<StripeId>) {
+        self.waiting.push((owner, id, now, stripes));
     }
 
     /// Call this just after the planner has assessed the table.
     pub fn answer_if_done(&mut self, ctx: &mut Context, table: &ReplicaTable, planner: &RepairPlanner) {
-        self.waiting.retain_mut(|(owner, id, stripes)| {
-            stripes.retain(|stripe| table.get(stripe).is_some_and(|(_, set)| planner.expects_to_copy(set)));
+        self.waiting.retain_mut(|(owner, id, since, stripes)| {
+            stripes.retain(|stripe| table.get(stripe).is_some_and(|(_, set)| planner.expects_to_copy(set, *since)));
             if stripes.is_empty() {
                 ctx.send_to_owner(*owner, NodeToOwner::SparesMade(*id));
             }

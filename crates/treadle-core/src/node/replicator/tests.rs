@@ -286,3 +286,20 @@ fn a_holder_that_may_not_keep_its_own_replica_does_not_agree_to_do_without_anoth
     offering.replicator.offer_spares(&mut offering.ctx, offering.cluster.peers());
     assert!(!agrees_to_offer(&mut offering, node(2)));
 }
+
+#[test]
+fn news_of_a_bad_replica_counts_although_it_overtakes_the_acknowledgement() {
+    for is_lost in [false, true] {
+        let mut fixture = Fixture::with_other_nodes(2);
+        fixture.commit(1, true);
+        let (holder, id) = fixture.pushes()[0];
+        let Fixture { ctx, store, replicator, .. } = &mut fixture;
+        match is_lost {
+            true => replicator.on_replica_lost(ctx, store, holder, &stripe()),
+            false => replicator.on_replica_gaps(ctx, store, holder, &stripe(), vec![0]),
+        }
+        fixture.answer(id, PushResult::Stored);
+        fixture.replicator.assess(&mut fixture.ctx, fixture.cluster.peers_mut());
+        assert!(fixture.replicator.shortfall().to_replace > 0);
+    }
+}

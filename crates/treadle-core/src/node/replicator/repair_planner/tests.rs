@@ -285,3 +285,12 @@ fn replicas_that_are_all_in_one_zone_are_copied_to_another_by_a_holder_that_stay
         assert_eq!(holder.tick(), [(stripe(0, 0..1), Goal::AnotherZone { than: Zone::named("a") })]);
     }
 }
+
+#[test]
+fn a_refusal_says_nothing_to_a_later_request_for_copies() {
+    let mut holder = Holder::with_stripes(1, MIB, &[], true);
+    let [(stripe, _)] = &holder.tick()[..] else { panic!("the stripe is copied") };
+    holder.planner.note_room(holder.now, stripe, false);
+    let is_expected = |since| holder.planner.expects_to_copy(&ReplicaSet::new([], true), since);
+    assert_eq!([Time(0), holder.now + RETRY_REPAIR_AFTER].map(is_expected), [false, true]);
+}
