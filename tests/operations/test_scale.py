@@ -70,6 +70,14 @@ def test_actors_that_no_node_can_run_get_pods_and_exactly_the_idle_pod_is_delete
         assert treadle.get(kept.add.remote(1)) == 1
 
 
+def test_a_placement_group_gets_a_node_for_each_bundle_that_needs_one():
+    address = up("--nodes=1")
+    options = "--max=9", f"--start={COMMAND} node --cpus=1 --join=$TREADLE_JOIN &", "--stop=true"
+    with treadle.init(address), scaler(address, *options):
+        assert treadle.util.placement_group([{"CPU": 0.1}] * 3, "STRICT_SPREAD").wait(60)
+        assert size(address) == 3
+
+
 def test_a_start_that_fails_is_reported_and_the_scaler_goes_on():
     options = "--min=2", "--max=2", "--start=exit 7", "--stop=true"
     with scaler(up(), *options, stderr=subprocess.PIPE, text=True) as process:

@@ -29,8 +29,15 @@ impl LoadMeter {
             }
         }
         let mut waiting = Vec::new();
-        for ((resources, selector), count) in queued {
-            waiting.push(Waiting { resources: resources.clone(), label_selector: selector.clone(), count });
+        for ((resources, selector), count) in
+            queued.into_iter().filter(|((resources, _), _)| resources.bundle.is_none())
+        {
+            waiting.push(Waiting {
+                resources: resources.clone(),
+                label_selector: selector.clone(),
+                count,
+                spread: None,
+            });
         }
         let processes = peers.processes();
         for (&owner, backlog) in &self.backlogs {
@@ -43,7 +50,10 @@ impl LoadMeter {
         Load {
             waiting,
             replica_bytes: store.parts().memory_bytes() + store.parts().spilled_bytes(),
-            has_residents: has_driver || executor.has_actors() || executor.has_worker_with_dependents(),
+            has_residents: has_driver
+                || executor.has_actors()
+                || executor.bundles().next().is_some()
+                || executor.has_worker_with_dependents(),
         }
     }
 }

@@ -2,15 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::ids::{NodeId, RecordId};
 use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
 
-/// Tasks or actors that are ready to start, and that each need the same.
+/// Tasks, actors or bundles that are ready to be placed, and that each need the same.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waiting {
     pub resources: Resources,
     pub label_selector: LabelSelector,
     pub count: u64,
+    /// For the bundles of a placement group that need a node each, that group and the nodes which have one already.
+    pub spread: Option<(RecordId, Vec<NodeId>)>,
 }
 
 /// What one node tells a scaler.
@@ -20,6 +23,6 @@ pub struct Load {
     pub waiting: Vec<Waiting>,
     /// The bytes of the node's replicas, in memory and on disk. Its cache does not count.
     pub replica_bytes: u64,
-    /// The node has an actor, a driver, or a worker that owns unfinished tasks or actors.
+    /// The node has an actor, a bundle, a driver, or a worker that owns unfinished tasks or actors.
     pub has_residents: bool,
 }

@@ -9,8 +9,9 @@
 //! **Left to others.** Each node decides when a claim is granted, and ends the groups of a creator that has died.
 //!
 //! **Where a new rule goes.** `planner` chooses the nodes, `vacancies` is what the nodes are thought to have, and `rounds`
-//! reserves a plan's bundles. `questions` has names, the table and `ready`.
+//! reserves a plan's bundles. `questions` has names, the table and `ready`, and `backlog` tells a scaler what is missing.
 
+mod backlog;
 mod planner;
 mod questions;
 mod rounds;

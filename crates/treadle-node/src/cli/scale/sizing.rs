@@ -70,10 +70,16 @@ impl Usage {
 
 impl Offer {
     /// Takes as much of the waiting work as fits, and returns whether any did.
-    fn take(&self, waiting: &mut Vec<Waiting>) -> bool {
+    fn take(&self, node: Option<NodeId>, waiting: &mut Vec<Waiting>) -> bool {
         let (mut free, mut has_taken) = (self.resources.clone(), false);
+        let mut spread_groups = Vec::new();
         for work in waiting.iter_mut().filter(|work| work.label_selector.rank(|| self.labels.clone()).is_some()) {
-            let count = free.fits(&work.resources).min(work.count);
+            let mut count = free.fits(&work.resources).min(work.count);
+            if let Some((group, hosts)) = &work.spread {
+                let has_one = spread_groups.contains(group) || node.is_some_and(|it| hosts.contains(&it));
+                count = count.min(u64::from(!has_one));
+                spread_groups.extend((count > 0).then_some(*group));
+            }
             let taken = work.resources.amounts().map(|(name, amount)| (name, amount * count as f64));
             free.subtract(&Resources::from_amounts(taken));
             work.count -= count;
@@ -93,7 +99,9 @@ pub fn size(limits: Limits, new: &Offer, usage: &Usage) -> Sizing {
     let must_stay = |node: &WorkingNode| node.origin != Origin::ThisPool || node.has_residents;
     let mut nodes = Vec::from_iter(&usage.nodes);
     nodes.sort_by_key(|node| (must_stay(node), node.tasks, node.stored_bytes, node.id));
-    let mut nodes = Vec::from_iter(nodes.into_iter().rev().map(|it| (it.offer.take(&mut waiting) || it.tasks > 0, it)));
+    let mut nodes = Vec::from_iter(
+        nodes.into_iter().rev().map(|it| (it.offer.take(Some(it.id), &mut waiting) || it.tasks > 0, it)),
+    );
     nodes.reverse();
     nodes.sort_by_key(|&(has_work, _)| has_work);
 
@@ -104,7 +112,7 @@ pub fn size(limits: Limits, new: &Offer, usage: &Usage) -> Sizing {
     let least = limits.min.max(if stored > 0 { 2 } else { 1 }).min(limits.max);
 
     let (size, room) = (usage.size(), limits.max.saturating_sub(usage.size()));
-    let for_work = (0..room).take_while(|_| new.take(&mut waiting)).count();
+    let for_work = (0..room).take_while(|_| new.take(None, &mut waiting)).count();
     let for_bytes = store_needed.saturating_sub(store).div_ceil(new.store_bytes.max(1)) as usize;
     let lacking = for_work.max(for_bytes).max(least.saturating_sub(size)).min(room);
 

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use treadle_core::protocol::backlog::Waiting;
-use treadle_core::protocol::ids::NodeId;
+use treadle_core::protocol::ids::{NodeId, OwnerId, RecordId};
 use treadle_core::protocol::member::MemberStatus::{self, Alive, Dead, Draining, Silent};
 use treadle_core::protocol::resources::{CPU, GPU, Resources};
 use treadle_core::protocol::time::Time;
@@ -26,7 +26,12 @@ fn node(number: u64) -> WorkingNode {
 }
 
 fn work(count: u64, resource: &str, amount: f64) -> Waiting {
-    Waiting { resources: Resources::from_amounts([(resource, amount)]), label_selector: Default::default(), count }
+    Waiting {
+        resources: Resources::from_amounts([(resource, amount)]),
+        label_selector: Default::default(),
+        count,
+        spread: None,
+    }
 }
 
 fn sizing(nodes: impl IntoIterator<Item = WorkingNode>, waiting: &[Waiting]) -> Sizing {
@@ -46,6 +51,15 @@ fn a_shape_that_no_node_can_run_gets_a_node_only_if_a_new_one_could_run_it() {
     let usage = Usage { nodes: vec![node(0)], waiting: vec![work(3, GPU, 1.0), work(9, CPU, 5.0)], arriving_bytes: 0 };
     assert_eq!(size(LIMITS, &offer(), &usage).lacking, 0);
     assert_eq!(size(LIMITS, &Offer { resources: Resources::from_amounts([(GPU, 2.0)]), ..offer() }, &usage).lacking, 2);
+}
+
+#[test]
+fn bundles_that_need_a_node_each_get_one_each_however_small() {
+    let group = RecordId { owner: OwnerId::driver(id(0), 0), serial: 1, item: 0 };
+    let bundles =
+        |count, cpus, hosts: &[NodeId]| Waiting { spread: Some((group, hosts.to_vec())), ..work(count, CPU, cpus) };
+    assert_eq!(sizing([node(0)], &[bundles(2, 1.0, &[]), bundles(1, 2.0, &[])]).lacking, 2);
+    assert_eq!(sizing([node(0)], &[bundles(1, 1.0, &[id(0)])]).lacking, 1);
 }
 
 #[test]
