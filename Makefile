@@ -87,7 +87,7 @@ test-known-issues: build
 
 .venv-ray/bin/treadle: pyproject.toml packaging/develop.py
 	test -x .venv-ray/bin/pip || $(PYTHON) -m venv .venv-ray
-	.venv-ray/bin/pip install --quiet psutil pytest pytest-timeout
+	.venv-ray/bin/pip install --quiet psutil pytest pytest-timeout xgboost-cpu
 	nice -n 19 .venv-ray/bin/python packaging/develop.py ray
 
 test-ray-libraries: .venv-ray/bin/treadle | build

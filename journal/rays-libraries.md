@@ -47,3 +47,16 @@ The keeper holds `internal_kv` too.
 A process sends changes, which wait in a map by series while its node has no credit. The node's shell adds them up by job.
 Ray keeps a series for each worker, which grows without bound under short-lived workers. Files in the node's folder would
 have needed no message, but a remote driver has no such folder. Listings ask each node, since no process knows every task.
+
+## Tune and Train
+
+Both are placement groups and actors, so their adapters change little.
+
+- **Devices.** Train imports Ray's accelerator modules for a few constants. Those modules can ask a cloud's metadata
+  server for a TPU, so they have stand-ins.
+- **The session's folder.** Ray's has one path on every machine, and stays for ever. Each process works out that path for
+  itself, so a worker uses a folder that its node removes with the job, and the driver uses a temporary one.
+- **No cleaner.** Train starts an actor that polls the state API each second, and removes the group if it cannot find the
+  controller. Here each poll would ask every node, and a group ends with its creator anyway.
+- **Work that a trial has no room for.** Tune refuses it through a hook on every launch. We call the hook when a template is
+  built, so a call pays nothing. Its message therefore does not name the function.

@@ -30,6 +30,9 @@ def dump(
     file.write(dumps(obj, protocol, buffer_callback))
 
 
+dumps_debug = dumps
+
+
 def __getattr__(name: str) -> Any:
     if name == "__path__":  # With this attribute, Python would take the module for a package.
         raise AttributeError(name)

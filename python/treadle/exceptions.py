@@ -186,6 +186,8 @@ class ObjectRefStreamEndOfStreamError(RayError):
 class RayActorError(RayError):
     """The actor could not answer."""
 
+    preempted = False  # Ray sets this when its own autoscaler has heard that the machine will be taken away.
+
     def __init__(self, message: str = "The actor died.", actor_id: str | None = None):
         super().__init__(message)
         self.actor_id = actor_id

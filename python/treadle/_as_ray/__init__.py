@@ -9,7 +9,7 @@ never loaded, so no process of Ray's can start. See journal/rays-libraries.md.
 | `adapter` | All that the importer knows of a library. |
 | `wheel` | Finds Ray's wheel, and checks its release. |
 | `core` | The private parts of Ray Core that libraries use. |
-| `daft`, `data`, `modin`, `prefect` | One library's `ADAPTER` each. |
+| `daft`, `data`, `modin`, `prefect`, `train`, `tune` | One library's `ADAPTER` each. |
 
 To add a library, give it a folder, and a line in `importer._FOLDERS`.
 """

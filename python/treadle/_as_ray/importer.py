@@ -23,7 +23,15 @@ from treadle._as_ray import core, wheel
 from treadle._as_ray.adapter import Adapter, StandIn
 
 # The folder of each library's adapter, by the library's package.
-_FOLDERS = {"daft": "daft", "modin": "modin", "prefect_ray": "prefect", "ray.air": "data", "ray.data": "data"}
+_FOLDERS = {
+    "daft": "daft",
+    "modin": "modin",
+    "prefect_ray": "prefect",
+    "ray.air": "data",
+    "ray.data": "data",
+    "ray.train": "train",
+    "ray.tune": "tune",
+}
 _RAYS_LIBRARIES = ("ray.air", "ray.dag", "ray.data", "ray.llm", "ray.rllib", "ray.serve", "ray.train", "ray.tune")
 
 # The adapters of the libraries that this process has begun to import, by their folders.

@@ -1,6 +1,6 @@
 """Checks the arguments of `placement_group`, and the options that put a task or an actor in a group."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 from treadle._group_handle import PlacementGroup
@@ -9,6 +9,13 @@ from treadle.exceptions import UnsupportedError
 from treadle.util.scheduling_strategies import LabelRequirement, PlacementGroupSchedulingStrategy
 
 _MOST_BUNDLES = 4096
+
+# Each is called with the resources of a task or an actor that has no scheduling strategy, and may raise an error.
+checks_of_capturable_work: list[Callable[[Mapping[str, float]], None]] = []
+
+
+def fits_a_bundle(resources: Mapping[str, float], bundles: Iterable[Mapping[str, float]]) -> bool:
+    return any(all(bundle.get(name, 0) >= amount for name, amount in resources.items()) for bundle in bundles)
 
 
 def checked_bundles(bundles: Any) -> list[dict[str, float]]:
@@ -76,8 +83,12 @@ def template_keywords(options: Mapping[str, Any], resources: Mapping[str, float]
             raise ValueError("Give a placement group in 'scheduling_strategy' or in 'placement_group', not in both.")
         index = options.get("placement_group_bundle_index", -1)
         strategy = PlacementGroupSchedulingStrategy(group, index, options.get("placement_group_capture_child_tasks"))
+    if strategy is None:
+        for check in checks_of_capturable_work:
+            check(resources)
+        return {"may_be_captured": True}
     if not isinstance(strategy, PlacementGroupSchedulingStrategy):
-        return {"may_be_captured": strategy is None}
+        return {}
     group, index = strategy.placement_group, strategy.placement_group_bundle_index
     if group is None or group.is_empty:
         if index != -1:
@@ -88,7 +99,7 @@ def template_keywords(options: Mapping[str, Any], resources: Mapping[str, float]
         if not -1 <= index < len(bundles):
             raise ValueError(f"The bundle index {index} is invalid. Use 0 to {len(bundles) - 1}, or -1 for any bundle.")
         chosen = bundles if index == -1 else [bundles[index]]
-        if not any(all(bundle.get(name, 0) >= amount for name, amount in resources.items()) for bundle in chosen):
+        if not fits_a_bundle(resources, chosen):
             raise ValueError(f"The resource request {resources} cannot fit into any bundles of {chosen}.")
     captures = bool(strategy.placement_group_capture_child_tasks)
     return {"bundle": (group.id.hex(), None if index == -1 else index, captures)}

@@ -21,8 +21,8 @@ from treadle._runtime_env.folder_cache import FolderCache, is_unfinished
 # Unused code is kept this long, so that a job whose workers come and go still finds it.
 _KEEP_UNUSED_SECONDS = 60.0
 
-# `files` are what tasks work in and import from. What is written in a `build` or in `packages` is not their output.
-Kind = Literal["files", "build", "packages"]
+# `files` are what tasks work in and import from. What is written in the other kinds is not their output.
+Kind = Literal["files", "build", "packages", "scratch"]
 
 
 class CodeCache(FolderCache):

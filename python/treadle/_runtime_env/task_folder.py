@@ -6,6 +6,7 @@ A folder travels in the task's template. Its description is empty if it is the o
 from __future__ import annotations
 
 import json
+import os
 from typing import TYPE_CHECKING
 
 from treadle._runtime_env import task_environment
@@ -24,6 +25,11 @@ def note_start(code_cache: CodeCache | None) -> None:
     """Call this when a driver has started its job, or when a worker has applied its job's settings."""
     global _entered, _path, _code_cache
     _entered, _path, _code_cache = b"", current_folder(), code_cache
+
+
+def scratch_folder() -> str | None:
+    """Returns a folder that the job's workers on this node share, and that the node removes. A driver has none."""
+    return None if _code_cache is None else _code_cache.copy_for_this_job("scratch", "shared", os.mkdir)
 
 
 def describe_folder(path: str) -> bytes:

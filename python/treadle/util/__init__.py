@@ -52,7 +52,7 @@ else:
     }
 
     def __getattr__(name):
-        if name in ("accelerators", "actor_pool", "annotations", "multiprocessing", "queue"):
+        if name in ("accelerators", "actor_pool", "annotations", "metrics", "multiprocessing", "queue", "state"):
             return importlib.import_module(f"{__name__}.{name}")
         if name not in _MODULES_OF_LAZY_NAMES:
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

@@ -13,7 +13,7 @@ class RayDeprecationWarning(DeprecationWarning):
 
 def _annotation(*targets: Any, **_description: object) -> Any:
     """Works as `@annotation` and as `@annotation(...)`, and leaves the target as it is."""
-    return targets[0] if targets else _annotation
+    return targets[0] if targets and not isinstance(targets[0], str) else _annotation
 
 
 PublicAPI = DeveloperAPI = Deprecated = _annotation

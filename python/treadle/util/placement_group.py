@@ -71,3 +71,6 @@ def _hex_id(group: object) -> str:
     if not isinstance(group, PlacementGroup):
         raise TypeError(f"This call takes a PlacementGroup, not {type(group).__name__}.")
     return group.id.hex()
+
+
+_valid_resource_shape = groups.fits_a_bundle  # Ray Train imports this.

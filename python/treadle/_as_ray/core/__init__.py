@@ -21,6 +21,7 @@ from treadle._as_ray import wheel
 from treadle._as_ray.adapter import Adapter, StandIn
 from treadle._as_ray.core import keeper, library_actors, locations, worker
 from treadle.exceptions import UnsupportedError
+from treadle.runtime_context import RuntimeContext
 
 # The helpers in Ray's wheel that all of its libraries use, and that need nothing of a cluster.
 WHEEL_HELPERS = (
@@ -44,6 +45,8 @@ WHEEL_HELPERS = (
 def prepare_for_library(_package: object) -> None:
     """This is the patch for the top package of each library in Ray's wheel."""
     importlib.import_module("ray.util.client")  # They use it with no import.
+    context_class: Any = RuntimeContext
+    context_class.worker = worker.global_worker  # Their log filters read its mode.
     keeper.start_with_each_job()
 
 
@@ -109,6 +112,7 @@ _STAND_INS: dict[str, StandIn] = {
         "ObjectRef": treadle.ObjectRef,
         "ObjectRefGenerator": treadle.ObjectRefGenerator,
         "RAY_NODE_ID_KEY": "ray.io/node-id",
+        "RESOURCE_UNIT_SCALING": 10_000,
         "StreamingGeneratorStats": _Unsupported,
     },
     "ray.autoscaler": {},

@@ -79,6 +79,10 @@ class _Worker:
         return treadle.get_runtime_context().actor_id or treadle.ActorID.nil()
 
     @property
+    def should_capture_child_tasks_in_placement_group(self) -> bool:
+        return treadle.get_runtime_context().should_capture_child_tasks_in_placement_group
+
+    @property
     def core_worker(self) -> _CoreWorker:
         if "_core_worker" not in vars(self):
             vars(self).setdefault("_core_worker", _CoreWorker())

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import contextvars
+import os
 import time
 import weakref
 from collections import defaultdict
@@ -87,6 +88,20 @@ class _QueueActor:
 
     async def full(self) -> bool:
         return 0 < self._maxsize <= await self.qsize()
+
+    async def put(self, item: Any) -> None:
+        """Ray Tune calls this and `get` directly. `Queue` does not, since they act even if their caller has gone."""
+        ticket = os.urandom(16)
+        while not self.stage(ticket, _native.this_process(), item):
+            await self.wait_for_room(_LONGEST_PAUSE_S)
+        self.publish(ticket)
+
+    async def get(self) -> Any:
+        ticket = os.urandom(16)
+        while (items := await self.take(ticket, _native.this_process(), 1, ())) is None:
+            await self.wait_for_items(1, (), _LONGEST_PAUSE_S, is_endless=True)
+        self.confirm(ticket)
+        return items[0]
 
     async def wait_for_items(self, count: int, reader: Ancestry, timeout: float, is_endless: bool) -> bool:
         await self._catch_up(reader)
