@@ -39,7 +39,8 @@ impl WrittenPieces {
     fn write(py: Python<'_>, values: &[Encoded], arena: Option<&SharedArena>) -> PyResult<Self> {
         Ok(match values.iter().map(piece_bytes).sum() {
             total @ ..PLAIN_UNDER_BYTES => {
-                let mut bytes = BytesMut::zeroed(total);
+                // `zeroed` would call `calloc`, which passes glibc's thread cache by and takes a lock.
+                let mut bytes = BytesMut::from(&[0; PLAIN_UNDER_BYTES][..total]);
                 write_each(values, &mut bytes);
                 Self::Plain(bytes)
             }

@@ -163,7 +163,10 @@ impl Executor {
     }
 
     pub fn next_event(&mut self) -> Option<ExecutorEvent> {
-        self.events.pop_front().or_else(|| self.results.next_discarded().map(ExecutorEvent::ResultDiscarded))
+        if self.events.is_empty() {
+            return self.results.next_discarded().map(ExecutorEvent::ResultDiscarded);
+        }
+        self.events.pop_front()
     }
 
     /// Puts a function or a constructor in the scheduler's queue.

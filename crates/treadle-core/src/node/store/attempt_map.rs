@@ -201,9 +201,11 @@ impl<V> AttemptMap<V> {
     #[inline]
     pub fn pop(&mut self) -> Option<(AttemptId, V)> {
         // Several worklists are asked in every poll, and are nearly always empty.
-        if self.is_empty() {
-            return None;
-        }
+        if self.is_empty() { None } else { self.remove_first() }
+    }
+
+    #[inline(never)]
+    fn remove_first(&mut self) -> Option<(AttemptId, V)> {
         let (attempt_id, _) = self.iter().next()?;
         Some((attempt_id, self.remove(attempt_id, |_| true)?))
     }

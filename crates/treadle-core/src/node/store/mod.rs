@@ -145,12 +145,14 @@ enum IoPurpose {
 
 /// These methods add and remove replicas, and make room for them.
 impl Store {
+    #[inline]
     pub fn next_event(&mut self) -> Option<StoreEvent> {
-        self.events.pop_front().or_else(|| {
-            let changed = self.parts.pop_changed()?;
-            self.is_dirty = true;
-            Some(StoreEvent::Changed(changed))
-        })
+        if !self.events.is_empty() {
+            return self.events.pop_front();
+        }
+        let changed = self.parts.pop_changed()?;
+        self.is_dirty = true;
+        Some(StoreEvent::Changed(changed))
     }
 
     pub fn parts(&self) -> &PartTable {

@@ -549,6 +549,7 @@ impl PartTable {
         self.unused_files.extract_if(.., |&mut file| may_delete(file)).collect()
     }
 
+    #[inline]
     pub(super) fn pop_changed(&mut self) -> Option<AttemptId> {
         self.changed.pop().map(|(attempt_id, ())| attempt_id)
     }

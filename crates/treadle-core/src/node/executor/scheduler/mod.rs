@@ -507,7 +507,7 @@ impl Scheduler {
                 |&&other: &&AttemptId| tasks.get(other).is_some_and(|it| it.may_follow(task) && it.has_inputs());
             batch.extend(queue.values().skip(1).take(more).take_while(may_go_along));
         }
-        batch.iter().for_each(|&attempt_id| job.remove(attempt_id, &tasks[attempt_id]));
+        job.remove_all(task.resources(), &batch, tasks);
         batch
     }
 }

@@ -47,6 +47,20 @@ struct Queue {
     constrained: Map<(OwnerId, Constraint), BTreeSet<Rank>>,
 }
 
+impl Queue {
+    fn remove(&mut self, attempt_id: AttemptId, task: &Task) {
+        self.tasks.remove(&task.rank);
+        if !self.constrained.is_empty()
+            && let Some(Entry::Occupied(mut ranks)) = class_of(attempt_id, task).map(|it| self.constrained.entry(it))
+        {
+            ranks.get_mut().remove(&task.rank);
+            if ranks.get().is_empty() {
+                ranks.remove();
+            }
+        }
+    }
+}
+
 impl JobQueues {
     pub fn cpu_used(&self) -> u64 {
         self.cpu_used
@@ -169,30 +183,32 @@ impl JobQueues {
     }
 
     pub fn remove(&mut self, attempt_id: AttemptId, task: &Task) {
-        self.change(task.resources(), |queue| {
-            queue.tasks.remove(&task.rank);
-            if let Some(Entry::Occupied(mut ranks)) = class_of(attempt_id, task).map(|it| queue.constrained.entry(it)) {
-                ranks.get_mut().remove(&task.rank);
-                if ranks.get().is_empty() {
-                    ranks.remove();
-                }
-            }
-        });
+        self.change(task.resources(), |queue| queue.remove(attempt_id, task));
+    }
+
+    /// Removes tasks that all need these resources.
+    pub fn remove_all(&mut self, resources: &Resources, attempt_ids: &[AttemptId], tasks: &TaskTable) {
+        self.change(resources, |queue| attempt_ids.iter().for_each(|&id| queue.remove(id, &tasks[id])));
     }
 
     /// Changes one queue, and keeps the heads and the count in step with it.
     fn change(&mut self, resources: &Resources, change: impl FnOnce(&mut Queue)) {
-        if !self.queues.contains_key(resources) {
-            self.queues.insert(resources.clone(), Queue::default());
-        }
-        let queue = self.queues.get_mut(resources).expect("the queue was just added");
+        let queue = match self.queues.get_mut(resources) {
+            Some(queue) => queue,
+            None => self.queues.entry(resources.clone()).or_default(),
+        };
+        let head_of = |queue: &Queue| queue.tasks.first_key_value().map(|(&rank, &attempt_id)| (rank, attempt_id));
+        let old_head = head_of(queue);
         self.count -= queue.tasks.len();
-        queue.tasks.first_key_value().and_then(|(rank, _)| self.heads.remove(rank));
         change(queue);
         self.count += queue.tasks.len();
-        match queue.tasks.first_key_value() {
-            Some((&rank, &attempt_id)) => _ = self.heads.insert(rank, attempt_id),
-            None => _ = self.queues.remove(resources),
+        let head = head_of(queue);
+        if head != old_head {
+            old_head.and_then(|(rank, _)| self.heads.remove(&rank));
+            self.heads.extend(head);
+        }
+        if head.is_none() {
+            self.queues.remove(resources);
         }
     }
 }
