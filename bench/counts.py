@@ -2,6 +2,7 @@
 
     python bench/counts.py                 every case
     python bench/counts.py pandas spilled  some of them
+    python bench/counts.py round_trip      the system calls of one small task, of every kind
 
 Unlike times, these hardly depend on the machine or its load, so tests/scale/test_counts.py holds them to limits. The
 job runs on two nodes, once to warm them up and once to be counted. It needs strace, and root for strace to attach.
@@ -14,6 +15,7 @@ import json
 import os
 import re
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -35,6 +37,9 @@ NODES = 2
 # Calls that wait or wake are left out, since their number does depend on the load.
 COPYING = "read,readv,pread64,preadv,recvfrom,recvmsg,write,writev,pwrite64,pwritev,sendto,sendmsg"
 OTHERS = "openat,close,statx,fstat,unlink,mmap,munmap,memfd_create"
+WAITING = "futex,ppoll,epoll_wait,epoll_pwait,timerfd_settime,sched_yield,restart_syscall,read,write"
+
+Calls = list[tuple[str, str]]  # The name and the result of each.
 
 
 @dataclass(frozen=True)
@@ -106,22 +111,21 @@ def run(case: Case) -> tuple[int, dict[int, int]]:
 
 
 @contextlib.contextmanager
-def tracing(pids: list[int]) -> Iterator[Counter[str]]:
-    """Yields the counts of these processes and their new children, which are whole at the end of the block."""
-    counts = Counter[str]()
+def tracing(pids: list[int], *options: str) -> Iterator[list[Calls]]:
+    """Yields a list that has each thread's calls at the end of the block."""
+    threads: list[Calls] = []
     with tempfile.TemporaryDirectory() as folder:
-        command = ["strace", "-ff", "-s0", "-e", "raw=all", f"--trace={COPYING},{OTHERS}", "-o", f"{folder}/thread"]
+        command = ["strace", "--output-separately", "-s0", "-e", "raw=all", *options, "-o", f"{folder}/thread"]
         with subprocess.Popen([*command, *(f"-p{pid}" for pid in pids)], stderr=subprocess.PIPE, text=True) as strace:
             for _ in pids:
                 if "attached" not in (line := strace.stderr.readline()):
                     sys.exit(line)
-            yield counts
+            yield threads
             strace.send_signal(signal.SIGINT)
             strace.communicate()
         for thread in Path(folder).iterdir():
-            for call, result in re.findall(r"^(\w+)\(.* = (0x\w+|0)$", thread.read_text(), re.MULTILINE):
-                counts.update(calls=1, copied=int(result, 0) if call in COPYING.split(",") else 0)
-    if not counts:
+            threads.append(re.findall(r"^(\w+)\(.* = (0x\w+|0)$", thread.read_text(), re.MULTILINE))
+    if not any(threads):
         sys.exit("strace saw no call")
 
 
@@ -130,22 +134,56 @@ def measure(case: Case) -> dict[str, float]:
         _, calls_before = run(case)
         status = json.loads("".join(local.output_of(local.TREADLE, "status", "--json")))
         nodes = [psutil.Process(node["pid"]) for node in status["nodes"]]
-        with tracing([it.pid for node in nodes for it in (node, *node.children(recursive=True))]) as system:
+        pids = [it.pid for node in nodes for it in (node, *node.children(recursive=True))]
+        with tracing(pids, "--follow-forks", f"--trace={COPYING},{OTHERS}") as threads:
             size, calls = run(case)
+    copied = sum(int(result, 0) for thread in threads for call, result in thread if call in COPYING.split(","))
     pieces = case.maps * case.reduces
     assert size == sum(sum(map(len, case.make(case.reduces, index))) for index in range(case.maps))
     return {
-        "system_calls": round(system["calls"] / pieces, 3),
-        "bytes_copied": round(system["copied"] / pieces),
+        "system_calls": round(sum(map(len, threads)) / pieces, 3),
+        "bytes_copied": round(copied / pieces),
         "python_calls": round((Counter(calls) - Counter(calls_before)).total() / pieces, 2),
     }
 
 
+def measure_round_trip(trips: int = 1000) -> dict[str, int]:
+    """Counts in the main threads of the caller, the node and the worker."""
+
+    @treadle.remote(num_cpus=0)
+    class Caller:
+        def __init__(self) -> None:
+            self.echo = treadle.remote(lambda number: number)
+
+        def call(self, count: int) -> None:
+            assert [treadle.get(self.echo.remote(number)) for number in range(count)] == list(range(count))
+
+    with local.cluster(0), treadle.init(num_cpus=1):
+        caller = Caller.remote()
+        treadle.get(caller.call.remote(100))
+        with tracing([it.pid for it in psutil.Process().children(recursive=True)], f"--trace=!{WAITING}") as threads:
+            treadle.get(caller.call.remote(trips))
+    total = sum(map(usual_calls, threads), Counter[str]())
+    messages = total["sendmsg"] // trips
+    return {call: each for call, count in sorted(total.items()) if (each := round(count / total["sendmsg"] * messages))}
+
+
+def usual_calls(thread: Calls) -> Counter[str]:
+    """Counts as if every two messages took the median number of each call. That leaves out what timers add."""
+    windows, sent = [Counter[str]()], 0
+    for call, _ in thread:
+        windows[-1][call] += 1
+        if call == "sendmsg" and (sent := sent + 1) % 2 == 0:
+            windows.append(Counter())
+    return Counter({call: statistics.median_low(it[call] for it in windows) * len(windows) for call in dict(thread)})
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"any of {', '.join(CASES)}")
-    for name in parser.parse_args().cases or CASES:
-        print(json.dumps({"case": name, **measure(CASES[name])}), flush=True)
+    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"any of {', '.join(CASES)}, round_trip")
+    for name in parser.parse_args().cases or [*CASES, "round_trip"]:
+        counts = measure_round_trip() if name == "round_trip" else measure(CASES[name])
+        print(json.dumps({"case": name, **counts}), flush=True)
 
 
 if __name__ == "__main__":

@@ -25,9 +25,20 @@ LIMITS = {
 }
 
 
-@pytest.mark.parametrize("case", LIMITS)
-def test_a_piece_costs_no_more_than_it_did(case):
+def counts_of(case):
     if os.geteuid() != 0 or not shutil.which("strace"):
         cannot_run("counting system calls needs root and strace")
-    counts = json.loads(subprocess.check_output([sys.executable, SCRIPT, case]))
+    return json.loads(subprocess.check_output([sys.executable, SCRIPT, case]))
+
+
+def test_a_small_task_makes_no_more_system_calls_than_it_did():
+    limits, counts = {"epoll_ctl": 4, "getcwd": 2, "recvmsg": 8, "sendmsg": 4}, counts_of("round_trip")
+    del counts["case"]
+    assert counts["sendmsg"] > 0
+    assert {call: count for call, count in counts.items() if count > limits.get(call, 0)} == {}
+
+
+@pytest.mark.parametrize("case", LIMITS)
+def test_a_piece_costs_no_more_than_it_did(case):
+    counts = counts_of(case)
     assert {name: counts[name] for name, limit in LIMITS[case].items() if not 0 < counts[name] <= limit} == {}
