@@ -54,6 +54,10 @@ the second row, and their graphs took 2.3 to 4.2 s.
 The worst of the last row is the first graph. The shuffles' own first calls then hold the extra slots that are open to unknown
 functions, and nothing tells a first call that will be short from one that will be long.
 
+A later trace of the second row, with one analyst, showed where its 0.8 to 1.2 s go. Its tasks ran back to back on one or two slots, and each task of 10 ms took about 22, since
+extra slots share the same four cores. Each graph also had one gap of about 0.2 s, mostly for a new worker. With 24 users a share is a sixth of a CPU, so a graph of 0.31 CPU seconds already runs at twice its share.
+One more slot for a user in credit whose tasks are known to be short has not been tried.
+
 **The cost.** Each decision sorts the node's jobs. In the first row the shuffles ended 400 tasks against 441, while the analysts ran
 35 graphs against 29. What a lone job pays was not measured.
 
