@@ -59,3 +59,14 @@ cores, in thousands a second as least / median / most.
 
 So we sampled all processes with `perf record`. `Owner::on_attempt_ended`, into which all of the summing is inlined, has 0.42% of the CPU time for tasks from one
 driver, 0.60% for actor calls and 0.14% for round trips. That includes what it did before, and leaves out one comparison of names and a few additions in the worker and the node.
+
+Running both builds at the same time on the same cores, and comparing the CPU time of all their processes, was far steadier. These are ratios of new to old, as least / median / most.
+The new build also had the commit that adds `patience`, so they are upper bounds. The limit was 5%, and the aim of 1% is missed for tasks in bulk.
+
+| Case | One core | Four cores, 10 runs |
+|---|---|---|
+| Task round trips | 0.97 / 1.00 / 1.03 in 15 runs | 0.61 / 1.14 / 1.36, which says nothing |
+| Tasks from one driver | 1.02 / 1.025 / 1.04 in 9 | 0.97 / 1.04 / 1.05 |
+| Tasks from many owners | | 0.96 / 1.02 / 1.11 |
+| Chain hops | 0.96 / 1.00 / 1.03 in 9 | |
+| Actor calls | | 0.88 / 0.97 / 1.27 |
