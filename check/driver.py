@@ -15,6 +15,7 @@ import treadle
 from check import (
     client,
     groups,
+    observing,
     ownership,
     queues,
     recorder,
@@ -92,7 +93,7 @@ def _rows(via: str | None, basic: bool) -> Sequence[Sequence[_Workload]]:
         rows += [[ownership.kept_refs], [ownership.idle_owners], [ownership.replaced_owners]]
         rows += [[results.varying_stream], [results.files]]
         rows += [[results.ended_stream, settings.environments, settings.placement]]
-        rows += [[queues.shared_queue], [sizes.broadcast], [groups.gang]]
+        rows += [[queues.shared_queue], [sizes.broadcast], [groups.gang], [observing.listed_actor]]
     # These fill the disks and the history, so only one driver runs them.
     if not basic and recorder.host() == min(hosts):
         rows += [[ownership.cut_lineage], [sizes.wide_task], [sizes.spilled_shuffle], [sizes.bulk_inputs]]
