@@ -70,6 +70,8 @@ One machine with a load of 50 to 60 on 32 cores, pinned to four of them.
 - Sending the ledger at each tick looked enough, but that would lose an eighth of a stage of two seconds. A page goes every 10 ms.
 - The last page was lost at each `sys.exit`, because a driver's goodbye overtakes its queued messages.
 - A script that never calls `init` pickled its first function before it had a run, so that function was never adopted.
+- The rerun of an adopted result hung if the script still held a ref to its freed input, since nothing asked for that input.
+  The 614th random script found it. The 128th found that forgetting a diverged run also forgot to stop its paused driver.
 - Keeping only what the script holds is not enough. A last stage that fails releases its inputs before the driver ends, so a fix would have
   run every stage again. Hence `retention.rs`.
 
@@ -77,5 +79,5 @@ One machine with a load of 50 to 60 on 32 cores, pinned to four of them.
 
 ```sh
 python bench/adoption.py
-RESUME_SEEDS=2000 cargo test --profile checked -p treadle-sim --test staged_faults resumed
+RESUME_SEEDS=0..2000 cargo test --profile checked -p treadle-sim --test staged_faults resumed
 ```

@@ -47,6 +47,10 @@ class PlacementGroup:
     def bundle_count(self) -> int:
         return len(self.bundle_specs)
 
+    def _treadle_describe(self) -> object:
+        """What stands for this in a named run, in each life of which it has another id."""
+        return self.bundle_specs
+
     def __eq__(self, other: object) -> bool:
         return isinstance(other, PlacementGroup) and self.id == other.id
 

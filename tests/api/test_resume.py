@@ -150,6 +150,7 @@ def test_whatever_has_changed_runs_again_and_nothing_else_does(run):
             task.remote("kept", same, steady, treadle.put(1), [same], Same(steady), {"a", "b", "c"}, bytes(3 * LARGE)),
             treadle.remote(lambda: make("kept", same)).remote(),
             task.options(max_retries=LIFE).remote("kept"),
+            task.options(num_cpus=0, placement_group=treadle.util.placement_group([{"a": 1}])).remote("kept"),
             task.remote("argument", LIFE),
             task.remote("large argument", bytes([LIFE]) * 3 * LARGE),
             task.remote("class", Changed()),

@@ -68,6 +68,7 @@ impl Owner {
                 actors.on_constructor_failed(ctx, objects, placement, tasks, id, &failure)
             }
             TaskEvent::ConstructorExited(id) => actors.end(ctx, objects, placement, tasks, id, actor_died(id, EXITED)),
+            TaskEvent::HeldInputNeeded(input) => _ = self.if_resumable(|it, _| it.demand(input.span())),
             TaskEvent::InputMissed(missed) => tasks.retry_after_miss(ctx, objects, placement, missed),
         }
     }

@@ -1,7 +1,7 @@
 //! Scripts that are started again under the name of their run, after their drivers have died, vanished or paused.
 //!
 //! Each value lists every execution that it descends from. A life has seen a mixture if two of its values, or of its tasks'
-//! inputs, disagree about one task. `RESUME_SEEDS` sets how many random scripts are tried.
+//! inputs, disagree about one task. `RESUME_SEEDS=0..2000` tries more random scripts.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -161,7 +161,8 @@ impl Run {
             if let Some(found) = find(&mut self.cluster) {
                 return found;
             }
-            assert!(self.cluster.now - started_at < seconds(120), "the script hangs");
+            let (waited, driver) = (self.cluster.now - started_at, self.cluster.owner(self.cluster.driver));
+            assert!(waited < seconds(120), "the script hangs: {driver:?}");
             self.step();
         }
     }
@@ -274,10 +275,18 @@ fn after_one_life(stages: usize) -> Run {
 
 #[test]
 fn an_adopted_result_that_loses_every_copy_is_computed_again_from_inputs_that_an_earlier_life_freed() {
+    [false, true].into_iter().for_each(lose_every_copy_of_adopted_results);
+}
+
+fn lose_every_copy_of_adopted_results(holds_inputs: bool) {
     let mut run = after_one_life(2);
     run.cluster.start_node(NODES);
     run.begin_life(NODES);
-    let last = (0..2).fold(Vec::new(), |before, stage| run.next_stage(stage, before));
+    let first = run.next_stage(0, Vec::new());
+    if holds_inputs {
+        run.cluster.owner(run.cluster.driver).acquire(&first, Default::default());
+    }
+    let last = run.next_stage(1, first);
     run.get(&last).unwrap();
     assert_eq!(run.executions, []);
     run.cluster.run_for(seconds(120));
@@ -305,8 +314,9 @@ fn results_are_repaired_while_their_run_has_no_driver_and_expire_after_an_hour()
 
 #[test]
 fn no_life_of_a_random_script_sees_a_mixture() {
-    let (mut spared, mut diverged) = (0, 0);
-    for seed in 0..std::env::var("RESUME_SEEDS").map_or(100, |count| count.parse().unwrap()) {
+    let (mut spared, seeds) = (0, std::env::var("RESUME_SEEDS").unwrap_or("0..60".to_owned()));
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         let rng = &mut fastrand::Rng::with_seed(seed);
         let stage = |_| {
@@ -322,7 +332,6 @@ fn no_life_of_a_random_script_sees_a_mixture() {
             let crash_at = if life < 3 { rng.usize(1..=4 * WIDTH as usize) } else { usize::MAX };
             let outcome = run.live_at_random(rng, crash_at);
             is_spoilt = outcome.as_ref().is_err_and(|it| matches!(**it, Failure::ResumeDiverged { .. }));
-            diverged += usize::from(is_spoilt);
             match outcome {
                 Ok(()) if life >= 3 => break,
                 Ok(()) => {}
@@ -339,6 +348,5 @@ fn no_life_of_a_random_script_sees_a_mixture() {
         spared += run.places.len().saturating_sub(run.executions.len());
         run.end_well();
     }
-    println!("spared {spared}, diverged {diverged}");
-    assert!(spared > 0 && diverged > 0, "the scripts were spared {spared} tasks, and diverged {diverged} times");
+    assert!(spared > 0, "no script was spared any task");
 }

@@ -334,6 +334,8 @@ impl Resumption {
             return None;
         }
         self.ledger.review_keepers(below.ctx, &self.run);
+        // This tick may delete a whole stage, so the entries of its consumers must not be left behind.
+        self.ledger.send_page(below.ctx);
         self.retention.review(below.ctx, below.objects);
         self.inputs.prune(below.tasks);
         self.tally.tick()

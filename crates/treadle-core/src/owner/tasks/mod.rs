@@ -114,6 +114,8 @@ pub enum TaskEvent {
     ConstructorExited(RecordId),
     /// An attempt could not read an input. Call [`Tasks::retry_after_miss`] once `recovery` has examined that input.
     InputMissed(MissedInput),
+    /// A task is being run again, and this input of it is still held back.
+    HeldInputNeeded(ObjectId),
 }
 
 #[derive(Debug)]

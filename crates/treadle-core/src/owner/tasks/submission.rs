@@ -1,9 +1,9 @@
 //! The start of a task: backpressure, and what a task keeps alive when it is submitted or run again.
 
-use super::Tasks;
 use super::advancing::watch_inline_input;
 use super::state::permit::Permit;
 use super::state::table::{Dependencies, Task, TaskState, Totals};
+use super::{TaskEvent, Tasks};
 use crate::owner::objects::Objects;
 use crate::owner::placement::{Placement, quarantine, release_from_quarantine};
 use crate::owner::session::Context;
@@ -154,6 +154,10 @@ impl Tasks {
         // A pin keeps only the objects that have refs, and the task has had no refs since it ended.
         objects.add_refs_for_rerun(ctx, &inputs);
         inputs.iter().for_each(|span| objects.recompute_if_freed(ctx.now(), span.first()));
+        let held = inputs.iter().filter(|span| {
+            objects[span.record].is_pending() && self.table.get(span.record).is_some_and(|it| it.is_held)
+        });
+        self.events.extend(held.map(|span| TaskEvent::HeldInputNeeded(span.first())));
         if let Some(list) = task.input_list() {
             self.input_lists.restart_walk(list);
         }
