@@ -16,16 +16,18 @@ The same goes for calls to that actor's own actors, if those wait for the resour
 
 ## The fix
 
-**This bug is open.** The worker was made to cancel such tasks once the drain was out of time. That was undone, because it
+The worker [gives such tasks to the driver](../transferring-tasks.md), which submits them as its own.
+
+It was first made to cancel them once the drain was out of time. That was undone, because it
 [dropped work that had been accepted](drain-dropped-tasks-of-a-restarting-node.md), and a worker cannot know whether a node with
-the resource is about to join. A fix must give the tasks another owner. The driver takes over only finished tasks, since an
-unfinished one may have pending inputs, attempts in flight and actors to call, none of which it can inherit.
+the resource is about to join.
 
 ## The cost
 
-None.
+Such a task gets a new id. A drain still waits if another process has a ref to one of the tasks, or if it has stopped one in a worker
+that had submitted something.
 
 ## The test
 
-`tests/known_issues/hang/drain_waits_for_tasks_that_only_its_node_could_run.py`, which is expected to fail, and
+`tests/faults/test_drain_transfers.py`, and
 `test_a_drain_waits_for_a_returned_task_that_only_its_node_could_run_until_another_node_can` for what must not change.

@@ -13,14 +13,13 @@ That death had not been proved, so the tasks might still run, and their owner st
 
 ## The fix
 
-**Still open**, and none has been built. Nothing is lost, and the node leaves once the death is proved, as by a restart at the same address.
-Ending such tasks would drop accepted work because of a silence. Handing them to the driver while they are unfinished would avoid that, but
-only finished tasks can be handed over.
+The worker [gives such tasks to the driver](../transferring-tasks.md), which waits for the input in its place. Ending them would drop accepted work
+because of a silence. If another process has a ref to one of them, the drain still waits, until `treadle forget` or a restart proves the death.
 
 ## The cost
 
-None.
+Such a task gets a new id.
 
 ## The test
 
-`a_drain_ends_although_a_task_of_one_of_its_workers_waits_for_an_input_whose_owner_has_vanished`, among the staged known issues.
+`a_drain_ends_although_a_task_of_one_of_its_workers_waits_for_an_input_whose_owner_has_vanished`, among the staged faults.

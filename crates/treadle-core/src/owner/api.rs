@@ -302,7 +302,7 @@ impl Owner {
         self.start_task(id, submission);
     }
 
-    fn start_task(&mut self, id: RecordId, mut submission: Submission) {
+    pub(super) fn start_task(&mut self, id: RecordId, mut submission: Submission) {
         self.note_effect(SideEffect::CalledTreadle);
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
         let parent = submission.parent;

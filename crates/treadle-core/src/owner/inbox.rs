@@ -340,6 +340,9 @@ impl Owner {
             RecordBlocked { record, loss } => objects.on_borrowed_record_blocked(ctx, record, loss),
             RecordDelayed { record, delayed_for } => objects.on_borrowed_record_delayed(ctx, record, delayed_for),
             Cancel { record, force, children } => _ = tasks.cancel(ctx, objects, placement, record, force, children),
+            SubmittedNothing => tasks.on_submitted_nothing(from),
+            TakeTasks(transferred) => self.take_tasks(from, transferred),
+            TasksTaken => inheritance.on_tasks_taken(),
             CancelChildrenOf { task, force } => {
                 let children = worker.children_left_by(task, force);
                 self.cancel_children(children);

@@ -21,7 +21,7 @@
 //! - `groups`: the placement groups that this process created.
 //! - `observability`: what people are told of a job.
 //!
-//! Only five files have an `impl Owner`. This one constructs it, `api` has the calls that Python makes, `inbox` routes what
+//! Only the root's files have an `impl Owner`. This one constructs it, `api` has the calls that Python makes, `inbox` routes what
 //! comes from the node, `component_events` routes what the components raise, and `schedule` lists all deferred and periodic
 //! work in order.
 
@@ -47,6 +47,7 @@ mod session;
 mod tasks;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod types;
 mod worker;
 

@@ -621,7 +621,10 @@ impl Owner {
         }
         let are_any_ending = policy == RetirePolicy::WhenIdle
             && actors.advance_family(ctx, objects, placement, tasks, &ending, FamilyGoal::End);
-        !awaited.is_empty() || are_any_ending
+        if policy == RetirePolicy::OutOfTime {
+            self.transfer_tasks_if_possible(&Vec::from_iter(awaited.iter().map(|&(id, ..)| id)));
+        }
+        !awaited.is_empty() || are_any_ending || self.inheritance.is_transferring_tasks()
     }
 
     /// Asks this process's node about the health of every node and process that some component depends on.

@@ -50,6 +50,8 @@ pub enum Effect {
     CollectGarbage,
     /// These finished tasks are being forgotten, to keep the lineage within its budgets. There is nothing to do.
     LineageCut(Vec<RecordId>),
+    /// This driver has submitted a task in place of a worker that is leaving. There is nothing to do.
+    TaskTaken { old: RecordId, new: RecordId },
 }
 
 /// A task, an actor's constructor or a call to an actor, as its caller describes it.

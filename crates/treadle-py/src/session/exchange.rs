@@ -105,7 +105,7 @@ impl Session {
                     }
                 }
                 Effect::CollectGarbage => interpreter::collect_garbage_in_background(),
-                Effect::LineageCut(_) => {}
+                Effect::LineageCut(_) | Effect::TaskTaken { .. } => {}
                 Effect::Halt => halt::halt(),
                 Effect::Stopped => {
                     self.pass_stop_on_to_command();

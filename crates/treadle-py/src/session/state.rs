@@ -64,7 +64,8 @@ impl State {
             | Effect::Reattach(..)
             | Effect::Stopped
             | Effect::CollectGarbage
-            | Effect::LineageCut(_) => {
+            | Effect::LineageCut(_)
+            | Effect::TaskTaken { .. } => {
                 return None;
             }
         }

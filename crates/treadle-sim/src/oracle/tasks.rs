@@ -41,6 +41,8 @@ pub(super) struct Task {
     /// The stamp of the run whose items readers have been given.
     pub stamp_read: Option<u64>,
     pub cancel: Option<Cancel>,
+    /// The task that the driver has submitted in this one's place.
+    pub transferred_to: Option<RecordId>,
     /// Whether a failed rerun of the task has had what it started cancelled.
     pub are_leftovers_cancelled: bool,
 }
@@ -120,10 +122,20 @@ impl Oracle {
             yielded: Set::default(),
             stamp_read: None,
             cancel: None,
+            transferred_to: None,
             are_leftovers_cancelled: false,
         };
         assert!(self.tasks.insert(id, task).is_none(), "an id was used twice: {id:?}");
         self.records.entry(id).or_default();
+    }
+
+    pub fn transferred(&mut self, old: RecordId, new: RecordId) {
+        assert!(self.task_mut(old).transferred_to.replace(new).is_none(), "a task was transferred twice: {old:?}");
+        let renamed = |id| self.tasks.get(&id).and_then(|task| task.transferred_to).unwrap_or(id);
+        let Task { template, inputs, actor, starts, .. } = &self.tasks[&old];
+        assert!(*starts == 0 || template.retries > 0, "a task that may not run twice was transferred: {old:?}");
+        let inputs = inputs.iter().map(|&input| ObjectId { record: renamed(input.record), ..input }).collect();
+        self.submitted(new, template.clone(), inputs, actor.map(renamed), None);
     }
 
     /// Records that an attempt was sent. A packet may be retransmitted, so the same attempt may be reported again.
@@ -147,6 +159,7 @@ impl Oracle {
             "a task with a timeout was given to a worker that owns records: {id:?}"
         );
         let Some(task) = self.tasks.get_mut(&id) else { panic!("a task ran that nobody submitted: {id:?}") };
+        assert!(task.transferred_to.is_none(), "a task ran after it had been transferred: {id:?}");
         task.runs.push(Run {
             attempt,
             worker,

@@ -246,6 +246,7 @@ impl World {
                 self.oracle.lineage_was_cut(id, &tasks, store_budget, self.processes[&id].python.held_objects());
             }
             Effect::Reattach(candidates, isolation) => self.reattach(id, candidates, isolation),
+            Effect::TaskTaken { old, new } => self.oracle.transferred(old, new),
             Effect::WindDown => python.wind_down(),
             Effect::Halt => {
                 python.halt();

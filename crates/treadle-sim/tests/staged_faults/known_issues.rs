@@ -1,7 +1,6 @@
 //! One sequence for each kind of failure that the seeds still find. docs/known-issues.md describes them. Each test
 //! is expected to fail, and moves to another file when its bug is fixed.
 
-use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Ending, Status, Step, Waited};
 use treadle_core::protocol::frame::{Frame, Lane};
 use treadle_core::protocol::ids::{Endpoint, ObjectId};
@@ -84,22 +83,6 @@ fn a_task_ends_in_time_although_the_only_peer_that_could_store_its_result_has_on
     cluster.cut_off(1);
     cluster.run_for(PROMISED_LIMIT - (cluster.now - fault_at));
     assert_ne!(cluster.owner(driver).status(task), Status::Pending, "no answer");
-}
-
-/// The task has been accepted, and its input's owner may yet come back, so the worker that owns the task stays for it.
-#[test]
-#[should_panic(expected = "the node is still up")]
-fn a_drain_ends_although_a_task_of_one_of_its_workers_waits_for_an_input_whose_owner_has_vanished() {
-    let mut cluster = Cluster::start(3);
-    let [(parent, worker), (_, vanished)] = [1, 2].map(|machine| cluster.start_task(cluster.driver, machine));
-    let input = cluster.start_task(vanished, 2).0.object(0);
-    cluster.owner(worker).acquire(&[input.span()], Default::default());
-    cluster.submit_with_arguments(worker, cluster.template(0, Returns::Fixed(1)), &[input], &[]);
-    cluster.finish(worker, parent, Ending::Returned(output(parent, 1, SMALL, &[])));
-    cluster.kill_node(vanished.home);
-    cluster.tell(worker.home, Event::Drain);
-    cluster.run_for(seconds(150));
-    assert!(cluster.node(1).is_none(), "the node is still up");
 }
 
 /// The copy that the node could not keep is offered to the stalled peer again and again, and never to the node itself.

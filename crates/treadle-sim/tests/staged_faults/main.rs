@@ -6,6 +6,7 @@
 mod cluster;
 mod damaged_replicas;
 mod deadlines;
+mod departures;
 mod dying_workers;
 mod groups;
 mod hours_of_silence;

@@ -111,6 +111,10 @@ impl Actors {
         !self.all.is_empty() && self.all.get(&id).is_some_and(Actor::is_alive)
     }
 
+    pub fn is_named(&self, id: RecordId) -> bool {
+        self.all.get(&id).is_some_and(|actor| actor.is_named)
+    }
+
     pub fn living(&self) -> impl Iterator<Item = RecordId> {
         self.all.iter().filter(|(_, actor)| actor.is_alive()).map(|(&id, _)| id)
     }

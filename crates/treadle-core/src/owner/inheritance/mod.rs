@@ -48,6 +48,10 @@ pub struct InheritanceProtocol {
     handover: Handover,
     /// The lineage that was handed over needs objects of other workers, which the driver may have yet to borrow.
     has_passed_refs_on: bool,
+    /// The driver has been sent this worker's unfinished tasks, and has not said that it has them.
+    is_transferring_tasks: bool,
+    /// This worker's records that those tasks need.
+    needed_by_transferred_tasks: Set<RecordId>,
 }
 
 /// What an exiting worker has that other processes may need.
@@ -220,7 +224,8 @@ impl InheritanceProtocol {
         if self.has_handover_begun() || is_busy {
             return;
         }
-        let (Estate { records: lent, lineage }, escaped) = (estate(objects), Vec::from_iter(objects.escaped()));
+        let (Estate { records: mut lent, lineage }, escaped) = (estate(objects), Vec::from_iter(objects.escaped()));
+        lent.extend(&self.needed_by_transferred_tasks);
         self.queue_lineage(ctx, objects, |_, _| lineage);
         if self.creator.is_waiting_for_store(ctx.now()) {
             return;
@@ -264,6 +269,21 @@ impl InheritanceProtocol {
             self.has_passed_refs_on |= bequest.entries.iter().any(passes_refs_on);
             bequest
         });
+    }
+
+    /// The driver is being sent unfinished tasks that need these objects.
+    pub fn begin_transfer(&mut self, ctx: &Context, held: &[Span]) {
+        self.is_transferring_tasks = true;
+        self.has_passed_refs_on |= !held.is_empty();
+        self.needed_by_transferred_tasks.extend(held.iter().map(|span| span.record).filter(|id| id.owner == ctx.id()));
+    }
+
+    pub fn on_tasks_taken(&mut self) {
+        self.is_transferring_tasks = false;
+    }
+
+    pub fn is_transferring_tasks(&self) -> bool {
+        self.is_transferring_tasks
     }
 
     pub fn has_passed_refs_on(&self) -> bool {

@@ -62,6 +62,7 @@ mod streaming;
 mod submission;
 #[cfg(test)]
 mod tests;
+mod transferable;
 mod unread_inputs;
 
 use std::collections::VecDeque;

@@ -33,7 +33,6 @@ use super::objects::{Objects, Record};
 use super::reads::RereadResult;
 use super::session::Context;
 use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimits};
-use crate::Map;
 use crate::protocol::effects::SideEffect;
 use crate::protocol::failure::Failure;
 use crate::protocol::frame::Frame;
@@ -49,6 +48,7 @@ use crate::protocol::task::{Creator, Function, Kind, Template};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{LOSS_DEADLINE, SUSPECT_AFTER, TICK};
 use crate::protocol::wire::Blobs;
+use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub struct Worker {
@@ -850,6 +850,11 @@ impl Worker {
         }
         inheritance.advance_handover(ctx, objects, may_lend_more, estate);
         if inheritance.is_handover_over(ctx, policy < RetirePolicy::BeforeItsNodeLeaves) {
+            if policy == RetirePolicy::OutOfTime && !ctx.has_created_records() {
+                for owner in Set::from_iter(self.running.keys().map(|task| task.owner).filter(|it| !it.is_driver())) {
+                    ctx.send_to_owner(owner, OwnerToOwner::SubmittedNothing);
+                }
+            }
             self.retirement.exit(ctx);
         }
     }

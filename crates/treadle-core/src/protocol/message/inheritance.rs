@@ -109,6 +109,15 @@ pub struct SavedTask {
     pub held: Vec<Span>,
 }
 
+/// An unfinished task that a worker gives to the driver. Its inputs and its actor may be earlier tasks of the same message.
+/// Everything else that it needs is among its `held` refs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransferredTask {
+    pub task: SavedTask,
+    /// The actor that is called, if the task is a method.
+    pub actor: Option<RecordId>,
+}
+
 impl SavedTask {
     /// Returns roughly the bytes that the task keeps in memory.
     pub(crate) fn weight(&self) -> usize {

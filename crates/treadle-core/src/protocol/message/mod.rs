@@ -18,7 +18,7 @@ mod work;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::inheritance::{Inheritance, LineageEntry, SavedLineage, SavedRecord, SavedTask};
+pub use self::inheritance::{Inheritance, LineageEntry, SavedLineage, SavedRecord, SavedTask, TransferredTask};
 pub use self::nodes::{
     DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushOrigin, PushResult,
     RESERVE_FROM_BYTES, Redirect, RepairOrigin,
@@ -109,6 +109,7 @@ impl Message {
                 blocks.len() * ENTRY
             }
             Self::OwnerToOwner(OwnerToOwner::LookForActors(questions)) => questions.len() * ENTRY,
+            Self::OwnerToOwner(OwnerToOwner::TakeTasks(tasks)) => tasks.iter().map(|it| it.task.weight()).sum(),
             Self::OwnerToOwner(OwnerToOwner::Printed(printed)) => printed.bytes(),
             Self::NodeToOwner(NodeToOwner::History(_, page)) => page.runs.len() * ENTRY,
             Self::NodeToOwner(NodeToOwner::Listing(_, listing)) => listing.entries.len() * ENTRY,

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::TransferredTask;
 use super::{ActorState, ChildPolicy, ExplainTarget, Explanation, IdRuns, Inheritance, PrintedLines, RequestId};
 use crate::protocol::failure::{Failure, Loss};
 use crate::protocol::groups::GroupMessage;
@@ -23,7 +24,10 @@ use crate::protocol::wire::Blob;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OwnerToOwner {
     /// From a borrower to the owner of these objects: registers one borrow of each. Answered by `BorrowsAdded`.
-    AddBorrows { id: RequestId, spans: IdRuns<Span> },
+    AddBorrows {
+        id: RequestId,
+        spans: IdRuns<Span>,
+    },
     /// From an owner to a borrower, in answer to `AddBorrows`: confirms that the borrows are counted.
     BorrowsAdded(RequestId),
     /// From a borrower to the owner of these objects: withdraws one borrow of each.
@@ -57,7 +61,9 @@ pub enum OwnerToOwner {
     FoundActors(Vec<RecordId>),
     /// From a driver whose lineage is over its budget, to a worker: asks it to cut the tasks up to this serial that it has left
     /// to the driver.
-    CutLineage { up_to: u64 },
+    CutLineage {
+        up_to: u64,
+    },
     /// Carries one message of the protocol by which saved objects outlive their creator.
     Inheritance(Inheritance),
 
@@ -65,25 +71,54 @@ pub enum OwnerToOwner {
     /// `PartlyLost`.
     Locate(ObjectId),
     /// From an owner to a borrower: says where the record's pieces are now, which cancels any earlier loss.
-    Located { record: RecordId, outcome: Outcome },
+    Located {
+        record: RecordId,
+        outcome: Outcome,
+    },
     /// From an owner to a borrower, before the answer to `Locate`: says that this piece was freed, and that nothing can
     /// make it again.
     PieceFreed(ObjectId),
     /// From an owner to a borrower: says that the record is lost. The loss stands until a `Located` arrives.
-    Lost { record: RecordId, cause: Loss },
+    Lost {
+        record: RecordId,
+        cause: Loss,
+    },
     /// From an owner to a borrower: says that only these pieces are lost, and that the others are where `outcome` says.
     /// The loss stands until a `Located` or a `Lost` arrives.
-    PartlyLost { record: RecordId, outcome: Outcome, pieces: Vec<(Range<u32>, Loss)> },
+    PartlyLost {
+        record: RecordId,
+        outcome: Outcome,
+        pieces: Vec<(Range<u32>, Loss)>,
+    },
     /// From an owner to a borrower: says that a transient loss blocks this pending record or, with `None`, that it no
     /// longer does.
-    RecordBlocked { record: RecordId, loss: Option<Arc<Failure>> },
+    RecordBlocked {
+        record: RecordId,
+        loss: Option<Arc<Failure>>,
+    },
     /// From an owner to a borrower: says for how long an input of this pending record's task has been out of reach or, with
     /// `None`, that none is any more.
-    RecordDelayed { record: RecordId, delayed_for: Option<Duration> },
+    RecordDelayed {
+        record: RecordId,
+        delayed_for: Option<Duration>,
+    },
     /// From a borrower to an owner: asks the owner to cancel the task that makes this record.
-    Cancel { record: RecordId, force: bool, children: ChildPolicy },
+    Cancel {
+        record: RecordId,
+        force: bool,
+        children: ChildPolicy,
+    },
     /// From a task's owner to a worker in which an attempt has ended: cancels the children that the attempt has left.
-    CancelChildrenOf { task: RecordId, force: bool },
+    CancelChildrenOf {
+        task: RecordId,
+        force: bool,
+    },
+    /// From a halted worker that is exiting, to the owners of the tasks that it was running: it has never created a record.
+    SubmittedNothing,
+    /// From a worker whose node is leaving, to the driver: asks it to submit these unfinished tasks as its own, in this order.
+    /// Answered by `TasksTaken`.
+    TakeTasks(Vec<TransferredTask>),
+    TasksTaken,
     /// From any process to the owner of some tasks: asks what has become of these attempts, each in this worker. Answered by
     /// `AttemptFates`.
     AskAboutAttempts(OperationId, Vec<(AttemptId, OwnerId)>),
@@ -93,17 +128,33 @@ pub enum OwnerToOwner {
     /// From a caller to an actor's owner. Answered by `ActorState`, at once and whenever the state changes.
     SubscribeToActor(RecordId),
     /// From an actor's owner to a caller that has subscribed: gives the actor's current state.
-    ActorState { actor: RecordId, actor_state: ActorState },
+    ActorState {
+        actor: RecordId,
+        actor_state: ActorState,
+    },
     /// From a process that has an actor's handle to the actor's owner: asks the owner to kill the actor. `restart` lets
     /// the actor use its remaining restarts, and is answered by `KillHeard`.
-    KillActor { actor: RecordId, restart: Option<RequestId> },
+    KillActor {
+        actor: RecordId,
+        restart: Option<RequestId>,
+    },
     /// From an actor's owner, in answer to `KillActor`: says that no later `ActorState` names the killed instance.
-    KillHeard { actor: RecordId, request: RequestId },
+    KillHeard {
+        actor: RecordId,
+        request: RequestId,
+    },
     /// From any process to the job's driver, which keeps the actors' names: looks a name up, and takes it for `claim`
     /// if it is free. Answered by `ActorNameResolved`.
-    ResolveActorName { operation: OperationId, name: String, claim: Option<NamedActor> },
+    ResolveActorName {
+        operation: OperationId,
+        name: String,
+        claim: Option<NamedActor>,
+    },
     /// From the driver, in answer to `ResolveActorName`: gives the actor that already had the name, if there is one.
-    ActorNameResolved { operation: OperationId, existing: Option<NamedActor> },
+    ActorNameResolved {
+        operation: OperationId,
+        existing: Option<NamedActor>,
+    },
     /// From a process that has found an actor by its name to the actor's owner, after the `AddBorrows` of its handle.
     /// Answered by `ActorLives`.
     AskIfActorLives(OperationId, RecordId),
@@ -116,7 +167,10 @@ pub enum OwnerToOwner {
     /// Asks or tells about placement groups.
     Group(Box<GroupMessage>),
     /// From an actor to the worker that created it: says that it has a `__ray_shutdown__`, or actors of its own.
-    MayMakeLastCalls { actor: RecordId, has_hook: bool },
+    MayMakeLastCalls {
+        actor: RecordId,
+        has_hook: bool,
+    },
     /// From an ending creator to the worker of one of its actors: has the actor run its hook, and stay. Answered by `TurnTaken`.
     TakeTurn,
     /// Answers `TakeTurn`, once the actor's hook, its calls and the turns of its own actors have ended.
@@ -135,7 +189,11 @@ pub enum OwnerToOwner {
     HasActorOn(NodeId),
     /// From the job's driver to such a worker, which passes the question on to that node. In the last turn, a worker
     /// whose actor has ended first ends all of its own.
-    AskIfWindingDown { operation: OperationId, node: NodeId, is_last_turn: bool },
+    AskIfWindingDown {
+        operation: OperationId,
+        node: NodeId,
+        is_last_turn: bool,
+    },
     /// From an actor's owner, before it passes that question on, to a process that may have dropped the actor's handle.
     /// Answered by `ReleasesSent`.
     SendReleases,
@@ -151,7 +209,10 @@ pub enum OwnerToOwner {
     SubscribeToReads(RecordId),
     /// From a task's owner to a worker that has subscribed: says how many of the task's items the program has read.
     /// `u32::MAX` means that the stream has been dropped, so the generator need not wait any more.
-    ItemsRead { task: RecordId, count: u32 },
+    ItemsRead {
+        task: RecordId,
+        count: u32,
+    },
     /// From an owner that was sent `NodeToOwner::CollectGarbage` to each of its borrowers, whose refs may be the ones
     /// that keep the store full.
     CollectGarbage,
@@ -163,11 +224,20 @@ pub enum OwnerToOwner {
     /// From a worker to the job's driver: carries lines that a task printed.
     Printed(PrintedLines),
     /// From a worker of this age to the job's driver: carries what it has measured since its last such message.
-    Measured { measurements: Box<Measurements>, age: Duration },
+    Measured {
+        measurements: Box<Measurements>,
+        age: Duration,
+    },
     /// To the driver: says that a task which this worker owns is being started again.
-    TaskRepeated { function: String, repeat: Repeat },
+    TaskRepeated {
+        function: String,
+        repeat: Repeat,
+    },
     /// To a rerun's owner: says whether the sender has unfinished tasks that descend from that attempt.
-    HasLeftovers { rerun: AttemptId, has_any: bool },
+    HasLeftovers {
+        rerun: AttemptId,
+        has_any: bool,
+    },
     /// To a process that has such tasks: has it cancel them.
     CancelLeftovers(AttemptId),
 }

@@ -10,6 +10,7 @@ use crate::protocol::progress::Progress;
 pub struct TaskCounter {
     progress: Progress,
     changes: u64,
+    is_withdrawing: bool,
     /// The places in `progress` of the functions whose repeats the user has been warned of.
     warned_of: Set<usize>,
     /// The most recent failure and its message. A failure that spreads to many dependent tasks is described only once.
@@ -48,7 +49,16 @@ impl TaskCounter {
         self.warned_of.insert(self.progress.place_of(function))
     }
 
+    pub fn set_withdrawing(&mut self, is_withdrawing: bool) {
+        self.is_withdrawing = is_withdrawing;
+    }
+
     pub fn on_failed(&mut self, function: &str, failure: &Arc<Failure>) {
+        if self.is_withdrawing {
+            self.progress.counts_of(function).submitted -= 1;
+            self.changes += 1;
+            return;
+        }
         if self.last_failure.0.as_ptr() != Arc::as_ptr(failure) {
             self.last_failure = (Arc::downgrade(failure), Progress::shorten_message(&failure.describe()));
         }

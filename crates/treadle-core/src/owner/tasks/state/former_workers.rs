@@ -6,7 +6,11 @@ use crate::protocol::message::OwnerToOwner;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
-pub struct FormerWorkers(Map<RecordId, Children>);
+pub struct FormerWorkers {
+    of_tasks: Map<RecordId, Children>,
+    /// The halted workers that have said, as they exited, that they had never submitted anything.
+    without_calls: Set<OwnerId>,
+}
 
 #[derive(Debug, Default)]
 struct Children {
@@ -18,7 +22,7 @@ struct Children {
 
 impl FormerWorkers {
     pub fn add(&mut self, ctx: &mut Context, task: RecordId, worker: OwnerId) {
-        let children = self.0.entry(task).or_default();
+        let children = self.of_tasks.entry(task).or_default();
         children.workers.insert(worker);
         if children.are_cancelled {
             ctx.send_to_owner(worker, OwnerToOwner::CancelChildrenOf { task, force: children.force });
@@ -26,16 +30,24 @@ impl FormerWorkers {
     }
 
     pub fn cancel_children(&mut self, ctx: &mut Context, task: RecordId, force: bool) {
-        let children = self.0.entry(task).or_default();
+        let children = self.of_tasks.entry(task).or_default();
         (children.are_cancelled, children.force) = (true, children.force || force);
         for &worker in &children.workers {
             ctx.send_to_owner(worker, OwnerToOwner::CancelChildrenOf { task, force });
         }
     }
 
+    pub fn on_submitted_nothing(&mut self, worker: OwnerId) {
+        self.without_calls.insert(worker);
+    }
+
+    pub fn may_have_made_calls(&self, task: RecordId) -> bool {
+        self.of_tasks.get(&task).is_some_and(|children| !children.workers.is_subset(&self.without_calls))
+    }
+
     pub fn forget(&mut self, task: RecordId) {
-        if !self.0.is_empty() {
-            self.0.remove(&task);
+        if !self.of_tasks.is_empty() {
+            self.of_tasks.remove(&task);
         }
     }
 }

@@ -1,0 +1,38 @@
+//! Nodes that must leave although something holds them back, and nodes that are forgotten.
+
+use treadle_core::node::Event;
+use treadle_core::owner::Ending;
+use treadle_core::protocol::task::Returns;
+
+use crate::cluster::{Cluster, SMALL, output, seconds};
+use crate::known_issues::save_an_only_copy;
+
+/// The task has been accepted, and its input's owner may yet come back, so the driver takes the task over.
+#[test]
+fn a_drain_ends_although_a_task_of_one_of_its_workers_waits_for_an_input_whose_owner_has_vanished() {
+    let mut cluster = Cluster::start(3);
+    let [(parent, worker), (_, vanished)] = [1, 2].map(|machine| cluster.start_task(cluster.driver, machine));
+    let input = cluster.start_task(vanished, 2).0.object(0);
+    cluster.owner(worker).acquire(&[input.span()], Default::default());
+    cluster.submit_with_arguments(worker, cluster.template(0, Returns::Fixed(1)), &[input], &[]);
+    cluster.finish(worker, parent, Ending::Returned(output(parent, 1, SMALL, &[])));
+    cluster.kill_node(vanished.home);
+    cluster.tell(worker.home, Event::Drain);
+    cluster.run_for(seconds(150));
+    assert!(cluster.node(1).is_none(), "the node is still up");
+}
+
+#[test]
+fn a_node_that_can_move_nothing_stays_until_just_before_its_earliest_deadline() {
+    let mut cluster = Cluster::start(3);
+    save_an_only_copy(&mut cluster, 1);
+    cluster.cut_off(1);
+    for event in [Event::Drain, Event::LeaveWithin(seconds(60)), Event::LeaveWithin(seconds(600))] {
+        cluster.tell(cluster.node_id(1), event);
+    }
+    cluster.run_for(seconds(54));
+    let report = cluster.node(1).and_then(|node| node.report().drain).expect("the node is still draining");
+    assert!(report.last_copy_bytes > 0);
+    cluster.run_for(seconds(2));
+    assert!(cluster.node(1).is_none(), "the node is still up");
+}
