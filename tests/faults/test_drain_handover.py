@@ -689,3 +689,21 @@ def test_a_drain_waits_for_two_workers_actors_that_hold_each_other_only_while_an
                 outsider.call.remote(lambda items: treadle.get(treadle.get(items[0].all.remote())[0].pid.remote()))
             )
             treadle.get(outsider.call.remote(list.clear))
+
+
+def test_a_task_that_a_drain_halts_never_sees_its_children_cancelled(gate, log):
+    def parent(keeper):
+        treadle.get(keeper.add.remote([treadle.put(bytes(60_000))]))  # The worker stays a moment to hand this over.
+        child = treadle.remote(resources={"absent": 1})(lambda: None).remote()
+        for _ in range(20):
+            threading.Thread(target=lambda: log.add(treadle.wait([child]))).start()
+        # Whichever thread is to stop the program must compete for the GIL with this one, and with those that wake.
+        threading.Thread(target=lambda: any(sum(range(2_000_000)) < 0 for _ in iter(int, 1))).start()
+        gate.hold()
+
+    with connected_fleet(2) as fleet:
+        keeper = pinned(Keeper, fleet.members[0]).remote()
+        pinned(treadle.remote(max_retries=0)(parent), fleet.members[1]).remote(keeper)
+        gate.wait_for()
+        assert drain(fleet.members[1], "--timeout=0").returncode == 0
+        assert log.lines() == []

@@ -176,6 +176,12 @@ impl Session {
         let mut woke_at = None;
         loop {
             let mut state = self.state()?;
+            // A halt takes a moment to get the GIL. Meanwhile the program must not see what is being undone behind it.
+            if state.is_halted {
+                drop(state);
+                py.detach(std::thread::park);
+                continue;
+            }
             let key = match poll(&mut state, &mut guard) {
                 Poll::Ready(found) => return Ok(Some(found)),
                 Poll::Pending(_) if woke_at >= Some(guard.deadline) => return Ok(None),
