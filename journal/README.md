@@ -45,7 +45,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [zones](zones.md) | A node's id has its zone, and two replicas go to two zones. | With three zones a shuffle sends 1.29 times its data, and outlives a zone with no rerun. |
 | [catching-up](catching-up.md) | A joining node is not ready until repairs have finished. | A rolling restart lost 436 of 500 objects before, and none after. |
 | [draining](draining.md) | A draining node copies its own replicas away. | Two drains beside a paused driver take 1.1 s, and used to hang. |
-| [drain-deadlines](drain-deadlines.md) | A drain can have a deadline, and a node can be forgotten. | A third of the machines leave a shuffle in 4 to 6 s, and no task runs twice. |
+| [drain-deadlines](drain-deadlines.md) | A drain can have a deadline, and a node can be forgotten. | A third of the machines leave a shuffle in 4 to 7 s, and no task runs twice. |
 | [transferring-tasks](transferring-tasks.md) | A drained worker gives its unstarted tasks to the driver. | Two of five kinds of endless drain now end. |
 | [scaling](scaling.md) | The scaler is a client that remembers nothing that matters. | From 2 nodes to 30 within 5 s of their start-up time. |
 | [scrubbing](scrubbing.md) | Replicas are verified before a planned departure, and in the background. | A drain or a rolling restart could take the last intact replica. |

@@ -38,6 +38,9 @@ These are single runs of `bench/notice.py`. Twelve one-CPU nodes in network name
 | With most pieces spilled (`--store 256MiB --at .52`) | 7.4 s | 5.6 s | 0 |
 | Workers own the pieces (`--puts --size 400 --mean-bytes 8000`) | 5.6 s | 3.6 s | 0 |
 
+Later, on a busier machine and with other changes to repair, the middle three jobs took 11.2 to 11.8 s. The nodes left after 4.6 to 6.6 s, and
+no task ran twice.
+
 The simulator's seeds from 12,000,000,000 give notices of 0.2 to 120 s, and forget machines that have vanished. None of the first 2,000 failed.
 
 ## Wrong guesses

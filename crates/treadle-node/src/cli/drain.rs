@@ -4,11 +4,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
+use treadle_core::protocol::member::MemberState;
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, PROMISED_LIMIT};
 use treadle_node::drain_summary::{list, lost, needed_workers, undelivered_results, unmoved_copies, work};
 
-use super::cluster::{Admin, ClusterOptions, TIMEOUT};
+use super::cluster::{Admin, ClusterOptions, Directory, TIMEOUT};
 use super::{Error, say, say_meanwhile};
 
 const BETWEEN_PROGRESS_LINES: Duration = Duration::from_secs(5);
@@ -32,9 +33,15 @@ pub struct Drain {
 impl Drain {
     pub fn run(self) -> Result<(), Error> {
         let (this, deadline) = (&self, self.deadline.map(|it| Instant::now() + Duration::from_secs(it.into())));
+        // Ids are looked up before any drain begins, since the node that is asked may be one of those that leave.
+        let has_ids = self.nodes.iter().any(|name| !name.contains(':'));
+        let members = has_ids.then(|| self.members()).transpose()?;
+        let members = members.as_ref();
         // Each node has a thread from the start, so that one which does not answer uses up nobody else's notice.
         let mut errors: Vec<Error> = thread::scope(|scope| {
-            let drains = Vec::from_iter(self.nodes.iter().map(|node| scope.spawn(move || this.drain(node, deadline))));
+            let drains = Vec::from_iter(
+                self.nodes.iter().map(|node| scope.spawn(move || this.drain(this.connect(node, members)?, deadline))),
+            );
             drains.into_iter().filter_map(|drain| drain.join().expect("a drain does not panic").err()).collect()
         });
         // A closed output does not count as a failure, so it must not stand in for one.
@@ -44,8 +51,7 @@ impl Drain {
         last.map_or(Ok(()), Err)
     }
 
-    fn drain(&self, name: &str, deadline: Option<Instant>) -> Result<(), Error> {
-        let mut node = self.connect(name)?;
+    fn drain(&self, mut node: Admin, deadline: Option<Instant>) -> Result<(), Error> {
         let address = node.member().address();
         let prefix = if self.nodes.len() > 1 { format!("{address}: ") } else { String::new() };
         let (mut said_at, mut moved_at, mut bytes_left) = (None::<Instant>, Instant::now(), 0);
@@ -106,14 +112,17 @@ impl Drain {
         say(format_args!("The node at {address} has left."))
     }
 
-    fn connect(&self, name: &str) -> Result<Admin, Error> {
-        if name.contains(':') {
+    fn members(&self) -> Result<(Vec<MemberState>, Directory), Error> {
+        Ok((self.cluster.connect_to_cluster()?.membership()?, self.cluster.directory()?))
+    }
+
+    fn connect(&self, name: &str, members: Option<&(Vec<MemberState>, Directory)>) -> Result<Admin, Error> {
+        let Some((membership, directory)) = members.filter(|_| !name.contains(':')) else {
             return self.cluster.connect(name);
-        }
-        let membership = self.cluster.connect_to_cluster()?.membership()?;
+        };
         let member_state = membership.iter().find(|member_state| member_state.member.id.to_string() == name);
         let member = &member_state.ok_or_else(|| Error::NoSuchNode(name.to_owned()))?.member;
-        let node = self.cluster.directory()?.connect(name, &member.address(), TIMEOUT)?;
+        let node = directory.connect(name, &member.address(), TIMEOUT)?;
         // Another node may have started at the member's address since the membership was read.
         Some(node).filter(|node| node.member().id == member.id).ok_or_else(|| Error::NoSuchNode(name.to_owned()))
     }
