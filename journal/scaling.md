@@ -29,6 +29,7 @@ cannot be recomputed. The scaler had its default times.
 |---|---|---|---|---|---|---|
 | 10 s | 1 s | 14.6 s | 55 s | 64 s | 28 | right |
 | 30 s | 0.05 s | 34.5 s | 78 s | 63 s | 28 | right |
+| 5 s | 20 s | 9.3 s | 51 s | 63 s | 28 | right |
 
 Without a scaler, an owner that has a backlog sends one more small message in each tick of 250 ms. Nothing is done for each task.
 
