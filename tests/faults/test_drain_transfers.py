@@ -1,4 +1,4 @@
-"""A drain does not wait for work that has yet to start and that nobody has a ref to. The driver takes that work over."""
+"""A drain does not wait for work that has yet to start and that nobody has a ref to. The driver takes it over."""
 
 import os
 
