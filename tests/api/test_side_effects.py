@@ -49,7 +49,7 @@ def on_a_thread(action):
 def import_afresh():
     sys.dont_write_bytecode = False
     sys.path.insert(0, os.getcwd())
-    assert Path(importlib.import_module("never_imported").__cached__).exists()
+    assert Path(importlib.import_module("never_imported").__spec__.cached).exists()
 
 
 def harmless_actions():
