@@ -56,7 +56,8 @@ functions, and nothing tells a first call that will be short from one that will 
 
 A later trace of the second row, with one analyst, showed where its 0.8 to 1.2 s go. Its tasks ran back to back on one or two slots, and each task of 10 ms took about 22, since
 extra slots share the same four cores. Each graph also had one gap of about 0.2 s, mostly for a new worker. With 24 users a share is a sixth of a CPU, so a graph of 0.31 CPU seconds already runs at twice its share.
-One more slot for a user in credit whose tasks are known to be short has not been tried.
+One more slot for a user in credit whose tasks are known to be short (a8642d2d, branch `steady-one-more-slot`) gained nothing. In two runs in turn, the worst graph took 2.8 and 2.0 s against 1.3 and 2.4,
+and beside six shuffles 1.3 and 1.4 against 1.6 and 1.2. Fresh functions lost most, probably since the shuffles of 40 ms tasks count as short too.
 
 **The cost.** Each decision sorts the node's jobs. In the first row the shuffles ended 400 tasks against 441, while the analysts ran
 35 graphs against 29. What a lone job pays was not measured.
