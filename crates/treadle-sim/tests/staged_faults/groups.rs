@@ -92,6 +92,9 @@ fn race(fault: Fault, step: usize) {
         usable_bundles(&cluster);
     }
     cluster.run_until(|cluster| groups.iter().find(|&&group| is_whole(cluster, group)));
+    if let Fault::Drain(machine) = fault {
+        assert!(!usable_bundles(&cluster).values().any(|&it| it == machine), "a draining node keeps no unused bundle");
+    }
     cluster.heal();
     cluster.paused.clear();
     while !groups.is_empty() {
@@ -123,12 +126,10 @@ fn a_creator_fails_or_gives_up_at_every_step_of_a_reservation() {
     at_every_step([Fault::KillCreator, Fault::PauseCreator, Fault::Remove]);
 }
 
-#[test]
-fn a_retry_gets_the_bundles_in_which_its_frozen_first_attempt_has_left_an_actor() {
-    let mut cluster = Cluster::start(MACHINES);
-    let (task, first) = cluster.start_task(cluster.driver, 1);
-    let (group, mut resources) = (create(&mut cluster, first, MACHINES), gpu());
-    resources.bundle = Some(BundleChoice { group, index: None, captures_children: false }.into());
+/// Returns the actor's process. The actor may not be restarted.
+fn start_actor_in(cluster: &mut Cluster, group: RecordId, index: Option<u32>) -> OwnerId {
+    let mut resources = gpu();
+    resources.bundle = Some(BundleChoice { group, index, captures_children: false }.into());
     let constructor = Template {
         kind: Kind::Actor,
         retries: 0,
@@ -136,10 +137,38 @@ fn a_retry_gets_the_bundles_in_which_its_frozen_first_attempt_has_left_an_actor(
         strategy: Strategy::Default,
         ..cluster.template(0, Returns::Fixed(1))
     };
-    cluster.parent = Some(task);
-    let actor = cluster.submit(first, constructor);
+    let actor = cluster.submit(group.owner, constructor);
     let host = cluster.start_attempt(actor);
     cluster.finish(host, actor, Ending::Returned(output(actor, 1, SMALL, &[])));
+    host
+}
+
+#[test]
+fn a_node_that_returns_with_an_actor_in_a_replaced_bundle_gives_up_the_bundle_and_keeps_the_actor() {
+    let mut cluster = Cluster::start(MACHINES);
+    let driver = cluster.driver;
+    let group = create(&mut cluster, driver, MACHINES - 1);
+    cluster.run_until(|cluster| is_whole(cluster, group).then_some(()));
+    let ((_, index), machine) = usable_bundles(&cluster).into_iter().find(|it| it.1 != 0).expect("two are elsewhere");
+    let host = start_actor_in(&mut cluster, group, Some(index));
+    cluster.cut_off(machine);
+    cluster.run_for(seconds(22));
+    assert!(is_whole(&mut cluster, group));
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.node(machine).map(|node| node.bundles().count()), Some(0));
+    assert!(is_whole(&mut cluster, group) && cluster.is_running(host));
+    remove(&mut cluster, group);
+    cluster.run_until(|cluster| (!cluster.is_running(host)).then_some(()));
+}
+
+#[test]
+fn a_retry_gets_the_bundles_in_which_its_frozen_first_attempt_has_left_an_actor() {
+    let mut cluster = Cluster::start(MACHINES);
+    let (task, first) = cluster.start_task(cluster.driver, 1);
+    let group = create(&mut cluster, first, MACHINES);
+    cluster.parent = Some(task);
+    let host = start_actor_in(&mut cluster, group, None);
     cluster.paused.insert(first.into());
     let second = cluster.start_attempt(task);
     cluster.run_for(seconds(20));
