@@ -44,6 +44,11 @@ Groups created, awaited and removed in a second, with one bundle on each node, o
 | Four nodes, one at a time | 1,274 | 188 |
 | Four nodes, 100 at a time | 8,865 | 151 |
 
+The three trainings now finish in 14 s, of which their shards take 7.
+
+Of six planted bugs, the staged races caught four, and a test was added for a fifth. They still pass if a node does not give up its bundles at once
+when it drains or when their creator dies.
+
 ## Wrong guesses
 
 - A bundle could at first be used as soon as its node had granted it. But a withdrawal can still be on its way when the next round is granted elsewhere. Now it can be used only once committed.
