@@ -64,6 +64,9 @@ One machine with a load of 50 to 60 on 32 cores, pinned to four of them.
 | The driver's CPU time in those | 2.09, 1.63 and 1.52 s against 1.91, 1.70 and 1.69 s |
 | The same, killed after 1,058 maps | All 1,058 adopted |
 | The same, with two of the 12 nodes frozen too | 894 of 1,062 adopted. The others had a stripe on only those two. |
+| 10,000 maps and 1,000 reducers on 4 nodes, at a load of 100, unnamed and named in turn | 11.2, 10.3 and 10.1 s against 11.4, 9.8 and 8.5 s |
+| The driver's CPU time in those | 2.69, 2.48 and 3.05 s against 2.65, 2.63 and 2.63 s |
+| 100,000 tiny tasks, unnamed and named | 0.99, 0.97 and 1.21 s against 1.41, 1.26 and 1.25 s |
 
 ## Wrong guesses
 
