@@ -16,7 +16,7 @@ const AMPLE_STRIPE_BYTES: u64 = 256 << 10;
 /// A link beyond the grid's is not worth making for less of a stage than this.
 const LEAST_LINK_BYTES: u64 = 1 << 20;
 /// More links than this cost a node more than a second hop does (journal/wide-stages.md).
-const MOST_SINKS: usize = 100;
+const MOST_SINKS: usize = 128;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct StageSize {
@@ -68,7 +68,7 @@ mod tests {
 
     #[test]
     fn small_results_keep_to_the_jobs_share_and_large_ones_spread_beyond_it() {
-        assert_eq!([64, 2048, 8192, 32768].map(|bytes| width_of(2000, bytes, 10, 400)), [10, 10, 50, 50]);
+        assert_eq!([64, 2048, 8192, 32768].map(|bytes| width_of(2000, bytes, 10, 400)), [10, 10, 60, 60]);
         assert_eq!([8192, 32768].map(|bytes| width_of(2000, bytes, 10, 100)), [100, 100]);
     }
 
