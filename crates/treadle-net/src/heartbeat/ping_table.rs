@@ -201,6 +201,15 @@ mod tests {
     }
 
     #[test]
+    fn hundreds_of_nodes_are_pinged_less_often_until_they_are_few_again() {
+        let (mut ping_table, nodes) = watching::<128>();
+        assert_eq!(ping_table.take_due(START + HEARTBEAT_INTERVAL).len(), 0);
+        assert_eq!(ping_table.take_due(START + HEARTBEAT_INTERVAL * 2).len(), 128);
+        ping_table.watch(vec![(nodes[0], ([127, 0, 0, 1], 1).into())], START + HEARTBEAT_INTERVAL * 2);
+        assert_eq!(ping_table.take_due(START + HEARTBEAT_INTERVAL * 3).len(), 1);
+    }
+
+    #[test]
     fn an_answer_counts_once() {
         let (mut ping_table, [node]) = watching();
         ping_table.answered(node, START, START);

@@ -216,3 +216,18 @@ fn a_node_that_ends_a_long_silence_is_probed_at_once_so_that_its_next_silence_is
     (fixture.sending_heartbeats, fixture.replying) = (Vec::new(), Vec::new());
     assert_eq!(fixture.time_until(peer, Health::GivenUp), GIVE_UP_AFTER);
 }
+
+#[test]
+fn a_node_with_hundreds_of_peers_suspects_later_and_gives_up_no_later() {
+    let (peers, peer) = (Vec::from_iter((1..=400).map(node)), node(1).into());
+    let mut fixture = Fixture::watching(peers.iter().map(|&it| it.into()));
+    assert_eq!(fixture.detector.take_heartbeat_targets().map(|it| it.len()), Some(400));
+    (fixture.sending_heartbeats, fixture.replying) = (peers.clone(), peers);
+    fixture.run_for(2 * PROBE_EVERY);
+    fixture.detector.round_trip(fixture.now, peer);
+    fixture.sending_heartbeats.remove(0);
+    fixture.replying.remove(0);
+    let until_suspect = fixture.time_until(peer, Health::Suspect);
+    assert!(until_suspect > 2 * heartbeat_interval(400) && until_suspect < SUSPECT_AT_THE_LATEST);
+    assert_eq!(until_suspect + fixture.time_until(peer, Health::GivenUp), GIVE_UP_AFTER);
+}
