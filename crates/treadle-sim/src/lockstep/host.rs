@@ -8,6 +8,7 @@ use treadle_core::node::{Effect, Event, IoJob, Node};
 use treadle_core::owner::{self, Assignment, Ending, Owner};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
+use treadle_core::protocol::job::JobOrigin;
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::task::Job;
 use treadle_core::protocol::time::Time;
@@ -32,6 +33,8 @@ pub struct Host {
     pub heartbeats: usize,
     /// Tasks take from one to four times this long, so that some nodes are idle while others still have a queue.
     pub task_takes: Duration,
+    /// What the job of this host's driver is started with.
+    pub origin: JobOrigin,
     member: Arc<Member>,
     wake_at: Time,
     processes: BTreeMap<OwnerId, Process>,
@@ -59,6 +62,7 @@ impl Host {
             bytes,
             heartbeats,
             task_takes: TASK_TAKES,
+            origin: JobOrigin::default(),
             member,
             wake_at,
             processes,
@@ -69,7 +73,7 @@ impl Host {
     pub fn driver(&mut self, now: Time) -> &mut Owner {
         let id = OwnerId::driver(self.member.id, 0);
         if !self.processes.contains_key(&id) {
-            let job = Job { id: JobId { driver: id }, origin: Default::default(), setup: Default::default() };
+            let job = Job { id: JobId { driver: id }, origin: self.origin.clone(), setup: Default::default() };
             self.attach(Owner::driver(job, self.member.clone(), 0, now));
         }
         &mut self.processes.get_mut(&id).expect("it has been started").owner

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use serde::Serialize;
 use treadle_core::node::Event;
+use treadle_core::protocol::patience::Patience;
 
 use super::machine::{Machine, Parcel};
 use super::night_job::{NightDriver, NightJob};
@@ -85,7 +86,10 @@ fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>) -> NightReport {
     let mut machines: Vec<Machine> = speeds.iter().copied().map(Machine::new).collect();
     let mut drivers: Vec<NightDriver> = jobs.iter().map(|_| NightDriver::default()).collect();
     let (started, mut ends) = (cluster.now, vec![None; jobs.len()]);
-    (0..jobs.len()).for_each(|nth| _ = cluster.hosts[nth].driver(started));
+    for host in &mut cluster.hosts[..jobs.len()] {
+        host.origin.patience = Patience(LONGEST_NIGHT);
+        host.driver(started);
+    }
     // From the twentieth second, two machines of a hundred have a third of their speed, each for forty seconds.
     for (nth, machine) in (0..).zip(machines.iter_mut().skip(13).step_by(20)) {
         let from = started + Duration::from_secs(20) * (1 + nth % 5);
