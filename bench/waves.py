@@ -15,6 +15,8 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
+import psutil
+
 import treadle
 from faultkit import Fleet
 
@@ -70,6 +72,8 @@ def run(when: str, options: argparse.Namespace) -> dict[str, object]:
         treadle.shutdown()
         data = size * size * piece_bytes
         moved = {kind: round(fleet.total(f"{kind}_bytes_total") / data, 2) for kind in ("pushed", "fetched")}
+        read = sum(psutil.Process(node.pid).io_counters().read_chars for node in fleet.answering())
+        moved["read_from_files"] = round(read / data, 2)
         return {"when": when, "seconds": round(took, 1), **moved}
 
 

@@ -255,7 +255,7 @@ impl Node {
                 // A question is answered only while its sender is listed as catching up.
                 cluster.publish_catching_up(ctx, replicator.is_catching_up());
                 replicator.tick(ctx, cluster.peers_mut());
-                replicator.plan_background_scrub(ctx, store);
+                replicator.plan_scrubs(ctx, cluster.peers(), store, executor.has_tasks());
             }
             Periodic::Drain => drain.tick(ctx, cluster, replicator, executor),
             Periodic::Pruning if ticker.ticks.is_multiple_of(TICKS_PER_MINUTE) => {

@@ -513,11 +513,12 @@ impl Replicator {
 
 /// These methods find damaged replicas, by having this node and the other holders verify theirs.
 impl Replicator {
-    pub fn on_verify_replicas(&mut self, co_holder: NodeId) {
-        self.scrubber.on_request(&self.table, co_holder);
+    pub fn on_verify_replicas(&mut self, peers: &Peers, co_holder: NodeId) {
+        self.scrubber.on_request(peers, &self.table, co_holder);
     }
 
-    pub fn plan_background_scrub(&mut self, ctx: &Context, store: &Store) {
+    pub fn plan_scrubs(&mut self, ctx: &Context, peers: &Peers, store: &Store, is_node_busy: bool) {
+        self.scrubber.review_requests(peers, &self.table, is_node_busy);
         self.scrubber.tick(ctx, store, &self.table);
     }
 

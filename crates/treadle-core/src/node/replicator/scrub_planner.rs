@@ -8,6 +8,8 @@
 //! - In the background, every replica that is older than [`SCRUB_FROM_AGE`] is verified about once in [`SCRUB_EVERY`],
 //!   at an average of no more than [`BACKGROUND_BYTES_PER_SECOND`]. A job whose objects are freed sooner pays nothing.
 //!   However slow its reads are, the background pass spends no more than a tenth of the time on them.
+//! - The requests that a joining node causes share one pass, since together they cover the whole store. While this node has
+//!   tasks, that pass too spends only a tenth of the time reading, after its first [`UNPACED_BYTES`].
 //! - One batch of replicas is read at a time.
 //!
 //! The planner leaves it to the `scrubber` to list the replicas and to read them.
@@ -25,6 +27,7 @@ use crate::protocol::timing::{SCRUB_EVERY, SCRUB_FROM_AGE};
 const BACKGROUND_BYTES_PER_SECOND: u64 = 8 << 20;
 /// After a background batch, the pass rests this many times as long as the batch took.
 const REST_FACTOR: u32 = 9;
+const UNPACED_BYTES: u64 = 128 << 20;
 /// A batch ends with the replica that takes it past this size, unless it is of one run.
 const BATCH_BYTES: u64 = 4 << 20;
 /// A smaller replica is charged this much, which bounds the number of replicas in a batch.
@@ -32,8 +35,10 @@ const LEAST_CHARGE_BYTES: u64 = 8 << 10;
 
 #[derive(Debug, Default)]
 pub(super) struct ScrubPlanner {
-    /// The requests of other holders, oldest first. They all go before the background pass.
+    /// The requests of draining holders, oldest first. They all go before the shared pass, and that before the background one.
     requests: VecDeque<Request>,
+    shared: SharedPass,
+    pub is_node_busy: bool,
     /// The replicas that the background pass has yet to verify.
     background: StripeSet,
     next_pass_at: Time,
@@ -52,9 +57,20 @@ struct Request {
     is_complete: bool,
 }
 
+/// The requests of all the other holders, which are answered together.
+#[derive(Debug, Default)]
+struct SharedPass {
+    holders: Vec<NodeId>,
+    unverified: StripeSet,
+    has_failed: bool,
+    bytes_read: u64,
+    next_batch_at: Time,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Batch {
     OfOldestRequest,
+    Shared { started_at: Time },
     Background { started_at: Time },
 }
 
@@ -84,6 +100,30 @@ impl ScrubPlanner {
         self.requests.push_back(Request { holder, unverified: replicas.into_iter().collect(), is_complete: true });
     }
 
+    /// As [`Self::request`], for a holder that is not about to leave.
+    pub fn request_without_haste(&mut self, holder: NodeId, replicas: impl IntoIterator<Item = StripeId>) {
+        if self.shared.holders.is_empty() {
+            self.shared = SharedPass::default();
+        }
+        self.shared.holders.push(holder);
+        replicas.into_iter().for_each(|stripe| self.shared.unverified.insert(stripe, ()));
+    }
+
+    /// Takes these holders out of the shared pass, and returns them. The caller must make their requests again.
+    pub fn withdraw(&mut self, is_in_haste: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let withdrawn = self.shared.holders.extract_if(.., |holder| is_in_haste(*holder)).collect();
+        if self.shared.holders.is_empty() {
+            self.shared = SharedPass::default();
+        }
+        withdrawn
+    }
+
+    fn shared_pass_due_at(&self) -> Option<Time> {
+        let is_paced =
+            self.is_node_busy && self.shared.bytes_read >= UNPACED_BYTES && !self.shared.unverified.is_empty();
+        (!self.shared.holders.is_empty()).then_some(if is_paced { self.shared.next_batch_at } else { Time(0) })
+    }
+
     pub fn is_background_pass_due(&self, now: Time) -> bool {
         self.background.is_empty() && now >= self.next_pass_at
     }
@@ -105,7 +145,7 @@ impl ScrubPlanner {
 
     pub fn metadata_bytes(&self) -> u64 {
         let requested: u64 = self.requests.iter().map(|request| request.unverified.bytes()).sum();
-        requested + self.background.bytes() + self.verified_at.bytes()
+        requested + self.shared.unverified.bytes() + self.background.bytes() + self.verified_at.bytes()
     }
 
     /// Returns the replicas to read now, if there are any. The caller must then call `finish_batch`. `size_of` gives
@@ -119,10 +159,17 @@ impl ScrubPlanner {
         size_of: impl Fn(&StripeId) -> Option<u64>,
         medium_of: impl Fn(&StripeId) -> Medium,
     ) -> Vec<StripeId> {
+        let is_shared_pass_due = self.shared_pass_due_at().map(|at| at <= now);
         let (queue, batch) = match self.requests.front_mut() {
             _ if self.running.is_some() => return Vec::new(),
             Some(request) => (&mut request.unverified, Batch::OfOldestRequest),
-            None if now >= self.next_background_batch_at && !self.background.is_empty() => {
+            None if is_shared_pass_due == Some(true) => {
+                (&mut self.shared.unverified, Batch::Shared { started_at: now })
+            }
+            None if is_shared_pass_due.is_none()
+                && now >= self.next_background_batch_at
+                && !self.background.is_empty() =>
+            {
                 (&mut self.background, Batch::Background { started_at: now })
             }
             None => return Vec::new(),
@@ -145,7 +192,9 @@ impl ScrubPlanner {
             taken.push(stripe);
         }
         taken.iter().for_each(|stripe| _ = queue.remove(stripe));
-        if batch != Batch::OfOldestRequest {
+        if let Batch::Shared { .. } = batch {
+            self.shared.bytes_read += bytes;
+        } else if batch != Batch::OfOldestRequest {
             self.next_background_batch_at = now + time_to_read(bytes, BACKGROUND_BYTES_PER_SECOND);
         }
         self.running = (!replicas.is_empty()).then_some(batch);
@@ -154,13 +203,16 @@ impl ScrubPlanner {
 
     pub fn finish_batch(&mut self, now: Time, results: impl IntoIterator<Item = (StripeId, Verification)>) {
         let batch = self.running.take().expect("only a batch that was started finishes");
-        if let Batch::Background { started_at } = batch {
+        if let Batch::Shared { started_at } = batch {
+            self.shared.next_batch_at = now + (now - started_at) * REST_FACTOR;
+        } else if let Batch::Background { started_at } = batch {
             self.next_background_batch_at = self.next_background_batch_at.max(now + (now - started_at) * REST_FACTOR);
         }
         for (stripe, verification) in results {
             match verification {
                 Verification::Intact => self.verified_at.insert(stripe, now),
                 Verification::Failed if batch == Batch::OfOldestRequest => self.requests[0].is_complete = false,
+                Verification::Failed if matches!(batch, Batch::Shared { .. }) => self.shared.has_failed = true,
                 Verification::Failed | Verification::Gone => {}
             }
         }
@@ -169,11 +221,22 @@ impl ScrubPlanner {
     /// Returns when `take_answer` or `start_batch` will next have something to do, unless a batch is being read.
     pub fn due_at(&self) -> Option<Time> {
         let background = (!self.background.is_empty()).then_some(self.next_background_batch_at);
-        self.requests.front().map(|_| Time(0)).or(background).filter(|_| self.running.is_none())
+        self.requests
+            .front()
+            .map(|_| Time(0))
+            .or(self.shared_pass_due_at())
+            .or(background)
+            .filter(|_| self.running.is_none())
     }
 
     /// The holder whose request has been carried out, if there is one, and whether every replica in it could be read.
     pub fn take_answer(&mut self) -> Option<(NodeId, bool)> {
+        if self.shared.unverified.is_empty()
+            && !matches!(self.running, Some(Batch::Shared { .. }))
+            && let Some(holder) = self.shared.holders.pop()
+        {
+            return Some((holder, !self.shared.has_failed));
+        }
         let is_reading = self.running == Some(Batch::OfOldestRequest);
         let request = self.requests.pop_front_if(|request| request.unverified.is_empty() && !is_reading)?;
         Some((request.holder, request.is_complete))
@@ -267,5 +330,27 @@ mod tests {
         assert_eq!(planner.background.len(), 1000 - verified);
         planner.begin_background_pass(START + 2 * SCRUB_EVERY, stripes(1000), |_| false);
         assert_eq!((planner.background.len(), planner.verified_at.len()), (1000, 0));
+    }
+
+    #[test]
+    fn the_requests_for_a_joining_node_read_each_run_once_and_slowly_while_there_are_tasks() {
+        for (is_node_busy, expected_s) in [(false, 10), (true, 91)] {
+            let (mut planner, mut now, mut reads) = (ScrubPlanner { is_node_busy, ..Default::default() }, START, 0);
+            for nth in 0..20 {
+                planner.request_without_haste(
+                    NodeId::from_bits(nth),
+                    stripes(200).into_iter().skip(nth as usize).step_by(20),
+                );
+            }
+            while planner.take_answer().is_none() {
+                now = now.max(planner.due_at().unwrap());
+                let run_of = |stripe: &StripeId| Medium::Run(FileId(stripe.attempt_id.record.serial / 20));
+                let batch = planner.start_batch(now, |_| Some(8 << 20), run_of);
+                (now, reads) = (now + Duration::from_secs(1), reads + 1);
+                planner.finish_batch(now, batch.into_iter().map(|it| (it, Verification::Intact)));
+            }
+            assert_eq!((reads, (now - START).as_secs()), (10, expected_s));
+            assert_eq!(std::iter::from_fn(|| planner.take_answer()).count(), 19);
+        }
     }
 }

@@ -3,6 +3,7 @@
 
 use super::replica_table::{ReplicaSet, ReplicaTable};
 use super::scrub_planner::{Medium, ScrubPlanner, Verification};
+use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
 use crate::node::event::{IoJob, IoResult};
@@ -21,9 +22,21 @@ pub(super) struct Scrubber {
 
 impl Scrubber {
     /// A co-holder wants the replicas that it shares with this node verified.
-    pub fn on_request(&mut self, table: &ReplicaTable, co_holder: NodeId) {
+    pub fn on_request(&mut self, peers: &Peers, table: &ReplicaTable, co_holder: NodeId) {
         let shared = stripes_where(table, |set| set.co_holders().contains(&co_holder));
-        self.planner.request(co_holder, shared);
+        if is_draining(peers, co_holder) {
+            self.planner.request(co_holder, shared);
+        } else {
+            self.planner.request_without_haste(co_holder, shared);
+        }
+    }
+
+    /// A co-holder may have begun to drain since it asked.
+    pub fn review_requests(&mut self, peers: &Peers, table: &ReplicaTable, is_node_busy: bool) {
+        self.planner.is_node_busy = is_node_busy;
+        for co_holder in self.planner.withdraw(|node| is_draining(peers, node)) {
+            self.on_request(peers, table, co_holder);
+        }
     }
 
     /// An only replica is not scrubbed, because finding its damage would repair nothing.
@@ -83,6 +96,10 @@ impl Scrubber {
         let loads = store.loads().filter(|load| matches!(load, LoadFor::Scrub)).count();
         assert_eq!(usize::from(!self.reading.is_empty()), loads, "a scrub waits for a load that is not running");
     }
+}
+
+fn is_draining(peers: &Peers, node: NodeId) -> bool {
+    peers.membership().member_state(node).is_some_and(|state| state.has_begun_to_drain())
 }
 
 fn medium_of(store: &Store, stripe: &StripeId) -> Medium {

@@ -43,7 +43,7 @@ impl HolderReports {
         let id = attempt_id.record;
         let is_named_by_standby_record = objects.add_standby_holder(node, attempt_id, indices.clone());
         if let Some(locations) = locations_of(objects, attempt_id) {
-            self.add_holder(ctx, objects, id, &locations, node, indices);
+            self.add_holder(ctx, objects, id, locations, node, indices);
             // The driver may know where a dead worker's replicas are only because it once read them as a borrower.
             return is_named_by_standby_record || objects.owns(id) || !ctx.is_dead(id.owner);
         }
@@ -94,15 +94,17 @@ impl HolderReports {
         ctx: &Context,
         objects: &mut Objects,
         id: RecordId,
-        locations: &ReplicaLocations,
+        locations: Arc<ReplicaLocations>,
         node: NodeId,
         indices: Range<u32>,
     ) {
         if node == locations.home && locations.moved.is_empty() {
             return;
         }
-        for stripe in locations.stripes_with(indices) {
-            let mut holders = locations.holders(stripe);
+        let stripes = Vec::from_iter(locations.stripes_with(indices).map(|it| (it, locations.holders(it))));
+        // The locations would have to be copied if they were changed while this still shared them.
+        drop(locations);
+        for (stripe, mut holders) in stripes {
             if !holders.contains(&node) {
                 if holders.iter().all(|&holder| ctx.health(holder) != Health::Healthy) {
                     objects.examine_soon(id);
