@@ -77,7 +77,9 @@ All figures are single runs on four cores of a very busy machine.
 | One of six machines replaced every 10 s; calm 40 s | Before | With the first four rules |
 |---|---|---|
 | Idempotent tasks | not run | 45 s |
-| Default | not ended at 240 s | 95 s, with no error |
+| Default | not ended at 240 s | 95 s, with no error; 86 s with all the rules |
+
+With two of ten machines replaced every 25 s, the same job with idempotent tasks took 103 s and gave 22 errors that were not final. With all the rules it takes 50 s, and gives none.
 
 `bench/waves.py` has 24 nodes, and 0.9 GiB of data for 0.56 GiB of stores. Its tasks sleep, so it shows waiting and bytes, and not the cost of the bytes.
 Three machines vanish. The calm job takes 62.9 s before and 62.5 s after, and sends its data once.
@@ -101,6 +103,7 @@ The model charges nothing for the owner's work or for disks. Keeping the previou
 ## Wrong guesses
 
 - We expected whole reruns and the flood of repairs to be what a wave costs. In both measurements they are a few seconds. It is the waiting that costs.
+  On real machines the largest cost was one that neither measurement showed: [verifying every disk for the replacements](bugs/joining-node-made-every-disk-be-read-at-once.md).
 - Letting unharmed readers go on is not free. They fill the slots, and a rerun that starts at 15 s has only five more before a plain script gets its error.
   So they go on only with patience, or if the lost task is idempotent.
 

@@ -12,13 +12,15 @@ Found by the first run of waves on real machines.
 We first suspected the repairs, and the readers of lost sinks. But the repairs began at second 75, and read 15 MiB/s. The flood began with the joins.
 
 A joining node is [catching up](../catching-up.md) until every replica has been verified. Each node asked each of its 99 co-holders, and each request was served by itself
-at full speed. One co-holder's stripes are scattered over every merged run, so each run was gone through up to 99 times. The modelled night has no disks, and the
+at full speed. One co-holder's stripes are scattered over every merged run, so each run was read in scraps, up to 99 times. Nodes that joined a moment later caused a second round. The modelled night has no disks, and the
 local trials ended too soon after their joins.
 
 ## The fix
 
 Those requests now share one pass, which goes run by run (`node/replicator/scrub_planner.rs`). After its first 128 MiB, a node that has tasks rests nine times as long as each
 read took. A draining node's request is still served first and at full speed.
+
+The pacing is the cure. On 16 local nodes with 160 MB each, where it hardly applies, the files' reads were 5.3 times the data before and after, and 2.0 times in a calm run.
 
 ## The cost
 
