@@ -97,8 +97,9 @@ The bytes leave out what the lost machines had sent. The model of the quarter ni
 |---|---|---|---|---|
 | Before | 164 s | 1.15 | 180 s | 1.27 |
 | Early repair and restored stripes | 162 s | 1.14 | 175 s | 1.25 |
+| All the rules, with patience | not run | | 182 s | 1.25 |
 
-The model charges nothing for the owner's work or for disks. Keeping the previous stage, the wider quarantine and the new sinks have tests, but no timings of their own.
+So the model shows no gain in time. With all the rules, a wave at 125 s makes it 186 s. The model charges nothing for the owner's work or for disks. Keeping the previous stage, the wider quarantine and the new sinks have tests, but no timings of their own.
 
 ## Wrong guesses
 

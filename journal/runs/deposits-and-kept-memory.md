@@ -28,7 +28,7 @@ after the fixes above, it failed 1 of 60. The kernel's report showed 141 MiB in 
 86 to 106 MiB. Pausing the driver, slowing the node tenfold, stalling its disk and holding the objects for 75 s each left it under 107. The cause was not found.
 
 Of 143 related tests at nice 19 and that load, three timed out. `test_copies_are_repaired_between_ten_kills` lost an object. It kills at fixed intervals, so
-starved repairs would explain that, but the run was not traced. It was not seen again in 110 timed kills on a busy machine, where a repair took 0.14 to 0.56 s of the test's 1.5 s.
+starved repairs would explain that, but the run was not traced. In 110 later kills on a busy machine, a repair took 0.14 to 0.56 s of the test's 1.5 s.
 Fifteen of those could not be timed, because the stores shrank a little for other reasons.
 
 ## Tests that had been changed

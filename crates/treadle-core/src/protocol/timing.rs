@@ -291,6 +291,9 @@ pub const EXPECT_MORE_LOSSES_FOR: Duration = Duration::from_secs(300);
 pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
 /// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.
 pub const FLUSH_REPORTS_WITHIN: Duration = SUSPECT_AFTER;
+/// A node spares its disk for this long after its last task, when it verifies its replicas for a joining node. In the gaps of a
+/// shuffle, other nodes still read from it and push to it.
+pub const BUSY_AFTER_A_TASK_FOR: Duration = Duration::from_secs(30);
 /// A replica is first verified in the background once it is this old. Most replicas are freed sooner.
 pub const SCRUB_FROM_AGE: Duration = Duration::from_secs(60);
 /// How often a replica is verified in the background from then on, unless its store is too large to read that often.

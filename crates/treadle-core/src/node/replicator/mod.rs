@@ -517,8 +517,8 @@ impl Replicator {
         self.scrubber.on_request(peers, &self.table, co_holder);
     }
 
-    pub fn plan_scrubs(&mut self, ctx: &Context, peers: &Peers, store: &Store, is_node_busy: bool) {
-        self.scrubber.review_requests(peers, &self.table, is_node_busy);
+    pub fn plan_scrubs(&mut self, ctx: &Context, peers: &Peers, store: &Store, has_tasks: bool) {
+        self.scrubber.review_requests(ctx.now(), peers, &self.table, has_tasks);
         self.scrubber.tick(ctx, store, &self.table);
     }
 

@@ -11,11 +11,12 @@ use crate::node::store::{LoadFor, Part, Store, StripeId};
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::NodeToNode;
 use crate::protocol::time::Time;
-use crate::protocol::timing::SCRUB_FROM_AGE;
+use crate::protocol::timing::{BUSY_AFTER_A_TASK_FOR, SCRUB_FROM_AGE};
 
 #[derive(Debug, Default)]
 pub(super) struct Scrubber {
     planner: ScrubPlanner,
+    busy_until: Time,
     /// The replicas that the store is verifying, in the order of its results, each with its number of results.
     reading: Vec<(StripeId, usize)>,
 }
@@ -32,8 +33,11 @@ impl Scrubber {
     }
 
     /// A co-holder may have begun to drain since it asked.
-    pub fn review_requests(&mut self, peers: &Peers, table: &ReplicaTable, is_node_busy: bool) {
-        self.planner.is_node_busy = is_node_busy;
+    pub fn review_requests(&mut self, now: Time, peers: &Peers, table: &ReplicaTable, has_tasks: bool) {
+        if has_tasks {
+            self.busy_until = now + BUSY_AFTER_A_TASK_FOR;
+        }
+        self.planner.is_node_busy = now < self.busy_until;
         for co_holder in self.planner.withdraw(|node| is_draining(peers, node)) {
             self.on_request(peers, table, co_holder);
         }
