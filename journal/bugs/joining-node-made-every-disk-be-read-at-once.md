@@ -20,7 +20,8 @@ local trials ended too soon after their joins.
 Those requests now share one pass, which goes run by run (`node/replicator/scrub_planner.rs`). After its first 128 MiB, a node that has had a task in the last 30 s rests nine times as long as each
 read took. A draining node's request is still served first and at full speed.
 
-The pacing is the cure. On 16 local nodes with 160 MB each, where it hardly applies, the files' reads were 5.3 times the data before and after, and 2.0 times in a calm run.
+The pacing is the cure. Three busy local nodes read 1.9 GiB for a joiner in 1.1 s before, and in 7.9 s after, in single runs on a busy machine.
+On 16 local nodes with 160 MB each, where it hardly applies, the files' reads were 5.3 times the data before and after, and 2.0 times in a calm run.
 
 ## The cost
 
