@@ -60,3 +60,45 @@ Both are placement groups and actors, so their adapters change little.
   controller. Here each poll would ask every node, and a group ends with its creator anyway.
 - **Work that a trial has no room for.** Tune refuses it through a hook on every launch. We call the hook when a template is
   built, so a call pays nothing. Its message therefore does not name the function.
+At first a job's series beyond 10,000 were dropped. Fifty small datasets filled that with Data's own, which would have
+hidden every later one of the program's, so the stalest now give way.
+
+## Speed
+
+`bench/ray_data.py`: eight million rows with skewed keys, four cores, a `quick` build, every answer checked. The machine
+was busy (a load of 35 to 105 on 32 cores), and each figure is one run, in seconds.
+
+| | Treadle, one node | Ray, one node | Treadle, four nodes | Ray, four nodes |
+|---|---|---|---|---|
+| Read, with start-up | 2.1, 2.8 | 5.2, 6.8 | 4.1 | 8.8 |
+| `map_batches`, tasks | 0.8, 0.9 | 3.1, 4.0 | 1.4 | 9.4 |
+| `map_batches`, actors | 0.8, 1.1 | 4.3, 6.2 | 1.6 | 14.3 |
+| `groupby` | 2.5, 2.9 | 5.0, 6.0 | 2.9 | 9.3 |
+| `join` | 2.7, 5.4 | 10.7, 10.3 | 3.6 | 13.5 |
+| `sort` | 3.5, 5.1 | 9.1, 7.5 | 4.4 | 17.8 |
+| `random_shuffle` | 2.7, 4.0 | 5.0, 7.0 | 3.7 | 11.8 |
+| `iter_batches` | 1.1, 1.5 | 3.5, 5.4 | 1.4 | 7.4 |
+| `write_parquet` | 2.2, 3.3 | 5.5, 7.6 | 2.2 | 7.5 |
+| `groupby`, 1,000 partitions | 6.3, 10.9 | 18.7, 29.2 | 9.8 | 52.6 |
+| `join`, 1,000 | 8.5, 13.8 | 26.5, 48.7 | 10.1 | 81.8 |
+| `sort`, 1,000 | 16.4, 29.0 | 64.6, 82.5 | 17.6 | 101.3 |
+| `random_shuffle`, 1,000 | 10.1 | 156.9 | 14.9 | 138.1 |
+
+The prototype, with no patch for speed, took 13.9, 14.8, 32.6 and 13.3 s for the last four. Only `random_shuffle` makes a
+million objects, so only it gains much from our core. The others spend their time in Data's own Python.
+
+| Change | What showed it | Gain |
+|---|---|---|
+| A scheduling step ends at the first new output, and not after 0.1 s | Reading the loop | `groupby` 13.9 to 9.1, `join` 14.8 to 10.7. `sort` read 38.0, which is worse. |
+| The zygote imports Data | 12 of the workers' 53 s in `sort` | The first read 3.7 to 2.1, and an actor pool 2.6 to 0.8 |
+| Reducers' shared arguments are put once | 8 of the loop's 16 s in `groupby` went on submitting | With the next row, `groupby` 9.1 to 6.3 |
+| A node's last map is divided among its CPUs | Maps were 28 of `sort`'s 42 s, on one core | `sort` 38 to 16 |
+
+The last three were made together. An attempt to remove each change by itself met a load of 300: `groupby` took 6.9 to 7.9 s
+and `sort` 17.5 to 21.1 s whichever was missing, and two runs did not end in 90 s. It confirmed only the zygote's gain, so repeat it.
+
+## Writes
+
+Data names a file after its task, so a retry overwrites it, and no row is doubled. But an attempt that wakes late opens that
+file again, and is then halted. That was reasoned, and never seen in a run. Files in a shared folder are therefore staged as
+[the other libraries'](writers.md) are. The attempt's folder is in the task's result, so it too goes in the rerun note.
