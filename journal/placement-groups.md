@@ -44,6 +44,8 @@ Groups created, awaited and removed in a second, with one bundle on each node, o
 | Four nodes, one at a time | 1,274 | 188 |
 | Four nodes, 100 at a time | 8,865 | 151 |
 
+In three more runs the ratios were 11 to 60, 36 to 106, 6 to 9, and 55 to 118. So one group at a time on four nodes misses the goal of ten times Ray's rate.
+
 The three trainings now finish in 14 s, of which their shards take 7.
 
 Of six planted bugs, the staged races caught four, and a test was added for a fifth. They still pass if a node does not give up its bundles at once

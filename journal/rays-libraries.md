@@ -47,19 +47,6 @@ The keeper holds `internal_kv` too.
 A process sends changes, which wait in a map by series while its node has no credit. The node's shell adds them up by job.
 Ray keeps a series for each worker, which grows without bound under short-lived workers. Files in the node's folder would
 have needed no message, but a remote driver has no such folder. Listings ask each node, since no process knows every task.
-
-## Tune and Train
-
-Both are placement groups and actors, so their adapters change little.
-
-- **Devices.** Train imports Ray's accelerator modules for a few constants. Those modules can ask a cloud's metadata
-  server for a TPU, so they have stand-ins.
-- **The session's folder.** Ray's has one path on every machine, and stays for ever. Each process works out that path for
-  itself, so a worker uses a folder that its node removes with the job, and the driver uses a temporary one.
-- **No cleaner.** Train starts an actor that polls the state API each second, and removes the group if it cannot find the
-  controller. Here each poll would ask every node, and a group ends with its creator anyway.
-- **Work that a trial has no room for.** Tune refuses it through a hook on every launch. We call the hook when a template is
-  built, so a call pays nothing. Its message therefore does not name the function.
 At first a job's series beyond 10,000 were dropped. Fifty small datasets filled that with Data's own, which would have
 hidden every later one of the program's, so the stalest now give way.
 
@@ -102,3 +89,21 @@ and `sort` 17.5 to 21.1 s whichever was missing, and two runs did not end in 90 
 Data names a file after its task, so a retry overwrites it, and no row is doubled. But an attempt that wakes late opens that
 file again, and is then halted. That was reasoned, and never seen in a run. Files in a shared folder are therefore staged as
 [the other libraries'](writers.md) are. The attempt's folder is in the task's result, so it too goes in the rerun note.
+
+## Tune and Train
+
+Both are placement groups and actors, so their adapters change little.
+
+- **Devices.** Train imports Ray's accelerator modules for a few constants. Those modules can ask a cloud's metadata
+  server for a TPU, so they have stand-ins.
+- **The session's folder.** Ray's has one path on every machine, and stays for ever. Each process works out that path for
+  itself, so a worker uses a folder that its node removes with the job, and the driver uses a temporary one.
+- **No cleaner.** Train starts an actor that polls the state API each second, and removes the group if it cannot find the
+  controller. Here each poll would ask every node, and a group ends with its creator anyway.
+- **Work that a trial has no room for.** Tune refuses it through a hook on every launch. We call the hook when a template is
+  built, so a call pays nothing. Its message therefore does not name the function.
+- **A trial's last reports.** The end of a trial can overtake those of a training run inside it, and one was lost under load.
+  The adapter puts a mark behind them in their queue, and waits for that.
+
+On four cores of a busy machine, `bench/tune_and_train.py` took 59 to 90 s for 200 trials, where Ray took 188 to 235 s.
+Its training with a node killed took 75 to 76 s, and 91 to 99 s on Ray. Over 40 s of either is Train's own polling.

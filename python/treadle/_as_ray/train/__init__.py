@@ -4,16 +4,17 @@
 |---|---|
 | `accelerators`, `addresses` | Stand in for Ray's knowledge of devices and of the network. |
 | `housekeeping` | Gives Train a folder to work in, and leaves the clearing up after a controller to the nodes. |
+| `reports` | Keeps the last reports of a training run inside a trial. |
 """
 
 import re
 
 from treadle._as_ray import core
 from treadle._as_ray.adapter import Adapter
-from treadle._as_ray.train import accelerators, housekeeping
+from treadle._as_ray.train import accelerators, housekeeping, reports
 
 ADAPTER = Adapter(
-    patches=[{"ray.train": core.prepare_for_library}, housekeeping.PATCHES],
+    patches=[{"ray.train": core.prepare_for_library}, housekeeping.PATCHES, reports.PATCHES],
     from_wheel=["ray.air", "ray.train", *core.WHEEL_HELPERS],
     stand_ins={
         **accelerators.STAND_INS,
