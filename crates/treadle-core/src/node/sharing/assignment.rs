@@ -34,7 +34,7 @@ pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Op
     rivals.sort_unstable_by_key(|request| request.job);
     let (own, quotas) = (rivals.iter().position(|request| request.job == job)?, quotas(ring, &rivals)?);
     let homes = choose_homes(ring, &rivals);
-    let mut positions = deal_nodes(ring.len(), &homes, &quotas).swap_remove(own);
+    let mut positions = deal_nodes(ring.len(), &rivals, &homes, &quotas).swap_remove(own);
 
     let (least, mut others) =
         (nodes_for_stored_bytes(rivals[own], ring, requests), whole_ring_from(homes[own], ring.len()));
@@ -127,22 +127,30 @@ fn least_loaded(loads: &[f64], stretch: Stretch) -> Stretch {
 }
 
 /// Returns the positions of the nodes on which each job runs its tasks. The jobs with the narrowest homes choose first. Nodes
-/// are shared only if the quotas add up to more than the ring.
-fn deal_nodes(ring_len: usize, homes: &[Stretch], quotas: &[usize]) -> Vec<Vec<usize>> {
+/// are shared only if the quotas add up to more than the ring, or a job that keeps to its home would get under half its quota.
+fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Stretch], quotas: &[usize]) -> Vec<Vec<usize>> {
     let (mut sets, mut users) = (vec![Vec::new(); homes.len()], vec![0; ring_len]);
-    let mut order = Vec::from_iter(0..homes.len());
-    order.sort_by_key(|&job| homes[job].len);
-    let anywhere = (0..=quotas.iter().sum::<usize>().div_ceil(ring_len)).map(|others| (ring_len, others));
-    for (reach, other_users) in [(0, 0)].into_iter().chain(anywhere) {
-        for &job in &order {
-            let mut candidates = Stretch { len: homes[job].len.max(reach), ..homes[job] }.positions(ring_len);
-            while sets[job].len() < quotas[job]
-                && let Some(position) = candidates.find(|it| users[*it] <= other_users && !sets[job].contains(it))
-            {
-                users[position] += 1;
-                sets[job].push(position);
-            }
+    let mut deal = |job: usize, len: usize, up_to: usize, other_users: usize| {
+        let mut candidates = Stretch { len, ..homes[job] }.positions(ring_len);
+        while sets[job].len() < up_to
+            && let Some(position) = candidates.find(|it| users[*it] <= other_users && !sets[job].contains(it))
+        {
+            users[position] += 1;
+            sets[job].push(position);
         }
+    };
+    let mut order = Vec::from_iter(0..homes.len());
+    order.sort_by_key(|&job| (!jobs[job].data.keeps_to_home, homes[job].len));
+    let (at_home, roaming) = order.split_at(order.partition_point(|&job| jobs[job].data.keeps_to_home));
+    order.iter().for_each(|&job| deal(job, homes[job].len, quotas[job], 0));
+    for other_users in 0..=quotas.iter().sum::<usize>().div_ceil(ring_len) {
+        at_home.iter().for_each(|&job| deal(job, homes[job].len, quotas[job] / 2, other_users));
+        roaming.iter().for_each(|&job| deal(job, ring_len, quotas[job], other_users));
+    }
+    // What a job could not take at home is left over in other homes.
+    if !at_home.is_empty() {
+        let with_stages = order.iter().filter(|&&job| jobs[job].data.has_stage);
+        with_stages.for_each(|&job| deal(job, homes[job].len, ring_len, 0));
     }
     sets
 }
@@ -266,10 +274,15 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn the_nodes_that_a_stages_sinks_could_not_keep_up_with_go_to_other_jobs() {
-        let mut requests = jobs(&[2000; 2]);
-        requests[0].data.most_nodes = Some(20);
-        assert_eq!(sizes(cluster(400, 1), requests), [20, 380]);
+    fn a_job_that_keeps_to_its_home_leaves_the_rest_to_others_and_shares_it_rather_than_starve() {
+        let mut requests = jobs(&[2000; 3]);
+        requests.iter_mut().for_each(|request| request.data.has_stage = true);
+        for (job, len) in [(0, 20), (1, 24)] {
+            (requests[job].data.keeps_to_home, requests[job].data.sinks) = (true, Some(Stretch { start: 0, len }));
+        }
+        let (nodes, sets) = (cluster(400, 1), sets(cluster(400, 1), requests));
+        assert_eq!([0, 1].map(|job| sets[job].len()), [20, 12]);
+        assert!(sets[1].iter().all(|&node| node < nodes[24].member.id) && sets[2].len() >= 400 - 44);
     }
 
     #[test]

@@ -74,7 +74,7 @@ impl Sharing {
                 request.data.stage_bytes =
                     request.data.stage_bytes.into_iter().chain(data.stage_bytes).reduce(u64::saturating_add);
                 request.data.sinks = request.data.sinks.max(data.sinks);
-                request.data.most_nodes = None;
+                request.data.keeps_to_home = false;
                 request.data.has_stage |= data.has_stage;
                 request.data.is_reading &= data.is_reading;
             };

@@ -36,7 +36,8 @@ fn all_cpu(ring: &[&Member]) -> u64 {
 pub(super) fn nodes_wanted(ring: &[&Member], requests: &[&Request]) -> Vec<usize> {
     let all_cpu = all_cpu(ring);
     let by_cpu = |it: &Request| (it.cpu.min(all_cpu) * ring.len() as u64).div_ceil(all_cpu);
-    requests.iter().map(|it| by_cpu(it).min(it.data.most_nodes.map_or(u64::MAX, u64::from)) as usize).collect()
+    let most = |it: &Request| it.data.sinks.filter(|_| it.data.keeps_to_home).map_or(usize::MAX, |home| home.len);
+    requests.iter().map(|it| most(it).min(by_cpu(it) as usize)).collect()
 }
 
 /// Returns nothing if the jobs do not compete.

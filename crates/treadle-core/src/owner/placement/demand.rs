@@ -123,7 +123,7 @@ fn has_changed_much(old: DataDemand, new: DataDemand) -> bool {
     };
     has_size_changed
         || new.stored_bytes > 2 * old.stored_bytes
-        || (new.is_reading, new.sinks) != (old.is_reading, old.sinks)
+        || (new.is_reading, new.sinks, new.keeps_to_home) != (old.is_reading, old.sinks, old.keeps_to_home)
 }
 
 /// These methods adopt the node set that the node has worked out.

@@ -69,6 +69,7 @@ use self::locality::{preference_by_inputs, sample_inputs};
 use self::quarantine::Quarantine;
 pub use self::quarantine::{quarantine, release_from_quarantine};
 pub use self::round::{DispatchOptions, Room};
+use self::sinks::MOST_SINKS;
 use self::stage::Stage;
 use super::objects::Objects;
 use super::session::Context;
@@ -258,19 +259,21 @@ impl Placement {
         if tasks < DECLARE_FROM_TASKS { 0 } else { cpu }
     }
 
-    fn data_demand(&self, now: Time, objects: &Objects) -> DataDemand {
+    fn data_demand(&self, ctx: &Context, objects: &Objects) -> DataDemand {
+        let now = ctx.now();
         let is_reading = self.stages.values().any(Stage::is_past_half)
             && !self.confined_classes().any(|(_, class)| class.has_tasks_for_anywhere());
         let stages = || self.stages.values().filter(|stage| stage.has_tasks() || (is_reading && stage.is_read()));
         let stage_bytes = stages().filter_map(|it| it.expected_bytes(now)).reduce(u64::saturating_add);
         let largest = stages().max_by_key(|it| it.expected_bytes(now));
         let sinks = largest.and_then(Stage::settled_stretch);
-        let most_nodes = match is_reading {
-            true => sinks.map(|sinks| sinks.len as u32),
-            false => largest.and_then(|stage| stage.makers_worth_using(self.run_time_if_only_running(stage)?)),
+        let would_link_to_many = |stage: &Stage| {
+            ctx.cluster().known_nodes().len() > MOST_SINKS
+                && self.run_time_if_only_running(stage).is_some_and(|it| stage.is_bound_by_sinks(it))
         };
+        let keeps_to_home = largest.is_some_and(|it| it.has_sinks() && (is_reading || would_link_to_many(it)));
         let (stored_bytes, has_stage) = (objects.stored_bytes(), stages().any(Stage::is_announced));
-        DataDemand { stored_bytes, has_stage, stage_bytes, sinks, most_nodes, is_reading }
+        DataDemand { stored_bytes, has_stage, stage_bytes, sinks, keeps_to_home, is_reading }
     }
 
     /// Returns nothing if more tasks are ready than this stage has.
@@ -292,14 +295,14 @@ impl Placement {
     pub fn tick_sharing(&mut self, ctx: &mut Context, objects: &Objects, unfinished_tasks: usize) {
         self.unfinished_tasks = unfinished_tasks;
         self.tick_stages(ctx);
-        if self.demand.is_declared() && self.demand.tick(ctx, self.cpu_demand(), self.data_demand(ctx.now(), objects)) {
+        if self.demand.is_declared() && self.demand.tick(ctx, self.cpu_demand(), self.data_demand(ctx, objects)) {
             self.update_candidates(ctx);
         }
     }
 
     /// Call this when a driver has moved, because its demand was known only to its old node.
     pub fn declare_again(&mut self, ctx: &mut Context, objects: &Objects) {
-        self.demand.declare_again(ctx, self.data_demand(ctx.now(), objects));
+        self.demand.declare_again(ctx, self.data_demand(ctx, objects));
     }
 
     pub fn on_node_set(&mut self, ctx: &mut Context, set: NodeSet) {

@@ -127,7 +127,7 @@ impl Placement {
         if ctx.cluster().known_nodes().len() >= DIVIDE_FROM_NODES && unfinished_tasks >= DECLARE_FROM_TASKS {
             let cpu = self.cpu_demand();
             if self.demand.is_less_than(cpu) {
-                self.demand.raise(ctx, cpu, self.data_demand(ctx.now(), objects));
+                self.demand.raise(ctx, cpu, self.data_demand(ctx, objects));
             }
         }
         Some(Round { class: 0, passes_begun: 0, with_room: VecDeque::new(), offered: None, budget: 2 * BUDGET })

@@ -16,7 +16,7 @@ const AMPLE_STRIPE_BYTES: u64 = 256 << 10;
 /// A link beyond the grid's is not worth making for less of a stage than this.
 const LEAST_LINK_BYTES: u64 = 1 << 20;
 /// More links than this cost a node more than a second hop does (journal/wide-stages.md).
-const MOST_SINKS: usize = 128;
+pub(super) const MOST_SINKS: usize = 128;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct StageSize {

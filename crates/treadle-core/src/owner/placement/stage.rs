@@ -19,7 +19,7 @@ use crate::protocol::member::MemberStatus;
 use crate::protocol::message::{NodeSet, OwnerToNode};
 use crate::protocol::replica_locations::{ONE_ROW_UP_TO, ReplicaLocations};
 use crate::protocol::resources::UNIT;
-use crate::protocol::ring::Stretch;
+use crate::protocol::ring::{Stretch, ring};
 use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, WAIT_FOR_MORE_SHAPES};
@@ -37,6 +37,9 @@ const WORTH_GROWING_BY: usize = 3;
 const MISSES_TO_AVOID: u32 = 8;
 /// Less of each result than this is not worth taking from a node.
 const LEAST_MOVE_BYTES: u64 = 32 << 10;
+/// A task that runs for this many times as long as its result takes to send gains from more makers. The run time includes
+/// waiting for a core that is busy receiving, so the margin is wide.
+const CPU_BOUND_FROM: f64 = 8.0;
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
@@ -206,11 +209,14 @@ impl Stage {
         self.stretch.filter(|stretch| stretch.len > 0 && !self.has_ended_less_than(EARLY_ONE_IN))
     }
 
-    /// How many nodes keep the settled sinks busy, if a task takes this long to run and the sinks do nothing but receive.
-    pub fn makers_worth_using(&self, run_time: Duration) -> Option<u32> {
-        let (sinks, bytes) = (self.settled_stretch()?.len, self.sizes.mean_result_bytes()?);
-        let time_to_send = bytes.max(1) as f64 / SENT_BYTES_PER_SECOND;
-        Some((sinks as f64 * (1.0 + run_time.as_secs_f64() / time_to_send)).ceil() as u32)
+    pub fn has_sinks(&self) -> bool {
+        !self.sinks.is_empty()
+    }
+
+    /// Whether the sinks would set the pace, and not the makers, if a task takes this long to run.
+    pub fn is_bound_by_sinks(&self, run_time: Duration) -> bool {
+        let time_to_send = self.sizes.mean_result_bytes().unwrap_or(0) as f64 / SENT_BYTES_PER_SECOND;
+        run_time.as_secs_f64() < CPU_BOUND_FROM * time_to_send
     }
 
     pub fn unfinished_tasks(&self) -> usize {
@@ -250,6 +256,7 @@ impl Stage {
             return;
         }
         self.avoided_until.retain(|_, until| ctx.now() < *until);
+        self.find_sinks_in_ring(ctx);
         let (is_early, is_in_first_half) = (self.has_ended_less_than(EARLY_ONE_IN), self.has_ended_less_than(2));
         let is_judgement_due = !is_early && is_in_first_half && 4 * self.finished >= 7 * self.judged_at;
         if is_judgement_due {
@@ -267,6 +274,13 @@ impl Stage {
         } else if self.absent_sinks(ctx) != self.absent {
             self.publish(ctx);
         }
+    }
+
+    /// Every node that leaves or joins shifts the positions after its own.
+    fn find_sinks_in_ring(&mut self, ctx: &Context) {
+        let ring = ring(ctx.cluster().member_states());
+        let start = self.sinks.iter().find_map(|&sink| ring.iter().position(|member| member.id == sink));
+        self.stretch.iter_mut().for_each(|stretch| stretch.start = start.unwrap_or(stretch.start));
     }
 
     /// What a sink needs for an even share of both replicas of the results that are still to be made.

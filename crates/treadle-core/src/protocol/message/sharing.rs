@@ -30,8 +30,8 @@ pub struct DataDemand {
     pub stage_bytes: Option<u64>,
     /// Where the largest of those stages puts its stripes, once that is settled.
     pub sinks: Option<Stretch>,
-    /// The owner has no use for more nodes than this, because those sinks could not keep up with them.
-    pub most_nodes: Option<u32>,
+    /// The owner's tasks should run only where its stripes go. Other nodes would add more links than speed.
+    pub keeps_to_home: bool,
     /// The owner has sent a stage's last tasks, and any that are queued go to where its data is. So it has no use for a set of its own.
     pub is_reading: bool,
 }
