@@ -24,7 +24,10 @@ The claim is that every value which a life sees could have been seen by one undi
 5. Binding is put off until some value is really needed. By then the script has usually submitted the consumers that have
    no entry, which makes the freed result run again unbound, and its other consumers then simply miss.
 6. Digests cannot see what travels through a file. So an attempt that may have had an effect has no entry, and nor has anything
-   that depends on it, unless the task says `resume=True`.
+   that depends on it, unless the task says `resume=True`. Nor has an attempt whose worker has
+   [read a file that the run may have written](bugs/resume-kept-a-reader-of-a-rewritten-file.md) or has
+   [a module that the key leaves out](bugs/resume-missed-a-module-that-only-workers-find.md), or
+   [a task's second attempt](bugs/resume-adopted-a-retry-that-skipped-its-write.md).
 7. Whatever has no sure digest (an actor's result, a stream's item, a value with refs inside) makes its consumers miss.
 
 What the argument cannot cover is in [the manual](../docs/resume.md): outside inputs, and the network.

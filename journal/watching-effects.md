@@ -32,6 +32,7 @@ The worker looks through `/proc` for what is still open only if it has had an ef
 unfamiliar `ioctl`s count as unknown. Bytecode, `/dev/null` and POSIX semaphores are excused by their paths.
 
 Loading the function is outside the watch. That happens once for each worker, and not once for each task.
+Opening a file for reading is no effect, but [is watched too](bugs/resume-kept-a-reader-of-a-rewritten-file.md).
 
 ## The cost
 

@@ -19,6 +19,7 @@ from treadle._serialization.tables import polars_reader, polars_survives_arrow
 from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.captured_refs import refs_inside, take_class_copies
+from treadle._worker.known_modules import has_unknown_module
 from treadle._worker.process import encode_error
 from treadle._worker.thread_pools import follow_thread_pools
 
@@ -37,6 +38,7 @@ __all__ = [
     "ensure_job",
     "failure_error",
     "follow_thread_pools",
+    "has_unknown_module",
     "iterate_asynchronously",
     "join_polars",
     "join_pyarrow",

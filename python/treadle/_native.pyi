@@ -121,6 +121,9 @@ class Hooks(Protocol):
     def describe_value(self, value: object, refs: list[ObjectRef[Any]], /) -> bytes | None:
         """Returns 16 bytes that stand for an argument in each life of a named run, or `None` if nothing can."""
 
+    def has_unknown_module(self, details: bytes, /) -> bool:
+        """Whether this worker has a module of the program's that the key of a call with these `details` leaves out."""
+
     def follow_thread_pools(self) -> None:
         """Makes thread pools pass a `Submitter` on with their work. This is called when a function leaves a thread."""
 
@@ -597,6 +600,9 @@ class TableBatches:
     def __next__(self) -> Any: ...
 
 # ---- Running tasks
+
+def note_start_of_life(time: float) -> None:
+    """Says when the script of this worker's run was started. Reading a newer file keeps tasks from being adopted."""
 
 def note_own_descriptor(descriptor: int) -> None:
     """Says that Treadle keeps this file open for writing until the process ends, so that it counts against no task."""

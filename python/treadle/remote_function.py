@@ -72,6 +72,8 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
         function_id, pickled = self._definition.pickled()
         retries = options.get("max_retries", _DEFAULT_RETRIES)
         worker_keywords = self._definition.worker_keywords(options)
+        resume = _resuming.describe_call(self._definition.description, options, worker_keywords["environment"])
+        modules = _resuming.known_modules(worker_keywords["environment"])
         template = _native.Template(
             "function",
             function_id,
@@ -82,10 +84,10 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             idempotent=options.get("idempotent"),
             timeout=options.get("timeout"),
             check=self._signature.check,
-            resume=_resuming.describe_call(self._definition.description, options, worker_keywords["environment"]),
+            resume=resume,
             **worker_keywords,
             **templates.placement_keywords(options, default_cpus=1),
-            **templates.call_keywords(options, yields(function), retries),
+            **templates.call_keywords(options, yields(function), retries, modules=modules),
         )
         lifecycle.reset_at_shutdown(self)
         return templates.submitter(template, templates.streams(options, yields(function)))

@@ -208,6 +208,98 @@ def test_a_change_to_a_module_that_no_file_of_the_drivers_names_is_noticed(run):
     assert run.live(script).stdout == "22\n"
 
 
+@pytest.mark.parametrize(
+    ("place", "prelude", "statement", "is_adopted"),
+    [
+        ("src", "", "sys.path.append('src'); import settings", False),
+        (
+            "site-packages",
+            "sys.path.append(os.path.abspath('site-packages'))",
+            "sys.path.append('site-packages'); import settings",
+            True,
+        ),
+        ("src", "treadle.init(runtime_env={'py_modules': ['src/settings.py']})", "import settings", True),
+    ],
+    ids=["found by the task", "installed again", "shipped"],
+)
+def test_a_change_to_a_module_outside_the_drivers_own_is_noticed(run, place, prelude, statement, is_adopted):
+    script = f"""
+        {prelude}
+        @treadle.remote
+        def value():
+            {statement}
+            return ran("value") or bytes([settings.VALUE]) * LARGE
+
+        print(treadle.get(ref := value.remote())[0])
+        crash_in(1, 2)
+    """
+
+    def install(value):
+        (run.folder / place / "settings.py").write_text(f"VALUE = {value}")
+        (metadata / "RECORD").write_text(f"settings.py,sha256={value},9\n")
+
+    (metadata := run.folder / place / "settings-1.0.dist-info").mkdir(parents=True)
+    install(1)
+    assert [run.live(script, KILLED).ran for _ in range(2)] == [{"value": 1}, {} if is_adopted else {"value": 1}]
+    install(22)
+    assert run.live(script).stdout == "22\n"
+
+
+def test_a_life_that_begins_in_another_folder_reads_that_folders_files(run):
+    script = """
+        os.chdir(str(LIFE))
+        print(treadle.get(ref := treadle.remote(lambda: os.listdir() + [bytes(LARGE)]).remote())[0])
+        crash_in(1)
+    """
+    for name in ("1/north", "2/south"):
+        (run.folder / name).mkdir(parents=True)
+    assert [run.live(script, status).stdout for status in (KILLED, 0)] == ["north\n", "south\n"]
+
+
+@pytest.mark.parametrize("write", ["write()", "treadle.get(treadle.remote(write).remote())"], ids=["driver", "task"])
+def test_a_task_runs_again_if_its_worker_has_read_a_file_that_the_run_wrote(run, write):
+    script = f"""
+        import pathlib, pyarrow
+        write = lambda: pathlib.Path("drawn").write_bytes(os.urandom(LARGE))
+
+        @treadle.remote
+        def read(name):
+            ran(name)
+            if name not in vars(sys):
+                setattr(sys, name, pyarrow.OSFile(name).read())
+            return getattr(sys, name)
+
+        {write}
+        finish(kept := [read.remote("input"), read.options(resume=True).remote("./drawn")])
+        refs = [read.remote("drawn") for _ in range(20)]
+        assert set(treadle.get(refs)) == {{pathlib.Path("drawn").read_bytes()}}
+        print(treadle.why(refs[-1]))
+        crash_in(1)
+    """
+    (run.folder / "input").write_bytes(bytes(100_000))
+    run.live(script, KILLED)
+    life = run.live(script)
+    assert life.ran == {"drawn": 20} and "newer than the start of the script" in life.stdout
+
+
+@pytest.mark.parametrize("failure", ["raise OSError", "os._exit(1)"])
+def test_a_retry_that_finds_its_file_written_already_is_not_adopted(run, failure):
+    script = f"""
+        @treadle.remote(retry_exceptions=True)
+        def save():
+            if not os.path.exists("saved"):
+                os.mkdir("saved")
+                {failure}
+            return bytes(LARGE)
+
+        finish([ref := save.remote()])
+        os.rmdir("saved")
+        crash_in(1)
+    """
+    run.live(script, KILLED)
+    run.live(script)
+
+
 def test_a_task_that_vouches_for_its_calls_to_an_actor_is_adopted_while_the_actor_is_made_alike(run):
     script = """
         @treadle.remote
@@ -225,6 +317,11 @@ def test_a_task_that_vouches_for_its_calls_to_an_actor_is_adopted_while_the_acto
     run.live(script, KILLED)
     life = run.live(script)
     assert (life.ran, life.stdout) == ({"score": 1}, "[7, 2]\n")
+
+
+def test_any_id_that_submit_takes_can_name_a_run(run):
+    run.name += "\N{NO-BREAK SPACE}2027"
+    run.live("treadle.init()")
 
 
 def test_a_driver_that_the_script_starts_is_no_life_of_its_run(run):

@@ -83,7 +83,7 @@ mod _native {
     };
     #[pymodule_export]
     use crate::worker::{
-        effects::{EffectWatch, note_own_descriptor},
+        effects::{EffectWatch, new_files::note_start_of_life, note_own_descriptor},
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},
         serve::{report_failed_ending, serves_last_call},

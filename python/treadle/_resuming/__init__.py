@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import os
 import sys
+import time
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
@@ -29,9 +30,9 @@ def checked_name(name: object) -> str | None:
             return None
     if not isinstance(name, str):
         raise TypeError(f"resume must be the name of a run, such as 'sales-2027-01-08', not {name!r}.")
-    if not 0 < len(name) <= _LONGEST_NAME or not name.isprintable():
+    if not 0 < len(name) <= _LONGEST_NAME or min(name) < " " or any("\x7f" <= it <= "\x9f" for it in name):
         raise ValueError(
-            f"The name of a run must have 1 to {_LONGEST_NAME} printable characters, unlike {name[:300]!r}."
+            f"The name of a run must have 1 to {_LONGEST_NAME} characters, and no control codes, unlike {name[:300]!r}."
         )
     return name
 
@@ -74,6 +75,18 @@ def describe_call(
     if _describer is None:
         return None
     return function and _describer.of_call(function, options, environment), options.get("resume")
+
+
+def known_modules(environment: bytes) -> tuple[bytes, ...]:
+    """Returns the marks of the program's modules that the call which was last described is known to depend on."""
+    return () if _describer is None else _describer.known_modules(environment)
+
+
+def start_of_script() -> float:
+    """Returns when this process began, in seconds since 1970. The script may write files long before `init`."""
+    with open("/proc/self/stat", "rb") as status:
+        ticks = int(status.read().rpartition(b")")[2].split()[19]) + 1  # The kernel rounds down.
+    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
 
 
 def _say(text: str) -> None:

@@ -6,6 +6,7 @@ the ids of refs, whose contents the extension compares. Any other difference cos
 
 from __future__ import annotations
 
+import contextlib
 import hashlib
 import io
 import json
@@ -13,13 +14,14 @@ import os
 import sys
 import zipfile
 from collections.abc import Mapping
+from pathlib import Path
 from types import CodeType, FunctionType
 from typing import Any
 
 from treadle import _native
 from treadle._native import ObjectRef
 from treadle._resuming.modules import OwnModules, names_in_code, script_path
-from treadle._runtime_env import packages
+from treadle._runtime_env import package_versions, packages
 from treadle._runtime_env.job_setup import CodePackage, JobSetup
 from treadle._serialization import code, pickling
 
@@ -55,6 +57,7 @@ class _Pickler(pickling._ResultPickler):
 class Describer:
     def __init__(self) -> None:
         self._modules = OwnModules()
+        self._installed_code = _describe_installed_code()
         self._named_modules: set[str] = set()
         self._environments: dict[bytes, tuple[str, OwnModules | None]] = {}
 
@@ -80,13 +83,41 @@ class Describer:
         settings, modules = self._environments[environment]
         of_modules = modules and modules.digest(self._named_modules.copy())
         names = sorted(options.keys() - _IGNORED_OPTIONS - {"runtime_env"})
-        return self.of_value((function, [(name, options[name]) for name in names], settings, of_modules), [])
+        chosen = [(name, options[name]) for name in names]
+        return self.of_value((function, chosen, settings, self._installed_code, of_modules), [])
+
+    def known_modules(self, environment: bytes) -> tuple[bytes, ...]:
+        """Call `of_call` first."""
+        _, modules = self._environments.get(environment, ("", None))
+        return tuple(sorted(self._modules.marks() | (modules.marks() if modules else set())))
 
 
 def _describe_setup(setup: JobSetup) -> str:
     versions = [_native.VERSION, setup.python, sorted(setup.drivers_packages.split()), setup.requirements]
     shipped = [(package.is_working_dir, _describe_package(package)) for package in setup.code_packages]
-    return json.dumps([versions, shipped, setup.env_vars, setup.hash_seed, setup.as_ray])
+    return json.dumps([versions, shipped, _describe_folder(setup), setup.env_vars, setup.hash_seed, setup.as_ray])
+
+
+def _describe_folder(setup: JobSetup) -> str | None:
+    """Relative paths lead elsewhere from another folder. A `working_dir` is the same wherever its copy lies."""
+    for package in (it for it in setup.code_packages if it.is_working_dir):
+        if package.source != setup.submitted_folder:
+            return None
+        if (part := package.part_at(setup.folder)) is not None:
+            return part
+    return setup.folder
+
+
+def _describe_installed_code() -> bytes:
+    """A package of one's own is often built and installed again under the same version."""
+    digest = hashlib.blake2b()
+    for _, (_, metadata) in sorted(package_versions.installed().items()):
+        with contextlib.suppress(OSError):  # A system's package manager may keep no such list.
+            files = Path(metadata, "RECORD").read_bytes().splitlines()
+            # Commands and metadata differ from one installation to the next.
+            not_code = b"../", os.fsencode(os.path.basename(metadata))
+            digest.update(b"".join([line for line in files if not line.startswith(not_code)]))
+    return digest.digest()
 
 
 def _describe_package(package: CodePackage) -> str:

@@ -13,9 +13,10 @@ import os
 import sys
 import threading
 from collections.abc import Collection, Iterator
-from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import CodeType
+
+from treadle._resuming.own_modules import mark_of, own_spec
 
 
 def script_path() -> str:
@@ -46,6 +47,11 @@ class OwnModules:
                 self._imported = len(imported)
             return self._digest
 
+    def marks(self) -> set[bytes]:
+        """Returns the `mark_of` each module that counts so far."""
+        with self._lock:
+            return set(self._digests.values())
+
     def _add(self, names: list[str]) -> None:
         seen = set(self._seen)
         while names:
@@ -53,33 +59,10 @@ class OwnModules:
                 continue
             seen.add(entry)
             names.append(name.rpartition(".")[0])
-            if (spec := _own_spec(name, self._folders)) is not None and spec.has_location:
-                content = spec.loader.get_data(spec.origin)  # type: ignore[union-attr]
-                self._digests[name] = hashlib.blake2b(content).digest()
+            if (spec := own_spec(name, self._folders)) is not None and spec.has_location:
+                self._digests[name], content = mark_of(name, spec)
                 names += _names_in(content, spec.parent or "") if str(spec.origin).endswith(".py") else ()
         self._seen = seen
-
-
-def _own_spec(name: str, path: list[str] | None) -> ModuleSpec | None:
-    """Finds a module without running it or its packages."""
-    parent, top = name.rpartition(".")[0], name.partition(".")[0]
-    if top in ("", "__main__", "__mp_main__", "treadle"):
-        return None
-    # A lazy module would be loaded by an ordinary look at its attributes.
-    module = None if path else sys.modules.get(name)
-    spec = object.__getattribute__(module, "__dict__").get("__spec__") if isinstance(module, type(sys)) else None
-    if not isinstance(spec, ModuleSpec) and parent:
-        folders = getattr(_own_spec(parent, path), "submodule_search_locations", None)
-        # Under its full name, a namespace package would look for its parent among the imported modules.
-        if folders and (spec := PathFinder.find_spec(name.rpartition(".")[2], list(folders))):
-            spec.name = name
-    elif not isinstance(spec, ModuleSpec):
-        spec = PathFinder.find_spec(name, path)
-    if not isinstance(spec, ModuleSpec):
-        return None
-    place = spec.origin or next(iter(spec.submodule_search_locations or ()), "")
-    is_installed = "/site-packages/" in place or "/dist-packages/" in place
-    return None if is_installed or place.startswith(os.path.dirname(os.__file__)) else spec
 
 
 def names_in_code(code: CodeType) -> Iterator[str]:

@@ -25,14 +25,14 @@ def site_folders(module_path: Iterable[str]) -> list[str]:
 
 def listing() -> str:
     """Returns the packages that this process would import, as words of the form `name-version`."""
-    return " ".join(f"{name}-{version}" for name, (version, _) in _installed().items())
+    return " ".join(f"{name}-{version}" for name, (version, _) in installed().items())
 
 
 def warn_of_differences(drivers_listing: str) -> None:
     """Warns of each package that differs from the driver's, now if it has been imported, and otherwise when it is."""
     drivers = dict(word.split("-", 1) for word in drivers_listing.split())
     warnings: dict[str, str] = {}
-    for name, (version, metadata) in _installed().items():
+    for name, (version, metadata) in installed().items():
         if drivers.get(name, version) != version:
             address = _native.identity()["address"]
             warning = (
@@ -48,7 +48,7 @@ def warn_of_differences(drivers_listing: str) -> None:
         sys.meta_path.insert(0, watcher)
 
 
-def _installed() -> dict[str, tuple[str, str]]:
+def installed() -> dict[str, tuple[str, str]]:
     """Returns each package's version and the path of its metadata, by the package's name."""
     found: dict[str, tuple[str, str]] = {}
     for folder in site_folders(sys.path):

@@ -182,7 +182,9 @@ def init(
                 search_first = list(job_config.code_search_path)
                 setup = JobSetup.of_this_process(packed.env_vars, namespace, bool(log_to_driver), _as_ray, search_first)
                 setup = setup._replace(
-                    is_submitted="TREADLE_SUBMISSION" in os.environ, submitted_folder=submitted_folder
+                    is_submitted="TREADLE_SUBMISSION" in os.environ,
+                    submitted_folder=submitted_folder,
+                    life_began=None if resume is None else _resuming.start_of_script(),
                 )
                 key_path = None if key_file is None else os.fspath(key_file)
                 _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup, settings)

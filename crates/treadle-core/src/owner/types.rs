@@ -95,6 +95,7 @@ pub enum Verdict {
     ResultGone,
     InputInDoubt,
     Effect(SideEffect),
+    Repeated,
     SmallResult,
     HoldsRefs,
     Declined,
@@ -125,6 +126,7 @@ impl Verdict {
                 "it depends on an actor, a generator, a value with refs inside, or a task that may have had an effect"
             }
             Self::Effect(effect) => &format!("{}, and does not say resume=True", effect.describe()),
+            Self::Repeated => "an attempt that did not finish may have had an effect, and it does not say resume=True",
             Self::SmallResult => "its result is small, and it does not say resume=True",
             Self::HoldsRefs => "its result has refs inside",
             Self::Declined => "it says resume=False",

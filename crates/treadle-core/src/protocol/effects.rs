@@ -18,6 +18,8 @@ pub enum SideEffect {
     StartedProcess,
     LeftThread,
     CalledTreadle,
+    ReadNewFile,
+    UnknownModule,
 }
 
 impl SideEffect {
@@ -28,6 +30,10 @@ impl SideEffect {
             Self::StartedProcess => "it started a process, or its worker had one running",
             Self::LeftThread => "its worker had a thread that was still to finish",
             Self::CalledTreadle => "it submitted or cancelled a task, used an actor, or pickled a ref",
+            Self::ReadNewFile => "its worker had read a file that is newer than the start of the script",
+            Self::UnknownModule => {
+                "its worker had a module of yours that the driver has not found, or has another copy of"
+            }
         }
     }
 }

@@ -255,9 +255,12 @@ impl Resumption {
             (_, Contents::Known { digests, is_sure, .. }) if is_sure || note.is_vouched_for => Ok(digests),
             _ => Err(Verdict::InputInDoubt),
         };
+        // This attempt may have had no effect only because it found that an earlier one had had it.
+        let is_repeat = below.tasks.get(id).is_some_and(|task| task.was_repeated);
         let entry = inputs.and_then(|inputs| {
             let result = match &output.body {
                 _ if self.ledger.is_full() => return Err(Verdict::LedgerFull),
+                _ if is_repeat && !note.is_vouched_for => return Err(Verdict::Repeated),
                 OutputBody::Stored(locations) => SavedResult::Stored(locations.clone()),
                 OutputBody::Restored => unreachable!("only a rerun restores stripes"),
                 OutputBody::Inline(_) if !note.is_vouched_for => return Err(Verdict::SmallResult),

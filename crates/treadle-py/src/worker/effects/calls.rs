@@ -1,4 +1,4 @@
-//! The system calls that can change a file without a descriptor that is open for writing, or that can give such a descriptor.
+//! The system calls that can change a file without a descriptor that is open for writing, or that open one.
 
 use std::ffi::{CStr, OsStr, c_long};
 use std::fs::File;
@@ -9,6 +9,7 @@ use std::path::{Component, Path, PathBuf};
 use treadle_core::protocol::effects::SideEffect;
 
 use self::Call::*;
+use super::new_files;
 
 /// What a call does. The numbers are positions among its arguments.
 #[derive(Clone, Copy, Debug)]
@@ -118,6 +119,10 @@ pub const WATCHED: &[(c_long, Call)] = &[
 /// The `libc` crate does not name this for every processor.
 const RENAMEAT: c_long = if cfg!(target_arch = "x86_64") { 264 } else { 38 };
 
+fn as_path(name: &CStr) -> &Path {
+    Path::new(OsStr::from_bytes(name.to_bytes()))
+}
+
 /// Tells the calls that leave nothing which a program could miss from the rest, by their arguments.
 #[derive(Debug)]
 pub struct Classifier {
@@ -130,13 +135,20 @@ pub struct Classifier {
 impl Classifier {
     /// The call must be one in which a thread of this process is waiting.
     pub fn effect_of(&self, call: &libc::seccomp_data) -> Option<SideEffect> {
-        let path_is = |at: usize, test: &dyn Fn(&Path) -> bool| self.path(call.args[at]).is_some_and(|it| test(&it));
+        let path_is = |at: usize, test: &dyn Fn(&Path) -> bool| {
+            self.name(call.args[at], &mut [0; _]).is_some_and(|it| test(as_path(it)))
+        };
         let is_harmless = match WATCHED.iter().find(|it| it.0 == c_long::from(call.nr)).map_or(Opaque, |it| it.1) {
+            Open { path } if call.args[path + 1] as u32 & WRITING_FLAGS == 0 => return self.note_read(call, path),
             Open { path } => path_is(path, &|it| it == Path::new("/dev/null") || self.holds_no_data(it)),
             OpenHow => {
                 let mut flags = [0; 8];
-                self.memory.read_exact_at(&mut flags, call.args[2]).is_ok()
+                if self.memory.read_exact_at(&mut flags, call.args[2]).is_ok()
                     && u64::from_ne_bytes(flags) & u64::from(WRITING_FLAGS) == 0
+                {
+                    return self.note_read(call, 1);
+                }
+                false
             }
             MakeFolder { path } => path_is(path, &|it| self.is_for_bytecode(it)),
             Change { paths } => paths.iter().all(|&path| path_is(path, &|it| self.holds_no_data(it))),
@@ -146,10 +158,17 @@ impl Classifier {
         (!is_harmless).then_some(SideEffect::WroteFile)
     }
 
-    fn path(&self, address: u64) -> Option<PathBuf> {
-        let mut bytes = [0; libc::PATH_MAX as usize];
-        let length = self.memory.read_at(&mut bytes, address).ok()?;
-        Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes[..length]).ok()?.to_bytes()).into())
+    /// Reading is no effect. If the path is not the first argument, it follows the folder that it starts from.
+    fn note_read(&self, call: &libc::seccomp_data, path: usize) -> Option<SideEffect> {
+        if let Some(name) = self.name(call.args[path], &mut [0; _]).filter(|it| !self.is_among_bytecode(as_path(it))) {
+            new_files::on_open(if path == 0 { libc::AT_FDCWD } else { call.args[0] as _ }, name);
+        }
+        None
+    }
+
+    fn name<'a>(&self, address: u64, bytes: &'a mut [u8; libc::PATH_MAX as usize]) -> Option<&'a CStr> {
+        let length = self.memory.read_at(bytes, address).ok()?;
+        CStr::from_bytes_until_nul(&bytes[..length]).ok()
     }
 
     fn holds_no_data(&self, file: &Path) -> bool {
@@ -163,9 +182,13 @@ impl Classifier {
         }
     }
 
+    fn is_among_bytecode(&self, file: &Path) -> bool {
+        file.parent().is_some_and(|folder| self.is_for_bytecode(folder))
+    }
+
     /// Python writes `NAME.pyc.NUMBER`, and renames that to `NAME.pyc`.
     fn is_bytecode(&self, file: &Path) -> bool {
-        file.parent().is_some_and(|folder| self.is_for_bytecode(folder))
+        self.is_among_bytecode(file)
             && [file, &file.with_extension("")].iter().any(|it| it.extension().is_some_and(|it| it == "pyc"))
     }
 }

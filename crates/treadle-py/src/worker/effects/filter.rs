@@ -41,7 +41,8 @@ fn when(test: u32, value: u32, then: &[sock_filter]) -> Vec<sock_filter> {
 fn verdict(call: Call) -> Vec<sock_filter> {
     match call {
         Call::Open { path } => {
-            [vec![load_argument(path + 1)], when(BPF_JSET, WRITING_FLAGS, &[NOTIFY]), vec![ALLOW]].concat()
+            let tests = [when(BPF_JSET, WRITING_FLAGS, &[NOTIFY]), when(BPF_JSET, libc::O_DIRECTORY as u32, &[ALLOW])];
+            [vec![load_argument(path + 1)], tests.concat(), vec![NOTIFY]].concat()
         }
         Call::Ioctl => {
             let family = [load_argument(1), statement(libc::BPF_ALU | libc::BPF_AND, 0xff00)];

@@ -4,7 +4,7 @@
 
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Mutex, mpsc};
-use std::{io, mem, process, thread};
+use std::{hint, io, mem, process, thread};
 
 use treadle_core::Set;
 use treadle_core::protocol::effects::SideEffect;
@@ -27,14 +27,18 @@ pub struct Seen {
 
 pub fn start(classifier: Classifier) -> io::Result<&'static Mutex<Seen>> {
     let seen: &Mutex<Seen> = Box::leak(Box::default());
-    let (sender, receiver) = mpsc::channel();
-    // The thread comes first, because a filter with no listener would fail every watched call.
+    let (sender, receiver) = mpsc::sync_channel(1);
+    // The thread installs the filter, because the C library may open files as a thread starts, and none would be let through.
     thread::Builder::new().name("treadle-effects".into()).spawn(move || {
         threads::block_signals();
-        receiver.recv().map(|notifications| serve(&notifications, &classifier, seen))
+        // A thread's first allocation is one such occasion.
+        drop(hint::black_box(Box::new(0)));
+        match filter::install() {
+            Ok(notifications) => sender.send(Ok(())).map(|()| serve(&notifications, &classifier, seen)),
+            Err(error) => sender.send(Err(error)),
+        }
     })?;
-    sender.send(filter::install()?).expect("the thread is waiting");
-    Ok(seen)
+    receiver.recv().expect("the thread answers").map(|()| seen)
 }
 
 fn serve(notifications: &OwnedFd, classifier: &Classifier, seen: &Mutex<Seen>) {

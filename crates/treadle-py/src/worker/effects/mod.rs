@@ -8,6 +8,7 @@ mod calls;
 mod filter;
 mod holdings;
 mod listener;
+pub mod new_files;
 
 use std::fs::File;
 use std::mem;
@@ -44,6 +45,11 @@ fn seen(py: Python<'_>) -> Option<&'static Mutex<Seen>> {
     *SEEN.get_or_init(|| start().ok())
 }
 
+/// Call this before a watched function is loaded, since its modules may read files.
+pub fn start_listening(py: Python<'_>) {
+    seen(py);
+}
+
 /// Watches this whole process from the moment at which it is made.
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]
@@ -74,7 +80,9 @@ impl CleanStart {
             return Some(SideEffect::StartedProcess);
         }
         let seen = lock(self.seen);
-        seen.latest.filter(|_| seen.count != self.count)
+        seen.latest
+            .filter(|_| seen.count != self.count)
+            .or(new_files::has_read_any().then_some(SideEffect::ReadNewFile))
     }
 }
 

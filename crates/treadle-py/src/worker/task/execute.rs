@@ -25,7 +25,7 @@ use crate::sync::lock;
 use crate::values::arguments::{self, Call};
 use crate::values::decode::MOST_REREADS;
 use crate::values::piece_list::PieceList;
-use crate::worker::effects::EffectWatch;
+use crate::worker::effects::{self, EffectWatch};
 use crate::worker::functions;
 
 impl Task {
@@ -192,6 +192,9 @@ impl Task {
     }
 
     fn function(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        if self.template.watches_effects() {
+            effects::start_listening(py);
+        }
         match &self.target {
             Target::Function(function) => functions::load(py, &self.session, function, self.template.kind),
             Target::Actor(_) => Err(PyTypeError::new_err("A method's task carries no code.")),

@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyList, PyTuple, PyType};
 use smallvec::{SmallVec, smallvec};
 use treadle_core::owner::{Ending, Output, Owner};
+use treadle_core::protocol::effects::SideEffect;
 use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::wire::{self, Blob};
@@ -105,7 +106,10 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         drain_output(py);
     }
     let has_other_threads = task.template.kind == Kind::Function && has_other_threads(py);
-    let effect = task.effect_watch.get().and_then(|watch| watch.effect(py, has_other_threads));
+    let effect = task
+        .effect_watch
+        .get()
+        .and_then(|watch| watch.effect(py, has_other_threads).or_else(|| unknown_module(py, task)));
     if has_other_threads {
         super::running::note_leftover_threads(py, task.record);
         task.session.with(Owner::announce_leftover_thread)?;
@@ -136,6 +140,11 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
 fn has_other_threads(py: Python<'_>) -> bool {
     static COUNT: Cached<Py<PyAny>> = Cached::new();
     COUNT.import(py, "_thread", "_count").and_then(|count| count.call0()?.is_truthy()).unwrap_or(true)
+}
+
+fn unknown_module(py: Python<'_>, task: &Task) -> Option<SideEffect> {
+    let has_any = hooks::call(py, "has_unknown_module", (&task.template.details[..],)).and_then(|it| it.is_truthy());
+    has_any.unwrap_or(true).then_some(SideEffect::UnknownModule)
 }
 
 fn encode_returns(task: &Task, record: RecordId, value: Bound<'_, PyAny>) -> PyResult<Values> {

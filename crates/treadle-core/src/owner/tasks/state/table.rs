@@ -50,6 +50,8 @@ pub struct Task {
     has_constructed: bool,
     /// Why the next attempt that is sent would repeat an earlier one, if it would.
     pub repeat: Option<Repeat>,
+    /// Whether more than one attempt may have started.
+    pub was_repeated: bool,
     /// When the task was last queued, by the clock that includes pauses.
     pub ready_at: Time,
 }
@@ -107,6 +109,7 @@ impl Task {
             depth,
             is_cancelled: false,
             is_held: false,
+            was_repeated: false,
             was_cut_short: false,
             spillbacks: 0,
             has_constructed: false,

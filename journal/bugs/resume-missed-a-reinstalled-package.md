@@ -1,0 +1,24 @@
+# A resumed run missed a package that was installed again
+
+## How it showed
+
+A package was fixed and installed again under the same version. The next life gave the old results.
+
+Found by a tester of resumed runs.
+
+## The cause
+
+A key had only the names and versions of installed packages.
+
+## The fix
+
+It also has the hashes in each package's `RECORD`, without those of commands and metadata, which differ from one machine to the next.
+An edit by hand leaves `RECORD` as it is, and is still missed. Seeing it would take reading every installed file at each start.
+
+## The cost
+
+`init` of a named run reads one file for each package. For 134 packages that takes 37 ms of CPU time on a busy machine. A regular expression that picked out the code took over 130 ms by the clock.
+
+## The test
+
+`test_a_change_to_a_module_outside_the_drivers_own_is_noticed` in `tests/api/test_resume.py`.
