@@ -241,6 +241,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [jobs-and-endings](runs/jobs-and-endings.md) | A tester's attempts to break submitted jobs, relative paths and the endings of actors. |
 | [tables-and-shuffles](runs/tables-and-shuffles.md) | Small tables, `treadle.tables` and Dask's exchanges, on three sets of library releases. |
 | [writers-and-streams](runs/writers-and-streams.md) | A tester's attempts to break the libraries' writers, streams, list readers and the generator's window. |
+| [resumed-runs](runs/resumed-runs.md) | A tester's attempts to get a mixture from a resumed run, to start a job twice, and to mislead the profile. |
 | [against-ray](runs/against-ray.md) | Unusual programs that gave different answers on Treadle and on Ray. |
 | [trimmed-runs-and-several-disks](runs/trimmed-runs-and-several-disks.md) | Holes, early release, disk shares and one bad disk of several, under faults. |
 | [deposits-and-kept-memory](runs/deposits-and-kept-memory.md) | A tester's attempts on deposits, kept heaps and the warm store. |

@@ -154,11 +154,13 @@ fn straggler(function: &FunctionProfile) -> Option<Cause> {
     let usual_us = function.running_us.median;
     let cost_us = run.running_us.saturating_sub(usual_us + function.last_end_us.saturating_sub(run.end_us));
     let sentence = format!(
-        "A straggler: one call of {} ran for {} on the node at {} where the median call ran for {}, and its input does not explain that.",
+        "A straggler: one call of {} ran for {} on the node at {} where the median call ran for {}. Their inputs were {} and {}.",
         function.name,
         brief_time(run.running_us),
         run.node,
         brief_time(usual_us),
+        ByteSize(run.input_bytes),
+        ByteSize(function.input_bytes.median),
     );
     (run.running_us >= STRAGGLER_RATIO * usual_us && cost_us >= LEAST_UNEXPLAINED_US)
         .then(|| Cause::new(CauseKind::Straggler, function, &run.node, cost_us, sentence))
@@ -231,6 +233,13 @@ mod tests {
         assert_eq!(kinds(&stage(0, |node, _| if node == 2 { (20, 8) } else { (2, 8) })), [SlowMachine]);
         assert_eq!(kinds(&stage(0, |node, _| if node == 2 { (20, 80) } else { (2, 8) })), [HotKey]);
         assert_eq!(kinds(&stage(0, |node, turn| if (node, turn) == (2, 9) { (2, 80) } else { (2, 8) })), []);
+    }
+
+    #[test]
+    fn a_straggler_is_shown_with_its_input_since_a_shared_table_can_hide_a_hot_key() {
+        let measurements = stage(0, |node, turn| if (node, turn) == (2, 9) { (20, 70) } else { (2, 50) });
+        let causes = causes_in(&measurements.profile(|node| node.to_string()));
+        assert!(causes[0].sentence.contains("70.0 MiB"), "{causes:?}");
     }
 
     #[test]
