@@ -1,6 +1,7 @@
 """Ray Data gives the rows that pandas gives, and what its scheduler is told of blocks and actors is true."""
 
 import os
+import re
 import signal
 from pathlib import Path
 from typing import Any, cast
@@ -14,9 +15,10 @@ import ray.data
 from ray.core.generated.gcs_pb2 import ActorTableData
 from ray.data._internal.execution.block_ref_counter import BlockRefCounter
 from ray.data._internal.stats import get_or_create_stats_actor
+from ray.util.metrics import Gauge
 
 from support import eventually
-from support.metrics import spilled_bytes
+from support.metrics import metrics_urls, scrape, spilled_bytes
 from support.signals import Gate
 from support.tasks import Keeper, after
 from treadle.cluster_utils import Cluster
@@ -180,3 +182,26 @@ def test_workers_are_forked_from_a_process_that_has_imported_data() -> None:
         return {"has_protobuf": any("_upb" in it.path for it in psutil.Process(os.getppid()).memory_maps())}
 
     assert ray.data.range(1).map(look).take_all() == [{"has_protobuf": True}]
+
+
+@pytest.mark.parametrize("is_asked_for", [pytest.param(False, marks=pytest.mark.short), True])
+def test_datas_metrics_are_served_only_on_request(cluster: Cluster, is_asked_for: bool) -> None:
+    def secret_merger(row: Any) -> Any:
+        Gauge("in_a_function").set(1)
+        return row
+
+    def series() -> list[str]:
+        return [name for name in scrape(metrics_urls()[0]) if not name.startswith("treadle_")]
+
+    cluster.add_node(num_cpus=1)
+    variables = {"TREADLE_LIBRARY_METRICS": "1"} if is_asked_for else {}
+    ray.init(cluster.address, runtime_env={"env_vars": variables})
+    ray.data.range(1).map(secret_merger).take_all()
+    Gauge("in_the_driver").set(1)
+    eventually(lambda: sum(name.startswith("ray_in_") for name in series()) == 2)
+    if is_asked_for:
+        for recorded_by_driver_or_actor in ("ray_data_cpu_budget", "ray_data_output_rows"):
+            pattern = re.compile(f"{recorded_by_driver_or_actor}.*secret_merger")
+            eventually(lambda: any(map(pattern.match, series())))  # noqa: B023
+    else:
+        assert len(series()) == 2

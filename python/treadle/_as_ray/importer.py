@@ -21,6 +21,7 @@ from typing import Any
 import treadle
 from treadle._as_ray import core, wheel
 from treadle._as_ray.adapter import Adapter, StandIn
+from treadle._as_ray.core import library_metrics
 
 # The folder of each library's adapter, by the library's package.
 _FOLDERS = {
@@ -162,6 +163,8 @@ class _PatchingLoader(Loader):
         name = module.__spec__.name
         module.__loader__ = module.__spec__.loader = self._loader
         self._loader.exec_module(module)
-        if name.startswith("ray.") and vars(module).get("ray") is sys.modules["ray"]:
-            module.ray = importlib.import_module("treadle._as_ray.core.for_libraries")
+        if name.startswith("ray."):
+            library_metrics.replace_in(module)
+            if vars(module).get("ray") is sys.modules["ray"]:
+                module.ray = importlib.import_module("treadle._as_ray.core.for_libraries")
         _patch(name, module)

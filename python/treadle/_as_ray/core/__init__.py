@@ -4,6 +4,7 @@
 |---|---|
 | `for_libraries` | What the name `ray` means inside a module of Ray's wheel. |
 | `library_actors` | Gives the libraries' detached actors to the job. |
+| `library_metrics` | Records the libraries' own metrics only on request. |
 | `keeper` | The actor that holds what must last for as long as the job. |
 | `worker`, `cluster_state`, `locations`, `internal_kv`, `progress_bars` | Each stands in for one module of Ray's. |
 """
