@@ -1,6 +1,7 @@
 """A task that dies after it has yielded some blocks is retried, whichever of Data's operators made those blocks."""
 
 import os
+import traceback
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -77,3 +78,23 @@ def test_a_listing_survives_the_death_of_a_reader(shuffle: Any, tmp_path: Path, 
     folder = in_files(tmp_path / "input", parquet.write_table, "parquet")
     assert np.array_equal(sorted_ids(ray.data.read_parquet(folder, filesystem=files, shuffle=shuffle)), np.arange(ROWS))
     assert len(log.lines()) > 1
+
+
+@pytest.mark.parametrize(("strategy", "step"), [("hash_shuffle", "repartition"), ("sort_shuffle_pull_based", "join")])
+def test_no_strategy_doubles_the_rows_of_a_map_that_dies_at_its_end(strategy: str, step: str, log: Log) -> None:
+    def arm(batch: Any) -> Any:
+        """Both kinds of shuffle build a map's statistics last."""
+
+        def die_once(*args: Any, **kwargs: Any) -> Any:
+            if any("shuffle" in frame.name for frame in traceback.extract_stack()) and log.add() == 1:
+                os._exit(1)
+            return build(*args, **kwargs)
+
+        build, ray.data.block._BlockExecStatsBuilder.build = ray.data.block._BlockExecStatsBuilder.build, die_once
+        return batch
+
+    rows = numbers().map_batches(arm, batch_size=None)
+    rows.context.shuffle_strategy = strategy
+    rows = rows.join(numbers(), "inner", num_partitions=2) if step == "join" else rows.repartition(2, keys=["id"])
+    ids = sorted_ids(rows)
+    assert log.lines() and len(ids) == ROWS and np.array_equal(ids, np.arange(ROWS))

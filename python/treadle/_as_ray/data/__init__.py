@@ -6,12 +6,13 @@
 | `listing`, `seeds` | Do the same for the listing of files, and for what is random. |
 | `scheduling` | Tells Data's scheduling loop of freed blocks and of finished tasks. |
 | `shuffles` | Divides large maps, and sends the reducers' shared arguments once. |
+| `strategies` | Replaces the shuffle that is not safe to retry. |
 | `writers` | Stages and commits the files that are written to a folder. |
 """
 
 from treadle._as_ray import core
 from treadle._as_ray.adapter import Adapter
-from treadle._as_ray.data import listing, retries, scheduling, seeds, shuffles, writers
+from treadle._as_ray.data import listing, retries, scheduling, seeds, shuffles, strategies, writers
 
 ADAPTER = Adapter(
     patches=[
@@ -21,6 +22,7 @@ ADAPTER = Adapter(
         scheduling.PATCHES,
         seeds.PATCHES,
         shuffles.PATCHES,
+        strategies.PATCHES,
         writers.PATCHES,
     ],
     from_wheel=["ray.air", "ray.data", *core.WHEEL_HELPERS],
