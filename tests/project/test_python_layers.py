@@ -33,9 +33,9 @@ LAYERS = [
     {"_hooks", "util"},
     {"treadle"},
     {"_output"},
-    {"_dask", "cluster_utils", "job_submission"},
+    {"_dask", "cluster_utils", "job_submission", "util.metrics"},
     {"_as_ray"},
-    {"util.dask", "util.joblib", "util.metrics", "util.multiprocessing", "util.queue", "util.state"},
+    {"util.dask", "util.joblib", "util.multiprocessing", "util.queue", "util.state"},
 ]
 LEVELS = {part: level for level, layer in enumerate(LAYERS) for part in layer}
 # The `ray` module is an alias of the whole public API, which `install_as_ray` is itself part of.

@@ -1,6 +1,6 @@
 """Keeps the metrics of Ray's libraries off `/metrics`, unless the job has asked for them.
 
-With them, Ray's dashboards for Data and Train have something to show. They are off by default because the endpoint needs
+With them, Ray's dashboards for Data and Train have something to show. They are off by default, since the endpoint needs
 no key, and their tags name datasets, functions and runs. Turn them on if all who can reach it may know those names. See
 journal/bugs/libraries-published-names-without-being-asked.md.
 """
