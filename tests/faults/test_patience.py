@@ -15,7 +15,9 @@ if ON_RAY:
 
 from support.command import refusal, run
 from treadle import _native
-from treadle.exceptions import GetTimeoutError
+from treadle._objects import timed_reads
+from treadle.exceptions import ActorUnreachableError, GetTimeoutError
+from treadle.util.queue import Queue
 
 
 @treadle.remote(num_cpus=0)
@@ -82,6 +84,28 @@ def test_every_kind_of_waiter_sits_out_a_frozen_actor(capfd):
         finally:
             os.kill(pid, signal.SIGCONT)
         assert [answer.result() for answer in answers] == [1] * len(waiters)
+
+
+def test_a_queues_timeout_holds_in_a_patient_job(monkeypatch):
+    monkeypatch.setattr(timed_reads, "_PROMISED_SECONDS", 0.3)
+    with treadle.init("local", num_cpus=1, patience=float("inf")):
+        queue = Queue()
+        queue.put("kept")
+        pid = treadle.get(queue.actor.__ray_call__.remote(lambda _: os.getpid()))
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            for call in [
+                lambda: asyncio.run(queue.get_async(timeout=0.1)),
+                lambda: asyncio.run(queue.put_async("refused", timeout=0.1)),
+                lambda: queue.get(timeout=0.1),
+                lambda: queue.put("refused", timeout=0.1),
+            ]:
+                with pytest.raises(ActorUnreachableError):
+                    call()
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        queue.put("next")
+        assert [queue.get(), queue.get()] == ["kept", "next"]
 
 
 def test_patience_is_checked_and_reaches_a_submitted_command(cluster, monkeypatch):

@@ -3,13 +3,16 @@
 from __future__ import annotations
 
 import itertools
+import math
+import time
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any, NamedTuple, TypeVar
 
 from treadle._native import ObjectRef
-from treadle._objects.operations import get, wait
+from treadle._objects.operations import wait
 from treadle._objects.resumable import Resumable, is_transient, until_final
+from treadle._objects.timed_reads import get_by
 from treadle._submission.actor_handle import ActorHandle
 from treadle.exceptions import ObjectLostError
 
@@ -96,6 +99,7 @@ class ActorPool:
     def _take(self, candidates: list[ObjectRef[Any]], timeout: float | None, discard_on_timeout: bool) -> Any:
         if not candidates:
             raise StopIteration("No more results to get.")
+        began = time.monotonic()
         try:
             ready, _ = wait(candidates, timeout=timeout)
         except ObjectLostError as error:
@@ -103,16 +107,16 @@ class ActorPool:
                 self._finish(error.object_refs[0])
             raise
         if ready:
-            return self._read(ready[0])
+            return self._read(ready[0], math.inf if timeout is None else began + timeout)
         if discard_on_timeout:
             self._finish(candidates[0])
             raise TimeoutError(f"Timed out waiting for result. The result {candidates[0]} has been discarded.")
         raise TimeoutError("Timed out waiting for result.")
 
-    def _read(self, first_ref: ObjectRef[Any]) -> Any:
+    def _read(self, first_ref: ObjectRef[Any], deadline: float) -> Any:
         """Takes the call's result. After an interrupt or an error that is not final, it is still there to take."""
         try:
-            result = get(self._started[first_ref].refs)
+            result = get_by(self._started[first_ref].refs, deadline)
         except Exception as error:
             if not is_transient(error):
                 self._finish(first_ref)

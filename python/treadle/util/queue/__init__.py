@@ -13,6 +13,7 @@ from typing import Any
 
 import treadle
 from treadle import _native
+from treadle._objects.timed_reads import await_by, get_by
 from treadle.exceptions import BackpressureError, PendingCallsLimitExceeded, RayError
 from treadle.util.queue._actor import QUEUE_ACTOR
 
@@ -69,16 +70,16 @@ class Queue:
     def put(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         """Adds an item. Raises `Full` if there is no room within `timeout` seconds, or at once if not `block`."""
         deadline = _Deadline(block, timeout)
-        while not self._add(self.actor.stage, item):
-            treadle.get(self.actor.wait_for_room.remote(deadline.time_for_room()))
+        while not self._add(self.actor.stage, item, deadline):
+            get_by(self.actor.wait_for_room.remote(deadline.time_for_room()), deadline.of_patience)
 
     async def put_async(self, item: Any, block: bool = True, timeout: float | None = None) -> None:
         deadline = _Deadline(block, timeout)
         while True:
             with self._ticket("withdraw") as ticket:
-                if await self.actor.stage.remote(ticket, _native.this_process(), item):
+                if await await_by(self.actor.stage.remote(ticket, _native.this_process(), item), deadline.of_patience):
                     return self._tell("publish", ticket)
-            await self.actor.wait_for_room.remote(deadline.time_for_room())
+            await await_by(self.actor.wait_for_room.remote(deadline.time_for_room()), deadline.of_patience)
 
     def put_nowait(self, item: Any) -> None:
         self.put(item, block=False)
@@ -86,7 +87,7 @@ class Queue:
     def put_nowait_batch(self, items: Iterable[Any]) -> None:
         """Adds all the items in order, or else adds none and raises `Full`."""
         batch = list(items)
-        if not self._add(self.actor.stage_batch, batch):
+        if not self._add(self.actor.stage_batch, batch, _Deadline(False, None)):
             raise Full(f"{len(batch)} more items do not fit in the queue, which holds at most {self.maxsize}.")
 
     def get(self, block: bool = True, timeout: float | None = None) -> Any:
@@ -99,11 +100,14 @@ class Queue:
         deadline, reader = _Deadline(block, timeout), _native.ancestry()
         while True:
             with self._ticket("give_back") as ticket:
-                if (items := await self.actor.take.remote(ticket, _native.this_process(), 1, reader)) is not None:
+                items = await await_by(
+                    self.actor.take.remote(ticket, _native.this_process(), 1, reader), deadline.of_patience
+                )
+                if items is not None:
                     self._tell("confirm", ticket)
                     return items[0]
-            has_items = await self.actor.wait_for_items.remote(1, reader, deadline.time_left(), deadline.is_endless)
-            if not has_items and deadline.has_passed():
+            has_items = self.actor.wait_for_items.remote(1, reader, deadline.time_left(), deadline.is_endless)
+            if not await await_by(has_items, deadline.of_patience) and deadline.has_passed():
                 raise Empty("The queue is empty.")
 
     def get_nowait(self) -> Any:
@@ -128,9 +132,9 @@ class Queue:
         treadle.kill(self.actor)
         self.actor = None
 
-    def _add(self, stage: Any, content: Any) -> bool:
+    def _add(self, stage: Any, content: Any, deadline: _Deadline) -> bool:
         with self._ticket("withdraw") as ticket:
-            if is_staged := bool(treadle.get(stage.remote(ticket, _native.this_process(), content))):
+            if is_staged := bool(get_by(stage.remote(ticket, _native.this_process(), content), deadline.of_patience)):
                 self._tell("publish", ticket)
             return is_staged
 
@@ -138,14 +142,14 @@ class Queue:
         reader = _native.ancestry()
         while True:
             with self._ticket("give_back") as ticket:
-                items: list[Any] | None = treadle.get(
-                    self.actor.take.remote(ticket, _native.this_process(), count, reader)
+                items: list[Any] | None = get_by(
+                    self.actor.take.remote(ticket, _native.this_process(), count, reader), deadline.of_patience
                 )
                 if items is not None:
                     self._tell("confirm", ticket)
                     return items
             has_items = self.actor.wait_for_items.remote(count, reader, deadline.time_left(), deadline.is_endless)
-            if not treadle.get(has_items) and deadline.has_passed():
+            if not get_by(has_items, deadline.of_patience) and deadline.has_passed():
                 return None
 
     @contextlib.contextmanager
@@ -182,6 +186,8 @@ class _Deadline:
         limit = timeout if block else 0
         self.is_endless = limit is None
         self._end = math.inf if limit is None else time.monotonic() + limit
+        # A call that does not wait for items or room has set no limit on waiting for the queue itself.
+        self.of_patience = self._end if block else math.inf
 
     def has_passed(self) -> bool:
         return time.monotonic() >= self._end
