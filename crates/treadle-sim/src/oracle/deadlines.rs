@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use treadle_core::Set;
+use treadle_core::protocol::failure::Failure;
 use treadle_core::protocol::ids::{Endpoint, NodeId, ObjectId, OwnerId, RecordId};
 use treadle_core::protocol::task::{Kind, Strategy};
 use treadle_core::protocol::time::Time;
@@ -78,6 +79,11 @@ impl Oracle {
             && self
                 .moments(period)
                 .any(|time| is_stalled(time) && self.lacks_a_disk(reader.into(), time, takes_no_writes))
+    }
+
+    pub(super) fn check_was_patient(&self, reader: OwnerId, failure: &Failure) {
+        let has_run_out = self.now - self.first_fault.unwrap_or_default() >= self.patience.0;
+        assert!(has_run_out || !failure.is_transient(), "a waiter did not sit out an error: {reader:?} {failure:?}");
     }
 
     /// Checks that a waiter which has just been told that `object` is lost was told within 30 s of the fault.

@@ -111,6 +111,7 @@ pub struct Oracle {
     jobs_end_at: Map<OwnerId, Time>,
     /// Every moment at which the history changed. A predicate over the history is constant between two such moments.
     changes: BTreeSet<Time>,
+    first_fault: Option<Time>,
     last_fault: Time,
     /// The time by which every fault that has been injected will have ended.
     faults_end_at: Time,
@@ -223,6 +224,7 @@ impl Oracle {
     /// Records that a fault, harmful or not, has been injected and lasts until this time.
     pub fn fault_injected(&mut self, until: Time) {
         self.stats.faults += 1;
+        self.first_fault.get_or_insert(self.now);
         self.last_fault = self.now;
         self.faults_end_at = self.faults_end_at.max(until);
     }

@@ -99,6 +99,7 @@ impl Oracle {
             return;
         }
         if failure.is_loss() {
+            self.check_was_patient(reader, failure);
             self.check_was_told_in_time(reader, waiter, object);
         } else {
             let told = AgreedOutcome::Failed(failure.clone());
