@@ -182,7 +182,7 @@ impl Tasks {
     pub fn tick_lineage(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.break_cycles(ctx, objects);
         self.tick_budgets(ctx, objects);
-        self.kept_stages.tick(objects);
+        self.kept_stages.tick(ctx, objects, &self.held);
         if !self.kept_stages.is_empty() || self.lineage.holding().len() > 0 || self.inherited.len() > 0 {
             self.announce_lineage(ctx, objects);
         }
@@ -214,8 +214,11 @@ impl Tasks {
     /// A node's disk is full. Of the tasks that may keep something alive on it, forgets the older half, or all of them
     /// if `is_urgent`. A task stays if a result that has no readable replica needs it.
     pub fn make_room_on_disk(&mut self, ctx: &mut Context, objects: &mut Objects, node: NodeId, is_urgent: bool) {
-        if self.kept_stages.give_way(objects) && !is_urgent {
-            return;
+        if self.kept_stages.give_way(objects) {
+            self.input_lists.release_read_inputs_soon(ctx.now());
+            if !is_urgent {
+                return;
+            }
         }
         let mut known = Map::default();
         let mut may_be_on_node = |span: &Span| {

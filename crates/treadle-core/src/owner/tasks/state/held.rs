@@ -51,6 +51,10 @@ impl HeldRecords {
         self.all.is_empty()
     }
 
+    pub fn contains(&self, id: RecordId) -> bool {
+        self.all.contains_key(&id)
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.stored_bytes
     }

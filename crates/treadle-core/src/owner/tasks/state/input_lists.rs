@@ -230,6 +230,10 @@ impl InputLists {
         self.release_timer.on_store_full(now);
     }
 
+    pub fn release_read_inputs_soon(&mut self, now: Time) {
+        self.release_timer.make_due(now);
+    }
+
     /// Releases the objects whose readers have finished, although other tasks still pin their records.
     pub fn release_read_inputs(&mut self, ctx: &Context, objects: &mut Objects, table: &TaskTable) {
         let Some(lists) = self.release_timer.lists_if_due(ctx.now()) else { return };

@@ -2,8 +2,9 @@
 //!
 //! A task that gathers from a whole stage cannot be run again without a piece from every task of that stage. So for a while
 //! after a holder is lost, the inputs of such a task outlive it, until the tasks that read its result have finished. They
-//! give way to a full disk, and are never computed again for their own sake.
+//! go when that while is over, give way to a full disk, and are never computed again for their own sake.
 
+use super::held::HeldRecords;
 use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
 use crate::protocol::ids::{InputListId, NodeId, RecordId};
@@ -77,10 +78,15 @@ impl KeptStages {
         stage.results.push(result);
     }
 
-    /// Lets go of the stages whose results have been read.
-    pub fn tick(&mut self, objects: &mut Objects) {
+    /// Lets go of the stages whose results have been read, and of all of them once no more losses are expected.
+    pub fn tick(&mut self, ctx: &Context, objects: &mut Objects, held: &HeldRecords) {
+        if ctx.now() >= self.keeps_until {
+            self.give_way(objects);
+        }
         self.stages.retain(|_, KeptStage { records, results }| {
-            while results.pop_if(|result| !has_readers(&self.pinned, objects, *result)).is_some() {}
+            // A finished task's pins on a long list last as long as its lineage does, and must not pass for a reader's.
+            let is_read = |id: &mut RecordId| held.contains(*id) || !has_readers(&self.pinned, objects, *id);
+            while results.pop_if(is_read).is_some() {}
             for &id in if results.is_empty() { &records[..] } else { &[] } {
                 match self.pinned.remove(&id) {
                     Some(1) => objects.unpin(id),
@@ -99,7 +105,7 @@ impl KeptStages {
     /// Keeps nothing more until another holder is lost. Returns whether anything was kept.
     pub fn give_way(&mut self, objects: &mut Objects) -> bool {
         let was_keeping = !self.pinned.is_empty();
-        objects.unpin_later(self.pinned.drain().map(|(id, _)| id));
+        self.pinned.drain().for_each(|(id, _)| objects.unpin(id));
         (self.stages, self.keeps_until) = Default::default();
         was_keeping
     }

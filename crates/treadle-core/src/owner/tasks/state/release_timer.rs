@@ -32,6 +32,12 @@ impl ReleaseTimer {
         self.stores_full_until = now + 2 * COLLECT_GARBAGE_EVERY;
     }
 
+    /// The releases so far have passed over some records. On a full disk, no further result can come to make the next one due.
+    pub fn make_due(&mut self, now: Time) {
+        self.on_store_full(now);
+        self.running.results = self.running.step + 1;
+    }
+
     pub fn on_list_ready(&mut self, id: InputListId) {
         self.running.lists.insert(id);
     }
