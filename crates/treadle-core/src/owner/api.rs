@@ -151,6 +151,11 @@ impl Owner {
         }
     }
 
+    /// Whether a waiter would sit out the loss of this piece, although its record as a whole is not lost.
+    pub fn would_sit_out_piece(&self, object: ObjectId) -> bool {
+        self.objects.lost_parts(object.span()).any(|(_, loss)| self.ctx.would_sit_out(&loss))
+    }
+
     /// For a caller that finds losses by itself. Returns whether it must go on waiting, in place of raising this failure.
     pub fn sits_out(&mut self, failure: &Failure) -> bool {
         self.ctx.sits_out(failure)
@@ -225,19 +230,19 @@ impl Owner {
         self.reads.open_completion_queue(&mut self.ctx)
     }
 
-    /// Has the token put in the completion queue once the record is not pending.
-    pub fn follow(&mut self, queue: OperationId, record: RecordId, token: u64) {
-        self.if_resumable(|it, below| it.demand_all(below, record));
-        self.reads.follow(&mut self.ctx, &mut self.objects, queue, record, token);
+    /// Has the token put in the completion queue once the object is not pending, and no loss of it is being sat out.
+    pub fn follow(&mut self, queue: OperationId, object: ObjectId, token: u64) {
+        self.if_resumable(|it, below| it.demand_all(below, object.record));
+        self.reads.follow(&mut self.ctx, &mut self.objects, queue, object, token);
         self.route_component_events();
     }
 
     /// Is like [`Self::follow`], but an adopted result that would have to be made again counts as ready, and is not made.
-    pub fn follow_as_wait_does(&mut self, queue: OperationId, record: RecordId, token: u64) {
-        if self.verdict(record) == Some(Verdict::Adopted) {
+    pub fn follow_as_wait_does(&mut self, queue: OperationId, object: ObjectId, token: u64) {
+        if self.verdict(object.record) == Some(Verdict::Adopted) {
             return self.reads.push_token(&mut self.ctx, queue, token);
         }
-        self.reads.follow(&mut self.ctx, &mut self.objects, queue, record, token);
+        self.reads.follow(&mut self.ctx, &mut self.objects, queue, object, token);
         self.route_component_events();
     }
 

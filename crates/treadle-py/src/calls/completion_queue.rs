@@ -9,7 +9,7 @@ use std::time::Duration;
 use pyo3::prelude::*;
 use treadle_core::Set;
 use treadle_core::owner::Owner;
-use treadle_core::protocol::ids::{OperationId, RecordId, Span};
+use treadle_core::protocol::ids::{ObjectId, OperationId, Span};
 use treadle_core::protocol::time::Time;
 
 use crate::clock;
@@ -48,7 +48,7 @@ impl CompletionQueue {
         Ok(Self { operation, session: Arc::clone(session), awaited: Mutex::default() })
     }
 
-    fn watch_all(&self, records: impl IntoIterator<Item = (RecordId, u64)>, needs_values: bool) -> PyResult<()> {
+    fn watch_all(&self, objects: impl IntoIterator<Item = (ObjectId, u64)>, needs_values: bool) -> PyResult<()> {
         let begins_wait = self.session.with(|owner| {
             let mut awaited = lock(&self.awaited);
             let by = owner.running_function();
@@ -56,9 +56,9 @@ impl CompletionQueue {
                 *awaited = Awaited { by, tokens: Set::default() };
             }
             let is_first = by.is_some() && awaited.tokens.is_empty();
-            for (record, token) in records {
+            for (object, token) in objects {
                 let follow = if needs_values { Owner::follow } else { Owner::follow_as_wait_does };
-                follow(owner, self.operation, record, token);
+                follow(owner, self.operation, object, token);
                 awaited.tokens.extend(by.map(|_| token));
             }
             is_first
@@ -74,7 +74,7 @@ impl CompletionQueue {
     pub fn watching(session: &Arc<Session>, spans: &[Span]) -> PyResult<Self> {
         let (queue, mut tokens) = (Self::open(session)?, 0..);
         for chunk in spans.chunks(CHUNK) {
-            queue.watch_all(chunk.iter().map(|span| span.record).zip(&mut tokens), true)?;
+            queue.watch_all(chunk.iter().map(|span| span.first()).zip(&mut tokens), true)?;
         }
         Ok(queue)
     }
@@ -111,7 +111,7 @@ impl CompletionQueue {
 
     #[pyo3(signature = (r#ref, token, *, needs_value = true))]
     fn watch(&self, r#ref: &ObjectRef, token: u64, needs_value: bool) -> PyResult<()> {
-        self.watch_all([(r#ref.id()?.record, token)], needs_value)
+        self.watch_all([(r#ref.id()?, token)], needs_value)
     }
 
     fn unwatch(&self, r#ref: &ObjectRef, token: u64) {

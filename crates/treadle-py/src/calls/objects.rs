@@ -52,7 +52,9 @@ pub fn cancel(r#ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
 #[pyfunction]
 pub fn is_ready(r#ref: &ObjectRef) -> PyResult<bool> {
     let (object, session) = r#ref.locate()?;
-    Ok(session.with(|owner| owner.status_for_waiters(object.record) != Status::Pending)?)
+    Ok(session.with(|owner| {
+        owner.status_for_waiters(object.record) != Status::Pending && !owner.would_sit_out_piece(object)
+    })?)
 }
 
 #[pyfunction]

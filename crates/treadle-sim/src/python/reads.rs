@@ -123,7 +123,7 @@ impl Script {
             }
             Request::AsCompleted => {
                 let queue = ctx.owner.open_completion_queue();
-                waiter.objects.iter().for_each(|object| ctx.owner.follow(queue, object.record, token(*object)));
+                waiter.objects.iter().for_each(|object| ctx.owner.follow(queue, *object, token(*object)));
                 Step::Pending(queue)
             }
             Request::Wait { .. } | Request::Item { .. } => match self.wait(ctx, request, &waiter) {

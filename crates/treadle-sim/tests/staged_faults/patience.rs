@@ -66,7 +66,7 @@ fn waits_and_completion_queues_share_the_clock() {
     cluster.cut_off(1);
     cluster.owner(driver).acquire(&[object.span()], Default::default());
     let queue = cluster.owner(driver).open_completion_queue();
-    cluster.owner(driver).follow(queue, object.record, 7);
+    cluster.owner(driver).follow(queue, object, 7);
     cluster.run_for(PATIENCE);
     assert!(cluster.owner(driver).take_tokens(queue, 9).is_empty());
     assert!(matches!(cluster.owner(driver).wait(&[object.span()], 1), Waited::Pending(_)));

@@ -1,10 +1,16 @@
 //! Several machines are lost, at once or one after another.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use treadle_core::owner::{Answer, Ending};
+use treadle_core::protocol::frame::{Frame, Packet};
 use treadle_core::protocol::ids::{ObjectId, RecordId};
 use treadle_core::protocol::job::JobOrigin;
+use treadle_core::protocol::message::{Message, OwnerToNode};
 use treadle_core::protocol::patience::Patience;
 use treadle_core::protocol::task::{Returns, Template};
+use treadle_core::protocol::timing::EXPECT_MORE_LOSSES_FOR;
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
@@ -19,6 +25,14 @@ fn run(cluster: &mut Cluster, task: RecordId, pieces: u32, bytes: usize) {
     let worker = cluster.start_attempt(task);
     cluster.finish(worker, task, Ending::Returned(output(task, pieces, bytes, &[])));
     cluster.run_for(seconds(1));
+}
+
+fn run_a_stage(cluster: &mut Cluster) -> Vec<ObjectId> {
+    Vec::from_iter((0..16).map(|nth| {
+        let task = submit(cluster, nth % 4, 1, &[]);
+        run(cluster, task, 1, LARGE);
+        task.object(0)
+    }))
 }
 
 fn holders(cluster: &Cluster, object: ObjectId) -> Vec<usize> {
@@ -83,11 +97,7 @@ fn a_rerun_with_other_bytes_adds_nothing_to_the_first_result() {
 fn a_stage_outlives_its_readers_only_while_machines_are_being_lost_and_only_until_the_next_has_ended() {
     for lost in [&[][..], &[3]] {
         let mut cluster = Cluster::start(4);
-        let first = Vec::from_iter((0..16).map(|nth| {
-            let task = submit(&mut cluster, nth % 4, 1, &[]);
-            run(&mut cluster, task, 1, LARGE);
-            task.object(0)
-        }));
+        let first = run_a_stage(&mut cluster);
         destroy(&mut cluster, lost);
         let second = submit(&mut cluster, 1, 1, &first);
         let third = submit(&mut cluster, 1, 1, &[second.object(0)]);
@@ -101,12 +111,88 @@ fn a_stage_outlives_its_readers_only_while_machines_are_being_lost_and_only_unti
 }
 
 #[test]
-fn in_a_patient_job_only_the_readers_of_a_missing_stripe_wait_for_it() {
+fn neither_lineage_nor_a_reader_that_never_ends_keeps_a_stage_for_ever() {
+    for does_reader_end in [true, false] {
+        let mut cluster = Cluster::start(4);
+        let first = run_a_stage(&mut cluster);
+        destroy(&mut cluster, &[3]);
+        let second = submit(&mut cluster, 1, 1, &first);
+        let template = cluster.template(2, Returns::Fixed(1));
+        let third = cluster.submit_with_arguments(cluster.driver, template, &[], &[second.object(0); 16]);
+        first.iter().for_each(|object| cluster.owner(cluster.driver).release(object.span()));
+        run(&mut cluster, second, 1, LARGE);
+        assert!(first.iter().all(|&it| !holders(&cluster, it).is_empty()));
+        if does_reader_end {
+            run(&mut cluster, third, 1, LARGE)
+        } else {
+            cluster.run_for(EXPECT_MORE_LOSSES_FOR)
+        }
+        assert!(first.iter().all(|&it| holders(&cluster, it).is_empty()));
+    }
+}
+
+#[test]
+fn a_kept_stage_that_gives_way_is_trimmed_although_no_reader_can_finish() {
+    let mut cluster = Cluster::with_stores_of(3, 40 * LARGE as u64);
+    let maps = Vec::from_iter((0..16).map(|nth| {
+        let task = submit(&mut cluster, nth % 3, 2, &[]);
+        run(&mut cluster, task, 2, LARGE);
+        task
+    }));
+    destroy(&mut cluster, &[2]);
+    let column = |index| Vec::from_iter(maps.iter().map(|map| map.object(index)));
+    let slow = submit(&mut cluster, 0, 1, &column(1));
+    cluster.start_attempt(slow);
+    let quick = submit(&mut cluster, 1, 1, &column(0));
+    submit(&mut cluster, 1, 1, &[quick.object(0), slow.object(0)]);
+    maps.iter().for_each(|map| cluster.owner(cluster.driver).release(map.span(0..2)));
+    run(&mut cluster, quick, 1, LARGE);
+
+    let is_trimmed = Rc::new(Cell::new(false));
+    let seen = is_trimmed.clone();
+    cluster.loses = Box::new(move |_, _, frame| {
+        if let Frame::Packet(Packet { messages: Some(messages), .. }) = frame {
+            let trims = |it: &Message| matches!(it, Message::OwnerToNode(OwnerToNode::CompactReplicas { .. }));
+            seen.set(seen.get() || messages.iter().any(trims));
+        }
+        false
+    });
+    let node = cluster.node_id(0);
+    let mut fill_store = |node_with_full_disk| {
+        cluster.node_with_full_disk = node_with_full_disk;
+        (0..40).for_each(|_| _ = cluster.put(cluster.driver, LARGE));
+        cluster.run_for(seconds(10));
+        is_trimmed.get()
+    };
+    assert_eq!([fill_store(None), fill_store(Some(node))], [false, true]);
+}
+
+/// Returns a result of a patient job, whose third stripe has both of its replicas on machines that have just gone silent.
+fn silence_one_stripe() -> (Cluster, RecordId) {
     let origin = JobOrigin { patience: Patience(seconds(600)), ..JobOrigin::default() };
     let mut cluster = Cluster::with_job(PIECES as usize, 1 << 30, origin);
     let map = submit(&mut cluster, 4, PIECES, &[]);
     run(&mut cluster, map, PIECES, LARGE);
     [2, 4].into_iter().for_each(|machine| cluster.kill_node(cluster.node_id(machine)));
+    (cluster, map)
+}
+
+#[test]
+fn in_a_patient_job_a_completion_queue_holds_back_only_the_missing_stripe() {
+    let (mut cluster, map) = silence_one_stripe();
+    cluster.run_for(seconds(30));
+    let driver = cluster.owner(cluster.driver);
+    let queue = driver.open_completion_queue();
+    [2, 3].into_iter().for_each(|index| driver.follow(queue, map.object(index), index.into()));
+    assert_eq!([2, 3].map(|index| driver.would_sit_out_piece(map.object(index))), [true, false]);
+    assert_eq!(driver.take_tokens(queue, 9), [3]);
+    run(&mut cluster, map, PIECES, LARGE);
+    assert_eq!(cluster.owner(cluster.driver).take_tokens(queue, 9), [2]);
+}
+
+#[test]
+fn in_a_patient_job_only_the_readers_of_a_missing_stripe_wait_for_it() {
+    let (mut cluster, map) = silence_one_stripe();
     cluster.run_for(seconds(6));
     let [held_up, unharmed] = [2, 3].map(|index| submit(&mut cluster, 1, 1, &[map.object(index)]));
     run(&mut cluster, unharmed, 1, SMALL);

@@ -69,10 +69,10 @@ impl Reads {
         ctx: &mut Context,
         objects: &mut Objects,
         queue: OperationId,
-        record: RecordId,
+        object: ObjectId,
         token: u64,
     ) {
-        self.waits.follow(ctx, objects, queue, record, token);
+        self.waits.follow_piece(ctx, objects, queue, object, token);
     }
 
     pub fn unfollow(objects: &mut Objects, queue: OperationId, record: RecordId, token: u64) {

@@ -8,13 +8,17 @@ use std::collections::VecDeque;
 use crate::owner::objects::{Objects, Readability, Watcher};
 use crate::owner::session::Context;
 use crate::owner::types::{Effect, Waited};
-use crate::protocol::ids::{OperationId, RecordId, Span};
+use crate::protocol::ids::{ObjectId, OperationId, RecordId, Span};
 use crate::{Map, Set};
 
 /// Each tick looks at this many of the records whose losses are being sat out, or at more if a round would otherwise take
 /// more than `MOST_TICKS_IN_A_ROUND`.
 const REVIEWED_AT_A_TICK: usize = 1024;
 const MOST_TICKS_IN_A_ROUND: usize = 64;
+
+fn reviews_at_a_tick(count: usize) -> usize {
+    count.min(REVIEWED_AT_A_TICK.max(count / MOST_TICKS_IN_A_ROUND))
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Waits {
@@ -26,6 +30,8 @@ pub(super) struct Waits {
     /// when patience runs out, or when a silent owner answers again.
     to_review: VecDeque<RecordId>,
     sat_out: Set<RecordId>,
+    /// The same for the lost pieces of records that are otherwise readable, each with its queue and its token.
+    pieces_to_review: VecDeque<(ObjectId, OperationId, u64)>,
     /// The `wait`s that are sitting out a loss, and look again at the next tick.
     sitting_out: Vec<OperationId>,
 }
@@ -113,11 +119,32 @@ impl Waits {
         objects.watch(ctx, record, Watcher::CompletionQueue { queue: queue.0 as u32, token });
     }
 
+    /// Is like [`Self::follow`], but also holds the token back while the loss of this one piece is being sat out.
+    pub fn follow_piece(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        queue: OperationId,
+        piece: ObjectId,
+        token: u64,
+    ) {
+        if objects.lost_parts(piece.span()).any(|(_, loss)| ctx.sits_out(&loss)) {
+            self.pieces_to_review.push_back((piece, queue, token));
+        } else {
+            self.follow(ctx, objects, queue, piece.record, token);
+        }
+    }
+
     pub fn review_losses(&mut self, ctx: &mut Context, objects: &mut Objects) {
         let waiting = self.sitting_out.drain(..).filter(|operation| self.missing.remove(operation).is_some());
         waiting.for_each(|operation| ctx.wake_and_close(operation));
-        let count = self.to_review.len();
-        for _ in 0..count.min(REVIEWED_AT_A_TICK.max(count / MOST_TICKS_IN_A_ROUND)) {
+        for _ in 0..reviews_at_a_tick(self.pieces_to_review.len()) {
+            let (piece, queue, token) = self.pieces_to_review.pop_front().expect("they were counted");
+            if ctx.is_open(queue) && objects.contains(piece.record) {
+                self.follow_piece(ctx, objects, queue, piece, token);
+            }
+        }
+        for _ in 0..reviews_at_a_tick(self.to_review.len()) {
             let record = self.to_review.pop_front().expect("they were counted");
             if matches!(objects.readability(ctx, record.object(0)), Readability::Failed(it) if ctx.sits_out(&it)) {
                 self.to_review.push_back(record);
