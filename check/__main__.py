@@ -75,6 +75,7 @@ def main() -> None:
     driver.add_argument("name")
     driver.add_argument("--flood", action="store_true", help="only overload the cluster; needs 1 GiB")
     driver.add_argument("--basic", action="store_true", help="run only the basic load")
+    driver.add_argument("--patience", type=float, default=0, metavar="SECONDS", help="sit out transient errors")
     driver.add_argument("--target-host", metavar="HOST", help="expect that host to be partitioned at SIGUSR1")
     driver.add_argument("--via", metavar="HOST", help="the address is a forwarder's, which leads to that host alone")
     jobs = commands.add_parser("jobs", help="run short jobs for the job history, of which the last one fails")
@@ -88,7 +89,7 @@ def main() -> None:
     options = parser.parse_args()
     if options.command == "drive":
         roles = {"floods": options.flood, "target_host": options.target_host, "via": options.via}
-        drive(options.address, options.name, basic=options.basic, **roles)
+        drive(options.address, options.name, basic=options.basic, patience=options.patience, **roles)
     elif options.command == "jobs":
         run_short_jobs(options.address, options.count)
     elif options.command == "live":

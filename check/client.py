@@ -7,6 +7,7 @@ import contextlib
 import functools
 import itertools
 import random
+import subprocess
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -70,6 +71,16 @@ def make(names: Sequence[str], size: int, salt: str, *, array: bool = False) -> 
 def compare(about: str, name: str, expected: Any, seen: Any) -> None:
     """Records an answer that is not an object's value, beside the only right one."""
     recorder.note("compared", about=about, name=name, expected=expected, seen=seen)
+
+
+@contextlib.contextmanager
+def attempting(name: str) -> Iterator[None]:
+    """Records a timeout or an error of Treadle's that ends some work whose objects are not in the history."""
+    start = now()
+    try:
+        yield
+    except (treadle.exceptions.RayError, subprocess.TimeoutExpired) as error:
+        recorder.note("gave_up", name=name, start=start, error=type(error).__name__, message=str(error)[-400:])
 
 
 def look(held: Mapping[str, Any]) -> None:

@@ -23,6 +23,7 @@ import psutil
 from check import recorder
 from check.clock import Clock
 from check.driver import EXIT_S
+from check.patience import PATIENCE_S
 from check.submitted_jobs import RETRIES, take_turn
 from faultkit.disk import Disk
 from faultkit.forwarder import Forwarder
@@ -134,6 +135,8 @@ class Cluster(contextlib.ExitStack):
             self.callback(machine.disk.close)
         self.machines = [*self.nodes, self._machine("outside")]
         self.clients = [*self.nodes[:2], *self.machines[max(2, nodes - 1) :]]
+        self._patient = self.nodes[-2] if nodes >= 5 and not basic else None
+        self.clients += [self._patient] if self._patient else []
         self.large, self._forwarded_to = self.nodes[2 % nodes], self.nodes[3 % nodes]
         self.forwarder: Forwarder | None = None
         if self.network:
@@ -282,20 +285,25 @@ class Cluster(contextlib.ExitStack):
         if machine.driver:
             self.start_driver(machine)
 
-    def drain_node(self, machine: Machine, timeout_s: int | None = None, deadline_s: int | None = None) -> None:
-        """Drains the machine's nodes by SIGTERM or, if a timeout is given, by `treadle drain`."""
+    def drain_node(self, machine: Machine, timeout_s: int | None = None, deadline_s: int | None = None) -> bool:
+        """Drains the machine's nodes by SIGTERM or, if a timeout is given, by `treadle drain`.
+
+        Returns whether a drain with a deadline said that it had left something behind.
+        """
+        commands = []
         if timeout_s is None:
             signal_all(machine.daemons(), "terminate")
         for each in (machine, *machine.others) if timeout_s else ():
             options = [f"--address={each.address}", f"--timeout={timeout_s}"]
             options += [f"--deadline={deadline_s}"] if deadline_s else []
-            self.launch(machine, [_TREADLE, "drain", each.address, *options])
+            commands.append(self.launch(machine, [_TREADLE, "drain", each.address, *options]))
         if psutil.wait_procs(machine.daemons(), timeout=_DRAIN_S)[1]:
             recorder.append(self.history, "nemesis", "surprise", message=f"The drain of {machine.name} did not end")
             signal_all(machine.daemons(), "kill")
             psutil.wait_procs(machine.daemons())
         for each in (machine, *machine.others):
             each.node = None
+        return deadline_s is not None and any(command.wait() for command in commands)
 
     def forget(self, machine: Machine, through: Machine) -> None:
         addresses = [each.address for each in (machine, *machine.others)]
@@ -310,6 +318,7 @@ class Cluster(contextlib.ExitStack):
         if self.forwarder and machine is self.forwarded:
             address, options = self.forwarder.address, [*options, f"--via={self._forwarded_to.name}"]
         options = [*options, "--basic"] if self.is_basic else options
+        options = [*options, f"--patience={PATIENCE_S}"] if machine is self._patient else options
         name = f"{machine.name}-{len(self._started)}"
         return self.launch(machine, [sys.executable, "-m", "check", "drive", address, name, *options])
 

@@ -40,7 +40,14 @@ _Workload = Callable[[str, Random], None]
 
 
 def drive(
-    address: str, name: str, *, floods: bool, basic: bool, target_host: str | None = None, via: str | None = None
+    address: str,
+    name: str,
+    *,
+    floods: bool,
+    basic: bool,
+    patience: float,
+    target_host: str | None = None,
+    via: str | None = None,
 ) -> None:
     """Runs the driver until SIGTERM. A `basic` driver runs only what `workloads` has.
 
@@ -54,8 +61,16 @@ def drive(
     os.environ["TREADLE_IDEMPOTENT"] = str(int(is_idempotent))
     os.environ["TREADLE_JOB_NAME"] = name
     os.environ["TREADLE_USER"] = f"user-{zlib.crc32(name.encode()) // 2 % 2}"
-    treadle.init(address=address, priority=[0.5, 1, 2][zlib.crc32(name.encode()) % 3])
-    recorder.note("hello", job=name, idempotent=is_idempotent, floods=floods, cpus=client.cpus_by_host(), via=via)
+    treadle.init(address=address, patience=patience, priority=[0.5, 1, 2][zlib.crc32(name.encode()) % 3])
+    recorder.note(
+        "hello",
+        job=name,
+        idempotent=is_idempotent,
+        floods=floods,
+        patience=patience,
+        cpus=client.cpus_by_host(),
+        via=via,
+    )
     rows = [[flood]] if floods else [[_targeted_workload(target_host)]] if target_host else _rows(via, basic)
     threads = [
         threading.Thread(target=_run_workloads, args=(f"{name}/{index}", row), daemon=True)

@@ -172,6 +172,7 @@ class History:
         self.actors = {event["actor"]: event for event in self.events["actor"]}
         self.jobs = {event["job"]: process_of(event) for event in self.events["hello"]}
         self.job_starts = {event["job"]: event["time"] for event in self.events["hello"]}
+        self.patience = {event["job"]: float(event.get("patience", 0)) for event in self.events["hello"]}
         self._forwarded = {process_of(event): event["via"] for event in self.events["hello"] if event.get("via")}
         self.births = self.grouped("born", "actor")
         self.cancelled = {event["name"]: event["time"] for event in self.events["cancelled"]}

@@ -39,7 +39,7 @@ _DIRECTIONS = ("both", "in", "out")
 _OPERATOR_S = 3
 _CATCH_UP_S = 60
 _SHORT_DRAIN_S = 5
-# The long notice is ample, so it may lose nothing. The short one is recorded as a kill.
+# The long notice is ample, so it may lose nothing. The short one is a kill if it says that it left something behind.
 _LONG_NOTICE_S, _SHORT_NOTICE_S = 60, 1
 # The driver's load fills a link of this speed within a few seconds.
 _SLOW_MBIT_S, _CLOGGED_S = 2, 3
@@ -539,8 +539,10 @@ class Nemesis:
 
     def _give_short_notice(self, _seconds: float) -> None:
         machine = self._rng.choice(self._cluster.nodes)
-        with self._recorded("kill", "machine drained with too little notice", [machine]) as fault:
-            self._cluster.drain_node(machine, _SHORT_DRAIN_S, _SHORT_NOTICE_S)
+        with self._recorded("drain", "machine drained with little notice", [machine]) as fault:
+            if self._cluster.drain_node(machine, _SHORT_DRAIN_S, _SHORT_NOTICE_S):
+                fault.update(kind="kill", label="machine drained with too little notice")
+            fault["stopped"] = time.time()
             self._cluster.start_node(machine)
             self._await_catching_up([machine], fault)
 

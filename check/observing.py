@@ -1,6 +1,5 @@
 """A workload that lists its job's actors and records metrics, while faults keep some nodes from answering."""
 
-import contextlib
 from random import Random
 
 import treadle
@@ -21,8 +20,7 @@ class _Listed:
 
 def listed_actor(name: str, _rng: Random) -> None:
     """An actor that is listed is on the node that it names itself."""
-    # Only the other workloads record enough for an error to be judged.
-    with contextlib.suppress(treadle.exceptions.RayError):
+    with client.attempting(name):
         actor = _Listed.remote()  # type: ignore[attr-defined]
         node = treadle.get(actor.node.remote(), timeout=_WAIT_S)
         if listed := state.get_actor(actor._actor_id.hex()):

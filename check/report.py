@@ -73,6 +73,8 @@ def _coverage(history: History) -> Counter[str]:
     )
     counts.update(f"comparisons: {each['about']}" for each in history.events["compared"])
     counts["files read back"] = len(history.events["file"])
+    counts["lives of named runs that adopted results"] = len(history.events["adopted"])
+    counts.update(f"gangs, listings and lives that ended with {each['error']}" for each in history.events["gave_up"])
     counts["short jobs"] = len(history.events["job"])
     counts["listings of the job history"] = len(history.events["listed"])
     counts["nondeterministic streams"] = sum(bool(each.get("varies")) for each in history.events["declare"])

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from itertools import pairwise
 
-from check.history import HEAL_S, Event, Findings, History, process_of
+from check.history import HEAL_S, Event, Fault, Findings, History, process_of
 from check.submitted_jobs import earlier_lives_end, ids_run_once, lost_jobs_start_again
 
 # A task that writes a file takes about a second, and this is far longer.
@@ -48,6 +48,27 @@ def answers_match(history: History) -> Findings:
             yield f"{each['name']}, {each['about']}: {each['seen']} and not {each['expected']} at {each['time']:.2f}"
 
 
+def calm_work_succeeds(history: History) -> Findings:
+    """Work whose objects are not recorded fails only around a harmful fault. A lesser one can only make it late."""
+    for each in history.events["gave_up"]:
+        faults = (fault for fault in history.faults if fault.overlaps(each["start"], each["time"], lingering=HEAL_S))
+        if not any(_may_cause(fault, each["error"]) for fault in faults):
+            yield f"{each['name']} ended at {each['time']:.2f} with {each['error']}: {each['message']}"
+
+
+def _may_cause(fault: Fault, error: str) -> bool:
+    if error in ("GetTimeoutError", "TimeoutExpired"):
+        return fault.kind != "clock"
+    return fault.kind == "full" if error == "OutOfDiskError" else not fault.harmless
+
+
+def bundles_are_exclusive(history: History) -> Findings:
+    for holds in history.grouped("held", "node").values():
+        for earlier, later in pairwise(holds):
+            if later["start"] < earlier["time"]:
+                yield f"{process_of(earlier)} and {process_of(later)} had one resource at {later['start']:.2f}"
+
+
 def jobs_stay_listed(history: History) -> Findings:
     """A job that has ended is listed with its true outcome, within 5 s and from then on."""
     known: set[str] = set()
@@ -74,6 +95,8 @@ RESULT_RULES: list[Callable[[History], Findings]] = [
     streams_are_one_run,
     files_stay_whole,
     answers_match,
+    calm_work_succeeds,
+    bundles_are_exclusive,
     jobs_stay_listed,
     jobs_stay_in_order,
     ids_run_once,

@@ -1,6 +1,5 @@
 """A shuffle of unseeded random bytes, whose driver is killed at random and started again under the name of its run."""
 
-import contextlib
 import json
 import os
 import signal
@@ -11,24 +10,27 @@ from random import Random
 
 import treadle
 from check import client, recorder
+from check.history import BOUND_S
 from check.workloads import STOPPING
 
 _WIDTH = 4
 _PIECE_BYTES = 10_000
 _LIVES = 3
-_LIFE_S = 20
+_LIFE_S = BOUND_S + 5
 
 
 def resumed_shuffle(name: str, rng: Random) -> None:
-    """Every reducer must be given the same draws, whichever lives made them. A life may fail with a typed error."""
+    """Every reducer must be given the same draws, whichever lives made them."""
     variables = os.environ | {"TREADLE_RESUME": name, "TREADLE_JOB_NAME": f"resumed-{recorder.unique()}"}
     for lives_left in reversed(range(_LIVES)):
         address = treadle.init(ignore_reinit_error=True)["address"]
         command = [sys.executable, "-m", __name__, address, str(rng.uniform(0, 1) if lives_left else 0)]
-        with contextlib.suppress(subprocess.TimeoutExpired):
+        with client.attempting(name):
             life = subprocess.run(command, env=variables, capture_output=True, text=True, timeout=_LIFE_S, check=False)
             if life.returncode > 0:
                 raise RuntimeError(life.stderr)
+            if "Adopted" in life.stderr:
+                recorder.note("adopted", name=name)
             for draws in map(json.loads, life.stdout.splitlines()):
                 client.compare("the draws that a resumed run's reducers saw", name, [draws[0]] * _WIDTH, draws)
                 client.compare("how many draws equal calls gave", name, _WIDTH, len(set(draws[0])))
@@ -37,15 +39,16 @@ def resumed_shuffle(name: str, rng: Random) -> None:
 
 
 def _live(address: str, dies_after_s: float) -> None:
-    signal.alarm(_LIFE_S)  # The parent may have been killed.
+    signal.alarm(2 * _LIFE_S)  # The parent may have been killed.
     draw = treadle.remote(num_returns=_WIDTH)(lambda: [os.urandom(_PIECE_BYTES)] * _WIDTH)
     gather = treadle.remote(lambda *pieces: pieces)
-    with contextlib.suppress(treadle.exceptions.RayError):
+    with client.attempting(os.environ["TREADLE_RESUME"]):
         treadle.init(address)
         if dies_after_s:
             threading.Timer(dies_after_s, os.kill, [os.getpid(), signal.SIGKILL]).start()
         gathered = [gather.remote(*column) for column in zip(*(draw.remote() for _ in range(_WIDTH)), strict=True)]
-        print(json.dumps([[piece[:8].hex() for piece in pieces] for pieces in treadle.get(gathered)]), flush=True)
+        draws = [[piece[:8].hex() for piece in pieces] for pieces in treadle.get(gathered, timeout=BOUND_S)]
+        print(json.dumps(draws), flush=True)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterator
 from itertools import pairwise
 
 from check.allowed_errors import justify_error, ways_to_fail
-from check.deadlines import deadline
 from check.history import (
     BACKLOG_BYTES,
     BLOCKED_S,
@@ -22,6 +21,7 @@ from check.history import (
     Request,
     process_of,
 )
+from check.patience import deadline_with_patience, patience_holds
 
 
 def exact_bytes(history: History) -> Findings:
@@ -77,7 +77,10 @@ def ready_stays_ready(history: History) -> Findings:
 
 def thirty_seconds(history: History) -> Findings:
     for request in history.requests:
-        if request.end - request.start > BOUND_S and (late := request.end - deadline(history, request)) > 0:
+        if (
+            request.end - request.start > BOUND_S
+            and (late := request.end - deadline_with_patience(history, request)) > 0
+        ):
             yield f"{late:.1f} s late: {request}"
 
 
@@ -258,6 +261,7 @@ RULES: list[Callable[[History], Findings]] = [
     ready_means_saved,
     ready_stays_ready,
     thirty_seconds,
+    patience_holds,
     errors_are_typed,
     no_needless_error,
     nothing_stays_lost,

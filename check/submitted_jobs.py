@@ -7,7 +7,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from check import recorder
-from check.history import BOUND_S, HEAL_S, Event, Findings, History
+from check.history import BOUND_S, HEAL_S, Event, Fault, Findings, History
 
 RETRIES = 20
 # A job lasts for this many faults, so most machines have one when a fault strikes.
@@ -41,7 +41,7 @@ def ids_run_once(history: History) -> Findings:
         successes = [each["time"] for each in history.events["listed"] if each["outcomes"].get(name) == "succeeded"]
         for (earlier, *_), (later, *_) in pairwise(lives):
             was_lost = any(
-                (earlier["host"] in fault.nodes or fault.breaks_links)
+                _may_silence(history, fault, earlier["host"])
                 and fault.overlaps(earlier["time"], later["time"], lingering=HEAL_S)
                 for fault in history.faults
                 if not fault.harmless and not fault.of_disks
@@ -50,13 +50,20 @@ def ids_run_once(history: History) -> Findings:
                 yield f"{name} began on {earlier['host']}, and needlessly again at {later['time']:.2f}"
 
 
+def _may_silence(history: History, fault: Fault, host: str) -> bool:
+    """Whether the fault hit the host, or cut off enough other nodes for those to start a life without it."""
+    cut_off = sum(history.node_counts[each] for each in fault.nodes) if fault.breaks_links else 0
+    return host in fault.nodes or 2 * cut_off >= history.node_counts.total()
+
+
 def earlier_lives_end(history: History) -> Findings:
-    """Two lives run at once only while a pause or a partition lasts."""
+    """Two lives run at once only while a pause or a partition of the earlier one's host lasts."""
     silences = [fault for fault in history.faults if fault.kind == "freeze" or fault.breaks_links]
     for name, lives in _lives(history).items():
         for (*_, last), (later, *_) in pairwise(lives):
             at = last["time"]
-            if at > later["time"] and not any(fault.overlaps(at, at, lingering=HEAL_S) for fault in silences):
+            own = (fault for fault in silences if _may_silence(history, fault, last["host"]))
+            if at > later["time"] and not any(fault.overlaps(at, at, lingering=HEAL_S) for fault in own):
                 yield f"{name} was still running on {last['host']} at {at:.2f}, beside a later life"
 
 

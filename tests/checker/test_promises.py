@@ -81,8 +81,20 @@ PARTITION = fault("cut", 5, 40, "n1")
 RESTART = [fault("cut", 10, 50, "n0"), event("born", 30, OTHER, actor="job/actor", instance="second")]
 THIRD_MACHINE = [event("cluster", 0, nodes=["n2"]), BYE | {"working": ["n0", "n1", "n2"]}, fault("cut", 10, 50, "n2")]
 WOKEN = [fault("freeze", 10, 50, "n0"), RESTART[1], event("born", 50, ("n0", 4), actor="job/actor", instance="third")]
+PATIENT = event("hello", 0, job="job", patience=45)
+HELD_BACK = {"blamed": ["job/lent"], "is_final": False, **LOST}
 
 BROKEN = {
+    "a patient job is told at once": (
+        "patience_holds",
+        [PATIENT, fault("cut", 5, 125, "n0"), *request("get", "job/lent", 6, 21, **HELD_BACK)],
+    ),
+    "patience never runs out": ("thirty_seconds", [PATIENT, fault("cut", 5, 125, "n0"), *pending("job/lent", 6, 115)]),
+    "a patient job waits on after the heal": (
+        "thirty_seconds",
+        [PATIENT, fault("cut", 5, 25, "n0"), *pending("job/lent", 6, 62)],
+    ),
+    "a patient job hangs with no fault": ("thirty_seconds", [PATIENT, *pending("job/lent", 6, 37)]),
     "bytes that nobody made": ("exact_bytes", request("get", "job/pure", 5, 6, digests={"job/pure": "x"})),
     "a task reads another run's result": (
         "readers_agree",
@@ -172,6 +184,8 @@ BROKEN = {
 
 ALLOWED = {
     "nothing happens": [],
+    "a patient job sits out a partition": [PATIENT, fault("cut", 5, 50, "n0"), *pending("job/lent", 6, 52)],
+    "patience runs out": [PATIENT, fault("cut", 5, 125, "n0"), *request("get", "job/lent", 6, 66, **HELD_BACK)],
     "the owner is killed": [fault("kill", 5, 5, processes=[WORKER]), *lost("job/lent", 7)],
     "two nodes are killed": [fault("kill", 5, 6, "n0"), fault("kill", 8, 9, "n1"), *lost("job/put", 10)],
     "the reader is isolated": [fault("cut", 5, 125, "outside"), *lost("job/put", 30)],

@@ -49,6 +49,30 @@ def compared(seen: Any) -> list[Event]:
 ANSWERS: Cases = {"a task runs on another host": (compared("n1"), compared("n2"))}
 
 
+def gave_up(error: str, *faults: Event) -> list[Event]:
+    return [event("gave_up", 50, name="job/gang", start=20, error=error, message=""), *faults]
+
+
+SHORT_CUT = fault("cut", 30, 35, "n1")
+CALM: Cases = {
+    "a gang hangs with no fault": (gave_up("GetTimeoutError", SHORT_CUT), gave_up("GetTimeoutError", PAUSE)),
+    "a short partition fails a gang": (
+        gave_up("NodeDiedError", fault("kill", 30, 31, "n1")),
+        gave_up("NodeDiedError", SHORT_CUT),
+    ),
+}
+
+
+def held_from(start: float, node: str) -> list[Event]:
+    return [event("held", 5, start=4, node="a"), event("held", 7, "n0", 2, start=start, node=node)]
+
+
+BUNDLES: Cases = {
+    "two gangs overlap in time": (held_from(5.1, "a"), held_from(4.9, "a")),
+    "two gangs share a node": (held_from(4, "b"), held_from(4, "a")),
+}
+
+
 def listings(*outcomes: tuple[float, str | None]) -> list[Event]:
     lists = [event("listed", time, outcomes={"nightly": outcome} if outcome else {}) for time, outcome in outcomes]
     return [event("job", 10, name="nightly", outcome="failed"), *lists]
@@ -80,6 +104,10 @@ KILLED, PAUSED = fault("kill", 5, 6, "n1"), fault("freeze", 5, 40, "n1")
 STARTS: Cases = {
     "a job starts again after a short pause": (lives(4, PAUSED), lives(4, fault("freeze", 5, 13, "n1"))),
     "a job starts again after another node's death": (lives(4, KILLED), lives(4, fault("kill", 5, 6, "n0"))),
+    "a job starts again after another node's partition": (
+        lives(4, fault("cut", 5, 40, "n1")),
+        lives(4, fault("cut", 5, 40, "n0")),
+    ),
     "a job starts again after its success": (
         lives(4, KILLED, event("listed", 20, outcomes={"nightly": "lost"})),
         lives(4, KILLED, event("listed", 20, outcomes={"nightly": "succeeded"})),
@@ -87,6 +115,7 @@ STARTS: Cases = {
 }
 OVERLAPS: Cases = {
     "a life goes on after its pause": (lives(41, PAUSED), lives(50, PAUSED)),
+    "a life goes on during another node's pause": (lives(41, PAUSED), lives(41, fault("freeze", 5, 40, "n0"))),
     "a life outlives its node": (lives(8, KILLED), lives(31, KILLED)),
 }
 LOSSES: Cases = {
@@ -102,6 +131,8 @@ CASES = {
         (result_rules.streams_are_one_run, STREAMS),
         (result_rules.files_stay_whole, FILES),
         (result_rules.answers_match, ANSWERS),
+        (result_rules.calm_work_succeeds, CALM),
+        (result_rules.bundles_are_exclusive, BUNDLES),
         (result_rules.jobs_stay_listed, JOBS),
         (result_rules.jobs_stay_in_order, ORDERS),
         (submitted_jobs.ids_run_once, STARTS),

@@ -1,0 +1,41 @@
+"""The rules of PROMISES.md for a patient job, which is judged as a job that asks again after each transient error."""
+
+from check.allowed_errors import DYING_READER, JOB_ENDED, justify_error
+from check.deadlines import deadline
+from check.history import BOUND_S, HEAL_S, PAUSE_S, SKEW_S, Findings, History, Request
+
+# This outlasts most long faults, and runs out in the longest.
+PATIENCE_S = 45
+_TRANSIENT = {"error": ["ActorUnavailableError", "ObjectLostError"], "is_final": False}
+
+
+def patience_holds(history: History) -> Findings:
+    """A transient error needs a fault that could already have caused one when the patience began."""
+    for request in history.requests:
+        if request.answer.get("is_final") is not False or not (patience := _patience(history, request)):
+            continue
+        began = request.end - patience
+        has_run_out = any(
+            fault.start + (0 if fault.destroys else PAUSE_S) - SKEW_S <= began <= fault.end + HEAL_S + BOUND_S
+            for fault in history.harmful_faults
+        )
+        if not has_run_out and justify_error(history, request) not in (JOB_ENDED, DYING_READER):
+            yield f"Its patience had not run out: {request}"
+
+
+def deadline_with_patience(history: History, request: Request) -> float:
+    """The request counts as made again at the last moment at which a fault allowed an error that was held back."""
+    due, patience = deadline(history, request), _patience(history, request)
+    for fault in history.harmful_faults if patience else []:
+        again = min(fault.end + HEAL_S, max(fault.start, request.start) + BOUND_S + patience, request.end)
+        if (
+            request.start < again
+            and fault.start < due
+            and justify_error(history, Request(request.ask, _TRANSIENT, again))
+        ):
+            due = max(due, deadline(history, Request(request.ask | {"time": again}, request.answer, request.end)))
+    return due
+
+
+def _patience(history: History, request: Request) -> float:
+    return history.patience.get(request.ask["names"][0].partition("/")[0], 0)
