@@ -10,6 +10,7 @@ import traceback
 
 import treadle
 from faultkit import Fleet
+from support import eventually
 from support.tasks import Keeper
 
 CONTROL = "--control" in sys.argv
@@ -29,7 +30,8 @@ def main():
         with treadle.init(home.address):
             stream = treadle.remote(num_gpus=1, copies=1, _generator_backpressure_num_objects=2)(batches).remote()
             item = next(stream)
-            time.sleep(3)
+            # The second item is spilled only after the first has left the memory.
+            eventually(lambda: sum(file.stat().st_size for file in holder.folder.glob("spill/*")) >= 2 * SIZE)
             for file in (holder.folder / "spill").iterdir():
                 file.write_bytes(b"")
             return read(item)

@@ -1,3 +1,4 @@
+# shows: sometimes
 """A task is killed for lack of memory beside a large task that never ends. Another node is idle and has room, so the killed
 task must end within 20 s. In the control the large task ends after the kill.
 """

@@ -1,32 +1,37 @@
-"""Three tasks on a node with one CPU each make a future, and then sleep five times. None of them waits for its future, so
+"""Two tasks on a node with one CPU each make a future, and then sleep again and again. Neither waits for its future, so
 they must run one at a time. The control makes no future.
 """
 
 import sys
+import tempfile
 import time
 import traceback
+from pathlib import Path
 
 import treadle
 from support.fleets import connected_fleet
+from support.signals import Log
 
 CONTROL = "--control" in sys.argv
 
 
-def task(pending):
+def task(pending, starts):
     if not CONTROL:
         pending[0].future()
-    began = time.monotonic()
-    for _ in range(5):
+    starts.add()
+    for _ in range(60):
+        if len(starts.lines()) == 2:
+            return True
         time.sleep(0.5)
-    return began, time.monotonic()
+    return False
 
 
 def main():
-    with connected_fleet(1, cpus=1):
+    with connected_fleet(1, cpus=1), tempfile.TemporaryDirectory() as folder:
         never = treadle.remote(resources={"absent": 1})(lambda: None).remote()
-        runs = treadle.get([treadle.remote(task).remote([never]) for _ in range(3)], timeout=60)
-    most = max(sum(began <= moment < ended for began, ended in runs) for moment, _ in runs)
-    return most > 1 and f"{most} tasks ran at once on a node with one CPU"
+        starts = Log(Path(folder, "starts"))
+        saw_both = treadle.get([treadle.remote(task).remote([never], starts) for _ in range(2)], timeout=120)
+    return all(saw_both) and "two tasks ran at once on a node with one CPU"
 
 
 if __name__ == "__main__":

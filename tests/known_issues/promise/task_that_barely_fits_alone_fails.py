@@ -1,35 +1,46 @@
-"""A task needs 640 MiB of a limit of 700 MiB, and starts beside a task that uses 68 MiB for 4 s. It fits alone, so it must succeed. In
+"""A task needs 640 MiB of a limit of 700 MiB, and is killed beside a task that uses 68 MiB. It fits alone, so it must succeed. In
 the control the other task uses 200 MiB.
 """
 
 import sys
-import time
+import tempfile
 import traceback
+from pathlib import Path
 
 import treadle
-from support import MIB
+from support import MIB, eventually
+from support.processes import is_gone
+from support.signals import Gate
 
 
 @treadle.remote
-def hold(size, seconds):
+def hold(size, before, after):
+    before.hold()
     kept = b"x" * (size * MIB)
-    time.sleep(seconds)
+    after.hold()
     return len(kept) // MIB
 
 
-def main():
+def main(folder):
+    opened, finish = Gate(folder / "opened"), Gate(folder / "finish")
+    opened.open()
     with treadle.init(address="local", num_cpus=2, _memory=700 * MIB):
-        _other = hold.remote(200 if "--control" in sys.argv else 68, 4)
-        time.sleep(1)
+        _other = hold.remote(200 if "--control" in sys.argv else 68, opened, finish)
+        finish.wait_for()
+        large = hold.remote(640, opened, finish)
+        pids = opened.wait_for(2)
+        eventually(lambda: any(map(is_gone, pids)), within_s=60)
+        finish.open()
         try:
-            assert treadle.get(hold.remote(640, 1), timeout=30) == 640
+            assert treadle.get(large, timeout=30) == 640
         except treadle.exceptions.OutOfMemoryError as error:
             return f"a task that fits alone was not run again: {error}"
 
 
 if __name__ == "__main__":
     try:
-        problem = main()
+        with tempfile.TemporaryDirectory() as scratch:
+            problem = main(Path(scratch))
     except Exception:
         traceback.print_exc()
         print("the set-up failed")
