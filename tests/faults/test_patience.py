@@ -13,6 +13,7 @@ from support import ON_RAY, eventually
 if ON_RAY:
     pytest.skip("treadle_only: Ray has no errors that pass", allow_module_level=True)
 
+from faultkit import Fleet
 from support.command import refusal, run
 from treadle import _native
 from treadle._objects import timed_reads
@@ -120,3 +121,19 @@ def test_patience_is_checked_and_reaches_a_submitted_command(cluster, monkeypatc
     monkeypatch.setenv("TREADLE_PATIENCE", "5m")
     with pytest.raises(ValueError, match="In TREADLE_PATIENCE"):
         treadle.init()
+
+
+def test_a_ready_object_does_not_become_pending_while_its_loss_is_held_back():
+    with Fleet() as fleet, ThreadPoolExecutor(1) as threads:
+        [home], [far] = fleet.start(), fleet.start(resources="far=1")
+        with treadle.init(home.address, patience=float("inf")):
+            ref = treadle.remote(resources={"far": 1}, copies=1, max_retries=0)(lambda: bytes(300_000)).remote()
+            treadle.wait([ref], fetch_local=False)
+            far.freeze()
+            try:
+                value = threads.submit(treadle.get, ref)
+                eventually(lambda: _native.failure_of(ref), 90)
+                assert treadle.wait([ref], timeout=0) == ([ref], [])
+            finally:
+                far.thaw()
+            assert value.result() == bytes(300_000)

@@ -162,13 +162,18 @@ impl Owner {
     }
 
     /// Whether `wait` counts the record as ready. It may do so while the status is `Pending`, if the record was ready
-    /// when this process last had a ref to it.
+    /// when this process last had a ref to it. What was ready stays so for as long as patience holds back the news of its loss.
     pub fn is_ready(&self, record: RecordId) -> bool {
-        match self.status(record) {
+        match self.status_for_waiters(record) {
             Status::Pending => self.objects.is_known_to_be_ready(record),
             Status::Saved => true,
             Status::Failed(failure) => !failure.is_loss(),
         }
+    }
+
+    /// The parts of a ready record that `wait` does not count as ready.
+    pub fn unready_parts(&self, span: Span) -> impl Iterator<Item = Span> {
+        self.lost_parts(span).filter(|(_, loss)| !self.ctx.would_sit_out(loss)).map(|(part, _)| part)
     }
 
     pub fn status_of(&self, object: ObjectId) -> Status {

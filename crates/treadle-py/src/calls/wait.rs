@@ -191,7 +191,7 @@ fn first_ready(session: &Session, spans: &[Span], mut needed: usize) -> PyResult
             if owner.is_ready(span.record) {
                 // The pieces between one lost part of the span and the next are ready. Nearly always, nothing is lost.
                 let mut from = span.start;
-                let gaps = owner.lost_parts(*span).map(|(part, _)| part.indices());
+                let gaps = owner.unready_parts(*span).map(|part| part.indices());
                 for gap in gaps.chain(iter::once(span.end..span.end)) {
                     let (first, taken) =
                         (place + (from - span.start) as usize, needed.min((gap.start - from) as usize));
