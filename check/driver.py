@@ -28,7 +28,7 @@ from check import (
 from check.clock import now
 from check.flood import flood
 from check.rereads import Rereads
-from check.workloads import FORWARDED_THREADS, MANY_OWNERS, STOPPING, THREADS, endless, many_owners
+from check.workloads import FORWARDED_THREADS, MANY_OWNERS, PATIENT_THREADS, STOPPING, THREADS, endless, many_owners
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 # The time that a workload has to end, even if one of its requests takes as long as it is allowed to.
@@ -72,6 +72,7 @@ def drive(
         via=via,
     )
     rows = [[flood]] if floods else [[_targeted_workload(target_host)]] if target_host else _rows(via, basic)
+    rows = PATIENT_THREADS if patience else rows
     threads = [
         threading.Thread(target=_run_workloads, args=(f"{name}/{index}", row), daemon=True)
         for index, row in enumerate(rows)

@@ -335,3 +335,11 @@ FORWARDED_THREADS: list[list[Callable[[str, Random], None]]] = [
     [archive],
     [dependents],
 ]
+# The patient driver has every kind of waiter, on few threads, so that it adds little to the load.
+PATIENT_THREADS: list[list[Callable[[str, Random], None]]] = [
+    [shuffle, chain, failure, streamed_inputs, stream],
+    [nondeterministic, nested, borrowed_reads, returned_puts],
+    [counter, actor_as_owner, dependents],
+    [repeated_reads],
+    [archive],
+]
