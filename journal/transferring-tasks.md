@@ -25,6 +25,7 @@ one that would remove it.
 
 Once a drain is out of time, a worker gives the driver its unfinished tasks, calls and actors, if none of them is running and no other process
 can know the id of any. Generators, named actors, last calls, work in a placement group and tasks that have spent a retry stay.
+So do [calls to an actor that is not transferred with them](bugs/transferred-call-held-up-the-drivers-calls.md).
 
 ## Wrong guesses
 

@@ -707,3 +707,18 @@ def test_a_task_that_a_drain_halts_never_sees_its_children_cancelled(gate, log):
         gate.wait_for()
         assert drain(fleet.members[1], "--timeout=0").returncode == 0
         assert log.lines() == []
+
+
+def test_the_drivers_calls_never_wait_behind_those_of_a_drained_worker(gate):
+    with connected_fleet(2) as fleet:
+        staying, leaving = fleet.members
+        shared = pinned(Keeper, staying).remote()
+        late = pinned(treadle.remote(lambda: gate.hold() or "late"), staying).remote()
+        caller = pinned(Keeper, leaving).remote(shared, [late])
+        treadle.get(caller.call.remote(lambda items: items.append(items[0].add.remote(*items[1]))))
+        with draining_past_its_timeout(fleet, leaving):
+            try:
+                assert treadle.get(shared.add.remote("early"), timeout=30) == 1
+            finally:
+                gate.open()
+        assert treadle.get(shared.all.remote()) == ["early", "late"]

@@ -28,7 +28,9 @@ impl Owner {
             return;
         }
         let ids = Set::from_iter(awaited.iter().copied());
-        if !tasks.lent_records(objects).is_disjoint(&ids) {
+        // A caller's calls run in order, so the driver's own calls to an actor would wait behind those that it took over.
+        let mut called = awaited.iter().filter_map(|&id| tasks.get(id)?.target.actor());
+        if called.any(|actor| !ids.contains(&actor)) || !tasks.lent_records(objects).is_disjoint(&ids) {
             return;
         }
         let transferred = tasks.to_transferred(&ids);
