@@ -6,7 +6,7 @@ import time
 import pytest
 
 from support import ON_RAY, eventually
-from support.command import COMMAND, past_job, run, submit
+from support.command import COMMAND, past_job, refusal, run, submit
 from support.needs import need
 from support.tools import running
 
@@ -47,3 +47,16 @@ def test_submit_gets_back_to_its_node_through_a_tunnel(tmp_path):
                 node.thaw()
                 (tmp_path / "go").touch()
                 assert submitter.stdout.read().count(b"\n") == 1_000_000 and submitter.wait() == 0
+
+
+def test_a_node_that_answers_its_cluster_is_not_forgotten_through_a_tunnel():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        near, far = fleet.start(2)
+        with Forwarder(near.address, fleet.network.add_host()) as tunnel, pytest.MonkeyPatch.context() as patch:
+            fleet.network.cut([fleet.outside], [near.host, far.host])
+            for name, value in (fleet.remote_environment() | {"TREADLE_ADDRESS": tunnel.address}).items():
+                patch.setenv(name, value)
+            assert "still answers" in refusal("forget", far.node_id)
+            fleet.power_off(far.host)
+            assert "Forgot 1 node" in run("forget", far.node_id)

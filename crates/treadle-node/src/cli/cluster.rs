@@ -183,6 +183,12 @@ impl Admin {
         Ok(())
     }
 
+    /// Returns the node that this one reaches at the address, if any answers in time.
+    pub fn dial(mut self, address: String, time_limit: Duration) -> Option<NodeId> {
+        self.time_limit = time_limit;
+        if let Ok(Reply::Reached(node)) = self.ask(Request::Dial(address)) { node } else { None }
+    }
+
     pub fn forget(&mut self, nodes: &[NodeId]) -> Result<(), Error> {
         let Reply::Accepted = self.ask(Request::Forget(nodes.to_vec()))? else { return Err(self.wrong_reply()) };
         Ok(())

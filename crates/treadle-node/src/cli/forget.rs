@@ -32,11 +32,20 @@ impl Forget {
         let living = membership.iter().filter(|it| it.status != MemberStatus::Dead);
         let (gone, mut others): (Vec<_>, Vec<_>) =
             living.partition(|it| self.nodes.iter().any(|name| is_called(it, name)));
-        let answers = |member: &Member| {
-            let node = directory.connect(&member.id.to_string(), &member.address(), TIME_TO_ANSWER);
-            node.is_ok_and(|node| node.member().id == member.id)
+        // Behind a tunnel, this command reaches no node at the address that it advertises, so the cluster dials each one too.
+        let answers = |member: &Member, is_direct: bool| {
+            let reached = if is_direct {
+                let node = directory.connect(&member.id.to_string(), &member.address(), TIME_TO_ANSWER);
+                node.ok().map(|node| node.member().id)
+            } else {
+                let near = self.cluster.connect(&self.cluster.address);
+                near.ok().and_then(|near| near.dial(member.address(), TIME_TO_ANSWER))
+            };
+            reached == Some(member.id)
         };
-        let answering = in_parallel(&gone, |it| (!self.force && answers(&it.member)).then(|| it.member.address()));
+        let checked = gone.iter().filter(|_| !self.force);
+        let checks = Vec::from_iter(checked.flat_map(|it| [(&it.member, true), (&it.member, false)]));
+        let answering = in_parallel(&checks, |&(it, is_direct)| answers(it, is_direct).then(|| it.address()));
         if let Some(address) = answering.into_iter().flatten().next() {
             return Err(Error::StillAnswering(address));
         }

@@ -46,7 +46,7 @@ pub enum Request {
     AwaitDeparture,
     /// A request about submitted jobs or the job history. The core loop takes no part in answering it.
     Jobs(JobRequest),
-    /// From a node that is joining: asks which node answers at this address. Answered by `Reached`.
+    /// From a node that is joining, or from `treadle forget`: asks which node answers at this address. Answered by `Reached`.
     Dial(String),
     /// Waits a few seconds for the node to join its cluster. Answered by `HasJoined`.
     AwaitJoin,
