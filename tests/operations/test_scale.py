@@ -12,6 +12,7 @@ from support.command import COMMAND, ask, refusal, run, up
 from support.signals import Gate, Log
 from support.tasks import Keeper
 from support.tools import DEPLOY, PATH, running
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 pytestmark = [pytest.mark.treadle_only("Treadle's own command"), pytest.mark.usefixtures("down")]
 
@@ -76,6 +77,26 @@ def test_a_placement_group_gets_a_node_for_each_bundle_that_needs_one():
     with treadle.init(address), scaler(address, *options):
         assert treadle.util.placement_group([{"CPU": 0.1}] * 3, "STRICT_SPREAD").wait(60)
         assert size(address) == 3
+
+
+def test_a_node_stays_while_a_task_that_is_tied_to_it_waits_for_its_input(gate):
+    address = up()
+    options = "--max=4", f"--start={COMMAND} node --cpus=1 --join=$TREADLE_JOIN &", "--stop=true"
+    with treadle.init(address):
+        late = treadle.remote(lambda: gate.hold() or 7).remote()
+        gate.wait_for()
+        with scaler(address, *options, "--min=4"):
+            eventually(lambda: len(treadle.nodes()) == 4)
+        first, second, _ = sorted(node["NodeID"] for node in treadle.nodes() if "treadle/machine" in node["Labels"])
+        echo = treadle.remote(lambda value: value)
+        by_strategy = echo.options(scheduling_strategy=NodeAffinitySchedulingStrategy(first, soft=False)).remote(late)
+        by_label = echo.options(label_selector={"ray.io/node-id": second}).remote(late)
+        # The driver tells its node of the ties together with its counts of tasks.
+        eventually(lambda: "0 of 3" in run("jobs", f"--address={address}"))
+        with scaler(address, *options, "--shrink-after=0"):
+            eventually(lambda: size(address) < 4)
+        gate.open()
+        assert treadle.get([by_strategy, by_label]) == [7, 7]
 
 
 def test_a_start_that_fails_is_reported_and_the_scaler_goes_on():

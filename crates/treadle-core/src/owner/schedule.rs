@@ -354,7 +354,8 @@ impl Owner {
             Periodic::Progress => {
                 self.progress_reporter.profiler.tick(ctx, objects);
                 self.progress_reporter.tick(ctx, tasks.counter(), self.printing.tail());
-                self.progress_reporter.report_backlog(ctx, placement.backlog().chain(self.groups.backlog()).collect());
+                let backlog = placement.backlog().chain(self.groups.backlog()).chain(tasks.ties());
+                self.progress_reporter.report_backlog(ctx, backlog.collect());
             }
             Periodic::BorrowBarrier => objects.tick_barrier(ctx, inheritance.grace_period_starts()),
             Periodic::Inheritance => {

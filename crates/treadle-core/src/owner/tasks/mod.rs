@@ -62,6 +62,7 @@ mod streaming;
 mod submission;
 #[cfg(test)]
 mod tests;
+mod ties;
 mod transferable;
 mod unread_inputs;
 
@@ -136,6 +137,8 @@ pub struct Tasks {
     leftovers: Leftovers,
     calls: CallQueues,
     parked: ParkedTasks,
+    /// The tasks that are tied to a node, and may still be waiting for their inputs.
+    tied: Vec<RecordId>,
     early_readers: EarlyReaders,
     readers_to_release: VecDeque<u64>,
     streams: Streams,
@@ -176,6 +179,7 @@ impl Tasks {
             losers: Default::default(),
             calls: Default::default(),
             parked: Default::default(),
+            tied: Default::default(),
             early_readers: Default::default(),
             readers_to_release: VecDeque::new(),
             streams: Default::default(),

@@ -83,6 +83,7 @@ impl Tasks {
         if let Target::Actor(actor) = target {
             self.calls.add_call(ctx, objects, actor, id.serial, &template);
         }
+        self.tied.extend(super::ties::is_tied(&template).then_some(id));
         objects.set_has_task(id, true);
         if let Some(rerun) = template.serves_rerun.filter(|_| template.replaces.is_none()) {
             self.add_leftover(ctx, id, rerun);
