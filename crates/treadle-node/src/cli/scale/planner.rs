@@ -115,6 +115,10 @@ impl Look {
         self.listing.is_some() && matches!(self.listed(machine), None | Some(Listed::Ended))
     }
 
+    fn is_working(&self, id: NodeId) -> bool {
+        self.usage.nodes.iter().any(|node| node.id == id)
+    }
+
     fn has_node(&self, machine: &str) -> bool {
         self.members.get(machine).is_some_and(|nodes| nodes.iter().any(|&(_, status)| status != MemberStatus::Dead))
     }
@@ -196,14 +200,17 @@ impl Planner {
         actions.extend(stops.iter().filter_map(|(machine, why)| self.stop(now, look, machine, why)));
         // Neither witness is enough. A silent node may be cut off, and the back end may be that of another cluster.
         let of_ended = look.members.iter().filter(|(machine, _)| look.has_ended(machine)).flat_map(|(_, nodes)| nodes);
-        actions.extend(of_ended.filter(|(_, status)| *status == MemberStatus::Silent).map(|it| Action::Forget(it.0)));
+        // A back end that denies the machine of a working node is no witness. Slurm lists only this user's jobs, for one.
+        if !of_ended.clone().any(|it| look.is_working(it.0)) {
+            actions.extend(of_ended.filter(|it| it.1 == MemberStatus::Silent).map(|it| Action::Forget(it.0)));
+        }
         actions
     }
 
     fn start(&mut self, now: Time, look: &Look, wanted: usize) -> Vec<Action> {
         // Machines whose nodes are draining or silent do no work, but may still cost money.
-        let works = |id| look.usage.nodes.iter().any(|node| node.id == id);
-        let absent = look.members.values().flatten().filter(|it| it.1 != MemberStatus::Dead && !works(it.0)).count();
+        let absent =
+            look.members.values().flatten().filter(|it| it.1 != MemberStatus::Dead && !look.is_working(it.0)).count();
         let room = self.policy.limits.max.saturating_sub(look.usage.size() + absent + self.starting.len());
         // After a failure, single machines test whether starting works again.
         let may_test = |failed_at| usize::from(now - failed_at >= RETRY_AFTER && self.starting.is_empty());

@@ -1,5 +1,6 @@
 //! Works out, from one look at a cluster, how many nodes it lacks and which ones it could do without.
 
+use treadle_core::Set;
 use treadle_core::protocol::backlog::Waiting;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::labels::Labels;
@@ -116,11 +117,19 @@ pub fn size(limits: Limits, new: &Offer, usage: &Usage) -> Sizing {
     let for_bytes = store_needed.saturating_sub(store).div_ceil(new.store_bytes.max(1)) as usize;
     let lacking = for_work.max(for_bytes).max(least.saturating_sub(size)).min(room);
 
+    // Once a stored object has its copies in two zones, they stay in two.
+    let zones_without = |leaving: &[NodeId]| {
+        let staying = usage.nodes.iter().filter(|node| !leaving.contains(&node.id));
+        Set::from_iter(staying.filter_map(|node| node.id.zone())).len()
+    };
+    let needs_two_zones = stored > 0 && zones_without(&[]) >= 2;
+
     let mut spare = Vec::new();
     for (has_work, node) in nodes.into_iter().filter(|(_, node)| !must_stay(node)) {
         let (left, store_left) = (size - spare.len(), store - node.offer.store_bytes);
         let is_needless = !has_work && left > least && store_needed * 100 <= store_left * SHRINK_BELOW_PERCENT;
-        if is_needless || left > limits.max {
+        let is_in_needed_zone = || needs_two_zones && zones_without(&[&spare[..], &[node.id]].concat()) < 2;
+        if (is_needless && !is_in_needed_zone()) || left > limits.max {
             spare.push(node.id);
             store = store_left;
         }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use treadle_core::protocol::backlog::Waiting;
-use treadle_core::protocol::ids::{NodeId, OwnerId, RecordId};
+use treadle_core::protocol::ids::{NodeId, OwnerId, RecordId, Zone};
 use treadle_core::protocol::member::MemberStatus::{self, Alive, Dead, Draining, Silent};
 use treadle_core::protocol::resources::{CPU, GPU, Resources};
 use treadle_core::protocol::time::Time;
@@ -81,6 +81,21 @@ fn only_the_pools_idle_nodes_are_spare_and_the_emptiest_goes_first() {
     ];
     assert_eq!(sizing(nodes.clone(), &[]).spare, [id(5), id(1)]);
     assert_eq!(sizing(nodes, &[work(5, CPU, 4.0)]).spare, [id(5)]);
+}
+
+#[test]
+fn stored_objects_keep_a_node_in_a_second_zone() {
+    let spare = |stored_bytes| {
+        let in_zone = |(number, zone)| WorkingNode {
+            id: id(number).in_zone(Some(Zone::named(zone))),
+            stored_bytes,
+            ..node(number)
+        };
+        let nodes = (0..).zip(["a", "a", "b", "b"]).map(in_zone);
+        let nodes = nodes.map(|it| WorkingNode { has_residents: it.id.zone() == Some(Zone::named("a")), ..it });
+        sizing(nodes, &[]).spare.len()
+    };
+    assert_eq!([0, 1].map(spare), [2, 1]);
 }
 
 #[test]
@@ -180,4 +195,11 @@ fn a_stop_that_failed_is_tried_again() {
     let stop = planner.plan(at(0), &look).remove(0);
     planner.on_failed(at(0), &stop);
     assert_eq!([1, RETRY_AFTER.as_secs(), 99].map(|it| plan(&mut planner, it, &look)), ["", "stop m1", ""]);
+}
+
+#[test]
+fn a_back_end_that_does_not_list_a_working_nodes_machine_has_no_node_forgotten() {
+    let first = |listing| plan(&mut planner(0), 0, &look(&[Silent, Alive], 0, Some(listing)));
+    assert_eq!(first(&[]), "");
+    assert_eq!(first(&[("m2", Listed::Running)]), "forget");
 }
