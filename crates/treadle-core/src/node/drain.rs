@@ -20,6 +20,7 @@ use crate::node::context::Context;
 use crate::node::event::Effect;
 use crate::node::executor::Executor;
 use crate::node::replicator::Replicator;
+use crate::node::runs::Runs;
 use crate::protocol::ids::{NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberState, MemberStatus};
 use crate::protocol::message::{GossipUpdate, Message, NodeToNode, NodeToOwner};
@@ -167,6 +168,7 @@ impl Drain {
         cluster: &mut Cluster,
         replicator: &mut Replicator,
         executor: &mut Executor,
+        runs: &mut Runs,
     ) {
         let Phase::Draining(draining) = &mut self.phase else { return };
         executor.retire_idle_workers(ctx);
@@ -200,7 +202,8 @@ impl Drain {
         let is_idle = !is_delivering_results(ctx, cluster.peers_mut())
             && executor.worker_count() == 0
             && !executor.has_results_awaiting_commit();
-        let is_safe = co_holders_know && replicator.shortfall().to_move == 0;
+        let are_ledgers_kept = runs.hand_over_ledgers(ctx, cluster.peers_mut());
+        let is_safe = co_holders_know && are_ledgers_kept && replicator.shortfall().to_move == 0;
         // A silent node counts as a possible target for replicas, because it may be behind a partition that heals.
         let has_no_target = cluster.peers().membership().others().next().is_none();
         let is_done = is_idle || (is_out_of_time && executor.attached_worker_count() == 0);
@@ -407,7 +410,8 @@ mod tests {
 
         fn leaves_at_next_tick(&mut self) -> bool {
             self.replicator.assess(&mut self.ctx, self.cluster.peers_mut());
-            self.drain.tick(&mut self.ctx, &mut self.cluster, &mut self.replicator, &mut self.executor);
+            let runs = &mut Runs::default();
+            self.drain.tick(&mut self.ctx, &mut self.cluster, &mut self.replicator, &mut self.executor, runs);
             self.drain.finish_leaving(&mut self.ctx);
             self.drain.check_invariants(self.cluster.peers());
             effects(&mut self.ctx).iter().any(|effect| matches!(effect, Effect::Left))

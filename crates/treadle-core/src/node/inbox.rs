@@ -335,6 +335,8 @@ impl Node {
             NodeToNode::RemoveNeighbour => cluster.set_chosen_by(node, false),
             NodeToNode::Gossip(updates) => cluster.on_gossip(ctx, node, updates),
             NodeToNode::Run { state, expires_in } => self.runs.merge(ctx, cluster, store, &state, expires_in),
+            NodeToNode::KeepLedger(life, pages) => self.runs.on_keep_ledger(ctx, node, life, &pages),
+            NodeToNode::LedgerKept(life) => self.runs.on_ledger_kept(node, life),
             NodeToNode::AskSpeed => cluster.on_speed_asked(ctx, node),
             NodeToNode::Speed(speed) => cluster.on_speed_answered(ctx, node, speed),
 

@@ -9,12 +9,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, Peers};
 use super::context::Context;
 use super::store::Store;
 use crate::protocol::ids::{JobId, NodeId, OwnerId};
 use crate::protocol::message::{LIST_LIMIT, NodeToNode, NodeToOwner};
-use crate::protocol::resume::{Life, ResumableRun, RunName, RunReply, RunRequest, RunState};
+use crate::protocol::resume::{KEEPERS, Life, ResumableRun, RunName, RunReply, RunRequest, RunState};
 use crate::protocol::time::Time;
 use crate::protocol::timing::FORGET_AFTER;
 use crate::protocol::wire::Blob;
@@ -36,8 +36,10 @@ struct Run {
     ledgers: BTreeMap<Life, Vec<Blob>>,
     /// When the lives are forgotten, or the state itself if it has none. It is by the machine's clock, which counts pauses.
     expires_at: Option<Time>,
-    /// The neighbours that have been sent the state as it is now.
+    /// The nodes that have been sent the state as it is now.
     told: Set<NodeId>,
+    /// The ledgers that a drain has sent to other nodes, and whether each has arrived.
+    handed_over: Map<(Life, NodeId), bool>,
 }
 
 impl Run {
@@ -45,9 +47,19 @@ impl Run {
         self.expires_at.map(|at| at - ctx.real_now().min(at))
     }
 
-    fn tell_neighbours(&mut self, ctx: &mut Context, cluster: &Cluster) {
+    /// `first` is the index of the first of these pages. A page refers to earlier ones by position, so none may be kept twice.
+    fn keep_pages(&mut self, life: Life, first: usize, pages: &[Blob]) {
+        let kept = self.ledgers.entry(life).or_default();
+        let new = kept.len().checked_sub(first).and_then(|known| pages.get(known..));
+        kept.extend(new.into_iter().flatten().map(|page| page.to_vec().into()));
+        if self.ledgers.len() > MOST_LEDGERS {
+            self.ledgers.pop_first();
+        }
+    }
+
+    fn tell(&mut self, ctx: &mut Context, nodes: impl IntoIterator<Item = NodeId>) {
         let expires_in = self.expires_in(ctx);
-        for node in cluster.neighbours().filter(|&node| self.told.insert(node)) {
+        for node in nodes.into_iter().filter(|&node| self.told.insert(node)) {
             ctx.send_to_node(node, NodeToNode::Run { state: self.state.clone().into(), expires_in });
         }
     }
@@ -82,19 +94,56 @@ impl Runs {
                 reply(ctx, RunReply::Claimed);
             }
             RunRequest::Announce(state) => self.merge(ctx, cluster, store, &state, None),
-            RunRequest::KeepPage(page) => {
+            RunRequest::KeepPage(index, page) => {
                 if let Some((run, life)) = self.led_by(driver) {
-                    run.ledgers.entry(life).or_default().push(page.to_vec().into());
-                    if run.ledgers.len() > MOST_LEDGERS {
-                        run.ledgers.pop_first();
-                    }
+                    run.keep_pages(life, index, &[page]);
                 }
             }
         }
     }
 
+    /// Copies this node's ledgers to nodes that are staying, since their drivers may not be there to do so. Returns whether
+    /// those nodes have them.
+    pub fn hand_over_ledgers(&mut self, ctx: &mut Context, peers: &mut Peers) -> bool {
+        let mut are_all_kept = true;
+        for run in self.all.values_mut().filter(|run| !run.ledgers.is_empty()) {
+            // Nodes that drain together choose alike, so that the copies do not multiply.
+            let mut heirs = Vec::from_iter(peers.membership().others().filter(|&it| peers.is_healthy(ctx, it)));
+            heirs.sort_unstable();
+            NodeId::interleave_machines(&mut heirs);
+            for heir in heirs.into_iter().take(KEEPERS) {
+                peers.watch(ctx, heir);
+                run.tell(ctx, [heir]);
+                for (&life, pages) in &run.ledgers {
+                    are_all_kept &= *run.handed_over.entry((life, heir)).or_insert_with(|| {
+                        ctx.send_to_node(heir, NodeToNode::KeepLedger(life, pages.clone()));
+                        false
+                    });
+                }
+            }
+        }
+        are_all_kept
+    }
+
+    pub fn on_keep_ledger(&mut self, ctx: &mut Context, from: NodeId, life: Life, pages: &[Blob]) {
+        if let Some(run) = self.run_of(life.driver) {
+            run.keep_pages(life, 0, pages);
+        }
+        ctx.send_to_node(from, NodeToNode::LedgerKept(life));
+    }
+
+    pub fn on_ledger_kept(&mut self, heir: NodeId, life: Life) {
+        if let Some(run) = self.run_of(life.driver) {
+            run.handed_over.insert((life, heir), true);
+        }
+    }
+
+    fn run_of(&mut self, driver: OwnerId) -> Option<&mut Run> {
+        self.all.get_mut(self.names.get(&driver)?)
+    }
+
     fn led_by(&mut self, driver: OwnerId) -> Option<(&mut Run, Life)> {
-        let run = self.all.get_mut(self.names.get(&driver)?)?;
+        let run = self.run_of(driver)?;
         run.state.latest().filter(|life| life.driver == driver).map(|life| (run, life))
     }
 
@@ -112,6 +161,7 @@ impl Runs {
             ledgers: BTreeMap::new(),
             expires_at: None,
             told: Set::default(),
+            handed_over: Map::default(),
         });
         let before = run.state.clone();
         run.state.merge(news);
@@ -120,7 +170,7 @@ impl Runs {
         }
         run.expires_at = expires_in.filter(|_| run.state == *news).map(|it| ctx.real_now() + it.min(FORGET_AFTER));
         run.told.clear();
-        run.tell_neighbours(ctx, cluster);
+        run.tell(ctx, cluster.neighbours());
         for life in before.lives().iter().filter(|life| !run.state.lives().contains(life)) {
             run.ledgers.remove(life);
             self.names.remove(&life.driver);
@@ -151,7 +201,7 @@ impl Runs {
             let latest = run.state.latest();
             let is_over = latest.is_none_or(|life| ctx.is_dead(life.driver));
             let has_expired = is_over && now >= *run.expires_at.get_or_insert(now + FORGET_AFTER);
-            run.tell_neighbours(ctx, cluster);
+            run.tell(ctx, cluster.neighbours());
             expired.extend(latest.filter(|_| has_expired));
             latest.is_some() || !has_expired
         });
@@ -178,5 +228,26 @@ impl Runs {
         }
         let lives: usize = self.all.values().map(|run| run.state.lives().len()).sum();
         assert_eq!(self.names.len(), lives, "the lives are miscounted");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::testing::{cluster_with, node};
+
+    #[test]
+    fn a_keeper_that_is_chosen_again_keeps_each_page_once() {
+        let (mut ctx, mut cluster) = cluster_with([node(1)]);
+        let (mut runs, mut store, driver) = (Runs::default(), Store::default(), OwnerId::driver(node(1), 0));
+        let mut state = RunState::new(RunName { user: "user".into(), name: "nightly".into() });
+        state.begin_life(driver, 0);
+        for count in [2, 3] {
+            let pages = (0..count).map(|index| RunRequest::KeepPage(index, vec![index as u8].into()));
+            for request in [RunRequest::Announce(state.clone())].into_iter().chain(pages) {
+                runs.on_request(&mut ctx, &mut cluster, &mut store, driver, request);
+            }
+        }
+        assert!(runs.all[&state.name].ledgers.values().flatten().map(|page| page[0]).eq(0..3));
     }
 }

@@ -257,7 +257,7 @@ impl Node {
                 replicator.tick(ctx, cluster.peers_mut());
                 replicator.plan_scrubs(ctx, cluster.peers(), store, executor.has_tasks());
             }
-            Periodic::Drain => drain.tick(ctx, cluster, replicator, executor),
+            Periodic::Drain => drain.tick(ctx, cluster, replicator, executor, &mut self.runs),
             Periodic::Pruning if ticker.ticks.is_multiple_of(TICKS_PER_MINUTE) => {
                 router.prune(ctx);
                 replicator.forget_dead_owners(ctx);

@@ -73,6 +73,12 @@ impl NodeId {
         (self.bits() & Self::HAS_ZONE != 0).then(|| Zone((self.bits() >> Self::ZONE_SHIFT & Zone::CODES) as u16))
     }
 
+    /// Reorders the nodes so that every machine has a turn before any has a second.
+    pub(crate) fn interleave_machines(nodes: &mut [Self]) {
+        let mut turns = crate::Map::<u32, usize>::default();
+        nodes.sort_by_cached_key(|node| *turns.entry(node.machine()).and_modify(|turn| *turn += 1).or_default());
+    }
+
     /// A node that has no zone shares one with nobody.
     pub fn shares_zone_with(self, other: NodeId) -> bool {
         self.zone().is_some() && self.zone() == other.zone()

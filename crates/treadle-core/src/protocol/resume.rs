@@ -10,6 +10,8 @@ use crate::protocol::wire::Blob;
 
 /// The results of any earlier lives are dropped.
 const MOST_LIVES: usize = 256;
+/// If a tenth of the machines vanish together with the driver's, one ledger in 100,000 goes with them.
+pub(crate) const KEEPERS: usize = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunName {
@@ -96,8 +98,8 @@ pub enum RunRequest {
     Claim { state: RunState, ledgers: Vec<Life> },
     /// To a new keeper of the ledger, and to any node that must hear that the run is to be forgotten.
     Announce(RunState),
-    /// To a keeper: the next page of the sender's ledger. Nodes do not open it.
-    KeepPage(Blob),
+    /// To a keeper: the page of the sender's ledger with this index, which the keeper may have already. Nodes do not open it.
+    KeepPage(usize, Blob),
 }
 
 /// From a node to the driver of a run.
@@ -116,7 +118,7 @@ pub enum RunReply {
 
 impl RunRequest {
     pub(crate) fn bytes(&self) -> usize {
-        if let Self::KeepPage(page) = self { page.len() } else { 0 }
+        if let Self::KeepPage(_, page) = self { page.len() } else { 0 }
     }
 }
 

@@ -299,6 +299,20 @@ fn lose_every_copy_of_adopted_results(holds_inputs: bool) {
 }
 
 #[test]
+fn a_run_with_no_driver_loses_nothing_when_every_node_that_it_ran_on_is_drained() {
+    let mut run = after_one_life(1);
+    run.cluster.start_node(NODES);
+    run.cluster.run_for(seconds(5));
+    (0..NODES).for_each(|machine| run.cluster.tell(run.cluster.node_id(machine), Event::Drain));
+    run.cluster.run_for(seconds(30));
+    assert!((0..NODES).all(|machine| run.cluster.node(machine).is_none()), "a node is still up");
+    assert_eq!(run.begin_life(NODES), WIDTH as usize);
+    let results = run.next_stage(0, Vec::new());
+    run.get(&results).unwrap();
+    assert_eq!(run.executions, []);
+}
+
+#[test]
 fn results_are_repaired_while_their_run_has_no_driver_and_expire_after_an_hour() {
     let mut run = after_one_life(1);
     for node in Vec::from_iter((0..4).map(|machine| run.cluster.node_id(machine))) {

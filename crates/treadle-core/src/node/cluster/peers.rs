@@ -266,8 +266,7 @@ impl Peers {
         let watched: Set<NodeId> = self.detector.watched_nodes().collect();
         ctx.rng.shuffle(&mut nodes);
         nodes.sort_by_key(|node| !watched.contains(node));
-        let mut turns = Map::<u32, usize>::default();
-        nodes.sort_by_cached_key(|node| *turns.entry(node.machine()).and_modify(|turn| *turn += 1).or_default());
+        NodeId::interleave_machines(&mut nodes);
         nodes.into_iter()
     }
 

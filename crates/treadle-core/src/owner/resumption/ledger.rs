@@ -18,13 +18,11 @@ use crate::protocol::ids::{NodeId, RecordId};
 use crate::protocol::message::{LIST_LIMIT, OwnerToNode};
 use crate::protocol::piece;
 use crate::protocol::replica_locations::ReplicaLocations;
-use crate::protocol::resume::{RunRequest, RunState};
+use crate::protocol::resume::{KEEPERS, RunRequest, RunState};
 use crate::protocol::striping::Striping;
 use crate::protocol::time::Time;
 use crate::protocol::wire::{self, Blob};
 
-/// If a tenth of the machines vanish together with the driver's, one ledger in 100,000 goes with them.
-const KEEPERS: usize = 6;
 /// The results of this long share a page.
 const PAGE_EVERY: Duration = Duration::from_millis(10);
 /// Keepers cannot spill a ledger, so it ends at this size, which is about a million entries.
@@ -100,7 +98,7 @@ impl Ledger {
             return;
         }
         let page = Blob::from(wire::to_bytes(&mem::take(&mut self.open_page)));
-        self.keepers.iter().for_each(|&node| send(ctx, node, RunRequest::KeepPage(page.clone())));
+        self.keepers.iter().for_each(|&node| send(ctx, node, RunRequest::KeepPage(self.pages.len(), page.clone())));
         (self.bytes, self.next_page_at) = (self.bytes + page.len(), ctx.now() + PAGE_EVERY);
         self.pages.push(page);
     }
@@ -119,7 +117,9 @@ impl Ledger {
             let Some(node) = others.min_by_key(rank) else { return };
             self.keepers.push(node);
             send(ctx, node, RunRequest::Announce(run.clone()));
-            self.pages.iter().for_each(|page| send(ctx, node, RunRequest::KeepPage(page.clone())));
+            for (index, page) in self.pages.iter().enumerate() {
+                send(ctx, node, RunRequest::KeepPage(index, page.clone()));
+            }
         }
     }
 }

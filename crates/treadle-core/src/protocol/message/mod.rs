@@ -116,6 +116,7 @@ impl Message {
             Self::OwnerToNode(OwnerToNode::Metrics(_, changes)) => changes.len() * 4 * ENTRY,
             Self::OwnerToNode(OwnerToNode::Run(request)) => request.bytes(),
             Self::NodeToOwner(NodeToOwner::Run(reply)) => reply.bytes(),
+            Self::NodeToNode(NodeToNode::KeepLedger(_, pages)) => pages.iter().map(|page| page.len()).sum(),
             Self::Portion(portion) => portion.bytes(),
             _ => 0,
         };

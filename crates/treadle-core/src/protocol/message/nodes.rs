@@ -10,6 +10,7 @@ use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::member::MemberState;
 use crate::protocol::replica_locations::Holders;
 use crate::protocol::report::Obstacle;
+use crate::protocol::resume::{Life, RunState};
 use crate::protocol::segment::Segment;
 use crate::protocol::speed::Speed;
 use crate::protocol::wire::{Blob, Blobs};
@@ -36,7 +37,11 @@ pub enum NodeToNode {
     /// Answers `AskSpeed`, with the result of the peer's own speed test.
     Speed(Speed),
     /// From a node to a neighbour: what it knows of a named run, and when that expires if its driver is gone.
-    Run { state: Box<crate::protocol::resume::RunState>, expires_in: Option<Duration> },
+    Run { state: Box<RunState>, expires_in: Option<Duration> },
+    /// From a draining node to one that is staying, after `Run`: the pages of this life's ledger. Answered by `LedgerKept`.
+    KeepLedger(Life, Vec<Blob>),
+    /// Answers `KeepLedger`.
+    LedgerKept(Life),
 
     /// From a node that has a stripe to a node that is to store a replica of it. Answered by `Pushed`.
     Push {
