@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A package was fixed and installed again under the same version. The next life gave the old results.
+A package was fixed and installed again under the same version. The next life gave the old results. So it did if a wheel in the job's `pip` list was built again.
 
 Found by a tester of resumed runs.
 
@@ -14,6 +14,7 @@ A key had only the names and versions of installed packages.
 
 It also has the hashes in each package's `RECORD`, without those of commands and metadata, which differ from one machine to the next.
 An edit by hand leaves `RECORD` as it is, and is still missed. Seeing it would take reading every installed file at each start.
+The job's `pip` list gets the digest of its local files, as a task's list already had.
 
 ## The cost
 
@@ -21,4 +22,5 @@ An edit by hand leaves `RECORD` as it is, and is still missed. Seeing it would t
 
 ## The test
 
-`test_a_change_to_a_module_outside_the_drivers_own_is_noticed` in `tests/api/test_resume.py`.
+`test_a_change_to_a_module_outside_the_drivers_own_is_noticed` in `tests/api/test_resume.py`, and
+`test_a_resumed_run_adopts_a_task_until_its_wheel_is_made_again` in `tests/api/test_package_environments.py`.

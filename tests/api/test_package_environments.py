@@ -15,6 +15,7 @@ import pytest
 import treadle
 from support import MIB, eventually, wheels
 from support.processes import driver, is_gone
+from support.runs import named_run
 from support.signals import Gate
 from support.tasks import Keeper, after, echo, on
 from treadle.exceptions import RuntimeEnvSetupError, TaskCancelledError
@@ -109,6 +110,18 @@ def test_a_wheel_that_was_made_again_is_installed_again(shared_cluster, tmp_path
         runtime_env = needing(wheels.wheel(tmp_path, "weft", "1.0", ballast=ballast))
         with treadle.init(shared_cluster.address, runtime_env=runtime_env):
             assert treadle.get(size.remote()) == ballast
+
+
+def test_a_resumed_run_adopts_a_task_until_its_wheel_is_made_again(shared_cluster, tmp_path):
+    script = f"""
+        treadle.init(runtime_env={needing(wheels.wheel(tmp_path, "weft", "1.0"))})
+        finish([ref := treadle.remote(lambda: ran("task") or bytes(LARGE)).remote()])
+        crash_in(1, 2)
+    """
+    with named_run(shared_cluster.address, tmp_path) as run:
+        assert [run.live(script, -signal.SIGKILL).ran for _ in range(2)] == [{"task": 1}, {}]
+        wheels.wheel(tmp_path, "weft", "1.0", ballast=1)
+        assert run.live(script).ran == {"task": 1}
 
 
 def test_a_job_cannot_change_the_packages_that_another_gets(shared_cluster, tmp_path):

@@ -93,7 +93,11 @@ class Describer:
 
 
 def _describe_setup(setup: JobSetup) -> str:
-    versions = [_native.VERSION, setup.python, sorted(setup.drivers_packages.split()), setup.requirements]
+    if (requirements := setup.requirements) is not None and not requirements.local_digest:
+        # The nodes' own copies of these files are among the outside inputs.
+        working_dir = setup.runtime_env().get("working_dir")
+        requirements = requirements.with_local_digest(working_dir, setup.env_vars, has_every_node=lambda: True)
+    versions = [_native.VERSION, setup.python, sorted(setup.drivers_packages.split()), requirements]
     shipped = [(package.is_working_dir, _describe_package(package)) for package in setup.code_packages]
     return json.dumps([versions, shipped, _describe_folder(setup), setup.env_vars, setup.hash_seed, setup.as_ray])
 
