@@ -37,3 +37,8 @@ Other users, expiry, partitions, a paused earlier driver and GPUs were not tried
 
 None is weaker. `conftest.py` also clears `TREADLE_RESUME`, and the tests of the dashboard and the history only gained cases. The manual had counted a file that the script writes, and a module
 with a computed name, as outside inputs. That was a narrower promise, and both exceptions are gone.
+
+## What a name costs after the fixes
+
+`shuffle.py --size 1500 --mean-bytes 128 --defer-check` ran on four nodes and four cores at a load of 57, six times each in turn. Unnamed it took 1.82 to 2.33 s, with a median of 1.98.
+Named it took 1.69 to 2.58 s, with a median of 2.04.
