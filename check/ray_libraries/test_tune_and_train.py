@@ -16,7 +16,7 @@ from ray.tune.integration.ray_train import TuneReportCallback
 from bench.tune_and_train import boost, search
 from faultkit import Fleet
 from support import eventually
-from support.signals import Gate
+from support.signals import Gate, Log
 from treadle.cluster_utils import Cluster
 
 
@@ -31,22 +31,29 @@ def all_is_free() -> bool:
 
 
 def run_with_fault(work: Callable[..., Any], fault: str, step: int, gate: Gate) -> Any:
-    """Kills or freezes one of four nodes, once the work there has reached `step`."""
+    """Of four nodes, kills or freezes the first beside the driver's on which the work reaches `step`."""
+    reached = Log(gate.path.with_suffix(".nodes"))
 
     def hold_on_victim(its_step: int) -> None:
-        if its_step == step and ray.get_runtime_context().get_node_id() == victim_id:
+        if its_step != step:
+            return
+        if (here := ray.get_runtime_context().get_node_id()) != drivers_node:
+            reached.add(here)
+        eventually(reached.lines, 120)  # The driver's node must leave the others some of the work.
+        if here == reached.lines()[0]:
             gate.hold()
 
     with ThreadPoolExecutor() as threads, Fleet(cpus=2) as fleet:
-        first, *_, victim = fleet.start(4)
-        victim_id = victim.node_id
+        first, *others = fleet.start(4)
+        drivers_node = first.node_id
         with ray.init(first.address):
             running = threads.submit(work, hold_on_victim)
             eventually(lambda: gate.arrivals() or running.done(), 120)
+            assert gate.arrivals(), running.result()
+            [victim] = (node for node in others if node.node_id == reached.lines()[0])
             fleet.kill(victim) if fault == "kill" else victim.freeze()
             result = running.result(150)
             eventually(lambda: {it["state"] for it in ray.util.placement_group_table().values()} <= {"REMOVED"})
-    assert gate.arrivals()
     return result
 
 
