@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 from pathlib import Path
 from typing import Any, cast
@@ -21,6 +22,7 @@ from support import eventually
 from support.metrics import metrics_urls, scrape, spilled_bytes
 from support.signals import Gate
 from support.tasks import Keeper, after
+from treadle._output.folder import StagingFolder
 from treadle.cluster_utils import Cluster
 
 ROWS, MIB = 40_000, 1 << 20
@@ -167,6 +169,15 @@ def test_files_appear_only_when_the_whole_write_has_succeeded(tmp_path: Path) ->
         rows.write_parquet(str(tmp_path / "output"), partition_cols=["odd"], mode=mode)
         assert len(pd.read_parquet(tmp_path / "output")) == count
         assert sorted(os.listdir(tmp_path / "output")) == ["odd=0", "odd=1"]
+
+
+@pytest.mark.usefixtures("job")
+@pytest.mark.parametrize("kind", ["parquet", "json"])
+def test_what_a_killed_write_had_staged_is_not_read(kind: str, tmp_path: Path) -> None:
+    getattr(ray.data.range(10), f"write_{kind}")(day := str(tmp_path / "day=1"))
+    left = StagingFolder.inside(None, day)
+    shutil.copytree(day, left.new_path())
+    assert len(getattr(ray.data, f"read_{kind}")(str(tmp_path)).take_all()) == 10
 
 
 @pytest.mark.usefixtures("job")

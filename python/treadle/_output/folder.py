@@ -25,6 +25,7 @@ from treadle.exceptions import UnsupportedError
 T = TypeVar("T")
 R = TypeVar("R")
 
+_PREFIX = ".treadle-"
 # An object store has no folders, so this file says that the hidden folder exists.
 _MARKER = "open"
 COPY_BYTES = 4 << 20
@@ -45,6 +46,11 @@ def absolute(path: str | os.PathLike[str]) -> str:
     return os.path.abspath(f"{os.path.realpath(before + up).rstrip('/')}/{after}" if up else path)
 
 
+def is_staged(path: str, root: str) -> bool:
+    """Whether a path that was found under `root` is a hidden folder there, or is in one."""
+    return f"/{_PREFIX}" in f"/{path.removeprefix(root)}"
+
+
 class StagingFolder(NamedTuple):
     """A hidden folder, inside the output that it is for."""
 
@@ -53,7 +59,7 @@ class StagingFolder(NamedTuple):
 
     @staticmethod
     def inside(fs: Any, output: str) -> StagingFolder:
-        return StagingFolder(fs, posixpath.join(output, f".treadle-{uuid.uuid4().hex}"))
+        return StagingFolder(fs, posixpath.join(output, f"{_PREFIX}{uuid.uuid4().hex}"))
 
     @property
     def output(self) -> str:

@@ -2,11 +2,14 @@
 
 Every attempt at one of Data's tasks writes the same file names. An object store replaces a whole file at once, so a
 repeat does no harm there. In a folder, an attempt that wakes late would cut short the file of its successor.
+
+Data's readers skip a hidden folder only at the top of what they read, so they are taught to skip these at any depth.
 """
 
 from __future__ import annotations
 
 import copy
+import dataclasses
 import os
 import shutil
 from functools import partial
@@ -17,7 +20,7 @@ from typing import Any
 from fsspec.implementations.local import LocalFileSystem
 
 from treadle._as_ray.data.retries import first_accepted
-from treadle._output.folder import StagedFile, StagingFolder, absolute
+from treadle._output.folder import StagedFile, StagingFolder, absolute, is_staged
 from treadle._output.staging import Staging
 
 
@@ -77,4 +80,27 @@ def _patch_dataset(module: Any) -> None:
     module.Dataset.write_datasink = write_and_commit
 
 
-PATCHES = {"ray.data.dataset": _patch_dataset}
+def _patch_listing_by_level(module: Any) -> None:
+    expand = module._expand_directory
+
+    def expand_committed(path: str, *args: Any, **kwargs: Any) -> Any:
+        found = expand(path, *args, **kwargs)
+        return dataclasses.replace(found, subdirs=[it for it in found.subdirs if not is_staged(it, path)])
+
+    module._expand_directory = expand_committed
+
+
+def _patch_whole_listing(module: Any) -> None:
+    expand = module._expand_directory
+
+    def expand_committed(path: str, *args: Any, **kwargs: Any) -> Any:
+        return [(file, size) for file, size in expand(path, *args, **kwargs) if not is_staged(file, path)]
+
+    module._expand_directory = expand_committed
+
+
+PATCHES = {
+    "ray.data._internal.datasource_v2.common.indexing_utils": _patch_listing_by_level,
+    "ray.data.dataset": _patch_dataset,
+    "ray.data.datasource.file_meta_provider": _patch_whole_listing,
+}
