@@ -13,9 +13,10 @@ import pytest
 import ray
 import ray.data
 from pyarrow import csv, parquet
+from ray.data import expressions
 from ray.data._internal.execution.interfaces import TaskContext
 
-from support.signals import Log
+from support.signals import Gate, Log
 
 pytestmark = pytest.mark.usefixtures("job")
 
@@ -33,12 +34,20 @@ def numbers() -> Any:
     return ray.data.range(ROWS, override_num_blocks=4)
 
 
+def shuffling_on_disk(rows: Any) -> Any:
+    rows.context.use_disk_based_hash_shuffle = True
+    return rows
+
+
 SOURCES: dict[str, Callable[[Path], Any]] = {
     "parquet": lambda folder: ray.data.read_parquet(in_files(folder, parquet.write_table, "parquet")),
     "csv": lambda folder: ray.data.read_csv(in_files(folder, csv.write_csv, "csv"), override_num_blocks=2),
     "join": lambda _: numbers().join(numbers(), "inner", num_partitions=2),
     "groupby": lambda _: numbers().groupby("id", num_partitions=2).count(),
     "sort": lambda _: numbers().sort("id"),
+    "uuid": lambda _: numbers().with_column("drawn", expressions.uuid()),
+    "random": lambda _: numbers().with_column("drawn", expressions.random()),
+    "disk": lambda _: shuffling_on_disk(numbers()).repartition(2, keys=["id"]),
     "sample": lambda _: numbers().random_sample(0.5),
 }
 
@@ -54,7 +63,7 @@ def test_a_retry_goes_on_where_its_task_died(source: str, tmp_path: Path, log: L
         state["batches"] = state.get("batches", 0) + 1
         if state["batches"] == 8 and log.add() <= 2:
             os._exit(1)
-        return {"id": batch["id"], "ballast": np.zeros((len(batch["id"]), 500), np.uint8)}
+        return batch | {"ballast": np.zeros((len(batch["id"]), 500), np.uint8)}
 
     rows = SOURCES[source](tmp_path / "input")
     rows.context.target_max_block_size = 1 << 20
@@ -64,6 +73,13 @@ def test_a_retry_goes_on_where_its_task_died(source: str, tmp_path: Path, log: L
         assert len(np.unique(ids)) == len(ids) == pytest.approx(ROWS / 2, rel=0.05)
     else:
         assert np.array_equal(ids, np.arange(ROWS))
+
+
+def test_drawn_columns_differ_between_rows_tasks_and_executions() -> None:
+    rows = ray.data.range(100, override_num_blocks=4)
+    rows = rows.with_column("uuid", expressions.uuid()).with_column("random", expressions.random())
+    twice = rows.take_all() + rows.take_all()
+    assert len({row["uuid"] for row in twice}) == len({row["random"] for row in twice}) == 200
 
 
 @pytest.mark.parametrize("shuffle", [None, "files"])
@@ -98,3 +114,26 @@ def test_no_strategy_doubles_the_rows_of_a_map_that_dies_at_its_end(strategy: st
     rows = rows.join(numbers(), "inner", num_partitions=2) if step == "join" else rows.repartition(2, keys=["id"])
     ids = sorted_ids(rows)
     assert log.lines() and len(ids) == ROWS and np.array_equal(ids, np.arange(ROWS))
+
+
+@pytest.mark.parametrize(
+    "block_bytes",
+    [None, pytest.param(100_000, marks=pytest.mark.xfail(raises=ray.exceptions.GeneratorDivergedError, strict=True))],
+)
+def test_a_function_that_is_not_deterministic_is_retried(block_bytes: int | None, log: Log, gate: Gate) -> None:
+    """With several blocks for each task, this is a known issue."""
+
+    def stamp(batch: Any) -> Any:
+        if batch["id"][-1] == ROWS - 1 and log.add() == 1:
+            if block_bytes:
+                gate.hold()
+            os._exit(1)
+        return batch | {"pid": np.full(len(batch["id"]), os.getpid())}
+
+    rows = ray.data.range(ROWS, override_num_blocks=1).materialize().map_batches(stamp, batch_size=10_000)
+    rows.context.target_max_block_size = block_bytes
+    ids = []
+    for batch in rows.iter_batches(batch_size=None):
+        gate.open()
+        ids.extend(batch["id"])
+    assert sorted(ids) == list(range(ROWS))

@@ -14,6 +14,7 @@ import pickle
 import time
 import weakref
 from collections.abc import Callable, Iterator
+from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 from treadle import _native
@@ -56,6 +57,14 @@ def _patch_yielding(module: Any) -> None:
     module.yield_block_with_stats = yield_repeatably
 
 
+def _patch_disk_shuffle(module: Any) -> None:
+    """Its reducers have a copy of their own of what yields a block."""
+    describe = module.BlockMetadataWithSchema.from_block
+    module.BlockMetadataWithSchema = SimpleNamespace(
+        from_block=lambda *args, **kwargs: _as_first_accepted(describe(*args, **kwargs))
+    )
+
+
 def _reduce_in_result(metadata: Any, _name: str | None) -> Any:
     return _as_first_accepted(metadata).__reduce_ex__(pickle.HIGHEST_PROTOCOL)
 
@@ -75,4 +84,8 @@ def _patch_metadata(module: Any) -> None:
         pickling.result_reducers[kind] = _reduce_in_result
 
 
-PATCHES = {"ray.data.block": _patch_metadata, "ray.data._internal.execution.util": _patch_yielding}
+PATCHES = {
+    "ray.data._internal.execution.operators.shuffle_operators.disk_shuffle_tasks": _patch_disk_shuffle,
+    "ray.data._internal.execution.util": _patch_yielding,
+    "ray.data.block": _patch_metadata,
+}
