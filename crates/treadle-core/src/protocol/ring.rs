@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::ids::NodeId;
 use crate::protocol::member::{Member, MemberState, MemberStatus};
 
+/// More links than this cost a node more than a second hop does (journal/wide-stages.md).
+pub const MOST_SINKS: usize = 128;
+
 /// Consecutive nodes of the ring. It may wrap round the ring's end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stretch {

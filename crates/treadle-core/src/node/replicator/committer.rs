@@ -186,7 +186,7 @@ impl Committer {
         let striping = match plan {
             _ if !second_copy => Striping::default(),
             StagePlan::Direct(striping) if striping.nodes().any(|node| node != home) => striping,
-            _ => pusher.targets().striping_for(ctx, peers, store.job_of(attempt_id), pieces),
+            plan => pusher.targets().striping_for(ctx, peers, store.job_of(attempt_id), pieces, &plan),
         };
         let is_of_stage = striping.is_of_stage();
         let locations = ReplicaLocations {

@@ -108,7 +108,7 @@ impl StagePlans {
     /// Stops waiting for the owners that have not decided in time. Their later results do not wait either.
     pub fn release_overdue(&mut self, now: Time) {
         while let Some((request, _)) = self.held.first().filter(|&&(_, until)| until <= now) {
-            self.set(stage_of(request), StagePlan::Grid);
+            self.set(stage_of(request), StagePlan::None);
         }
     }
 

@@ -14,7 +14,7 @@ use crate::node::cluster::{Grid, LocalHealth, Peers};
 use crate::node::context::Context;
 use crate::protocol::ids::{Endpoint, JobId, NodeId};
 use crate::protocol::member::MemberStatus;
-use crate::protocol::striping::{STRIPE_FROM_PIECES, Striping};
+use crate::protocol::striping::{STRIPE_FROM_PIECES, StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
@@ -72,11 +72,20 @@ impl TargetSelector {
     }
 
     /// Stripes a result with this many pieces. There are no stripes only if the cluster has no other node.
-    pub fn striping_for(&mut self, ctx: &mut Context, peers: &mut Peers, job: Option<JobId>, pieces: u32) -> Striping {
+    pub fn striping_for(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        job: Option<JobId>,
+        pieces: u32,
+        plan: &StagePlan,
+    ) -> Striping {
         self.refresh_row(ctx, peers);
         self.used_at = ctx.now();
         if pieces >= STRIPE_FROM_PIECES {
-            let row = self.node_set(job).map_or_else(|| self.grid_row_without_driver(peers, job), <[_]>::to_vec);
+            // A stage that takes the grid is read by every node, however few make it just now.
+            let set = self.node_set(job).filter(|_| *plan != StagePlan::Grid);
+            let row = set.map_or_else(|| self.grid_row_without_driver(peers, job), <[_]>::to_vec);
             if row.len() >= 2 {
                 return Striping::even(&row, pieces);
             }

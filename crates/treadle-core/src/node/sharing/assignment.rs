@@ -10,7 +10,7 @@ use super::quotas::{FAR_LARGER, Request, nodes_wanted, quotas};
 use crate::Map;
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::member::Member;
-use crate::protocol::ring::Stretch;
+use crate::protocol::ring::{MOST_SINKS, Stretch};
 
 /// A job leaves its place in the ring only for nodes that take this much less, in what one node's tasks make.
 const WORTH_MOVING_FOR: f64 = 0.25;
@@ -20,6 +20,7 @@ pub(super) struct Share {
     /// The job's nodes, in ascending order.
     pub nodes: Vec<NodeId>,
     pub home: Stretch,
+    pub spared: Vec<NodeId>,
     /// The job asked for more than it is given, so its share depends on how many other jobs there are.
     pub is_capped: bool,
 }
@@ -35,6 +36,9 @@ pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Op
     let (own, quotas) = (rivals.iter().position(|request| request.job == job)?, quotas(ring, &rivals)?);
     let homes = choose_homes(ring, &rivals);
     let mut positions = deal_nodes(ring.len(), &rivals, &homes, &quotas).swap_remove(own);
+    let widest = rivals.iter().zip(&homes).filter(|(it, home)| it.data.has_stage && home.len > MOST_SINKS);
+    let spared = Vec::from_iter(widest.map(|(it, _)| it.job.driver.home));
+    positions.retain(|&position| !spared.contains(&ring[position].id));
 
     let (least, mut others) =
         (nodes_for_stored_bytes(rivals[own], ring, requests), whole_ring_from(homes[own], ring.len()));
@@ -49,7 +53,7 @@ pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Op
     }
     let mut nodes: Vec<NodeId> = positions.into_iter().map(|position| ring[position].id).collect();
     nodes.sort_unstable();
-    Some(Share { nodes, home, is_capped: nodes_wanted(ring, &rivals)[own] > quotas[own] })
+    Some(Share { nodes, home, spared, is_capped: nodes_wanted(ring, &rivals)[own] > quotas[own] })
 }
 
 /// Whether these nodes could not keep two replicas on two machines or in two zones, although the ring could.
@@ -277,12 +281,24 @@ pub(super) mod tests {
     fn a_job_that_keeps_to_its_home_leaves_the_rest_to_others_and_shares_it_rather_than_starve() {
         let mut requests = jobs(&[2000; 3]);
         requests.iter_mut().for_each(|request| request.data.has_stage = true);
+        requests[2].job.driver.home = NodeId::new(399, 0);
         for (job, len) in [(0, 20), (1, 24)] {
             (requests[job].data.keeps_to_home, requests[job].data.sinks) = (true, Some(Stretch { start: 0, len }));
         }
         let (nodes, sets) = (cluster(400, 1), sets(cluster(400, 1), requests));
         assert_eq!([0, 1].map(|job| sets[job].len()), [20, 12]);
-        assert!(sets[1].iter().all(|&node| node < nodes[24].member.id) && sets[2].len() >= 400 - 44);
+        assert!(sets[1].iter().all(|&node| node < nodes[24].member.id) && sets[2].len() >= 399 - 44);
+    }
+
+    #[test]
+    fn no_job_uses_the_node_of_a_driver_that_feeds_the_whole_cluster() {
+        let mut requests = jobs(&[2000; 9]);
+        for (nth, request) in (0..).zip(&mut requests) {
+            request.job.driver.home = NodeId::new(nth, 0);
+            (request.data.has_stage, request.data.stage_bytes) = (true, Some(if nth == 3 { 100 } else { 1 }));
+        }
+        let is_spared = |it: &Share| it.spared == [NodeId::new(3, 0)] && !it.nodes.contains(&it.spared[0]);
+        assert!(shares(cluster(400, 1), requests).iter().all(is_spared));
     }
 
     #[test]

@@ -109,7 +109,9 @@ impl NodeSetNotifier {
                     waits.extend(settled_at);
                     NodeSet::Undecided
                 }
-                Some(share) => NodeSet::Only { nodes: share.nodes.into(), home: share.home },
+                Some(share) => {
+                    NodeSet::Only { nodes: share.nodes.into(), home: share.home, spared: share.spared.into() }
+                }
             };
             if local.told.as_ref() != Some(&set) {
                 local.told = Some(set.clone());

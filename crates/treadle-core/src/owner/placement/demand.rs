@@ -168,7 +168,8 @@ mod tests {
     #[test]
     fn each_node_is_told_once_of_each_change_of_the_set() {
         let nodes = |numbers: Range<u64>| numbers.map(NodeId::from_bits).collect::<Arc<[_]>>();
-        let only = |numbers| NodeSet::Only { nodes: nodes(numbers), home: Stretch { start: 0, len: 1 } };
+        let only =
+            |numbers| NodeSet::Only { nodes: nodes(numbers), home: Stretch { start: 0, len: 1 }, spared: [].into() };
         let (mut demand, mut ctx) = (ClusterDemand::default(), Context::sample_driver());
         let mut told_after = |set: NodeSet| {
             demand.adopt(set);

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::capacity::Column;
 use super::class::{Preference, SchedulingClass};
+use super::sinks::SENT_BYTES_PER_SECOND;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
 use crate::protocol::ids::{NodeId, ObjectId};
@@ -14,8 +15,6 @@ use crate::protocol::replica_locations::ReplicaLocations;
 /// It is not worth going to a node for less input than this.
 const LOCAL_FROM_BYTES: u64 = 64 << 10;
 const INPUTS_SAMPLED: usize = 8;
-/// This is about what a core can encrypt and send in a second, if its machine is small and its network is virtual.
-pub(super) const SENT_BYTES_PER_SECOND: f64 = 100e6;
 
 /// One of a task's inputs.
 pub(super) struct Sample<'a> {

@@ -69,7 +69,6 @@ use self::locality::{preference_by_inputs, sample_inputs};
 use self::quarantine::Quarantine;
 pub use self::quarantine::{quarantine, release_from_quarantine};
 pub use self::round::{DispatchOptions, Room};
-use self::sinks::MOST_SINKS;
 use self::stage::Stage;
 use super::objects::Objects;
 use super::session::Context;
@@ -78,6 +77,7 @@ use crate::protocol::failure::Failure;
 use crate::protocol::ids::{FunctionId, NodeId, ObjectId};
 use crate::protocol::message::{DataDemand, NodeSet};
 use crate::protocol::resources::Resources;
+use crate::protocol::ring::MOST_SINKS;
 use crate::protocol::task::{Constraint, Strategy, Template};
 use crate::protocol::time::Time;
 

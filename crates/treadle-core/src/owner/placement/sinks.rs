@@ -7,7 +7,7 @@ use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::NodeSet;
 use crate::protocol::replica_locations::ONE_ROW_UP_TO;
-use crate::protocol::ring::{Stretch, ring};
+use crate::protocol::ring::{MOST_SINKS, Stretch, ring};
 
 /// A smaller stripe costs more in packets and links than a second hop costs in bytes.
 const LEAST_STRIPE_BYTES: u64 = 96 << 10;
@@ -15,8 +15,8 @@ const LEAST_STRIPE_BYTES: u64 = 96 << 10;
 const AMPLE_STRIPE_BYTES: u64 = 256 << 10;
 /// A link beyond the grid's is not worth making for less of a stage than this.
 const LEAST_LINK_BYTES: u64 = 1 << 20;
-/// More links than this cost a node more than a second hop does (journal/wide-stages.md).
-pub(super) const MOST_SINKS: usize = 128;
+/// This is about what a core can encrypt and send in a second, if its machine is small and its network is virtual.
+pub(super) const SENT_BYTES_PER_SECOND: f64 = 100e6;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct StageSize {
@@ -29,7 +29,7 @@ pub(super) struct StageSize {
 pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> (Stretch, Vec<NodeId>) {
     let ring = ring(ctx.cluster().member_states());
     let (makers, share) = match set {
-        NodeSet::Only { nodes, home } => (nodes.len(), *home),
+        NodeSet::Only { nodes, home, .. } => (nodes.len(), *home),
         NodeSet::All | NodeSet::Undecided => {
             let start = ring.iter().position(|it| it.id == ctx.driver_id().home).map_or(0, |own| own + 1);
             (ring.len(), Stretch { start, len: ring.len() })
@@ -38,7 +38,8 @@ pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> (St
     let size = StageSize { result_bytes: ctx.scale().weigh(size.result_bytes), ..size };
     let len = width(size, makers, share.len, ring.len());
     // A driver that feeds so many nodes keeps its own machine busy enough.
-    let is_spared = |node: &NodeId| len > ONE_ROW_UP_TO && ctx.is_driver() && *node == ctx.node().id;
+    let is_spared =
+        |node: &NodeId| set.spares(*node) || (len > ONE_ROW_UP_TO && ctx.is_driver() && *node == ctx.node().id);
     let stretch = Stretch { len, ..share };
     (stretch, stretch.of(&ring).map(|member| member.id).filter(|node| !is_spared(node)).collect())
 }

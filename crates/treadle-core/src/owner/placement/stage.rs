@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use super::balance::{Sink, balance};
 use super::laggards::Laggards;
-use super::locality::SENT_BYTES_PER_SECOND;
-use super::sinks::{StageSize, choose_sinks};
+use super::sinks::{SENT_BYTES_PER_SECOND, StageSize, choose_sinks};
 use super::stage_sizes::StageSizes;
 use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
@@ -321,7 +320,8 @@ impl Stage {
                 self.map = Striping::default();
             }
             self.sinks = wanted;
-        } else if self.replace_lost_sinks(ctx, &new) {
+        } else if self.sinks.extract_if(.., |node| set.spares(*node)).count() > 0 || self.replace_lost_sinks(ctx, &new)
+        {
             return true;
         } else if !present.is_empty() && wanted.len() >= least_to_grow {
             self.sinks.extend(&new[..wanted.len() - present.len()]);

@@ -46,7 +46,15 @@ pub enum NodeSet {
         nodes: Arc<[NodeId]>,
         /// Where a new stage should put its stripes. It is as wide as the share that the job can expect when they are read.
         home: Stretch,
+        /// These nodes should take no stripes either. Their drivers feed most of a large cluster, and need the CPU.
+        spared: Arc<[NodeId]>,
     },
     /// The owner is to place no task that the set would confine until it is sent another set.
     Undecided,
+}
+
+impl NodeSet {
+    pub fn spares(&self, node: NodeId) -> bool {
+        matches!(self, Self::Only { spared, .. } if spared.contains(&node))
+    }
 }
