@@ -57,6 +57,25 @@ def test_a_task_that_grows_gets_the_stores_room():
         assert treadle.get(grow.remote(), timeout=60) == 480
 
 
+def test_the_small_inputs_of_a_queued_task_do_not_keep_their_spilled_stripes_in_memory(tmp_path):
+    started, queued = tmp_path / "started", tmp_path / "queued"
+
+    @treadle.remote
+    def grow():
+        started.touch()
+        while not queued.exists():
+            time.sleep(0.01)
+        return len([time.sleep(0.002) or b"x" * (MIB + n) for n in range(480)])
+
+    with full_store() as (node, rows, _):
+        grown = grow.remote()
+        eventually(started.exists)
+        ends = treadle.remote(lambda *pieces: [piece[-1] for piece in pieces]).remote(*(row[2] for row in rows))
+        eventually(lambda: node.metrics()["tasks_queued"] == 1)
+        queued.touch()
+        assert treadle.get([grown, ends], timeout=60) == [480, [n % 256 for n in range(MAPS)]]
+
+
 def test_an_idle_node_gives_way_to_another_program():
     with full_store() as (node, _, groups):
         before = node.metrics()["store_memory_bytes"]

@@ -252,6 +252,17 @@ impl Executor {
         }
     }
 
+    /// Gives up the inputs of the tasks that have no slot yet. Even a tiny piece keeps its whole stripe in memory, so
+    /// spilling frees nothing while a queued reducer has a piece of each.
+    fn drop_prefetched_inputs(&mut self) {
+        let prefetched = self.tasks.iter().filter(|(_, task)| task.has_prefetched());
+        for attempt_id in Vec::from_iter(prefetched.map(|(attempt_id, _)| attempt_id)) {
+            if matches!(self.tasks.take_prefetched(attempt_id), Inputs::Coming) {
+                self.events.push_back(ExecutorEvent::InputsNotNeeded(attempt_id));
+            }
+        }
+    }
+
     /// Call this whenever the result of `input_recipient` may have changed for a task.
     fn update_input_recipient(&mut self, attempt_id: AttemptId) {
         let task = &self.tasks[attempt_id];

@@ -185,6 +185,14 @@ impl Task {
         self.input_list.is_none() || matches!(self.inputs, Inputs::Here(_))
     }
 
+    /// Returns whether the node holds stored inputs for the task, or is getting them, although it still waits for a slot.
+    pub fn has_prefetched(&self) -> bool {
+        matches!(self.inputs, Inputs::Coming | Inputs::Here(_))
+            && self.input_size.bytes > 0
+            && self.batch.call.is_none()
+            && self.worker().is_none()
+    }
+
     pub fn needs_inputs(&self) -> bool {
         self.input_list.is_some() && matches!(self.inputs, Inputs::NotRequested)
     }
@@ -270,16 +278,23 @@ impl TaskTable {
         self.tasks.get_mut(&attempt_id).expect("the caller knows that the task has not ended")
     }
 
-    /// Returns whether the prefetch budget had room for the task's inputs.
+    /// Returns whether the prefetch budget had room for the task's inputs. It has none while memory is short.
     pub fn reserve_prefetch(&mut self, ctx: &Context, attempt_id: AttemptId) -> bool {
         let Some(task) = self.tasks.get_mut(&attempt_id) else { return false };
         let bytes = task.input_size.bytes;
-        let has_room = self.prefetch_bytes + bytes <= PREFETCH_BYTES.min(ctx.member().store_bytes / 4);
+        let has_room = self.prefetch_bytes + bytes <= PREFETCH_BYTES.min(ctx.member().store_bytes / 4)
+            && (bytes == 0 || ctx.memory.shortfall() == 0);
         if has_room {
             task.prefetch_bytes = bytes;
             self.prefetch_bytes += bytes;
         }
         has_room
+    }
+
+    /// Takes back what has been fetched ahead for a task, and its share of the budget. The task will ask again.
+    pub fn take_prefetched(&mut self, attempt_id: AttemptId) -> Inputs {
+        self.prefetch_bytes -= mem::take(&mut self.known(attempt_id).prefetch_bytes);
+        mem::replace(&mut self.known(attempt_id).inputs, Inputs::NotRequested)
     }
 
     pub fn request_inputs(&mut self, now: Time, attempt_id: AttemptId, recipient: Option<OwnerId>) -> InputRequest {

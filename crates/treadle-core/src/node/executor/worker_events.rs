@@ -396,6 +396,9 @@ impl Executor {
     /// `spillable` is the memory that the store can give up for them.
     pub fn on_memory_sampled(&mut self, ctx: &mut Context, sample: &MemorySample, spillable: u64) {
         ctx.memory.keep_free_for_workers(sample.kept_free() + self.inputs_to_come(sample));
+        if ctx.memory.shortfall() > 0 {
+            self.drop_prefetched_inputs();
+        }
         self.scheduler.set_memory_short(ctx, sample.are_workers_near_their_limit());
         self.judge_shrunk_workers(ctx, sample);
         for &(worker, bytes) in &sample.workers {

@@ -312,3 +312,23 @@ fn a_victim_with_dependents_is_killed_only_if_ending_its_task_has_not_freed_enou
         assert_eq!(fixture.executor.workers.get(worker).is_none(), killed == [0]);
     }
 }
+
+#[test]
+fn a_shortage_takes_the_inputs_of_queued_tasks_which_ask_again_when_they_have_a_slot() {
+    let mut fixture = Fixture::with_tasks(2);
+    let owner = attempt(0).record.owner;
+    fixture.submit_as(owner, task(1), 2..4, MIB);
+    fixture.give_inputs(2, Ok(InputPieces::default()));
+    fixture.events();
+    let sample = MemorySample { limit: 1000 * MIB, available: 100 * MIB, ..MemorySample::default() };
+    let now = fixture.ctx.now();
+    fixture.ctx.memory.on_sample(now, sample.limit, sample.available);
+    assert_eq!(fixture.take(&sample), []);
+    fixture.submit_as(owner, task(1), 4..5, MIB);
+    assert!(matches!(fixture.events()[..], [ExecutorEvent::InputsNotNeeded(it)] if it == attempt(3)));
+    fixture.report(0, succeeded(1));
+    assert_eq!(fixture.poll(), []);
+    assert!(matches!(&fixture.events()[..], [ExecutorEvent::InputsNeeded(it), ..] if it.attempt_id == attempt(2)));
+    fixture.give_inputs(2, Ok(InputPieces::default()));
+    assert_eq!(fixture.poll(), [2]);
+}
