@@ -19,6 +19,9 @@ This began at the commit that had just gained Tune and Train. It used a `quick` 
   with no seed, a shuffling `repartition`, `streaming_split`, `materialize`, `union`, `zip`, `limit`, both sorting strategies and the
   disk shuffle. So were a shuffle, a sort and a `groupby` over a column of `uuid4`, and its writes as CSV, JSON and Parquet, with
   random partitions and `mode="overwrite"`. Eight kills among nondeterministic blocks of 32 MB, one for each task, did no harm.
+- Pauses of 8 s and of 18 s gave right rows in seven of those kinds. With `uuid4` and many blocks, the long pause ended in
+  `ObjectFetchTimedOutError`, presumably because the retry diverged while the first run was not yet proved dead.
+- CI's four cases passed in 12 runs of 12 before the change below, and in 6 of 6 after it.
 - Writes to the mock of S3 with repeatable partitions had each row once after a retry.
 - Less than 1 MB stayed stored after each of those datasets. Six rounds of abandoned iterators, actor pools and splits kept up to
   75 MB, which did not grow, and no more actors or threads.
