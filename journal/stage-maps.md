@@ -59,7 +59,7 @@ The model was given such spells afterwards, so its other figures for the quarter
 | No spells | 125 |
 
 So most of the loss remains. A slow node's readers cannot be moved without that node sending their inputs, and a small job with such a node took 51 to 66 s.
-Reading those inputs from the first replicas might cure that, and was not built.
+Reading those inputs from the first replicas [was built later](stragglers.md).
 
 **Whether to move.** Following the job's share made the mixed jobs' mean 8.9 s, and never moving made it 7.5. But ten equal jobs then
 took 23.1 s and not 21.5, since the first to start keep too many nodes. So a map follows for the first sixteenth of its stage, and after

@@ -8,6 +8,8 @@
 //!   [`SLOWER_BY`] times as long as transfers take with three quarters of the other peers. So no peer is ejected for a
 //!   brief delay, or when all peers are slow, or when this node itself is slow. If there are too few other peers to
 //!   compare with, only an extremely slow transfer counts.
+//! - Twice as long and half a second more will do, beside peers that have had nothing to transfer for half a second. This
+//!   node is then waiting for the one peer alone, so the others' times, which may date from a cold start, cannot improve.
 //! - A transfer is not slow merely for being large, because the other peers' times are scaled up to its size.
 //! - An ejection ends by itself. If it is soon repeated, it lasts twice as long each time.
 
@@ -19,6 +21,7 @@ use crate::protocol::ids::NodeId;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
     EJECT_AFTER, FIRST_EJECTION, KEEP_TRANSFER_TIMES_FOR, LEAST_SLOW_TRANSFER, LONGEST_EJECTION, MODEST_TRANSFER_TAKES,
+    STRIPE_STRAGGLES_AFTER,
 };
 
 const SLOWER_BY: f64 = 8.0;
@@ -41,8 +44,15 @@ pub(crate) struct Transfer {
 
 impl Transfer {
     fn is_far_slower_than(self, other: Self) -> bool {
-        let scale = (self.bytes as f64 / other.bytes.max(1) as f64).max(1.0);
-        self.took.as_secs_f64() > SLOWER_BY * scale * other.took.as_secs_f64()
+        self.took.as_secs_f64() > SLOWER_BY * self.seconds_at_pace_of(other)
+    }
+
+    fn is_overdue_beside(self, other: Self) -> bool {
+        self.took.saturating_sub(STRIPE_STRAGGLES_AFTER).as_secs_f64() > 2.0 * self.seconds_at_pace_of(other)
+    }
+
+    fn seconds_at_pace_of(self, other: Self) -> f64 {
+        (self.bytes as f64 / other.bytes.max(1) as f64).max(1.0) * other.took.as_secs_f64()
     }
 }
 
@@ -79,7 +89,7 @@ impl OutlierDetector {
             oldest.entry(node).and_modify(|it| *it = transfer.max(*it)).or_insert(transfer);
         }
         let mut outliers: Vec<NodeId> = oldest.keys().copied().collect();
-        outliers.retain(|&node| !self.is_ejected(now, node) && self.is_outlier(node, &oldest));
+        outliers.retain(|&node| !self.is_ejected(now, node) && self.is_outlier(now, node, &oldest));
         let ejected = self.ejections.values().filter(|ejection| now < ejection.until).count();
         if outliers.len() + ejected > (self.completed.len() / EJECT_ONE_IN).max(1) {
             outliers.clear();
@@ -99,12 +109,15 @@ impl OutlierDetector {
     }
 
     /// A peer that has completed nothing lately is no evidence of how fast a transfer can be.
-    fn is_outlier(&self, node: NodeId, oldest: &Map<NodeId, Transfer>) -> bool {
+    fn is_outlier(&self, now: Time, node: NodeId, oldest: &Map<NodeId, Transfer>) -> bool {
         let (transfer, mut peers, mut faster) = (oldest[&node], 0, 0);
-        for (peer, &(completed, _)) in self.completed.iter().filter(|(peer, _)| **peer != node).take(MOST_PEERS) {
+        for (peer, &(completed, ended_at)) in self.completed.iter().filter(|(peer, _)| **peer != node).take(MOST_PEERS)
+        {
             let slowest = oldest.get(peer).map_or(completed, |&under_way| under_way.max(completed));
             peers += 1;
-            faster += usize::from(transfer.is_far_slower_than(slowest));
+            let is_idle = !oldest.contains_key(peer) && now - ended_at >= STRIPE_STRAGGLES_AFTER;
+            faster +=
+                usize::from(transfer.is_far_slower_than(slowest) || (is_idle && transfer.is_overdue_beside(slowest)));
         }
         let is_far_slower =
             if peers < FEWEST_PEERS { transfer.is_far_slower_than(MODEST) } else { 4 * faster >= 3 * peers };
@@ -152,6 +165,12 @@ mod tests {
         assert_eq!(ejected(QUICK, Transfer { took: LEAST_SLOW_TRANSFER / 2, ..SLOW }, |_| 1), 0);
         assert_eq!(ejected(QUICK, Transfer { bytes: 100 * MIB, ..SLOW }, |_| 1), 0);
         assert_eq!(ejected(Transfer { took: SLOW.took / 4, bytes: 100 * MIB }, SLOW, |_| 1), 0);
+    }
+
+    #[test]
+    fn a_peer_that_alone_is_waited_for_need_not_be_eight_times_as_slow() {
+        let lasting = |millis| Transfer { took: Duration::from_millis(millis), ..SLOW };
+        assert_eq!([1400, 1600].map(|millis| ejected(lasting(500), lasting(millis), |_| 1)), [0, 1]);
     }
 
     #[test]

@@ -68,6 +68,10 @@ impl Laggards {
         }
     }
 
+    pub fn rest(&mut self, now: Time, node: NodeId) {
+        self.held_up_at.insert(node, now);
+    }
+
     pub fn rest_ends_at(&self, node: NodeId) -> Option<Time> {
         self.held_up_at.get(&node).map(|&at| at + RELIEVE_STRAGGLER_AFTER)
     }

@@ -21,7 +21,7 @@ use crate::protocol::resources::UNIT;
 use crate::protocol::ring::{Stretch, ring};
 use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, WAIT_FOR_MORE_SHAPES};
+use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, WAIT_FOR_MORE_SHAPES};
 use crate::{Map, Set};
 
 /// Fewer tasks than this are not worth a round trip to their owner.
@@ -34,6 +34,10 @@ const EARLY_ONE_IN: usize = 16;
 const WORTH_GROWING_BY: usize = 3;
 /// A node is avoided once this many results in a row have had to put its stripe elsewhere.
 const MISSES_TO_AVOID: u32 = 8;
+/// Two sinks may be dismissed, and one more for each 32, but never over one in this many.
+const DISMISS_ONE_IN: usize = 5;
+/// A dismissed sink is given none of the last tasks, which are one in this many. The whole job would wait for them.
+const LAST_TASKS_ONE_IN: usize = 8;
 /// Less of each result than this is not worth taking from a node.
 const LEAST_MOVE_BYTES: u64 = 32 << 10;
 /// A task that runs for this many times as long as its result takes to send gains from more makers. The run time includes
@@ -67,6 +71,8 @@ pub(super) struct Stage {
     /// For each node that the latest results have passed over, how many of them have.
     misses: Map<NodeId, u32>,
     avoided_until: Map<NodeId, Time>,
+    /// The few sinks that are left out for much longer. See journal/stragglers.md.
+    dismissed_until: Map<NodeId, Time>,
     /// The sinks that have room for only a part of an even share of the rest of the stage, each with that part.
     short_of_room: Map<NodeId, f64>,
     has_news_of_room: bool,
@@ -255,6 +261,7 @@ impl Stage {
             return;
         }
         self.avoided_until.retain(|_, until| ctx.now() < *until);
+        self.dismiss_stragglers(ctx.now());
         self.find_sinks_in_ring(ctx);
         let (is_early, is_in_first_half) = (self.has_ended_less_than(EARLY_ONE_IN), self.has_ended_less_than(2));
         let is_judgement_due = !is_early && is_in_first_half && 4 * self.finished >= 7 * self.judged_at;
@@ -272,6 +279,20 @@ impl Stage {
             self.remap(ctx);
         } else if self.absent_sinks(ctx) != self.absent {
             self.publish(ctx);
+        }
+    }
+
+    /// Leaves out the sinks that makers pass over, as far as the stage can spare them.
+    fn dismiss_stragglers(&mut self, now: Time) {
+        self.dismissed_until.retain(|node, until| now < *until && self.sinks.contains(node));
+        let most = (self.sinks.len() / DISMISS_ONE_IN).min(2 + self.sinks.len() / 32);
+        for &node in self.avoided_until.keys() {
+            if self.dismissed_until.len() < most && self.sinks.contains(&node) {
+                self.dismissed_until.entry(node).or_insert(now + DISMISS_SINK_FOR);
+            }
+        }
+        if self.unfinished.len() * LAST_TASKS_ONE_IN < self.finished + self.unfinished.len() {
+            self.dismissed_until.keys().for_each(|&node| self.laggards.rest(now, node));
         }
     }
 
@@ -351,7 +372,11 @@ impl Stage {
     }
 
     fn absent_sinks(&self, ctx: &Context) -> Vec<NodeId> {
-        let is_absent = |node: &NodeId| !ctx.is_usable_or_suspect(*node) || self.avoided_until.contains_key(node);
+        let is_absent = |node: &NodeId| {
+            !ctx.is_usable_or_suspect(*node)
+                || self.avoided_until.contains_key(node)
+                || self.dismissed_until.contains_key(node)
+        };
         self.sinks.iter().copied().filter(is_absent).collect()
     }
 
@@ -463,6 +488,25 @@ mod tests {
         assert_eq!(indices_after_tick(&mut ctx, &mut stage), [40, 40, 0, 40, 0]);
         ctx.pass_time(AVOID_SINK_FOR);
         assert_eq!(indices_after_tick(&mut ctx, &mut stage)[2], 20);
+    }
+
+    #[test]
+    fn one_sink_in_five_is_left_out_for_much_longer_and_gets_none_of_the_last_tasks() {
+        let (mut ctx, mut stage) = under_way();
+        ctx.set_member(5, MemberStatus::Alive);
+        indices_after_tick(&mut ctx, &mut stage);
+        for node in [2, 3].map(sample_node) {
+            stage.avoided_until.insert(node, ctx.now() + AVOID_SINK_FOR);
+            indices_after_tick(&mut ctx, &mut stage);
+        }
+        ctx.pass_time(AVOID_SINK_FOR);
+        assert_eq!(indices_after_tick(&mut ctx, &mut stage), [30, 0, 30, 30, 30]);
+        assert_eq!(stage.laggards.rest_ends_at(sample_node(2)), None);
+        (25..90).for_each(|serial| stage.remove_task(ctx.now(), serial));
+        indices_after_tick(&mut ctx, &mut stage);
+        assert!(stage.laggards.rest_ends_at(sample_node(2)) > Some(ctx.now()));
+        ctx.pass_time(DISMISS_SINK_FOR);
+        assert_eq!(indices_after_tick(&mut ctx, &mut stage), [24; 5]);
     }
 
     #[test]
