@@ -1,7 +1,7 @@
 """Values for the `scheduling_strategy` option, besides "DEFAULT" and "SPREAD"."""
 
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import NamedTuple, SupportsIndex
 
 from treadle._group_handle import PlacementGroup
 
@@ -113,12 +113,14 @@ class PlacementGroupSchedulingStrategy:
         placement_group_bundle_index: int = -1,
         placement_group_capture_child_tasks: bool | None = None,
     ) -> None:
-        if not isinstance(placement_group, PlacementGroup | None) or not isinstance(placement_group_bundle_index, int):
+        if not isinstance(placement_group, PlacementGroup | None) or not isinstance(
+            placement_group_bundle_index, SupportsIndex
+        ):
             raise TypeError(
                 f"This takes a PlacementGroup and an int, not {placement_group!r} and {placement_group_bundle_index!r}."
             )
         self.placement_group = placement_group
-        self.placement_group_bundle_index = placement_group_bundle_index
+        self.placement_group_bundle_index = int(placement_group_bundle_index)
         self.placement_group_capture_child_tasks = placement_group_capture_child_tasks
 
 

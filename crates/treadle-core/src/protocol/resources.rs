@@ -60,7 +60,8 @@ impl Resources {
     pub fn from_amounts<'a>(amounts: impl IntoIterator<Item = (&'a str, f64)>) -> Self {
         let mut resources = Self::default();
         for (name, amount) in amounts {
-            resources.set(name, (amount * UNIT as f64).round() as u64);
+            // Rounding down lets six sixths fit in one. The margin is for decimals that a float has as slightly less.
+            resources.set(name, (amount * UNIT as f64 + 1e-4) as u64);
         }
         resources
     }
