@@ -265,6 +265,25 @@ def test_a_lost_bundle_is_placed_again_and_its_actor_follows(is_drained):
         assert after[1] == before[1]
 
 
+def test_a_group_that_has_lost_its_node_goes_before_one_that_has_only_waited():
+    with connected_fleet(1) as fleet:
+        [doomed] = fleet.start(resources="slot=1")
+        first = treadle.get(placement_group([{"slot": 1}]).ready())
+        second = placement_group([{"slot": 1}])
+        assert not second.wait(1)
+        fleet.kill(doomed)
+        eventually(lambda: state_of(first) == "RESCHEDULING")
+        fleet.start(resources="slot=1")
+        eventually(lambda: "CREATED" in (state_of(first), state_of(second)))
+        assert state_of(second) == "PENDING"
+
+
+def test_six_sixths_fit_in_one_and_a_decimal_amount_is_exact():
+    treadle.init(num_cpus=1, num_gpus=1, resources={"decimal": 0.57}, object_store_memory=100 * MIB)
+    assert treadle.cluster_resources()["decimal"] == 0.57
+    assert placement_group([{"CPU": 1 / 6, "GPU": 1 / 6}] * 6).wait(30)
+
+
 def test_a_lost_result_is_computed_again_after_its_group_was_removed():
     with connected_fleet(1) as fleet:
         [doomed] = fleet.start(resources="slot=1")

@@ -92,6 +92,8 @@ pub struct Seniority {
 }
 
 impl Seniority {
+    /// A group that has lost bundles goes before all that never had any, which its program may mean to use only after it.
+    pub const FIRST_TICKET: u64 = 0;
     pub const NO_TICKET: u64 = u64::MAX;
 }
 

@@ -27,7 +27,7 @@ use self::vacancies::Vacancies;
 use super::objects::Objects;
 use super::placement::Placement;
 use super::session::Context;
-use crate::protocol::groups::{GroupMessage, GroupRequest, GroupShape, GroupState, GroupView};
+use crate::protocol::groups::{GroupMessage, GroupRequest, GroupShape, GroupState, GroupView, Seniority};
 use crate::protocol::ids::{NodeId, OwnerId, RecordId};
 use crate::protocol::message::{OwnerToNode, OwnerToOwner};
 use crate::{Map, Set};
@@ -81,7 +81,7 @@ impl Groups {
         let view = Arc::new(GroupView { id, name, shape: shape.into(), state: GroupState::Pending, nodes });
         let followers = Set::from_iter((!ctx.is_driver()).then(|| ctx.driver_id()));
         self.own.insert(id, Group { view, followers, hosts: Set::default() });
-        self.begin_placing(ctx, id);
+        self.begin_placing(ctx, id, Seniority::NO_TICKET);
         self.publish(ctx, objects, placement, id, |_| {});
         id
     }

@@ -89,8 +89,8 @@ fn candidates(ctx: &Context, placement: &Placement) -> Vec<Arc<Member>> {
 }
 
 impl Groups {
-    pub(super) fn begin_placing(&mut self, ctx: &Context, group: RecordId) {
-        let (since, seniority) = (ctx.now(), Seniority { ticket: Seniority::NO_TICKET, group });
+    pub(super) fn begin_placing(&mut self, ctx: &Context, group: RecordId, ticket: u64) {
+        let (since, seniority) = (ctx.now(), Seniority { ticket, group });
         self.pending.entry(group).or_insert(Pending {
             since,
             seniority,
@@ -267,7 +267,8 @@ impl Groups {
         if !indices.is_empty() {
             // The present plan may rest on where the lost bundles were.
             self.withdraw(ctx, id);
-            self.begin_placing(ctx, id);
+            self.vacancies.outdate(node);
+            self.begin_placing(ctx, id, Seniority::FIRST_TICKET);
             self.publish(ctx, objects, placement, id, |view| {
                 view.state = GroupState::Rescheduling;
                 indices.into_iter().for_each(|index| view.nodes[index as usize] = None);

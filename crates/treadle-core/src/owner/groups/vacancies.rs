@@ -15,8 +15,8 @@ use crate::protocol::resources::Resources;
 
 #[derive(Debug, Default)]
 pub(super) struct Vacancies {
-    /// Each of these nodes owes the answer to one `AskVacancy`.
-    reported: Map<NodeId, Vacancy>,
+    /// Each of these nodes owes the answer to one `AskVacancy`. It has `None` if its last answer is known to be out of date.
+    reported: Map<NodeId, Option<Vacancy>>,
     /// What this process has on each node, or has asked for.
     own: Map<NodeId, Resources>,
     highest_ticket: u64,
@@ -29,7 +29,7 @@ impl Vacancies {
 
     /// What the group could have at once. That includes what is set aside for it.
     pub fn free(&self, member: &Member, group: RecordId) -> Resources {
-        let Some(vacancy) = self.reported.get(&member.id) else {
+        let Some(Some(vacancy)) = self.reported.get(&member.id) else {
             let mut free = member.resources.clone();
             self.own.get(&member.id).into_iter().for_each(|own| free.subtract(own));
             return free;
@@ -38,7 +38,8 @@ impl Vacancies {
     }
 
     pub fn expected(&self, member: &Member, seniority: Seniority, waited: Duration) -> Resources {
-        self.reported.get(&member.id).map_or_else(|| member.resources.clone(), |it| it.expected(seniority, waited))
+        let vacancy = self.reported.get(&member.id).and_then(Option::as_ref);
+        vacancy.map_or_else(|| member.resources.clone(), |it| it.expected(seniority, waited))
     }
 
     pub fn take_ticket(&mut self) -> u64 {
@@ -50,9 +51,14 @@ impl Vacancies {
     pub fn note(&mut self, ctx: &mut Context, node: NodeId, vacancy: Vacancy) {
         self.highest_ticket = self.highest_ticket.max(vacancy.highest_ticket);
         let releases = vacancy.releases;
-        if self.reported.insert(node, vacancy).is_none() {
+        if self.reported.insert(node, Some(vacancy)).is_none() {
             request(ctx, node, GroupRequest::AskVacancy { releases });
         }
+    }
+
+    /// The node's last answer counts bundles that it no longer has.
+    pub fn outdate(&mut self, node: NodeId) {
+        self.reported.entry(node).and_modify(|vacancy| *vacancy = None);
     }
 
     /// The node has answered, or never will.
@@ -61,7 +67,7 @@ impl Vacancies {
     }
 
     pub fn on_claimed(&mut self, node: NodeId, resources: &Resources) {
-        self.reported.get_mut(&node).into_iter().for_each(|vacancy| vacancy.free.subtract(resources));
+        self.reported.get_mut(&node).into_iter().flatten().for_each(|vacancy| vacancy.free.subtract(resources));
         self.add_own(node, resources);
     }
 
