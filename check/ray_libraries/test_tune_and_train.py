@@ -88,6 +88,22 @@ def test_a_trials_tasks_run_in_its_group_or_are_refused_and_its_folder_ends_with
     eventually(lambda: not os.path.exists(metrics["folder"]))
 
 
+def test_a_search_whose_parameters_have_a_ref_is_restored_on_another_cluster(tmp_path: Path) -> None:
+    def trial(config: Any) -> None:
+        os.makedirs("state", exist_ok=True)
+        Path("state/step").touch()
+        tune.report({"inverse": 0}, checkpoint=tune.Checkpoint.from_directory(os.path.abspath("state")))
+        tune.report({"inverse": 1 / ray.get(config["number"])})
+
+    with ray.init(num_cpus=2):
+        run = tune.RunConfig(name="search", storage_path=str(tmp_path))
+        assert tune.Tuner(trial, param_space={"number": ray.put(0)}, run_config=run).fit().errors
+    with ray.init(num_cpus=2):
+        space = {"number": ray.put(2)}
+        tuner = tune.Tuner.restore(str(tmp_path / "search"), trial, param_space=space, resume_errored=True)
+        assert tuner.fit()[0].metrics["inverse"] == 0.5
+
+
 def test_a_workers_error_reaches_the_driver_and_frees_the_group(job: None, tmp_path: Path) -> None:
     def work() -> None:
         raise ValueError(f"rank {train.get_context().get_world_rank()} gave up")

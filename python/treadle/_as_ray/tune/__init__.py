@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from treadle import remote_function
 from treadle._as_ray import core
 from treadle._as_ray.adapter import Adapter
+from treadle._as_ray.tune import restoring
 from treadle._options import groups
 from treadle.util import get_current_placement_group
 from treadle.util.scheduling_strategies import PlacementGroupSchedulingStrategy
@@ -23,4 +24,6 @@ def _check_that_trial_has_room(resources: Mapping[str, float]) -> None:
         check(call, resources, PlacementGroupSchedulingStrategy(get_current_placement_group()))
 
 
-ADAPTER = Adapter(patches=[{"ray.tune": _prepare}], from_wheel=["ray.air", "ray.tune", *core.WHEEL_HELPERS])
+ADAPTER = Adapter(
+    patches=[{"ray.tune": _prepare}, restoring.PATCHES], from_wheel=["ray.air", "ray.tune", *core.WHEEL_HELPERS]
+)
