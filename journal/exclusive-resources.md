@@ -37,8 +37,8 @@ turned out never to be read.
 
 ## The cost
 
-A GPU idles while its holder may not be restarted and its owner is silent, for up to an hour. `why` names the job. Only the attempt that
-created the holder is asked about, and not its ancestors, so that also happens if a task and its parent are lost with one machine.
+A GPU idles while its holder may not be restarted and its owner is silent, for up to an hour. `why` names the job. At first only the attempt that
+created the holder was asked about, and [not its ancestors](bugs/retry-waited-for-its-grandchilds-gpu.md).
 A GPU task that leaves a thread running keeps its GPU for up to 20 s. An idempotent task with a custom resource gets no early second
 attempt on its frozen worker's node.
 

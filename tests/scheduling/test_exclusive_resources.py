@@ -15,8 +15,9 @@ import pytest
 import treadle
 from support import MIB, eventually
 from support.fleets import connected_fleet
-from support.tasks import Keeper
-from treadle.exceptions import ObjectLostError
+from support.tasks import Keeper, echo
+from treadle.exceptions import ActorDiedError, ObjectLostError
+from treadle.util import placement_group, placement_group_table, remove_placement_group
 
 pytestmark = pytest.mark.treadle_only("this is Treadle's handling of silence")
 
@@ -116,6 +117,61 @@ def test_in_a_silence_only_what_can_be_replaced_is_killed_for_its_resource(gate,
     assert [old == new for old, new in zip(before, after, strict=True)] == [True, False, True, True]
     assert get_patiently(owner.call.remote(lambda items: treadle.get(list(items[-1])))) == list(range(1, 100))
     assert not treadle.wait([takers["kept"], takers["spent"]], timeout=0)[0]
+
+
+def test_a_silence_ends_what_superseded_ancestors_have_left_and_costs_no_other_state_or_place(gate, tmp_path):
+    """The cases share one silence."""
+
+    def hold(name):
+        _holder, pid = holder_of(tmp_path, name)
+        gate.hold()
+        return pid
+
+    def through_a_task():
+        return treadle.get(treadle.remote(**on_spot)(hold).remote("below_a_task"))
+
+    def through_an_actor():
+        return treadle.get(Holder.options(**on_spot).remote().call.remote(lambda: hold("below_an_actor")))
+
+    def begin(items):
+        for needs in (most_memory, {"num_cpus": 1, "placement_group": placement_group([{"CPU": 2}])}):
+            items.append(Holder.options(max_restarts=1, **needs).remote())
+        first = treadle.get(placement_group([{"place": 1}]).ready())
+        return pids_of(items), first, placement_group([{"place": 1}])
+
+    def pids_of(items):
+        return [get_patiently(holder.call.remote(os.getpid)) for holder in items]
+
+    with connected_fleet(1, cpus=0) as fleet:
+        [steady] = fleet.start(cpus=2, resources="below_a_task=1,below_an_actor=1,place=1")
+        [spot], on_spot = fleet.start(cpus=0, resources="spot=5"), {"num_cpus": 0, "resources": {"spot": 1}}
+        on_steady = {"num_cpus": 0, "label_selector": {"ray.io/node-id": steady.node_id}}
+        [memory] = eventually(
+            lambda: [it["Resources"]["memory"] for it in treadle.nodes() if "place" in it["Resources"]]
+        )
+        most_memory, owner = on_steady | {"memory": int(memory * 0.6)}, Keeper.options(**on_steady).remote()
+        before, first, second = treadle.get(owner.call.remote(begin))
+        parent = Holder.options(max_restarts=1, **on_spot).remote()
+        retried = [treadle.remote(**on_spot)(through_a_task).remote(), parent.call.remote(through_an_actor)]
+        removed = placement_group([{"spot": 1}])
+        stranded = Holder.options(placement_group=removed).remote()
+        treadle.get(stranded.call.remote(os.getpid))
+        gate.wait_for(2)
+        fleet.start(cpus=0, resources="spot=4")
+        with paused(treadle.get(owner.pid.remote())):
+            spot.freeze()
+            gate.open()
+            waiting = [placement_group([{"CPU": 1}]).ready(), echo.options(**most_memory).remote(1)]
+            for ref in retried:
+                get_patiently(ref)
+            eventually(lambda: "may not be restarted" in treadle.why(waiting[1]))
+            eventually(lambda: treadle.available_resources().get("place"))
+        remove_placement_group(removed)
+        with pytest.raises(ActorDiedError, match="placement group"):
+            get_patiently(stranded.call.remote(os.getpid))
+        assert get_patiently(owner.call.remote(pids_of)) == before
+        assert get_patiently(echo.options(num_cpus=0, placement_group=first).remote(1)) == 1
+        assert get_patiently(owner.call.remote(lambda _: placement_group_table(second)))["state"] == "PENDING"
 
 
 def test_a_task_gets_a_gpu_only_when_the_last_tasks_process_has_exited(tmp_path):

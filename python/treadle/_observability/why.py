@@ -104,7 +104,7 @@ def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
         case "kept":
             return (
                 f"{waits} on {node} for {_amounts(resources)}, but a process of job {step.get('job_id')} keeps some of "
-                "that. The process or its owner is silent, and it may not be restarted"
+                "that. The process, its owner or its users are silent, and it may not be restarted for that"
             )
         case "fetching":
             return f"{waits} on {node} while its inputs are fetched"

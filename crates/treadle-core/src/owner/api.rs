@@ -36,7 +36,7 @@ use crate::protocol::piece;
 use crate::protocol::resume::RunName;
 use crate::protocol::scale::Scale;
 use crate::protocol::task::Kind;
-use crate::protocol::task::{Template, Tenure};
+use crate::protocol::task::Template;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 
@@ -322,10 +322,12 @@ impl Owner {
         {
             Arc::make_mut(&mut submission.template).serves_rerun = Some(rerun);
         }
-        if submission.template.needs_tenure() {
-            let tenure =
-                Tenure { is_replaceable: submission.template.retries > 0, creator: worker.as_creator(ctx, parent) };
-            Arc::make_mut(&mut submission.template).tenure = Some(tenure.into());
+        // An actor that needs no tenure still passes its creators on to its own actors.
+        if submission.template.kind == Kind::Actor || submission.template.needs_tenure() {
+            let is_replaceable = submission.template.may_be_evicted();
+            let tenure = Arc::make_mut(&mut submission.template).tenure.get_or_insert_default();
+            tenure.is_replaceable = is_replaceable;
+            tenure.creators.extend(worker.as_creators(ctx, parent));
         }
         let call = submission.call.clone();
         tasks.submit(ctx, objects, placement, id, submission, parent.map_or(0, |it| worker.depth_of_child(it)));

@@ -8,7 +8,7 @@ use crate::protocol::effects::EffectPolicy;
 use crate::protocol::ids::{Attempt, AttemptId, FunctionId, JobId, NodeId, OwnerId, RecordId};
 use crate::protocol::job::JobOrigin;
 use crate::protocol::labels::LabelSelector;
-use crate::protocol::resources::Resources;
+use crate::protocol::resources::{MEMORY, Resources};
 use crate::protocol::wire::Blob;
 
 /// The options that a remote function was called with. All calls with the same options share one template.
@@ -58,22 +58,23 @@ pub struct Template {
     pub replaces: Option<AttemptId>,
     /// The nearest rerun that this task descends from, if there is one.
     pub serves_rerun: Option<AttemptId>,
-    /// The owner sets this for an actor or a generator that has more than CPUs. If it is `None`, nothing could replace that.
+    /// The owner sets this for each actor, and for a generator that has more than CPUs.
     pub tenure: Option<Box<Tenure>>,
     /// The inputs from this position on are streamed: the task reads them in batches while it runs.
     pub streams_inputs_from: Option<u32>,
 }
 
 /// Says whether a node may kill an actor or a generator for its resources, once that or its owner has been given up on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenure {
-    /// It has a restart or a retry left, or its creator has been superseded.
+    /// It may be evicted and has a restart or a retry left, or one of its creators has been superseded.
     pub is_replaceable: bool,
-    pub creator: Option<Creator>,
+    /// What submitted it, and what that works for.
+    pub creators: Vec<Creator>,
 }
 
 /// The run of a function, or the instance of an actor, that submitted a task.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Creator {
     pub attempt_id: AttemptId,
     pub worker: OwnerId,
@@ -120,6 +121,11 @@ impl Template {
     pub fn needs_tenure(&self) -> bool {
         (self.kind == Kind::Actor || self.returns.yields_items())
             && (self.resources.has_named() || self.resources.bundle.is_some())
+    }
+
+    /// Whether a silence may cost the task a retry or a restart. An actor gives up its state only for a GPU or a custom resource.
+    pub fn may_be_evicted(&self) -> bool {
+        self.retries > 0 && (self.kind != Kind::Actor || self.resources.named().any(|(name, _)| name != MEMORY))
     }
 
     pub fn constraint(&self) -> Constraint {

@@ -448,6 +448,9 @@ impl Template {
             && let Some(ancestry) = ancestry::of_child(py)?
         {
             arguments.set_ancestry(ancestry);
+            if template.needs_tenure() {
+                Arc::make_mut(&mut template).tenure = Some(ancestry::tenure_of_child(py)?.into());
+            }
         }
         let (inputs, put_bytes, arguments) =
             (mem::take(&mut arguments.inputs), arguments.put_bytes, arguments.to_bytes(py)?);

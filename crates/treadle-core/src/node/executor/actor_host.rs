@@ -106,6 +106,10 @@ impl ActorHost {
         self.actors.get(&actor).is_some_and(|actor| actor.is_frozen)
     }
 
+    pub fn is_unreferenced(&self, actor: RecordId) -> bool {
+        self.actors.get(&actor).is_some_and(|actor| actor.is_unreferenced)
+    }
+
     pub fn count(&self) -> usize {
         self.actors.len()
     }

@@ -119,8 +119,8 @@ impl Executor {
             if let Some(timeout) = task.batch.template.timeout {
                 self.workers.start_timeout(ctx.now(), worker, timeout);
             }
-            if let Some(tenure) = &task.batch.template.tenure {
-                self.workers.set_tenure(worker, **tenure);
+            if let Some(tenure) = task.batch.template.tenure.as_deref().filter(|_| task.batch.template.needs_tenure()) {
+                self.workers.set_tenure(worker, tenure.clone());
             }
             if task.batch.template.kind == Kind::Actor {
                 self.host_actor(ctx, assigned[0], worker);

@@ -7,6 +7,7 @@
 
 use super::Executor;
 use super::worker_pool::{Program, Worker};
+use crate::Set;
 use crate::node::context::Context;
 use crate::protocol::ids::OwnerId;
 use crate::protocol::message::NodeToOwner;
@@ -49,13 +50,13 @@ impl Executor {
     }
 
     pub(super) fn evict_for_waiting_work(&mut self, ctx: &mut Context) {
-        let (mut halted, mut stranded, mut creators) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut halted, mut stranded, mut creators) = (Vec::new(), Vec::new(), Set::<Creator>::default());
         for (id, worker) in self.holders() {
-            match worker.tenure {
+            match &worker.tenure {
                 _ if worker.program == Program::Halted => halted.push(id),
                 _ if !self.is_stranded(worker) => {}
                 _ if self.is_expendable(worker) => stranded.push(id),
-                tenure => creators.extend(tenure.and_then(|it| it.creator)),
+                tenure => creators.extend(tenure.iter().flat_map(|it| &it.creators)),
             }
         }
         if !creators.is_empty() && ctx.now() >= self.ask_about_creators_at {
@@ -77,9 +78,9 @@ impl Executor {
 
     pub fn on_creator_superseded(&mut self, creator: Creator) {
         let created =
-            self.workers.iter().filter(|(_, worker)| worker.tenure.is_some_and(|it| it.creator == Some(creator)));
+            self.workers.iter().filter(|(_, worker)| worker.tenure.iter().any(|it| it.creators.contains(&creator)));
         for id in created.map(|(id, _)| id).collect::<Vec<_>>() {
-            self.workers.set_tenure(id, Tenure { is_replaceable: true, creator: None });
+            self.workers.set_tenure(id, Tenure { is_replaceable: true, creators: Vec::new() });
         }
     }
 
@@ -87,6 +88,9 @@ impl Executor {
     pub(super) fn stranded_holder_of(&self, wanted: &Resources) -> Option<&Worker> {
         let has_any = |held: &Resources| wanted.named().any(|(name, _)| held.get(name) > 0);
         let holders = self.holders().filter(|&(id, _)| self.scheduler.resources_of(id).is_some_and(has_any));
-        holders.map(|(_, worker)| worker).find(|worker| self.is_stranded(worker) && !self.is_expendable(worker))
+        holders.map(|(_, worker)| worker).find(|worker| match self.is_stranded(worker) {
+            true => !self.is_expendable(worker),
+            false => worker.actor().is_some_and(|actor| self.actors.is_unreferenced(actor)),
+        })
     }
 }

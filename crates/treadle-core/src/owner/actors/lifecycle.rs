@@ -9,6 +9,7 @@ use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::tasks::{Tasks, actor_died};
 use crate::protocol::failure::{Failure, KILLED, Loss, lost};
+use crate::protocol::groups::{GROUP_REMOVED, GroupState};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{ActorState, OwnerToNode, OwnerToOwner};
@@ -355,6 +356,13 @@ impl Actors {
         tasks: &mut Tasks,
         id: RecordId,
     ) {
+        // A silent node cannot say that the removal of a group has ended its actors.
+        let group = tasks.get(id).and_then(|task| task.template.resources.group());
+        if matches!(self.all[&id], Actor { state: ActorState::Unavailable(_), instance: Some(_), .. })
+            && group.and_then(|it| placement.groups().get(it)).is_some_and(|it| it.state == GroupState::Removed)
+        {
+            return self.end(ctx, objects, placement, tasks, id, actor_died(id, GROUP_REMOVED));
+        }
         // No other node could take an actor that is tied to this node.
         let may_move = tasks.get(id).is_some_and(|task| task.retries_left > 0) && required_node(tasks, id).is_none();
         let Some((node, epoch)) = self.all[&id].instance else {

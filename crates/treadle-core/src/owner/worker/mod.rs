@@ -87,8 +87,8 @@ pub struct Worker {
     last_to_keep_refs: Option<AttemptId>,
     /// The process that created the actor which this worker hosts.
     creator: Option<OwnerId>,
-    /// The constructor of that actor.
-    instance: Option<AttemptId>,
+    /// That actor's instance, and those of the actors that it would end with.
+    instances: Vec<Creator>,
     tasks_started: u64,
     last_started_at: Time,
     last_calls: LastCalls,
@@ -174,7 +174,10 @@ impl Worker {
             return;
         }
         if batch.template.kind == Kind::Actor {
-            self.instance = executions.first().map(|constructor| constructor.attempt_id);
+            let above = batch.template.tenure.iter().flat_map(|it| &it.creators).filter(|it| it.is_actor);
+            let own =
+                executions.iter().map(|it| Creator { attempt_id: it.attempt_id, worker: ctx.id(), is_actor: true });
+            self.instances = above.copied().chain(own).collect();
         }
         self.queue.push(ctx, batch, executions);
         self.unread_items.wake_generators_if_a_caller_is_silent(ctx);
@@ -408,13 +411,11 @@ impl Worker {
     }
 
     /// Names what a task that is submitted now belongs to: this worker's actor, or else the running function `parent`.
-    pub fn as_creator(&self, ctx: &Context, parent: Option<RecordId>) -> Option<Creator> {
-        let function = || parent.filter(|it| self.running.contains_key(it)).map(|it| self.running_attempt(it));
-        Some(Creator {
-            attempt_id: self.instance.or_else(function)?,
-            worker: ctx.id(),
-            is_actor: self.instance.is_some(),
-        })
+    pub fn as_creators(&self, ctx: &Context, parent: Option<RecordId>) -> impl Iterator<Item = Creator> {
+        let function = parent.filter(|it| self.instances.is_empty() && self.running.contains_key(it));
+        let run =
+            function.map(|it| Creator { attempt_id: self.running_attempt(it), worker: ctx.id(), is_actor: false });
+        self.instances.iter().copied().chain(run)
     }
 
     pub fn last_unread_input(&self, task: RecordId) -> ObjectId {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use treadle_core::owner::Answer;
 use treadle_core::protocol::failure::Loss;
 use treadle_core::protocol::ids::{AttemptId, OwnerId, RecordId};
-use treadle_core::protocol::task::Kind;
+use treadle_core::protocol::task::{Creator, Kind, Tenure};
 use treadle_core::protocol::wire;
 
 use super::Task;
@@ -110,6 +110,13 @@ pub fn of_child(py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
     let ancestors = ancestors_of(parent)?;
     let is_for_an_ending = IS_WINDING_DOWN.load(Ordering::Relaxed) || serves_an_ending(parent);
     Ok((is_for_an_ending || !ancestors.is_empty()).then(|| wire::to_bytes(&(ancestors, is_for_an_ending))))
+}
+
+/// The terms on which what this thread submits has its resources: it is superseded as soon as any of its ancestors is.
+pub fn tenure_of_child(py: Python<'_>) -> PyResult<Tenure> {
+    let ancestors = ancestors_of(current_task(py)?.as_ref().map(Py::get))?.into_iter();
+    let creators = ancestors.map(|Ancestor { attempt_id, worker, .. }| Creator { attempt_id, worker, is_actor: false });
+    Ok(Tenure { creators: creators.collect(), ..Tenure::default() })
 }
 
 /// An attempt's task, its owner, itself, and whether it may be retried after an exception.
