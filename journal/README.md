@@ -250,6 +250,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [store-baselines](runs/store-baselines.md) | Out-of-core shuffles, the main job and everyday operations against 0.1.0, on a quiet machine. |
 | [shuffles-on-32-cores](runs/shuffles-on-32-cores.md) | The main job, tables and everyday operations against 0.1.0 and Ray, after stage maps and packed tables. |
 | [quarter-night](runs/quarter-night.md) | The quarter night, the equal night and single jobs on 100 real machines, with profiles. |
+| [check-of-the-groups](runs/check-of-the-groups.md) | An independent check of exclusive resources, placement groups, Tune and Train. |
 | [heavy-night](runs/heavy-night.md) | The heavy night and the equal night on 400 real machines, and waves of lost machines. |
 | [ray-data](runs/ray-data.md) | Ray Data under kills, its writers and strategies, and Modin and Daft beside each release of Ray. |
 
