@@ -138,7 +138,7 @@ impl MemoryMonitor {
                 used -= bytes;
             } else if worker.killed_to_stop.is_some() {
                 used -= bytes;
-            } else if worker.has_work() || worker.is_active() {
+            } else if worker.has_work() || !worker.is_frozen() {
                 let task = task_to_blame(worker, tasks);
                 let (private, bytes) = (bytes, bytes + shared_by(id));
                 let reserved = resources_of(id).map_or(0, |resources| resources.get(MEMORY) / UNIT);

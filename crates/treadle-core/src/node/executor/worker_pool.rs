@@ -214,7 +214,7 @@ impl Worker {
         matches!(self.course, Course::Killed | Course::Stopping(Stopping::ToExit))
     }
 
-    fn is_frozen(&self) -> bool {
+    pub fn is_frozen(&self) -> bool {
         self.health != Health::Healthy
     }
 
