@@ -12,6 +12,8 @@ GPUs were only counted, with a file's lock for their memory.
 | [A retry waited for its grandchild's GPU](../bugs/retry-waited-for-its-grandchilds-gpu.md), which is a regression | Fixed, except below a task of a restarted actor |
 | [Train inside Tune hung when the trial's node froze](../bugs/removal-left-a-silent-actor-alive.md) | Fixed |
 | [A search with a ref in its parameters was not restored](../bugs/search-with-a-ref-was-not-restored.md) | Fixed |
+| [A retired worker's leak killed a bystander](../bugs/retired-workers-leak-killed-a-bystander.md), which is a regression | Fixed |
+| [An idempotent task with a custom resource was repeated late](../bugs/second-attempt-waited-for-its-firsts-resource.md), which is a regression | Fixed |
 | [Six sixths did not fit](../bugs/six-sixths-did-not-fit.md) | Fixed |
 | [A silent user keeps an actor's GPU](../bugs/silent-user-keeps-an-actors-gpu.md), which is a regression | Known issue |
 | A GPU task that leaves a call or an actor keeps its process, and the GPU is given out again | Known issue. A node cannot tell whether what was left needs that GPU. |

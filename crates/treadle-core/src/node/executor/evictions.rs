@@ -9,9 +9,9 @@ use super::Executor;
 use super::worker_pool::{Program, Worker};
 use crate::Set;
 use crate::node::context::Context;
-use crate::protocol::ids::OwnerId;
+use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::message::NodeToOwner;
-use crate::protocol::resources::Resources;
+use crate::protocol::resources::{GPU, Resources};
 use crate::protocol::task::{Creator, Tenure};
 use crate::protocol::timing::RENEW_LEASE_EVERY;
 
@@ -45,6 +45,18 @@ impl Executor {
         }
     }
 
+    /// Whether a frozen worker has nothing but idempotent attempts, whose successors already wait here. Work on a GPU is
+    /// dearer to repeat, so it is waited for until it is given up on.
+    fn is_superseded_early(&self, worker: &Worker) -> bool {
+        let has_successor = |id: &AttemptId| {
+            let template = &self.tasks[*id].batch.template;
+            template.allows_speculation()
+                && template.resources.get(GPU) == 0
+                && self.scheduler.queued_tasks().any(|it| it.record == id.record && it.attempt > id.attempt)
+        };
+        worker.is_frozen_with_nothing_to_hand_over() && !worker.sent.is_empty() && worker.sent.iter().all(has_successor)
+    }
+
     fn holders(&self) -> impl Iterator<Item = (OwnerId, &Worker)> {
         self.workers.iter().filter(|(id, worker)| !worker.is_dying() && self.scheduler.resources_of(*id).is_some())
     }
@@ -54,6 +66,7 @@ impl Executor {
         for (id, worker) in self.holders() {
             match &worker.tenure {
                 _ if worker.program == Program::Halted => halted.push(id),
+                _ if self.is_superseded_early(worker) => stranded.push(id),
                 _ if !self.is_stranded(worker) => {}
                 _ if self.is_expendable(worker) => stranded.push(id),
                 tenure => creators.extend(tenure.iter().flat_map(|it| &it.creators)),
