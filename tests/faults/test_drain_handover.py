@@ -2,6 +2,9 @@
 
 import collections
 import contextlib
+import ctypes
+import functools
+import operator
 import os
 import signal
 import subprocess
@@ -722,3 +725,27 @@ def test_the_drivers_calls_never_wait_behind_those_of_a_drained_worker(gate):
             finally:
                 gate.open()
         assert treadle.get(shared.all.remote()) == ["early", "late"]
+
+
+def test_a_halted_task_that_polls_without_letting_go_of_the_gil_never_sees_its_child_cancelled(log, tmp_path):
+    seen = tmp_path / "seen"
+
+    def parent(keeper):
+        treadle.get(keeper.add.remote([treadle.put(bytes(60_000))]))
+        lent, child = (treadle.remote(resources={"absent": 1})(lambda: None).remote() for _ in range(2))
+        treadle.get(keeper.add.remote([lent]))  # The worker stays for this.
+        write = functools.partial(os.write, os.open(seen, os.O_WRONLY | os.O_CREAT))
+        # No bytecode runs between a nap, a poll and a write, so the halt cannot take the GIL there.
+        naps = iter(functools.partial(ctypes.PyDLL(None).usleep, 300_000), None)
+        polls = iter(functools.partial(treadle._native.wait, [child], 1, 0), None)
+        ready = map(operator.itemgetter(0), map(operator.itemgetter(1), zip(naps, polls, strict=False)))
+        log.add()
+        any(map(write, map(str.encode, map(str, filter(None, map(len, ready))))))
+
+    with connected_fleet(2) as fleet:
+        keeper = pinned(Keeper, fleet.members[0]).remote()
+        pinned(treadle.remote(max_retries=0)(parent), fleet.members[1]).remote(keeper)
+        log.wait_for(1)
+        with draining_past_its_timeout(fleet, fleet.members[1]):
+            treadle.get(keeper.clear.remote())
+        assert seen.read_text() == ""

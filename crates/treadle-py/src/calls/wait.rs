@@ -53,7 +53,7 @@ pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64
     })?;
 
     let session = session::connect::current(py)?;
-    let mut ready = first_ready(&session, &spans, needed)?;
+    let mut ready = first_ready(py, &session, &spans, needed)?;
     if count(&ready) < needed {
         let lost = if spans.len() < LONG_LIST {
             until_ready(py, &session, &spans, needed, deadline, SlotPolicy::Release)?
@@ -66,7 +66,7 @@ pub fn wait<'py>(refs: &Bound<'py, PyAny>, num_returns: i64, timeout: Option<f64
             }
             return Err(lost_error(&items, &lost)?);
         }
-        ready = first_ready(&session, &spans, needed)?;
+        ready = first_ready(py, &session, &spans, needed)?;
     }
     split(items, &ready)
 }
@@ -110,7 +110,7 @@ fn until_ready_in_chunks(
         {
             reported += tokens.into_iter().map(|token| spans[token as usize].count()).sum::<usize>();
         }
-        if count(&first_ready(session, spans, needed)?) >= needed {
+        if count(&first_ready(py, session, spans, needed)?) >= needed {
             return Ok(Vec::new());
         }
         let losses = session.filter_map_spans(spans, loss)?.concat();
@@ -182,11 +182,11 @@ fn all_of_different_records(spans: &[Span]) -> bool {
 
 /// Returns the list positions of the first `needed` objects that are ready, or of all the ready ones if there are
 /// fewer.
-fn first_ready(session: &Session, spans: &[Span], mut needed: usize) -> PyResult<Vec<Range<usize>>> {
+fn first_ready(py: Python<'_>, session: &Session, spans: &[Span], mut needed: usize) -> PyResult<Vec<Range<usize>>> {
     let mut ready: Vec<Range<usize>> = Vec::new();
     let mut place = 0;
     for chunk in spans.chunks(CHUNK) {
-        let owner = &session.state()?.owner;
+        let owner = &session.state_unless_halted(py)?.owner;
         for span in chunk {
             if owner.is_ready(span.record) {
                 // The pieces between one lost part of the span and the next are ready. Nearly always, nothing is lost.

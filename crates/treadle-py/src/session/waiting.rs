@@ -154,6 +154,19 @@ impl Drop for WaitGuard<'_> {
 }
 
 impl Session {
+    /// Never returns in a halted worker. A halt takes a moment to get the GIL, and meanwhile the program must not see what is
+    /// being undone behind it.
+    pub fn state_unless_halted(&self, py: Python<'_>) -> PyResult<impl std::ops::DerefMut<Target = State>> {
+        loop {
+            let state = self.state()?;
+            if !state.is_halted {
+                return Ok(state);
+            }
+            drop(state);
+            py.detach(std::thread::park);
+        }
+    }
+
     /// Calls `poll` each time the thread is woken, until it is ready. After the deadline it polls once more, and then
     /// returns `None`. `poll` runs with the state locked, so it must run no Python code.
     pub fn block_on<T>(
@@ -175,13 +188,7 @@ impl Session {
         };
         let mut woke_at = None;
         loop {
-            let mut state = self.state()?;
-            // A halt takes a moment to get the GIL. Meanwhile the program must not see what is being undone behind it.
-            if state.is_halted {
-                drop(state);
-                py.detach(std::thread::park);
-                continue;
-            }
+            let mut state = self.state_unless_halted(py)?;
             let key = match poll(&mut state, &mut guard) {
                 Poll::Ready(found) => return Ok(Some(found)),
                 Poll::Pending(_) if woke_at >= Some(guard.deadline) => return Ok(None),
