@@ -247,6 +247,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [trimmed-runs-and-several-disks](runs/trimmed-runs-and-several-disks.md) | Holes, early release, disk shares and one bad disk of several, under faults. |
 | [deposits-and-kept-memory](runs/deposits-and-kept-memory.md) | A tester's attempts on deposits, kept heaps and the warm store. |
 | [shares-and-stages](runs/shares-and-stages.md) | A tester's attempts to break shares by user, futures and stage maps. |
+| [drains-and-scaling](runs/drains-and-scaling.md) | A tester's pass over deadlines, transferred tasks, `forget` and the scaler. |
 | [store-baselines](runs/store-baselines.md) | Out-of-core shuffles, the main job and everyday operations against 0.1.0, on a quiet machine. |
 | [shuffles-on-32-cores](runs/shuffles-on-32-cores.md) | The main job, tables and everyday operations against 0.1.0 and Ray, after stage maps and packed tables. |
 | [quarter-night](runs/quarter-night.md) | The quarter night, the equal night and single jobs on 100 real machines, with profiles. |
