@@ -254,6 +254,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [check-of-the-groups](runs/check-of-the-groups.md) | An independent check of exclusive resources, placement groups, Tune and Train. |
 | [heavy-night](runs/heavy-night.md) | The heavy night and the equal night on 400 real machines, and waves of lost machines. |
 | [ray-data](runs/ray-data.md) | Ray Data under kills, its writers and strategies, and Modin and Daft beside each release of Ray. |
+| [waves-and-patience](runs/waves-and-patience.md) | Restored stripes, early repair, kept stages, zones and patient waiters under faults. |
 
 ## Words that the entries use
 
