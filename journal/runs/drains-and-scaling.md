@@ -34,6 +34,7 @@ Real Kubernetes, and the order of copies under too short a deadline, were not tr
 - `--seconds 330 --seed 4 --only kill-node power drain freeze-node partition rolling-restart`, at the lowest priority under a load of 150: six faults, no
   loss and no `ready_means_saved`, but **16 other violations, which were not traced.** Fourteen waits ended rightly but up to 19 s late, a restarted node was not
   listed as alive within 60 s, and one driver had no work from that node at the end.
+- The same at normal priority, on four shared cores: seven faults, and four waits that were up to 22 s late. The busy machine may explain both runs, but that is not shown.
 
 ## Changed tests and promises
 
