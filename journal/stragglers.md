@@ -41,6 +41,17 @@ transfers stayed in the other peers' means, but the timelines do not prove that.
 
 The quarter night, which has slow spells, took 133 s against 152, and its mean job 53 s against 62. It sent 1.05 times its data against 1.04.
 
+On real processes, eight networked nodes had a core each, and one was stopped for 16 ms in every 20 from 1.5 s on. These are seconds,
+old and new in turn, on a very busy machine. Every answer was right. The build was b42e4eb7, in which B had no least size yet.
+
+| | Before | A to E |
+|---|---|---|
+| 1,400 x 1,400, healthy | 3.8, 3.8, 4.4 | 3.3, 3.5, 3.8 |
+| With the slow node | 10.4, 15.0, 20.1 | 5.5, 6.9, 7.5 |
+| 1,000 x 1,000 with the slow node, in stores of 256 MiB | 8.8, 11.9 | 3.2, 3.6 |
+
+So a job this short still takes twice its healthy time.
+
 ## The choice
 
 A to E. F would bring a machine of a third of the speed within a quarter of the healthy time. But it also left out sinks that two jobs
