@@ -298,7 +298,8 @@ class Cluster(contextlib.ExitStack):
             options += [f"--deadline={deadline_s}"] if deadline_s else []
             commands.append(self.launch(machine, [_TREADLE, "drain", each.address, *options]))
         if psutil.wait_procs(machine.daemons(), timeout=_DRAIN_S)[1]:
-            recorder.append(self.history, "nemesis", "surprise", message=f"The drain of {machine.name} did not end")
+            message = f"The drain of {machine.name} did not end. Its workers: {[it.pid for it in machine.workers()]}"
+            recorder.append(self.history, "nemesis", "surprise", message=message)
             signal_all(machine.daemons(), "kill")
             psutil.wait_procs(machine.daemons())
         for each in (machine, *machine.others):
