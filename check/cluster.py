@@ -312,14 +312,14 @@ class Cluster(contextlib.ExitStack):
             recorder.append(self.history, "nemesis", "surprise", message=f"{machine.name} could not be forgotten")
 
     def start_driver(self, machine: Machine) -> None:
-        machine.driver = self.launch_driver(machine, ["--flood"] if machine is self.nodes[-1] else [])
+        options = [f"--patience={PATIENCE_S}"] if machine is self._patient else []
+        machine.driver = self.launch_driver(machine, ["--flood"] if machine is self.nodes[-1] else options)
 
     def launch_driver(self, machine: Machine, options: Sequence[str]) -> psutil.Popen:
         address = (machine if machine.node else self.large).address
         if self.forwarder and machine is self.forwarded:
             address, options = self.forwarder.address, [*options, f"--via={self._forwarded_to.name}"]
         options = [*options, "--basic"] if self.is_basic else options
-        options = [*options, f"--patience={PATIENCE_S}"] if machine is self._patient else options
         name = f"{machine.name}-{len(self._started)}"
         return self.launch(machine, [sys.executable, "-m", "check", "drive", address, name, *options])
 

@@ -1,5 +1,7 @@
 """The rules of PROMISES.md for a patient job, which is judged as a job that asks again after each transient error."""
 
+import math
+
 from check.allowed_errors import DYING_READER, JOB_ENDED, justify_error
 from check.deadlines import deadline
 from check.history import BOUND_S, HEAL_S, PAUSE_S, SKEW_S, Findings, History, Request
@@ -27,7 +29,10 @@ def deadline_with_patience(history: History, request: Request) -> float:
     """The request counts as made again at the last moment at which a fault allowed an error that was held back."""
     due, patience = deadline(history, request), _patience(history, request)
     for fault in history.harmful_faults if patience else []:
-        again = min(fault.end + HEAL_S, max(fault.start, request.start) + BOUND_S + patience, request.end)
+        # A driver that dies where no node sees it stays silent after the fault has ended.
+        is_lasting = fault.crashes and history.hits(fault, history.driver_of(request.ask["names"][0]))
+        healed = math.inf if is_lasting else fault.end + HEAL_S
+        again = min(healed, max(fault.start, request.start) + BOUND_S + patience, request.end)
         if (
             request.start < again
             and fault.start < due

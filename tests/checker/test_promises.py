@@ -185,6 +185,11 @@ BROKEN = {
 ALLOWED = {
     "nothing happens": [],
     "a patient job sits out a partition": [PATIENT, fault("cut", 5, 50, "n0"), *pending("job/lent", 6, 52)],
+    "a patient task outlives its driver": [
+        PATIENT,
+        fault("power", 5, 8, "outside"),
+        *request("get", "job/put", 6, 66, WORKER, **HELD_BACK | {"blamed": ["job/put"]}),
+    ],
     "patience runs out": [PATIENT, fault("cut", 5, 125, "n0"), *request("get", "job/lent", 6, 66, **HELD_BACK)],
     "the owner is killed": [fault("kill", 5, 5, processes=[WORKER]), *lost("job/lent", 7)],
     "two nodes are killed": [fault("kill", 5, 6, "n0"), fault("kill", 8, 9, "n1"), *lost("job/put", 10)],
