@@ -281,3 +281,55 @@ Testers who wrote none of these changes compared each with the test before.
 
 The fixes in bbac7872, 4d828303, b34df124 and a part of bcdd8112 were undone, with their tests, because each caused a worse bug. Those
 cases are known issues.
+
+## Tests that changed between d72fe1cf and 1809c128
+
+The testers' verdicts on the authors' changes are in [waves](waves-and-patience.md), [drains](drains-and-scaling.md), [groups](check-of-the-groups.md),
+[resumed runs](resumed-runs.md) and [Ray Data](ray-data.md). A reviewer who wrote none of it then read the whole difference, and what the testers had changed themselves.
+
+| Change | Verdict |
+|---|---|
+| `test_a_drain_keeps_an_ended_actors_tasks_for_a_node_that_is_restarting_or_has_no_cpus` waited for its first line | Weaker, and restored. It could count before a second run, which is what a wrong transfer would cause. It now counts once the driver has no unfinished task. |
+| The cases that refused placement groups and metrics | Rightly removed, but nothing then checked that a `placement_group` of the wrong type is refused. That case is back. |
+| Two known issues "show sometimes" (12cb538a, 64c19df4) | **Weaker, and not restored.** A cure would go unnoticed. But each has passed with its bug uncured, one of them six times in a row, so a strict mark would fail at random. A script that breaks still fails. |
+| Three known issues' scripts wait for conditions (64c19df4) | As strict. Each has the same trigger, and showed its bug in one more run. |
+| Tune's and Train's victim is the first node that the work reaches (6c7614a4) | As strict. The work is still held on the victim at the same step when the fault comes, and the limits and the checks of the result are the same. |
+| `util.metrics` is below the adapters (0ce8771a) | As strict. It may import less than before. The test has one exception, where it had two. |
+| `tests/known_issues` lost the stream that had read its input | Rightly replaced. The test proves the loss first, and adds a case with unread inputs. |
+| `tests/known_issues` lost the hung disk of two | Rightly replaced. The test demands all of that disk's bytes, in the same 45 s. |
+| The check judges the errors of gangs, listed actors and resumed runs (0c71db50) | Stricter. They wait for 30 s and not 20, but every error and timeout used to be ignored. |
+| `ids_run_once`, `earlier_lives_end`, and copies in zones, in the check and the oracle | Stricter. Each excuses a part of what it did. |
+| `thirty_seconds` allows for patience | The same for a job with none. The patient driver is an added one, so no load is lost. A seed no longer draws the faults that it did. |
+| A wave takes the place of `kill-two` | Only on request, or with zones. |
+| The invariants of slots, with no lending | Stricter. No grant is excused from the limit. |
+| The tests of groups, of exclusive resources and of the modelled night (be9b5bd4, 2efb88e7, e95a1b4e) | They only gained cases. The older nights have the same speeds and limits. |
+| The test of a job that its sinks limit (92f1e00a) | Rightly replaced, with the rule. |
+
+### What the documents promise less than at d72fe1cf
+
+| Then | Now |
+|---|---|
+| A silent node is suspect after 2 s. | It takes up to 5 s on a node with over 64 links. The page said "hundreds", and is corrected. |
+| An actor or a generator whose owner is silent lends everything, and keeps its state. | It lends only CPUs. It may be killed for the rest if it may be retried or restarted, or is superseded. Otherwise other work waits until the silence or the job ends. |
+| An actor that only silent processes refer to lends its GPU after 32 s. | It keeps it for up to an hour, which is a known issue. |
+| No halted or frozen worker was killed for its resources. | It may be, and what it cannot hand over is lost. |
+| A joining node's copies are checked, with no limit on the pace. | A busy node gives that a tenth of its time, so `catching up` lasts longer. |
+| A lost node's work reaches one more node every 5 s. | After a wave, each step is a third of the nodes that were lost. |
+| Large results spread over all nodes, in one hop. | They take up to 128, or 64 of a larger cluster. A share of over 128 nodes makes two hops, and some maps keep to their sinks. |
+| A generator waits only for its items to be stored. | It also waits while its caller has yet to receive about 8,000. |
+| An ended actor's tasks still run in a drain. | They do, but perhaps under new ids, and after the drain has returned. |
+
+Other new exceptions apply only to those who ask for a new feature: `forget`, a drain's deadline, two lives under `--retries`, names in `/metrics`,
+and `sudo` and signals in a watched worker.
+
+### The last changes to the product
+
+These were only read. No way was found to lose data, hang or answer wrongly.
+
+| Commit | What was looked for |
+|---|---|
+| f8911314 | A task whose inputs were dropped asks again at its slot, and joins no batch without them. A late piece cannot enter the new gather, which has another serial. |
+| e95a1b4e | Asking the maker first only reorders the holders. No reader moves if there is no helper. At most a fifth of the sinks are dismissed, and fewer than two means the grid. |
+| 92f1e00a, 2108403d | A set that sparing or sharing leaves empty, or in one zone, is filled up again. |
+| b06343d2, 2efb88e7 | The early eviction needs a frozen worker that owns nothing, and a queued successor for each of its attempts. |
+| e62be72b | No request becomes zero. Options and bundles refuse less than 0.0001, and every multiple of that below 1,000 converts exactly. |

@@ -37,6 +37,7 @@ class Unloadable:
         (echo, "resources", ["a"], TypeError),
         (echo, "resources", {"CPU": 1}, ValueError),
         (echo, "scheduling_strategy", "NEAREST", ValueError),
+        (echo, "placement_group", 1234, TypeError),
         (echo, "timeout", -1, ValueError),
         (Keeper, "max_retries", 1, ValueError),
         (Keeper, "max_restarts", -2, ValueError),

@@ -650,7 +650,10 @@ def test_a_drain_keeps_an_ended_actors_tasks_for_a_node_that_is_restarting_or_ha
                 if needs:
                     time.sleep(3)
                     fleet.restart(with_card)
-            assert len(log.wait_for(1)) == 1
+            log.wait_for(1)
+            # The driver may have taken the task over, so its runs are counted only once the driver has none left.
+            eventually(lambda: treadle._native.census()["backlog_bytes"] == 0, within_s=60)
+            assert len(log.lines()) == 1
 
 
 def test_a_node_that_was_cut_off_hears_that_a_short_job_has_ended_although_the_jobs_node_has_left():
