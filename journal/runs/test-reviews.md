@@ -282,7 +282,7 @@ Testers who wrote none of these changes compared each with the test before.
 The fixes in bbac7872, 4d828303, b34df124 and a part of bcdd8112 were undone, with their tests, because each caused a worse bug. Those
 cases are known issues.
 
-## Tests that changed between d72fe1cf and 1809c128
+## Tests that changed between d72fe1cf and 3ac76f71
 
 The testers' verdicts on the authors' changes are in [waves](waves-and-patience.md), [drains](drains-and-scaling.md), [groups](check-of-the-groups.md),
 [resumed runs](resumed-runs.md) and [Ray Data](ray-data.md). A reviewer who wrote none of it then read the whole difference, and what the testers had changed themselves.
@@ -304,6 +304,8 @@ The testers' verdicts on the authors' changes are in [waves](waves-and-patience.
 | The invariants of slots, with no lending | Stricter. No grant is excused from the limit. |
 | The tests of groups, of exclusive resources and of the modelled night (be9b5bd4, 2efb88e7, e95a1b4e) | They only gained cases. The older nights have the same speeds and limits. |
 | The test of a job that its sinks limit (92f1e00a) | Rightly replaced, with the rule. |
+| The modelled slow machine had a fifth of its speed, in place of a tenth (70a35328) | Weaker, since the slower case was lost. Both cases now run, each with its own limit. |
+| A patient job whose driver has died is not taken to heal (3ac76f71) | Rightly replaced. That driver stays silent, and the wait is still bounded by its patience. The rule is a little wider than it need be, since it also covers a death that a node saw. |
 
 ### What the documents promise less than at d72fe1cf
 

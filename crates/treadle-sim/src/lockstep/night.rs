@@ -209,10 +209,12 @@ mod tests {
 
     #[test]
     fn a_machine_that_slows_down_late_in_a_stage_neither_keeps_its_readers_nor_serves_them() {
-        let seconds = |slow| run(&[job(1000, 4 << 10)], &[1.0; 10], None, slow).last_end_s;
-        let slow = [(Duration::from_secs(5), 0.2)];
-        let (healthy, slowed) = (seconds(&[]), seconds(&slow));
-        assert!(slowed < 1.5 * healthy, "{slowed} s against {healthy}");
+        let seconds = |slow: &[_]| run(&[job(1000, 4 << 10)], &[1.0; 10], None, slow).last_end_s;
+        let healthy = seconds(&[]);
+        for (speed, most) in [(0.1, 1.6), (0.2, 1.5)] {
+            let slowed = seconds(&[(Duration::from_secs(5), speed)]);
+            assert!(slowed < most * healthy, "{slowed} s against {healthy}");
+        }
     }
 
     #[test]
