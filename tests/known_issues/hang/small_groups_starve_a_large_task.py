@@ -1,3 +1,4 @@
+# shows: sometimes
 """Ten threads each keep a group of one CPU for a moment, again and again. A task that needs all four CPUs must still run within 20 s.
 In the control that task has a group of its own.
 """

@@ -17,7 +17,7 @@ CONTROL = "--control" in sys.argv
 
 
 def train(logger):
-    logged = logger.call.remote(lambda _: time.sleep(10))
+    logged = logger.call.remote(lambda _: time.sleep(1 if CONTROL else 600))
     if CONTROL:
         treadle.get(logged)
     return os.getpid()
