@@ -90,11 +90,11 @@ impl Tasks {
             Target::Actor(actor) => self.calls.host_of(actor).into_iter().collect(),
             Target::Function(_) => placement.nodes_for(&task.template).collect(),
         };
-        self.inputs(task).take_while(|_| !nodes.is_empty()).find(|&input| {
+        // There is hardly ever such a holder, and a shuffle's readers have millions of inputs between them.
+        let beyond = self.partitions.holders_beyond(ctx.now(), &nodes);
+        self.inputs(task).take_while(|_| !beyond.is_empty()).find(|&input| {
             let sources = objects.outcome_of(input.record).sources(input);
-            let reaches_none =
-                |&node| sources.iter().all(|&source| self.partitions.is_overdue(ctx.now(), node, source));
-            !sources.is_empty() && nodes.iter().all(reaches_none)
+            !sources.is_empty() && sources.iter().all(|source| beyond.contains(source))
         })
     }
 

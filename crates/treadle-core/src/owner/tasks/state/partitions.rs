@@ -47,6 +47,12 @@ impl Partitions {
         self.pairs.get(&(reader, holder)).is_some_and(|partition| partition.outage.is_overdue(now))
     }
 
+    /// The holders from which each of these readers is cut off by an overdue partition. There are none for no readers.
+    pub fn holders_beyond(&self, now: Time, readers: &[NodeId]) -> Set<Endpoint> {
+        let missed = self.pairs.keys().filter(|(reader, _)| Some(reader) == readers.first()).map(|&(_, holder)| holder);
+        missed.filter(|&holder| readers.iter().all(|&reader| self.is_overdue(now, reader, holder))).collect()
+    }
+
     pub fn end_outage_of_task(&mut self, serial: u64) {
         self.task_outages.remove(&serial);
     }
@@ -103,6 +109,8 @@ mod tests {
             assert_eq!(partitions.tick(at(second)), second == 100 + DEADLINE);
         }
         assert!(partitions.is_overdue(at(100 + DEADLINE), reader, holder));
+        let beyond = |readers: &[NodeId]| Vec::from_iter(partitions.holders_beyond(at(100 + DEADLINE), readers));
+        assert_eq!([beyond(&[reader]), beyond(&[reader, NodeId::from_bits(3)])], [vec![holder], vec![]]);
         assert!(partitions.tick(at(105 + DEADLINE)));
         assert!(!partitions.is_overdue(at(105 + DEADLINE), reader, holder));
         partitions.tick(at(200));
