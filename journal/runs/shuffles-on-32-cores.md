@@ -45,3 +45,24 @@ TPC-H's lineitem at scale 20, on one node. A pair is a process's first and secon
 
 `tables` takes 1.34 and 1.39 times the floor in second runs, against a limit of 1.3. `tasks` takes 1.5 (limit 1.8), and 2.4 in first runs (2.2).
 Ray's tasks with one map for each core were the best other engine on four cores, so only they were run here. `tables` is 2.1 times as fast in second runs, and 2.5 in first ones.
+
+## With resuming, profiles and groups (13869037)
+
+Three runs in turn with d757a03a, on a quiet machine. Small tables are no longer slices, and the release is built in one unit. That made the wheel fit its
+32 MiB again, and a build on 32 cores take 281 s and not 83. Four units gave about 31.9 MiB.
+
+| | d757a03a | 13869037 |
+|---|---|---|
+| The main job on one node, seconds (floor 0.7) | 2.58, 1.91, 1.86 | 1.85, 1.89, 1.91 |
+| On 32 nodes: their first job | 4.82, 2.82, 2.79 | 2.61, 2.65, 2.60 |
+| Later jobs, six runs (floor 0.76) | 2.29 to 2.62 | 2.12 to 2.30, median 2.25 |
+| The same as a named run | | 2.31 to 2.35, median 2.34 |
+| Arrow pieces (floor 1.9) | 9.1, 7.6, 8.4 | 6.3, 6.3, 6.0 |
+| Tasks from one driver, thousands a second | 327, 285, 295 | **250, 244, 273** |
+| From many owners | 512, 489, 492 | 475, 473, 538 |
+| Round trips | 6.4, 7.1, 6.6 | 6.2, 5.8, 6.5 |
+| Actor calls | 391, 405, 408 | 394, 311, 390 |
+| Gets of a ready object | 1,588, 1,624, 1,656 | 1,641, 1,663, 1,789 |
+| Cold starts a second | 3.8, 3.9, 3.8 | **3.2, 3.0, 3.3** |
+
+A cold start has become 45 ms slower, which we have not profiled.
