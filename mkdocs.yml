@@ -8,6 +8,7 @@ nav:
   - Data frames: dataframes.md
   - Shuffling tables: shuffles.md
   - Running a cluster: cluster.md
+  - Growing and shrinking: scaling.md
   - Large shuffles: large-shuffles.md
   - Sharing a cluster: sharing.md
   - What Treadle promises: promises.md

@@ -49,7 +49,7 @@ ip address add 192.0.2.1 dev lo # Slurm resolves no name on a machine that has o
 slurmctld -D 2>controller.log &
 for machine in m1 m2 m3; do slurmd -D -N $machine 2>$machine.log & done
 until [ "$(sinfo --noheader --states idle --format %D)" = 3 ]; do sleep 0.1; done
-sbatch --nodes 3 --exclusive --output job.log "$@"
+[ $# = 0 ] || sbatch --nodes 3 --exclusive --output job.log "$@"
 eval "$0"
 until [ -z "$(squeue --noheader)" ]; do sleep 0.1; done
 scontrol show job
@@ -64,17 +64,46 @@ functions = lambda: [name for name in os.environ if name.startswith("BASH_FUNC_"
 print("inherited the functions", functions() + treadle.get(treadle.remote(functions).remote()))
 raise SystemExit(7)
 """
+# Slurm has room for three of the four nodes that are asked for, so the last job must be cancelled in its queue.
+SCALED_PROGRAM = """
+import os, pathlib, subprocess, sys, time, treadle
+folder = pathlib.Path.cwd()
+
+@treadle.remote(num_cpus=2, max_retries=0, copies=1)
+def make():
+    (folder / (os.environ["SLURMD_NODENAME"] + ".ran")).touch()
+    while len(list(folder.glob("*.ran"))) < 3:
+        time.sleep(0.05)
+    return os.environ["SLURMD_NODENAME"] * 500_000
+
+def await_jobs(count):
+    while len(subprocess.check_output(["squeue", "--noheader"]).splitlines()) != count:
+        time.sleep(0.1)
+
+refs = [make.remote() for _ in range(8)]
+scaler = subprocess.Popen(sys.argv[1:])
+treadle.wait(refs, num_returns=len(refs), fetch_local=False)
+await_jobs(4)
+scaler.kill()
+scaler = subprocess.Popen([*sys.argv[1:], "--shrink-after=0"])
+await_jobs(1)
+print("kept the results of", *sorted({value[:2] for value in treadle.get(refs)}))
+treadle.shutdown()
+await_jobs(0)
+scaler.kill()
+"""
 
 
-def slurm(folder, *program, meanwhile=":", path=PATH):
-    """Submits the script, and returns what the session printed once the job has ended."""
+def slurm(folder, *program, meanwhile=":", path=PATH, submits=True):
+    """Submits the cluster's script, and returns what the session printed once every job has ended."""
     for name in ("slurmctld", "slurmd", "sbatch", "ip"):
         tool(name)
     if subprocess.run([*BOX, "true"], capture_output=True).returncode != 0:
         pytest.skip("only root can give Slurm namespaces of its own")
     (folder / "slurm.conf").write_text(SLURM_CONF.format(folder=folder))
     environment = os.environ | {"PATH": path, "SLURM_CONF": str(folder / "slurm.conf")}
-    session = [*BOX, "sh", "-ec", SLURM_SESSION, meanwhile, DEPLOY / "slurm" / "cluster.sbatch", *program]
+    job = [DEPLOY / "slurm" / "cluster.sbatch", *program] if submits else []
+    session = [*BOX, "sh", "-ec", SLURM_SESSION, meanwhile, *job]
     return subprocess.check_output(session, cwd=folder, env=environment, text=True, timeout=100)
 
 
@@ -126,6 +155,19 @@ def test_with_no_program_the_cluster_stays_until_its_job_is_cancelled(tmp_path, 
     assert [*tmp_path.glob("treadle-*"), *home.iterdir()] == []
 
 
+def test_the_scaler_submits_a_job_for_each_node_that_is_needed_and_they_end_with_nothing_lost(tmp_path):
+    (tmp_path / "program.py").write_text(SCALED_PROGRAM)
+    session = f"""
+        export XDG_STATE_HOME=$PWD
+        treadle key key; treadle up --cpus 0 --listen 0.0.0.0 --key-file key
+        scale="treadle scale --max 5 --cpus 2 --grow-after 0 --key-file key --slurm {DEPLOY}/slurm/scaled-node.sbatch"
+        python program.py $scale
+        treadle down
+    """
+    printed = slurm(tmp_path, meanwhile=session, submits=False)
+    assert "kept the results of m1 m2 m3" in printed and printed.count("JobName=") == 4
+
+
 def test_systemd_accepts_the_unit(tmp_path):
     (tmp_path / UNIT.name).write_text(UNIT.read_text().replace("/opt/treadle/bin/treadle", str(COMMAND)))
     assert UNIT.name not in check("systemd-analyze", "verify", tmp_path / UNIT.name)
@@ -146,6 +188,7 @@ def test_a_pod_advertises_the_name_that_its_successor_will_have():
 def test_the_container_file_and_the_manifest_are_valid():
     check("hadolint", DEPLOY / "Containerfile")
     assert check("kubernetes-validate", "--strict", MANIFEST).count("passed") == 3
+    assert "passed" in check("kubernetes-validate", "--strict", MANIFEST.with_name("scaled-pod.yaml"))
 
 
 def test_no_supervisor_kills_a_drain_that_takes_long():

@@ -231,6 +231,7 @@ impl Node {
                 executor.on_put(ctx, attempt_id, segment, second_copy, false)
             }
             OwnerToNode::PutForHeir { attempt_id, segment } => executor.on_put(ctx, attempt_id, segment, true, true),
+            OwnerToNode::Backlog(backlog) => self.load_meter.set_backlog(cluster.peers(), owner, backlog),
             OwnerToNode::Progress(progress) => executor.on_progress(owner, *progress),
             OwnerToNode::DriverReport(report) => {
                 executor.on_progress(owner, report.progress.clone());

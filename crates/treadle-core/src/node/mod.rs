@@ -15,6 +15,7 @@
 //! - `replicator`: gives each stored result two replicas, and replaces replicas that are lost.
 //! - `executor`: runs tasks and actors in workers.
 //! - `drain`: takes the node out of the cluster without losing anything.
+//! - `load_meter`: what a scaler is told of the node.
 //!
 //! Only four files have an `impl Node`. This one has the public API, `inbox` routes what comes from outside,
 //! `component_events` routes what the components raise, and `schedule` lists all deferred and periodic work in order.
@@ -30,6 +31,7 @@ mod executor;
 mod inbox;
 mod incident;
 mod invitations;
+mod load_meter;
 mod memory_gauge;
 mod reader;
 mod replicator;
@@ -54,6 +56,7 @@ pub use self::event::{
 use self::executor::Executor;
 pub use self::incident::Incident;
 use self::invitations::Invitations;
+use self::load_meter::LoadMeter;
 use self::reader::Reader;
 use self::replicator::Replicator;
 use self::router::Router;
@@ -84,6 +87,7 @@ pub struct Node {
     replicator: Replicator,
     executor: Executor,
     drain: Drain,
+    load_meter: LoadMeter,
 }
 
 impl Node {
@@ -102,6 +106,7 @@ impl Node {
             replicator: Replicator::default(),
             executor: Executor::new(&member),
             drain: Drain::default(),
+            load_meter: LoadMeter::default(),
             ctx: Context::new(member, seed, now),
         }
     }
@@ -204,6 +209,7 @@ impl Node {
             drain: self.drain.report(&self.ctx, self.cluster.peers(), &self.replicator, &self.executor),
             subscriptions: self.subscriptions.count(),
             counters: self.ctx.counters.clone(),
+            load: self.load_meter.load(&self.ctx, self.cluster.peers(), &self.store, &self.executor),
         }
     }
 

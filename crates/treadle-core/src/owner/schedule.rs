@@ -333,6 +333,7 @@ impl Owner {
             Periodic::Progress => {
                 self.progress_reporter.profiler.tick(ctx, objects);
                 self.progress_reporter.tick(ctx, tasks.counter(), self.printing.tail());
+                self.progress_reporter.report_backlog(ctx, placement.backlog().collect());
             }
             Periodic::BorrowBarrier => objects.tick_barrier(ctx, inheritance.grace_period_starts()),
             Periodic::Inheritance => {

@@ -1,6 +1,7 @@
 //! The vocabulary that owners and nodes share: ids, messages, their encoding, and the durations that both rely on.
 //! Nothing here depends on either state machine.
 
+pub mod backlog;
 pub mod effects;
 pub mod failure;
 pub mod frame;

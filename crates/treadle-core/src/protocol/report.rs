@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::backlog::Load;
 use crate::protocol::ids::JobId;
 use crate::protocol::member::MemberState;
 use crate::protocol::resources::Resources;
@@ -31,6 +32,7 @@ pub struct NodeReport {
     /// The number of records that this node's processes are waiting for.
     pub subscriptions: usize,
     pub counters: Counters,
+    pub load: Load,
 }
 
 /// Why a node cannot yet say that everything it knows of has its copies. The later variants say more.

@@ -177,6 +177,12 @@ impl Admin {
         Ok(())
     }
 
+    /// Begins a drain, and hangs up without waiting for it.
+    pub fn begin_drain(mut self, timeout: Duration) -> Result<(), Error> {
+        let Reply::Accepted = self.ask(Request::Drain(timeout))? else { return Err(self.wrong_reply()) };
+        Ok(())
+    }
+
     pub fn forget(&mut self, nodes: &[NodeId]) -> Result<(), Error> {
         let Reply::Accepted = self.ask(Request::Forget(nodes.to_vec()))? else { return Err(self.wrong_reply()) };
         Ok(())

@@ -66,6 +66,12 @@ pub enum Error {
     StillAnswering(String),
     #[error("no node that is to stay has answered, so no node was forgotten. Give --address one of those")]
     NobodyToForget,
+    #[error("--min is {min}, which is more than --max. Lower the one, or raise the other")]
+    MinAboveMax { min: u16 },
+    #[error("{path} is not the manifest of one Pod: {cause}. deploy/kubernetes/scaled-pod.yaml is an example")]
+    PodManifest { path: PathBuf, cause: String },
+    #[error("`{program}` failed: {cause}")]
+    BackEnd { program: String, cause: String },
     #[error(
         "the node at {address} cannot move the last {bytes} of its copies. It goes on draining, and will leave once \
          other nodes have taken them. Add a node, or check in `treadle status` that the others answer and have room"

@@ -19,6 +19,7 @@ mod monitoring;
 mod node;
 mod options;
 mod profile;
+mod scale;
 mod search_paths;
 mod status;
 mod submit;
@@ -94,6 +95,8 @@ pub enum Command {
     Drain(drain::Drain),
     /// Declare that nodes are gone for good, so that their objects and tasks are replaced at once
     Forget(forget::Forget),
+    /// Keep a cluster between a least and a greatest size, by starting and stopping machines as its work needs them
+    Scale(scale::Scale),
     /// Stop your nodes on this machine, and remove their files
     Down(down::Down),
     /// Make a key for a cluster of several machines. Whoever holds it can run any code on every node
@@ -123,6 +126,7 @@ impl Command {
             Self::Prometheus(prometheus) => prometheus.run(),
             Self::Drain(drain) => drain.run(),
             Self::Forget(forget) => forget.run(),
+            Self::Scale(scale) => scale.run(),
             Self::Down(down) => down.run(),
             Self::LastReport => last_report::run(),
             Self::Key { file } => {

@@ -144,7 +144,9 @@ impl Node {
             }
             addresses => {
                 addresses.iter().try_for_each(|address| discovery::split_address(address).map(drop))?;
-                (addresses.to_vec(), None)
+                let needs_key = options.key_file.is_none() && discovery::key_file_from_env().is_none();
+                let seed = addresses.iter().filter(|_| needs_key).find_map(|address| home.locate(address, None).ok());
+                (addresses.to_vec(), seed.map(|seed| seed.key_file))
             }
         };
         let source = options.key_file.clone().or(seed_key).or_else(discovery::key_file_from_env);

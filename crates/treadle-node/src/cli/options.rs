@@ -6,11 +6,12 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use treadle_core::protocol::labels::{ACCELERATOR_TYPE_LABEL, Labels};
+use treadle_core::protocol::labels::{ACCELERATOR_TYPE_LABEL, Labels, check_label};
 use treadle_core::protocol::resources::{CPU, GPU, MEMORY, Resources};
 use treadle_net::memory_limits;
 use treadle_net::{ClusterKey, discovery};
 
+use super::scale::{MACHINE_LABEL, MACHINE_VARIABLE};
 use super::{labels, machine};
 
 /// The store's default share leaves the larger part of the memory to the workers.
@@ -19,7 +20,7 @@ const SMALLEST_STORE: ByteSize = ByteSize::mib(1);
 /// This limit is far beyond any real amount, and small enough that a whole cluster's amounts add up without overflow.
 const LARGEST_AMOUNT: f64 = 1e12;
 
-type Amounts = BTreeMap<String, f64>;
+pub type Amounts = BTreeMap<String, f64>;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
@@ -91,6 +92,9 @@ pub struct NodeOptions {
     /// taken away [default: stay until everything is handed over]
     #[arg(long, value_name = "SECONDS")]
     pub drain_deadline: Option<u32>,
+    /// The name that `treadle scale` gave this machine, by which it stops the machine once the node has left
+    #[arg(long, value_name = "NAME", env = MACHINE_VARIABLE, value_parser = machine_name)]
+    pub machine_name: Option<String>,
     /// The Python that runs tasks. It must have Treadle installed
     #[arg(long, value_name = "PROGRAM", env = "TREADLE_PYTHON", default_value = "python3")]
     pub python: PathBuf,
@@ -124,6 +128,7 @@ impl NodeOptions {
         detected
             .into_iter()
             .chain([&self.labels_file, &self.labels].into_iter().flatten().flat_map(Labels::clone))
+            .chain(self.machine_name.clone().map(|name| (MACHINE_LABEL.to_owned(), name)))
             .collect()
     }
 
@@ -205,12 +210,12 @@ fn default_store(nodes: u16) -> u64 {
     (memory_limits::tightest() / 100 * STORE_PERCENT / u64::from(nodes)).max(SMALLEST_STORE.as_u64())
 }
 
-fn amount(text: &str) -> Result<f64, String> {
+pub fn amount(text: &str) -> Result<f64, String> {
     let amount = text.trim().parse().ok().filter(|amount| (0.0..=LARGEST_AMOUNT).contains(amount));
     amount.ok_or_else(|| format!("give a number from 0 to {LARGEST_AMOUNT:e}"))
 }
 
-fn amounts(text: &str) -> Result<Amounts, String> {
+pub fn amounts(text: &str) -> Result<Amounts, String> {
     let pairs: Option<Vec<(String, String)>> = match serde_json::from_str::<Amounts>(text) {
         Ok(amounts) => Some(amounts.into_iter().map(|(name, amount)| (name, amount.to_string())).collect()),
         Err(_) => text.split(',').map(|pair| pair.split_once('=').map(|(a, b)| (a.trim().into(), b.into()))).collect(),
@@ -233,6 +238,10 @@ fn memory_bytes(text: &str) -> Result<u64, String> {
     };
     let bytes = bytes.filter(|&bytes| bytes >= SMALLEST_STORE.as_u64());
     bytes.ok_or_else(|| format!("give at least {SMALLEST_STORE}, as in 500MB, 4GiB or 10%"))
+}
+
+fn machine_name(text: &str) -> Result<String, String> {
+    check_label(MACHINE_LABEL, text).map(|()| text.to_owned()).map_err(|error| error.to_string())
 }
 
 fn host(text: &str) -> Result<String, String> {

@@ -447,6 +447,15 @@ impl Executor {
         self.tasks.iter().map(|(_, task)| &*task.batch.template)
     }
 
+    /// The template of each task that has no slot yet.
+    pub fn queued_templates(&self) -> impl Iterator<Item = &Template> {
+        self.tasks.iter().filter(|(_, task)| task.worker().is_none()).map(|(_, task)| &*task.batch.template)
+    }
+
+    pub fn has_worker_with_dependents(&self) -> bool {
+        self.workers.iter().any(|(_, worker)| worker.has_live_dependents())
+    }
+
     pub fn available_resources(&self) -> Resources {
         self.scheduler.available()
     }

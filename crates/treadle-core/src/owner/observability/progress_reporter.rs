@@ -7,6 +7,7 @@ use super::profiler::Profiler;
 use crate::owner::session::Context;
 use crate::owner::tasks::TaskCounter;
 use crate::owner::types::Effect;
+use crate::protocol::backlog::Waiting;
 use crate::protocol::frame::Frame;
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::message::OwnerToNode;
@@ -23,16 +24,18 @@ pub struct ProgressReporter {
     /// The number of times that the driver has attached to a node since its first.
     moves: u32,
     pub profiler: Profiler,
+    /// The queued work, as the present node was last told it.
+    backlog: Vec<Waiting>,
 }
 
 impl ProgressReporter {
     pub fn new(started_at: Time) -> Self {
-        Self { started_at, reported: None, moves: 0, profiler: Profiler::new(started_at) }
+        Self { started_at, reported: None, moves: 0, profiler: Profiler::new(started_at), backlog: Vec::new() }
     }
 
-    /// Whether tasks have been submitted or have ended since the last report.
+    /// Whether tasks have been submitted or have ended since the last report, or were queued then.
     pub fn has_news(&self, counter: &TaskCounter) -> bool {
-        self.changes(counter) != self.reported.map_or(0, |(changes, _)| changes)
+        self.changes(counter) != self.reported.map_or(0, |(changes, _)| changes) || !self.backlog.is_empty()
     }
 
     fn changes(&self, counter: &TaskCounter) -> u64 {
@@ -42,6 +45,14 @@ impl ProgressReporter {
     /// A driver's new node has been told nothing.
     pub fn on_reattached(&mut self) {
         (self.moves, self.reported) = (self.moves + 1, None);
+        self.backlog.clear();
+    }
+
+    pub fn report_backlog(&mut self, ctx: &mut Context, backlog: Vec<Waiting>) {
+        if backlog != self.backlog && ctx.has_credit(ctx.node().id) {
+            ctx.send_to_own_node(OwnerToNode::Backlog(backlog.clone()));
+            self.backlog = backlog;
+        }
     }
 
     pub fn tick(&mut self, ctx: &mut Context, counter: &TaskCounter, output: &OutputTail) {

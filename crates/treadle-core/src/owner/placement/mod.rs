@@ -32,6 +32,7 @@
 //! - `sinks`: which nodes take a stage's stripes. `balance` gives each its indices, and `stage` says when that is done.
 //! - `laggards`: which of those nodes do not keep up.
 
+mod backlog;
 mod balance;
 mod candidates;
 mod capacity;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{AttemptReport, Batch, ChildPolicy, IdRuns, InputIndices, RequestId, SavedRecord, Sources, TaskSpec};
+use crate::protocol::backlog::Waiting;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{
     Attempt, AttemptId, FunctionId, InputListId, JobId, ObjectId, OperationId, OwnerId, RecordId,
@@ -39,6 +40,8 @@ pub enum OwnerToNode {
     PlanStage { pieces: u32, plan: crate::protocol::striping::StagePlan },
     /// To a node that takes a large stage's stripes. Answered by `Room`, if the node has measured its disk.
     AskForRoom,
+    /// Tells its own node what the sender has queued and has not placed. Each list replaces the last.
+    Backlog(Vec<Waiting>),
     /// To the node on which the owner has placed these tasks. Each task is answered by `AttemptEnded`.
     RunTasks { batch: Arc<Batch>, specs: Vec<TaskSpec> },
     /// To an attempt's node, when one of its inputs has become unreachable: asks for the attempt back, unless it has

@@ -1,0 +1,49 @@
+//! Collects what a scaler must know of this node: the work that waits here, and what the node's loss would cost.
+
+use crate::Map;
+use crate::node::cluster::Peers;
+use crate::node::context::Context;
+use crate::node::executor::Executor;
+use crate::node::store::Store;
+use crate::protocol::backlog::{Load, Waiting};
+use crate::protocol::ids::OwnerId;
+use crate::protocol::member::Health;
+use crate::protocol::task::{Kind, Strategy};
+
+#[derive(Debug, Default)]
+pub(crate) struct LoadMeter {
+    backlogs: Map<OwnerId, Vec<Waiting>>,
+}
+
+impl LoadMeter {
+    pub fn set_backlog(&mut self, peers: &Peers, owner: OwnerId, backlog: Vec<Waiting>) {
+        self.backlogs.insert(owner, backlog);
+        self.backlogs.retain(|&owner, backlog| !backlog.is_empty() && peers.processes().is_attached(owner));
+    }
+
+    pub fn load(&self, ctx: &Context, peers: &Peers, store: &Store, executor: &Executor) -> Load {
+        let mut queued = Map::default();
+        for template in executor.queued_templates() {
+            if template.kind != Kind::Method && !matches!(template.strategy, Strategy::OnNode { .. }) {
+                *queued.entry((&template.resources, &template.label_selector)).or_default() += 1;
+            }
+        }
+        let mut waiting = Vec::new();
+        for ((resources, selector), count) in queued {
+            waiting.push(Waiting { resources: resources.clone(), label_selector: selector.clone(), count });
+        }
+        let processes = peers.processes();
+        for (&owner, backlog) in &self.backlogs {
+            // A process that is paused would place nothing on a new node.
+            if processes.is_attached(owner) && peers.health(ctx, owner) < Health::GivenUp {
+                waiting.extend_from_slice(backlog);
+            }
+        }
+        let has_driver = processes.last_attached_here().any(|it| it.is_driver() && processes.is_attached(it));
+        Load {
+            waiting,
+            replica_bytes: store.parts().memory_bytes() + store.parts().spilled_bytes(),
+            has_residents: has_driver || executor.has_actors() || executor.has_worker_with_dependents(),
+        }
+    }
+}

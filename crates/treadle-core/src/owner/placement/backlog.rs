@@ -1,0 +1,21 @@
+//! Lists the queued tasks that a further node could take.
+
+use super::Placement;
+use crate::protocol::backlog::Waiting;
+use crate::protocol::task::Strategy;
+
+impl Placement {
+    /// Short tasks count only as far as this process could keep more slots busy with them.
+    pub fn backlog(&self) -> impl Iterator<Item = Waiting> {
+        self.classes.iter().filter(|(_, class)| class.queued() > 0).filter_map(|(key, class)| {
+            let usable = self.slots_worth_using(class).map(|slots| (slots as usize).saturating_sub(class.placed()));
+            let count = class.queued().min(usable.unwrap_or(usize::MAX)) as u64;
+            let is_movable = !matches!(key.strategy, Strategy::OnNode { .. });
+            (is_movable && count > 0).then(|| Waiting {
+                resources: key.resources.clone(),
+                label_selector: key.label_selector.clone(),
+                count,
+            })
+        })
+    }
+}
