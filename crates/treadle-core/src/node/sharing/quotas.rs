@@ -97,7 +97,7 @@ fn weights(ring: &[&Member], requests: &[&Request]) -> Vec<u64> {
         let (before, after) = (sum(jobs), sum(others) * YIELDS_BY + sum(large));
         others.iter().for_each(|&(_, job)| weights[job] *= YIELDS_BY);
         jobs.iter().for_each(|&(_, job)| weights[job] = (weights[job] * before / after).max(1));
-        if large.iter().map(|&(bytes, _)| bytes as f64).sum::<f64>() > stores {
+        if large.iter().map(|&(bytes, _)| bytes as f64).sum::<f64>() > stores * crate::knob("K_STORES", 1000) as f64 / 1000.0 {
             let whole = large.iter().map(|&(_, job)| weights[job]).sum::<u64>() as f64;
             let scale = whole / large.iter().map(|&(bytes, job)| bytes as f64 * weights[job] as f64).sum::<f64>();
             for &(bytes, job) in large {

@@ -52,7 +52,7 @@ fn width(StageSize { tasks, pieces, result_bytes }: StageSize, makers: usize, sh
     let of_each_maker = result_bytes.saturating_mul((tasks / makers.max(1)).max(1) as u64);
     let most = (result_bytes / LEAST_STRIPE_BYTES)
         .min(of_each_maker / LEAST_LINK_BYTES)
-        .min(MOST_SINKS.min(pieces).into()) as usize;
+        .min((crate::knob("K_SINKS", MOST_SINKS.into()) as u32).min(pieces).into()) as usize;
     match share {
         ..=ONE_ROW_UP_TO => wanted.min(most).max(share),
         _ if 2 * most < share => 0,
