@@ -74,9 +74,12 @@ impl Sharing {
                 request.data.stage_bytes =
                     request.data.stage_bytes.into_iter().chain(data.stage_bytes).reduce(u64::saturating_add);
                 request.data.sinks = request.data.sinks.max(data.sinks);
+                request.data.most_nodes = None;
+                request.data.has_stage |= data.has_stage;
                 request.data.is_reading &= data.is_reading;
             };
-            requests.entry(job).and_modify(add_owner).or_insert(Request { job, claim, cpu, data });
+            let arrived_at = self.notifier.arrival_of(job);
+            requests.entry(job).and_modify(add_owner).or_insert(Request { job, claim, cpu, data, arrived_at });
         }
         let (ring, requests) = (ring(peers.membership().member_states()), Vec::from_iter(requests.into_values()));
         for (owner, set) in self.notifier.reassign(ctx.now(), &ring, &requests) {

@@ -52,6 +52,10 @@ impl NodeSetNotifier {
         self.owners.contains_key(&owner)
     }
 
+    pub fn arrival_of(&self, job: JobId) -> Time {
+        self.arrivals.get(&job).map_or(Time(0), |arrival| arrival.at)
+    }
+
     pub fn on_local_demand(&mut self, now: Time, demand: &Demand) {
         if demand.cpu == 0 {
             self.owners.remove(&demand.owner);

@@ -9,6 +9,7 @@ use crate::protocol::ids::JobId;
 use crate::protocol::member::Member;
 use crate::protocol::message::DataDemand;
 use crate::protocol::share::{self, Claim, UserId};
+use crate::protocol::time::Time;
 
 /// A job needs two nodes, on two machines if there are two, to keep its replicas within its set.
 const LEAST_NODES: usize = 2;
@@ -24,6 +25,8 @@ pub(super) struct Request {
     pub claim: Claim,
     pub cpu: u64,
     pub data: DataDemand,
+    /// When this node heard of the job's demand. Nodes differ in this, so it must not decide where a home begins.
+    pub arrived_at: Time,
 }
 
 fn all_cpu(ring: &[&Member]) -> u64 {
@@ -32,7 +35,8 @@ fn all_cpu(ring: &[&Member]) -> u64 {
 
 pub(super) fn nodes_wanted(ring: &[&Member], requests: &[&Request]) -> Vec<usize> {
     let all_cpu = all_cpu(ring);
-    requests.iter().map(|it| (it.cpu.min(all_cpu) * ring.len() as u64).div_ceil(all_cpu) as usize).collect()
+    let by_cpu = |it: &Request| (it.cpu.min(all_cpu) * ring.len() as u64).div_ceil(all_cpu);
+    requests.iter().map(|it| by_cpu(it).min(it.data.most_nodes.map_or(u64::MAX, u64::from)) as usize).collect()
 }
 
 /// Returns nothing if the jobs do not compete.

@@ -253,12 +253,15 @@ impl SchedulingClass {
     }
 
     /// Returns `None` if the run time of some function is unknown.
-    pub fn slots_worth_using(&self, run_time: impl Fn(FunctionId) -> Option<Duration>) -> Option<u32> {
+    pub fn longest_run_time(&self, run_time: impl Fn(FunctionId) -> Option<Duration>) -> Option<Duration> {
         if self.functions.len() > MOST_FUNCTIONS {
             return None;
         }
-        let longest =
-            self.functions.iter().try_fold(Duration::ZERO, |longest, &it| Some(longest.max(run_time(it)?)))?;
+        self.functions.iter().try_fold(Duration::ZERO, |longest, &it| Some(longest.max(run_time(it)?)))
+    }
+
+    pub fn slots_worth_using(&self, run_time: impl Fn(FunctionId) -> Option<Duration>) -> Option<u32> {
+        let longest = self.longest_run_time(run_time)?;
         Some(LEAST_FAN_OUT_SLOTS.max(longest.div_duration_f32(OWNERS_TIME_PER_TASK) as u32))
     }
 

@@ -15,7 +15,7 @@ use crate::protocol::replica_locations::ReplicaLocations;
 const LOCAL_FROM_BYTES: u64 = 64 << 10;
 const INPUTS_SAMPLED: usize = 8;
 /// This is about what a core can encrypt and send in a second, if its machine is small and its network is virtual.
-const SENT_BYTES_PER_SECOND: f64 = 100e6;
+pub(super) const SENT_BYTES_PER_SECOND: f64 = 100e6;
 
 /// One of a task's inputs.
 pub(super) struct Sample<'a> {

@@ -260,8 +260,22 @@ impl Placement {
             && !self.confined_classes().any(|(_, class)| class.has_tasks_for_anywhere());
         let stages = || self.stages.values().filter(|stage| stage.has_tasks() || (is_reading && stage.is_read()));
         let stage_bytes = stages().filter_map(|it| it.expected_bytes(now)).reduce(u64::saturating_add);
-        let sinks = stages().max_by_key(|it| it.expected_bytes(now)).and_then(Stage::settled_stretch);
-        DataDemand { stored_bytes: objects.stored_bytes(), stage_bytes, sinks, is_reading }
+        let largest = stages().max_by_key(|it| it.expected_bytes(now));
+        let sinks = largest.and_then(Stage::settled_stretch);
+        let most_nodes = match is_reading {
+            true => sinks.map(|sinks| sinks.len as u32),
+            false => largest.and_then(|stage| stage.makers_worth_using(self.run_time_if_only_running(stage)?)),
+        };
+        let (stored_bytes, has_stage) = (objects.stored_bytes(), stages().any(Stage::is_announced));
+        DataDemand { stored_bytes, has_stage, stage_bytes, sinks, most_nodes, is_reading }
+    }
+
+    /// Returns nothing if more tasks are ready than this stage has.
+    fn run_time_if_only_running(&self, stage: &Stage) -> Option<Duration> {
+        let ready: usize = self.confined_classes().map(|(_, class)| class.ready_tasks()).sum();
+        let run_time = |class: &SchedulingClass| class.longest_run_time(|function| self.estimates.usual(function));
+        let longest = self.confined_classes().try_fold(Duration::ZERO, |most, (_, it)| Some(most.max(run_time(it)?)));
+        longest.filter(|_| ready <= stage.unfinished_tasks())
     }
 
     pub fn is_in_node_set(&self, node: NodeId) -> bool {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use super::balance::{Sink, balance};
 use super::laggards::Laggards;
+use super::locality::SENT_BYTES_PER_SECOND;
 use super::sinks::{StageSize, choose_sinks};
 use super::stage_sizes::StageSizes;
 use crate::owner::session::Context;
@@ -203,6 +204,17 @@ impl Stage {
 
     pub fn settled_stretch(&self) -> Option<Stretch> {
         self.stretch.filter(|stretch| stretch.len > 0 && !self.has_ended_less_than(EARLY_ONE_IN))
+    }
+
+    /// How many nodes keep the settled sinks busy, if a task takes this long to run and the sinks do nothing but receive.
+    pub fn makers_worth_using(&self, run_time: Duration) -> Option<u32> {
+        let (sinks, bytes) = (self.settled_stretch()?.len, self.sizes.mean_result_bytes()?);
+        let time_to_send = bytes.max(1) as f64 / SENT_BYTES_PER_SECOND;
+        Some((sinks as f64 * (1.0 + run_time.as_secs_f64() / time_to_send)).ceil() as u32)
+    }
+
+    pub fn unfinished_tasks(&self) -> usize {
+        self.unfinished.len()
     }
 
     pub fn end(&mut self, ctx: &mut Context) {

@@ -25,10 +25,13 @@ pub struct Demand {
 pub struct DataDemand {
     /// The bytes that the owner's objects take up in the nodes' stores, including replicas.
     pub stored_bytes: u64,
+    pub has_stage: bool,
     /// The expected size of all the results of the owner's present stages, if it knows of any stage's sizes.
     pub stage_bytes: Option<u64>,
     /// Where the largest of those stages puts its stripes, once that is settled.
     pub sinks: Option<Stretch>,
+    /// The owner has no use for more nodes than this, because those sinks could not keep up with them.
+    pub most_nodes: Option<u32>,
     /// The owner has sent a stage's last tasks, and any that are queued go to where its data is. So it has no use for a set of its own.
     pub is_reading: bool,
 }
