@@ -19,6 +19,7 @@ spilled to the same disks, and so had no copy that could be read in time. An own
 
 Since lineage has [budgets](../lineage-budgets.md), it shows less often. With arguments that were passed by value it showed in none of 2 runs, probably because
 their owner then serves its own copy. With puts that are within the budget it showed in 4 of 6, so the script uses those, and tries up to six times.
+All six once passed in CI, so the script now declares that it depends on a race.
 
 ## The cost
 

@@ -1,3 +1,4 @@
+# shows: sometimes
 """Four finished tasks keep large puts, and results that are wanted then fill the rest of two disks whose reads take 25 s.
 The puts must give way, so that 19 results fit. With `--control` a read takes 3 s.
 """
