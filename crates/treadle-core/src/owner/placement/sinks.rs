@@ -15,9 +15,7 @@ const LEAST_STRIPE_BYTES: u64 = 96 << 10;
 const AMPLE_STRIPE_BYTES: u64 = 256 << 10;
 /// A link beyond the grid's is not worth making for less of a stage than this.
 const LEAST_LINK_BYTES: u64 = 1 << 20;
-/// Beyond this many sinks, links cost more than an even load gains.
-const WIDEN_UP_TO: u64 = 32;
-/// Beyond this many, they cost more than a second hop.
+/// More links than this cost a node more than a second hop does (journal/wide-stages.md).
 const MOST_SINKS: usize = 100;
 
 #[derive(Clone, Copy, Debug)]
@@ -46,8 +44,10 @@ pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> (St
 }
 
 fn width(StageSize { tasks, pieces, result_bytes }: StageSize, makers: usize, share: usize, all: usize) -> usize {
+    // Where stretches overlap, a node sends to those ahead of it and receives from as many behind it.
+    let widest = if all <= MOST_SINKS { usize::MAX } else { MOST_SINKS / 2 };
     // Whole multiples of adjacent shares cover the ring evenly.
-    let shares = ((result_bytes / AMPLE_STRIPE_BYTES).min(WIDEN_UP_TO) as usize / share.max(1)).max(1);
+    let shares = (widest.min((result_bytes / AMPLE_STRIPE_BYTES) as usize) / share.max(1)).max(1);
     let wanted = if shares > 1 && 2 * shares * share > all { all } else { shares * share };
     let of_each_maker = result_bytes.saturating_mul((tasks / makers.max(1)).max(1) as u64);
     let most = (result_bytes / LEAST_STRIPE_BYTES).min(of_each_maker / LEAST_LINK_BYTES).min(pieces.into()) as usize;
@@ -68,13 +68,14 @@ mod tests {
 
     #[test]
     fn small_results_keep_to_the_jobs_share_and_large_ones_spread_beyond_it() {
-        assert_eq!([64, 2048, 8192, 32768].map(|bytes| width_of(2000, bytes, 10, 400)), [10, 10, 60, 400]);
+        assert_eq!([64, 2048, 8192, 32768].map(|bytes| width_of(2000, bytes, 10, 400)), [10, 10, 50, 50]);
+        assert_eq!([8192, 32768].map(|bytes| width_of(2000, bytes, 10, 100)), [100, 100]);
     }
 
     #[test]
-    fn the_grid_is_for_small_stripes_and_for_stages_that_would_hardly_use_their_links() {
+    fn the_grid_is_for_small_stripes_for_wide_shares_and_for_stages_that_would_hardly_use_their_links() {
         assert_eq!([2048, 8192].map(|bytes| width_of(2000, bytes, 100, 100)), [0, 100]);
-        assert_eq!([2048, 32768].map(|bytes| width_of(2000, bytes, 400, 400)), [0, 312]);
-        assert_eq!([20, 20_000].map(|tasks| width_of(tasks, 50_000, 1000, 1000)), [0, 1000]);
+        assert_eq!([2048, 32768].map(|bytes| width_of(2000, bytes, 400, 400)), [0, 0]);
+        assert_eq!([20, 20_000].map(|tasks| width_of(tasks, 10_000, 100, 100)), [0, 100]);
     }
 }
