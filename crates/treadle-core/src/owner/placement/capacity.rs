@@ -79,6 +79,8 @@ pub(super) struct NodeCapacity {
     pub rests_until: Option<Time>,
     /// The serials of the queued tasks that prefer this node. The class counts them.
     pub preferred: VecDeque<u64>,
+    /// How many readers of hot indices the node has been chosen for, since the class was last idle.
+    pub hot_readers: u32,
     /// The number of attempts that take up room on the node, and their expected run time.
     placed: u32,
     placed_work: Duration,
@@ -180,6 +182,7 @@ impl NodeCapacity {
     pub fn tick(&mut self, now: Time, is_class_busy: bool) -> bool {
         self.column.take_if(|_| !is_class_busy);
         self.reading.take_if(|_| !is_class_busy);
+        self.hot_readers *= u32::from(is_class_busy);
         let periods = [&mut self.keeps_until, &mut self.bound_until, &mut self.excluded_until, &mut self.rests_until];
         periods.into_iter().filter_map(|until| until.take_if(|until| *until <= now)).count() > 0
     }

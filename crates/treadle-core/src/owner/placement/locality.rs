@@ -72,7 +72,13 @@ pub(super) fn preference_by_inputs(
         let column = column?;
         let nodes = samples.iter().filter(|it| it.stripe == column.0).filter_map(|it| it.gathered_on);
         let allowed = nodes.filter(|&node| ctx.is_usable_or_suspect(node));
-        Some(Preference::InColumn(allowed.min_by_key(|node| (!ctx.is_usable(*node), load(node)))?, column))
+        // Two hot readers in a row would outlast all the other readers together.
+        let is_hot = samples.iter().any(|sample| sample.is_hot);
+        let rivals = |node: &NodeId| class.nodes.get(node).filter(|_| is_hot).map_or(0, |it| it.hot_readers);
+        Some(Preference::InColumn(
+            allowed.min_by_key(|node| (!ctx.is_usable(*node), rivals(node), load(node)))?,
+            column,
+        ))
     };
     let holder_of = |sample: &Sample| {
         let mut holders = sample.gathered_on.into_iter().chain(sample.locations.holders(sample.stripe));

@@ -62,7 +62,7 @@ use rustc_hash::FxBuildHasher;
 
 pub use self::candidates::is_tied_to_expired_node;
 use self::capacity::NodeCapacity;
-use self::class::{ClassKey, SchedulingClass};
+use self::class::{ClassKey, Preference, SchedulingClass};
 use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
 use self::estimates::Estimates;
 pub use self::group_views::GroupViews;
@@ -148,6 +148,9 @@ impl Placement {
         });
         if task.has_been_sent && preference.flatten().is_none() {
             class.reruns += usize::from(objects.get(ctx.own_record(task.serial)).is_some_and(|it| !it.is_pending()));
+        }
+        if is_hot && let Some(Preference::InColumn(node, _)) = preference.flatten() {
+            class.nodes.entry(node).and_modify(|capacity| capacity.hot_readers += 1);
         }
         // A hot index's reader takes longest, so a stage would end with it if it did not start first.
         class.enqueue(ctx.now(), task.serial, function, preference.flatten(), task.has_been_sent || is_hot);
