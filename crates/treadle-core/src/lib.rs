@@ -24,3 +24,7 @@ mod transport;
 use self::collections::{BUDGET, count_down};
 pub use self::collections::{Map, Set};
 pub use self::protocol::PROTOCOL_VERSION;
+
+pub fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
+}

@@ -54,7 +54,7 @@ fn width(StageSize { tasks, pieces, result_bytes }: StageSize, makers: usize, sh
     let most = (result_bytes / LEAST_STRIPE_BYTES).min(of_each_maker / LEAST_LINK_BYTES).min(pieces.into()) as usize;
     match share {
         ..=ONE_ROW_UP_TO => wanted.min(most).max(share),
-        _ if share > MOST_SINKS || 2 * most < share => 0,
+        _ if share as u64 > crate::knob("K_SINKS", MOST_SINKS as u64) || 2 * most < share => 0,
         _ => wanted.min(most),
     }
 }

@@ -122,6 +122,9 @@ impl Stage {
     pub fn remove_task(&mut self, now: Time, serial: u64) {
         if let Some(was_sent) = self.unfinished.remove(&serial) {
             (self.finished, self.sent, self.used_at) = (self.finished + 1, self.sent - usize::from(was_sent), now);
+            if self.finished % (self.pieces as usize / 10).max(1) == 0 && crate::knob("K_LOG", 0) > 1 {
+                eprintln!("P {} at {:.1}", self.finished, (now - self.announced_at).as_secs_f32());
+            }
         }
     }
 
@@ -348,6 +351,9 @@ impl Stage {
             self.sinks.extend(&new[..wanted.len() - present.len()]);
         } else {
             return false;
+        }
+        if crate::knob("K_LOG", 0) > 0 {
+            eprintln!("H {} t={:.1} done={} {}+{} sinks={}", ctx.driver_id().home.machine() % 1000, (ctx.now() - self.announced_at).as_secs_f32(), self.finished, stretch.start, stretch.len, self.sinks.len());
         }
         (self.stretch, self.cluster_size) = (Some(stretch), cluster_size);
         true
