@@ -239,6 +239,7 @@ RUNS: dict[str, tuple[Callable[[Run], None], float]] = {
     "many_slow": (many_slow, 60),
     "idle": (lambda _run: None, 30),
     "large": (lambda run: run.jobs("--size", run.args.size * 5 // 2), 60),
+    "largest": (lambda run: run.jobs("--size", run.args.size * 5, "--mean-bytes", 10_240), 200),
     "puts": (lambda run: run.jobs("--form", "puts"), 70),
     "flood": (lambda run: run.storm("flood"), 110),
     "fan_out": (lambda run: run.storm("fan_out"), 55),

@@ -28,6 +28,7 @@ def totals() -> Counter[str]:
     for name, link in psutil.net_io_counters(pernic=True).items():
         if name != "lo":
             used.update({f"{name}_sent_mib": link.bytes_sent / MIB, f"{name}_received_mib": link.bytes_recv / MIB})
+            used[f"{name}_sent_packets"] = link.packets_sent
     disks = psutil.disk_io_counters()
     used.update(disk_read_mib=disks.read_bytes / MIB, disk_written_mib=disks.write_bytes / MIB)
     return used

@@ -26,6 +26,16 @@ pub const ACKNOWLEDGE_REPLIES_WITHIN: Duration = Duration::from_secs(2);
 
 // The failure detector.
 
+/// A node that has direct links to more peers than this sends each of them fewer heartbeats.
+const PEERS_AT_FULL_RATE: u32 = 64;
+const LONGEST_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How often a node pings each of this many peers. Hundreds of them, pinged at the full rate, would take a fifth of a small
+/// machine's core (`journal/wide-stages.md`).
+pub fn heartbeat_interval(peers: usize) -> Duration {
+    (HEARTBEAT_INTERVAL * peers as u32 / PEERS_AT_FULL_RATE).clamp(HEARTBEAT_INTERVAL, LONGEST_HEARTBEAT_INTERVAL)
+}
+
 /// How often a healthy node is probed, and an idle local process pinged, when no other traffic shows that it answers.
 pub const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// The longest that a probe and its reply are held for batching: a tick at the relay each way, and one at the far node.
@@ -124,6 +134,7 @@ pub const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(8);
 /// How long a dial waits for its TCP connection. This is long enough for the first packet to be sent again twice.
 pub const CONNECT_LIMIT: Duration = Duration::from_millis(2500);
 const _: () = assert!(fit_within(&[STALLED_AFTER], MOST_STALL_SCORE));
+const _: () = assert!(fit_within(&[LONGEST_HEARTBEAT_INTERVAL], STALL_NOTICE_LASTS));
 // In the worst case the first sign of trouble is a failed dial, and it is the receiving end that has the waiters.
 const _: () = assert!(fit_within(
     &[CONNECT_LIMIT, HEARTBEAT_INTERVAL, TICK, HEARTBEAT_INTERVAL, GIVE_UP_AFTER, TICK],

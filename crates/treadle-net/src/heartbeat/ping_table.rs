@@ -10,7 +10,7 @@ use std::time::Duration;
 use treadle_core::Map;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
+use treadle_core::protocol::timing::heartbeat_interval;
 
 use super::Metrics;
 
@@ -22,9 +22,9 @@ const STALE_AFTER: Duration = Duration::from_secs(5);
 const MOST_PINGERS: usize = 1 << 16;
 /// A node that watches no more than this many pings them all, since answers that come together wake its core loop only once.
 const FEW_NODES: usize = 16;
-/// Pings vouch for a node only if it has answered one that was sent this recently. So an eavesdropper who hands over old pings one
+/// Pings vouch for a node only if it has answered one of this many rounds' pings. So an eavesdropper who hands over old pings one
 /// by one cannot keep a dead node alive, and round trips are still measured.
-const VOUCHES_FOR: Duration = Duration::from_secs(3);
+const VOUCHES_FOR_ROUNDS: u32 = 6;
 
 #[derive(Debug)]
 pub(super) struct PingTable {
@@ -72,9 +72,8 @@ impl PingTable {
 
     pub fn watch(&mut self, nodes: Vec<(NodeId, SocketAddr)>, now: Time) {
         let mut before = mem::take(&mut self.watched);
-        if before.is_empty() {
-            self.next_round = now + HEARTBEAT_INTERVAL;
-        }
+        let at_the_latest = now + heartbeat_interval(nodes.len());
+        self.next_round = if before.is_empty() { at_the_latest } else { self.next_round.min(at_the_latest) };
         for (node, address) in nodes {
             let watched = before.remove(&node).unwrap_or_else(|| {
                 self.newcomers.push((node, now));
@@ -104,20 +103,20 @@ impl PingTable {
         if now < self.next_round {
             return pings;
         }
+        let interval = heartbeat_interval(self.watched.len());
         // After a pause, rounds are skipped rather than sent in a burst.
-        let due = if now - self.next_round < HEARTBEAT_INTERVAL { self.next_round } else { now };
-        self.next_round = due + HEARTBEAT_INTERVAL;
+        let due = if now - self.next_round < interval { self.next_round } else { now };
+        self.next_round = due + interval;
         for (&node, watched) in self.watched.iter_mut().filter(|(_, watched)| watched.last_pinged < due) {
             // If the node stops pinging, the next round's answer must still come before the node seems late.
-            let is_vouched_for = watched.vouched_at.is_some_and(|at| now - at < HEARTBEAT_INTERVAL - 2 * GATHER_FOR);
-            if is_vouched_for && self.next_round - watched.last_answered < VOUCHES_FOR {
+            let is_vouched_for = watched.vouched_at.is_some_and(|at| now - at < interval - 2 * GATHER_FOR);
+            if is_vouched_for && self.next_round - watched.last_answered < interval * VOUCHES_FOR_ROUNDS {
                 continue;
             }
-            watched.answered_last_round =
-                watched.round_trip.is_some() && due - watched.last_answered <= HEARTBEAT_INTERVAL;
+            watched.answered_last_round = watched.round_trip.is_some() && due - watched.last_answered <= interval;
             if watched.last_answered == watched.last_pinged {
                 self.awaited += 1;
-            } else if due - watched.last_pinged >= HEARTBEAT_INTERVAL {
+            } else if due - watched.last_pinged >= interval {
                 self.metrics.missed.inc();
             }
             watched.last_pinged = due;
@@ -146,8 +145,9 @@ impl PingTable {
 
     /// Records a fresh ping that vouches for its sender.
     pub fn vouched(&mut self, node: NodeId, now: Time) {
+        let vouches_for = heartbeat_interval(self.watched.len()) * VOUCHES_FOR_ROUNDS;
         if self.watched.len() > FEW_NODES
-            && let Some(watched) = self.watched.get_mut(&node).filter(|it| now - it.last_answered < VOUCHES_FOR)
+            && let Some(watched) = self.watched.get_mut(&node).filter(|it| now - it.last_answered < vouches_for)
             && let Some(round_trip) = watched.round_trip
         {
             watched.vouched_at = Some(now);
@@ -179,6 +179,8 @@ impl PingTable {
 
 #[cfg(test)]
 mod tests {
+    use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
+
     use super::*;
 
     const START: Time = Time(1_000_000);

@@ -9,6 +9,7 @@ use std::ops::Range;
 use treadle_core::protocol::frame::{Frame, Lane};
 use treadle_core::protocol::ids::{NodeId, OwnerId};
 use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, heartbeat_interval};
 use treadle_core::protocol::wire;
 use treadle_core::{Map, Set};
 
@@ -61,7 +62,7 @@ impl Machine {
     }
 
     pub fn charge_heartbeats(&mut self, count: usize) {
-        self.debt += count as f64 * PER_HEARTBEAT;
+        self.debt += count as f64 * PER_HEARTBEAT * HEARTBEAT_INTERVAL.div_duration_f64(heartbeat_interval(count));
     }
 
     pub fn workers_used(&self) -> usize {

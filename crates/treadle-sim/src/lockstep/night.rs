@@ -40,8 +40,12 @@ impl Night {
             Self::Quarter => (uneven(5000, 2, 8).concat(), 400),
             Self::Heavy => (uneven(10_000, 8, 31).concat(), 400),
         };
-        let job = |(size, bytes)| NightJob::new(size, bytes, Duration::from_millis(rng.u64(..starts_within_ms)), rng);
-        sizes.into_iter().map(job).collect()
+        // One script in five is up to two seconds late.
+        let job = |(nth, (size, bytes))| {
+            let late_ms = if nth % 5 == 4 { rng.u64(..2000) } else { 0 };
+            NightJob::new(size, bytes, Duration::from_millis(rng.u64(..starts_within_ms) + late_ms), rng)
+        };
+        sizes.into_iter().enumerate().map(job).collect()
     }
 }
 

@@ -27,7 +27,7 @@ use crate::protocol::member::{Health, health_after};
 use crate::protocol::time::Time;
 use crate::protocol::timing::GIVE_UP_AFTER;
 use crate::protocol::timing::{
-    HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR,
+    HEARTBEAT_INTERVAL, LATE_AFTER, PROBE_EVERY, SUSPECT_AFTER, SUSPECT_AT_THE_LATEST, WATCH_FOR, heartbeat_interval,
 };
 
 #[derive(Debug)]
@@ -40,6 +40,8 @@ pub(crate) struct FailureDetector {
     /// The changes of health that the caller has not taken yet, in order.
     changes: Vec<(Endpoint, Health)>,
     heartbeat_targets_changed: bool,
+    /// How much longer than usual a heartbeat counts, because this node pings so many that it does so less often.
+    heartbeat_slack: Duration,
 }
 
 #[derive(Debug)]
@@ -53,6 +55,8 @@ struct WatchedNode {
     /// When the node last answered a heartbeat. For a relayed node, this is when its relay last did so while the route
     /// was open.
     heartbeat_at: Option<Time>,
+    /// Until when that heartbeat counts as one that has just arrived.
+    heard_until: Time,
     /// A node that is reached through a relay is sent no heartbeats.
     relay: Option<RelayRoute>,
     /// Messages reach the node through the relays of a fallback path. Heartbeats still test the direct link.
@@ -114,6 +118,7 @@ impl WatchedNode {
             last_good: now,
             has_answered: false,
             heartbeat_at: None,
+            heard_until: Time(0),
             relay: None,
             is_on_fallback_path: false,
             probed_at: now,
@@ -136,8 +141,13 @@ impl WatchedNode {
         self.burst.iter_mut().for_each(|burst| burst.surely_good_at = burst.surely_good_at.max(time));
     }
 
+    /// This can be in the future, as can `heard_at`.
+    fn beat_at(&self) -> Option<Time> {
+        self.heartbeat_at.map(|at| if self.relay.is_none() { at.max(self.heard_until) } else { at })
+    }
+
     fn heard_at(&self) -> Time {
-        self.heartbeat_at.map_or(self.last_good, |at| at.max(self.last_good))
+        self.beat_at().map_or(self.last_good, |at| at.max(self.last_good))
     }
 
     fn is_late(&self, now: Time) -> bool {
@@ -170,11 +180,11 @@ impl WatchedNode {
 
     /// Returns whether the node should be probed now. `oldest` is the earliest of the last round trips of the node and
     /// its watched processes, and `worst` is their worst health.
-    fn is_due_a_probe(&self, now: Time, oldest: Time, worst: Health) -> bool {
-        let is_beating = self.heartbeat_at.is_some_and(|at| now - at < LATE_AFTER);
+    fn is_due_a_probe(&self, now: Time, oldest: Time, worst: Health, slack: Duration) -> bool {
+        let is_beating = self.beat_at().is_some_and(|at| now - at < LATE_AFTER);
         let interval = if is_beating && worst == Health::Healthy { PROBE_EVERY } else { HEARTBEAT_INTERVAL };
         let lacks_proof = self.burst.is_some_and(|burst| self.probed_at < burst.began_at);
-        lacks_proof || (now - self.probed_at >= interval && now - oldest >= interval.min(LATE_AFTER))
+        lacks_proof || (now - self.probed_at >= interval && now - oldest >= interval.min(LATE_AFTER + slack))
     }
 }
 
@@ -215,8 +225,17 @@ fn is_no_longer_needed(now: Time, wanted_at: Time, last_good: Time) -> bool {
 /// These methods choose which endpoints the detector watches.
 impl FailureDetector {
     pub fn new(me: NodeId) -> Self {
-        let (nodes, remote_processes, local_processes, score, changes) = Default::default();
-        Self { me, nodes, remote_processes, local_processes, score, changes, heartbeat_targets_changed: false }
+        let (nodes, remote_processes, local_processes, score, changes, heartbeat_slack) = Default::default();
+        Self {
+            me,
+            nodes,
+            remote_processes,
+            local_processes,
+            score,
+            changes,
+            heartbeat_targets_changed: false,
+            heartbeat_slack,
+        }
     }
 
     /// Says that something depends on `endpoint`. Repeat it at least every `WATCH_FOR` for as long as that is true.
@@ -377,12 +396,13 @@ impl FailureDetector {
         let is_direct = |it: &&WatchedNode| it.relay.is_none() && !it.is_on_fallback_path && !it.refused;
         let heartbeat_at = self.nodes.get(&node).filter(is_direct).and_then(|watched| watched.heartbeat_at);
         if let Some(at) = heartbeat_at {
-            self.update_node(now, node, |watched| watched.was_good_at(at));
+            self.update_node(now, node, |watched| watched.was_good_at(at.min(now)));
         }
     }
 
     pub fn heartbeat(&mut self, now: Time, node: NodeId) {
-        self.update_node(now, node, |watched| watched.heartbeat_at = Some(now));
+        let until = now + self.heartbeat_slack;
+        self.update_node(now, node, |watched| (watched.heartbeat_at, watched.heard_until) = (Some(now), until));
     }
 
     /// Call this when nothing listens at the node's address. A firewall can refuse connections to a healthy node, so
@@ -436,7 +456,7 @@ impl FailureDetector {
             let (oldest, worst) = processes.fold((node.last_good, node.health), |(oldest, worst), process| {
                 (oldest.min(process.last_good), worst.max(process.health))
             });
-            if node.is_due_a_probe(now, oldest, worst) {
+            if node.is_due_a_probe(now, oldest, worst, self.heartbeat_slack) {
                 node.probed_at = now;
                 probes.push((id, owners));
             }
@@ -460,7 +480,10 @@ impl FailureDetector {
     /// Returns the nodes that should be sent heartbeats, if those have changed since the last call.
     pub fn take_heartbeat_targets(&mut self) -> Option<Vec<NodeId>> {
         let direct = self.nodes.iter().filter(|(_, node)| node.relay.is_none()).map(|(&id, _)| id);
-        mem::take(&mut self.heartbeat_targets_changed).then(|| direct.collect())
+        let targets: Vec<NodeId> = mem::take(&mut self.heartbeat_targets_changed).then(|| direct.collect())?;
+        // A node is late once it has missed two heartbeats.
+        self.heartbeat_slack = 2 * (heartbeat_interval(targets.len()) - HEARTBEAT_INTERVAL);
+        Some(targets)
     }
 }
 
@@ -572,7 +595,7 @@ impl FailureDetector {
     /// Returns the same as `silence`, except that round trips over a fallback path do not count.
     pub fn silence_of_direct_link(&self, now: Time, node: NodeId) -> Duration {
         match self.nodes.get(&node) {
-            Some(watched) if watched.is_on_fallback_path => now - watched.heartbeat_at.unwrap_or_default(),
+            Some(watched) if watched.is_on_fallback_path => now - watched.beat_at().unwrap_or_default(),
             _ => self.silence(now, node.into()),
         }
     }

@@ -7,6 +7,7 @@
 //! keeps its workers and its links while others come and go, and no other job's tasks hold up the nodes that it waits for.
 
 use super::quotas::{FAR_LARGER, Request, nodes_wanted, quotas};
+use crate::Map;
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::member::Member;
 use crate::protocol::ring::Stretch;
@@ -32,7 +33,7 @@ pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Op
         Vec::from_iter(requests.iter().filter(|it| it.job == job || !it.data.is_reading || goes_first(it)));
     rivals.sort_unstable_by_key(|request| request.job);
     let (own, quotas) = (rivals.iter().position(|request| request.job == job)?, quotas(ring, &rivals)?);
-    let homes = choose_homes(ring, &rivals, &quotas);
+    let homes = choose_homes(ring, &rivals);
     let mut positions = deal_nodes(ring.len(), &homes, &quotas).swap_remove(own);
 
     let (least, mut others) =
@@ -66,37 +67,39 @@ fn whole_ring_from(home: Stretch, ring_len: usize) -> impl Iterator<Item = usize
     Stretch { len: ring_len, ..home }.positions(ring_len)
 }
 
-fn choose_homes(ring: &[&Member], rivals: &[&Request], quotas: &[usize]) -> Vec<Stretch> {
-    let home = |job: usize| rivals[job].data.sinks.unwrap_or_else(|| place_in_ring(ring, rivals, quotas, job));
-    let (mut homes, mut loads) = (Vec::from_iter((0..rivals.len()).map(home)), vec![0.0; ring.len()]);
+/// A job's home is chosen as if the far smaller jobs had ended, since it will outlast them.
+fn choose_homes(ring: &[&Member], rivals: &[&Request]) -> Vec<Stretch> {
+    let mut homes_by_count = Map::<usize, Vec<Stretch>>::default();
+    let home = |own: &&Request| {
+        let lasts = |it: &&Request| {
+            it.data.stage_bytes.zip(own.data.stage_bytes).is_none_or(|(its, ours)| its >= ours / FAR_LARGER)
+        };
+        let lasting = Vec::from_iter(rivals.iter().copied().filter(lasts));
+        let homes = homes_by_count.entry(lasting.len()).or_insert_with(|| homes_among(ring, &lasting));
+        homes[lasting.partition_point(|other| other.job < own.job)]
+    };
+    rivals.iter().map(home).collect()
+}
+
+/// Lays the shares end to end, and then moves those that are not settled out of the way of those that are.
+fn homes_among(ring: &[&Member], jobs: &[&Request]) -> Vec<Stretch> {
+    let (quotas, mut end) = (quotas(ring, jobs).unwrap_or_else(|| vec![ring.len(); jobs.len()]), 0);
+    let home = |(job, &quota): (&&Request, &usize)| {
+        let laid = Stretch { start: end % ring.len(), len: quota.max(nodes_for_stage_bytes(job, ring, jobs)) };
+        end += quota;
+        job.data.sinks.unwrap_or(laid)
+    };
+    let (mut homes, mut loads) = (Vec::from_iter(jobs.iter().zip(&quotas).map(home)), vec![0.0; ring.len()]);
     let add = |loads: &mut [f64], home: Stretch, makers: f64| {
         home.positions(ring.len()).for_each(|position| loads[position] += makers / home.len as f64)
     };
-    homes.iter().zip(quotas).for_each(|(&home, &quota)| add(&mut loads, home, quota as f64));
-    for (job, home) in homes.iter_mut().enumerate().filter(|(job, _)| rivals[*job].data.sinks.is_none()) {
+    homes.iter().zip(&quotas).for_each(|(&home, &quota)| add(&mut loads, home, quota as f64));
+    for (job, home) in homes.iter_mut().enumerate().filter(|(job, _)| jobs[*job].data.sinks.is_none()) {
         add(&mut loads, *home, -(quotas[job] as f64));
         *home = least_loaded(&loads, *home);
         add(&mut loads, *home, quotas[job] as f64);
     }
     homes
-}
-
-/// The stretch that a job would have if the shares were laid end to end, once the far smaller jobs have ended.
-fn place_in_ring(ring: &[&Member], rivals: &[&Request], present_quotas: &[usize], job: usize) -> Stretch {
-    let own = rivals[job];
-    let lasts = |it: &&Request| {
-        it.data.stage_bytes.zip(own.data.stage_bytes).is_none_or(|(its, ours)| its >= ours / FAR_LARGER)
-    };
-    let laid =
-        |quotas: &[usize], nth| Stretch { start: quotas[..nth].iter().sum::<usize>() % ring.len(), len: quotas[nth] };
-    let (lasting, present) = (Vec::from_iter(rivals.iter().copied().filter(lasts)), laid(present_quotas, job));
-    let place = match lasting.len() < rivals.len() {
-        true => quotas(ring, &lasting).map_or(Stretch { len: ring.len(), ..present }, |quotas| {
-            laid(&quotas, lasting.partition_point(|other| other.job < own.job))
-        }),
-        false => present,
-    };
-    Stretch { len: place.len.max(nodes_for_stage_bytes(own, ring, rivals)), ..place }
 }
 
 /// Returns the stretch of the same length that has the least load, unless that is hardly better.

@@ -1,8 +1,12 @@
 //! How many nodes each job gets.
 //!
-//! Quotas are max-min fair: no job is given more than it asks for, and the rest is divided by the jobs' weights. A job that is
-//! far larger than most of its user's jobs lets those go first, since they gain much and it loses little. It keeps a part of
-//! its weight, so it cannot starve. journal/sharing-by-size.md compares this with least remaining work first.
+//! Quotas are max-min fair: no job is given more than it asks for, and the rest is divided by the jobs' weights. Two rules move
+//! weight between the stages of one user:
+//!
+//! - Those that are far smaller than the largest go first, since they gain much and it loses little. The others keep a part of
+//!   their weight, so they cannot starve. journal/sharing-by-size.md compares this with least remaining work first.
+//! - If the others exceed the cluster's stores, they share in proportion to their sizes. They then end together, and each keeps
+//!   to its own nodes (journal/wide-stages.md).
 
 use crate::Map;
 use crate::protocol::ids::JobId;
@@ -13,7 +17,7 @@ use crate::protocol::share::{self, Claim, UserId};
 /// A job needs two nodes, on two machines if there are two, to keep its replicas within its set.
 const LEAST_NODES: usize = 2;
 /// One stage is far larger than another if it has this many times the bytes.
-pub(super) const FAR_LARGER: u64 = 5;
+pub(super) const FAR_LARGER: u64 = 10;
 /// A far larger job's weight is divided by this.
 const YIELDS_BY: u64 = 4;
 
@@ -44,7 +48,7 @@ pub(super) fn quotas(ring: &[&Member], requests: &[&Request]) -> Option<Vec<usiz
     let mut quotas = nodes_wanted(ring, requests);
     let (mut capped, mut left): (Vec<usize>, _) = ((0..requests.len()).collect(), ring.len() as u64);
     loop {
-        let weights = weights(&Vec::from_iter(capped.iter().map(|&job| requests[job])));
+        let weights = weights(ring, &Vec::from_iter(capped.iter().map(|&job| requests[job])));
         let total: u64 = weights.iter().sum();
         let jobs = capped.iter().copied().zip(weights);
         let (content, rest): (Vec<_>, Vec<_>) = jobs.partition(|&(job, it)| quotas[job] as u64 * total <= left * it);
@@ -78,20 +82,28 @@ fn level_users(ring: &[&Member], requests: &[&Request], capped: &[usize], quotas
 }
 
 /// What a job yields goes to its own user's other jobs.
-fn weights(requests: &[&Request]) -> Vec<u64> {
+fn weights(ring: &[&Member], requests: &[&Request]) -> Vec<u64> {
     let mut weights = share::weights(&Vec::from_iter(requests.iter().map(|request| request.claim)));
     let mut with_stages = Map::<UserId, Vec<(u64, usize)>>::default();
     for (job, request) in requests.iter().enumerate() {
         with_stages.entry(request.claim.user).or_default().extend(request.data.stage_bytes.map(|bytes| (bytes, job)));
     }
+    let stores: f64 = ring.iter().map(|member| member.store_bytes as f64).sum();
     for jobs in with_stages.values_mut().filter(|jobs| jobs.len() > 1) {
         jobs.sort_unstable();
-        let large_from = jobs[(jobs.len() - 1) / 2].0.saturating_mul(FAR_LARGER);
-        let (others, large) = jobs.split_at(jobs.partition_point(|&(bytes, _)| bytes <= large_from));
+        let large_from = jobs[jobs.len() - 1].0 / FAR_LARGER;
+        let (others, large) = jobs.split_at(jobs.partition_point(|&(bytes, _)| bytes < large_from));
         let sum = |jobs: &[(u64, usize)]| jobs.iter().map(|&(_, job)| weights[job]).sum::<u64>();
         let (before, after) = (sum(jobs), sum(others) * YIELDS_BY + sum(large));
         others.iter().for_each(|&(_, job)| weights[job] *= YIELDS_BY);
         jobs.iter().for_each(|&(_, job)| weights[job] = (weights[job] * before / after).max(1));
+        if large.iter().map(|&(bytes, _)| bytes as f64).sum::<f64>() > stores {
+            let whole = large.iter().map(|&(_, job)| weights[job]).sum::<u64>() as f64;
+            let scale = whole / large.iter().map(|&(bytes, job)| bytes as f64 * weights[job] as f64).sum::<f64>();
+            for &(bytes, job) in large {
+                weights[job] = ((bytes as f64 * weights[job] as f64 * scale) as u64).max(1);
+            }
+        }
     }
     weights
 }

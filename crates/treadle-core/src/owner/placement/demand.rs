@@ -121,7 +121,9 @@ fn has_changed_much(old: DataDemand, new: DataDemand) -> bool {
         (Some(old), Some(new)) => old.max(new) / 2 > old.min(new),
         (old, new) => old != new,
     };
-    has_size_changed || new.stored_bytes > 2 * old.stored_bytes || new.is_reading != old.is_reading
+    has_size_changed
+        || new.stored_bytes > 2 * old.stored_bytes
+        || (new.is_reading, new.sinks) != (old.is_reading, old.sinks)
 }
 
 /// These methods adopt the node set that the node has worked out.

@@ -15,6 +15,10 @@ const LEAST_STRIPE_BYTES: u64 = 96 << 10;
 const AMPLE_STRIPE_BYTES: u64 = 256 << 10;
 /// A link beyond the grid's is not worth making for less of a stage than this.
 const LEAST_LINK_BYTES: u64 = 1 << 20;
+/// Beyond this many sinks, links cost more than an even load gains.
+const WIDEN_UP_TO: u64 = 32;
+/// Beyond this many, they cost more than a second hop.
+const MOST_SINKS: u32 = 256;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct StageSize {
@@ -43,10 +47,12 @@ pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> (St
 
 fn width(StageSize { tasks, pieces, result_bytes }: StageSize, makers: usize, share: usize, all: usize) -> usize {
     // Whole multiples of adjacent shares cover the ring evenly.
-    let shares = ((result_bytes / AMPLE_STRIPE_BYTES) as usize / share.max(1)).max(1);
+    let shares = ((result_bytes / AMPLE_STRIPE_BYTES).min(WIDEN_UP_TO) as usize / share.max(1)).max(1);
     let wanted = if shares > 1 && 2 * shares * share > all { all } else { shares * share };
     let of_each_maker = result_bytes.saturating_mul((tasks / makers.max(1)).max(1) as u64);
-    let most = (result_bytes / LEAST_STRIPE_BYTES).min(of_each_maker / LEAST_LINK_BYTES).min(pieces.into()) as usize;
+    let most = (result_bytes / LEAST_STRIPE_BYTES)
+        .min(of_each_maker / LEAST_LINK_BYTES)
+        .min(MOST_SINKS.min(pieces).into()) as usize;
     match share {
         ..=ONE_ROW_UP_TO => wanted.min(most).max(share),
         _ if 2 * most < share => 0,
