@@ -115,7 +115,7 @@ check-libraries: build .venv-ray/bin/treadle
 	PYTHONPATH=tests .venv-libraries/bin/pytest check/libraries
 
 check-wheel: build
-	TREADLE_PROFILE=$(PROFILE) PYTHONPATH=tests $(COMPUTING) $(BIN)/pytest check/wheel
+	PYTHONPATH=tests $(COMPUTING) $(BIN)/pytest check/wheel
 
 check-versions: build
 	rm -rf target/older && mkdir -p target/older
