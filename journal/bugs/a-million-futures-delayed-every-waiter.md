@@ -23,7 +23,7 @@ pool of their own. These are single runs on four cores of a busy machine, with `
 | In the owner (`--in-owner`) | 32 s; 2.1 s | 16 s; 2.9 s | 15 s; 1.8 s |
 | The p99 while the futures are made and held | 0.9 to 1.3 s | 0.9 to 1.0 s | 0.9 s |
 
-An owner that runs a million tasks while it settles their futures still misses the limit of 1 s.
+An owner that runs a million tasks while it settles their futures still missed the limit of 1 s, [for another cause](paused-callbacks-multiplied-their-threads.md).
 
 ## The cost
 

@@ -3,16 +3,19 @@
 import asyncio
 import concurrent.futures
 import gc
+import itertools
 import queue
 import subprocess
 import sys
 import threading
+import time
 import weakref
 
 import pytest
 
 import treadle
 from support import MIB, eventually
+from support.signals import Gate
 from support.tasks import Boom, after, echo, fail, on
 
 pytestmark = pytest.mark.usefixtures("job")
@@ -184,11 +187,36 @@ def test_a_pending_future_gives_the_collector_few_objects_to_visit(gate):
     gc.collect()
     before = len(gc.get_objects())
     futures = [ref.future() for _ in range(2000)]
-    assert len(gc.get_objects()) - before < 9 * len(futures)
+    assert len(gc.get_objects()) - before < 7 * len(futures)
     with pytest.raises(TimeoutError):
         futures[0].result(0.01)
     gate.open()
     assert [future.result(30) for future in futures] == [1] * len(futures)
+
+
+@pytest.mark.treadle_only("it counts Treadle's own threads")
+def test_the_threads_that_were_started_for_stuck_callbacks_leave_during_a_backlog(gate, tmp_path):
+    ref, all_stuck, runners = after.remote(gate, 1), threading.Barrier(8), []
+
+    def note_runner(_):
+        runners.append(threading.get_ident())
+        time.sleep(0.0002)
+
+    def one_thread_runs_a_whole_backlog():
+        runners.clear()
+        pending = after.remote(closed := Gate(tmp_path / f"gate-{next(rounds)}"), 1)
+        for _ in range(1000):
+            pending.future().add_done_callback(note_runner)
+        closed.open()
+        eventually(lambda: len(runners) == 1000)
+        return len(set(runners[-100:])) == 1
+
+    rounds = itertools.count()
+    for _ in range(all_stuck.parties - 1):
+        ref.future().add_done_callback(lambda _: all_stuck.wait(60))
+    gate.open()
+    all_stuck.wait(60)
+    eventually(one_thread_runs_a_whole_backlog)
 
 
 @pytest.mark.treadle_only("Ray settles futures in one queue")

@@ -38,19 +38,26 @@ _RECENT = 4096
 _STUCK_SECONDS = 0.02
 _IDLE_SECONDS = 2.0
 _MOST_THREADS = 4096
+# A thread leaves after this many callbacks in a row that did not get stuck, if another thread is running them too.
+_FLOWING_CALLBACKS = 64
 # How soon a dispatching thread takes over the work that the other one has left half done.
 _TAKE_OVER_SECONDS = 1.0
 _THREAD_NAME = "treadle-futures"
 
 
 class _ElasticThreadPool:
-    """A pool of threads that grows only while its queue makes no progress, and shrinks when it is idle."""
+    """A pool of threads that grows only while its queue makes no progress, and shrinks when it is idle or flowing.
+
+    A pause of the whole process looks like a lack of progress too. The threads that are started for one must leave
+    again, or every other thread would have to win the GIL against them all.
+    """
 
     def __init__(self, handle: Callable[[int], object]) -> None:
         self._handle = handle
         self._queue: queue.SimpleQueue[int] = queue.SimpleQueue()
         self._threads: set[threading.Thread] = set()
         self._last_progress = 0.0
+        self._last_flowing: threading.Thread | None = None
 
     def add(self, token: int) -> None:
         if self._queue.empty():
@@ -73,15 +80,24 @@ class _ElasticThreadPool:
         return queued > 0
 
     def _run(self) -> None:
+        me = threading.current_thread()
         try:
-            while True:
-                token = self._queue.get(timeout=_IDLE_SECONDS)
-                self._last_progress = time.monotonic()
-                self._handle(token)
+            self._run_until_flowing()
+            self._last_flowing = me
+            while self._last_flowing is me:
+                self._run_until_flowing()
         except queue.Empty:
             pass
         finally:
-            self._threads.remove(threading.current_thread())
+            self._threads.remove(me)
+
+    def _run_until_flowing(self) -> None:
+        in_a_row = 0
+        while in_a_row < _FLOWING_CALLBACKS:
+            token = self._queue.get(timeout=_IDLE_SECONDS)
+            self._last_progress = began = time.monotonic()
+            self._handle(token)
+            in_a_row = in_a_row + 1 if time.monotonic() - began < _STUCK_SECONDS else 0
 
 
 class _Watch:
@@ -102,7 +118,9 @@ class _Dispatcher:
     def __init__(self) -> None:
         self._completions = _native.CompletionQueue()
         self._tokens = itertools.count()
-        self._waiting: dict[int, tuple[ObjectRef[Any], Callback]] = {}
+        # A pair for each token would be one more object for the collector to visit.
+        self._waiting: dict[int, Callback] = {}
+        self._refs: dict[int, ObjectRef[Any]] = {}
         self._ready: deque[int] = deque()
         self._pool, self._pool_for_recent = _ElasticThreadPool(self._call), _ElasticThreadPool(self._call)
         self._latest_token = 0
@@ -112,17 +130,18 @@ class _Dispatcher:
     def watch(self, ref: ObjectRef[Any], callback: Callback) -> Stop:
         self._start_threads()
         self._latest_token = token = next(self._tokens)
-        self._waiting[token] = (ref, callback)
+        self._refs[token], self._waiting[token] = ref, callback
         try:
             self._completions.watch(ref, token)
         except Exception:
-            self._waiting.pop(token, None)
+            if self._waiting.pop(token, None):
+                del self._refs[token]
             raise
         return _Watch(self, token)
 
     def stop(self, token: int) -> None:
-        if waiting := self._waiting.pop(token, None):
-            self._completions.unwatch(waiting[0], token)
+        if self._waiting.pop(token, None):
+            self._completions.unwatch(self._refs.pop(token), token)
 
     def _start_threads(self) -> None:
         for target in _drain(self._unstarted.pop) if self._unstarted else ():
@@ -156,8 +175,9 @@ class _Dispatcher:
         return self._pool.grow_if_stuck() | self._pool_for_recent.grow_if_stuck()
 
     def _call(self, token: int) -> None:
-        if waiting := self._waiting.pop(token, None):
-            waiting[1](self._ended)
+        if callback := self._waiting.pop(token, None):
+            _kept_alive = self._refs.pop(token)
+            callback(self._ended)
 
     def _end_session(self) -> None:
         _by_process.pop(os.getpid(), None)

@@ -28,6 +28,7 @@ class Future(concurrent.futures.Future[T]):
     def __init__(self) -> None:
         super().__init__()
         self._condition = Latch()  # type: ignore[assignment]
+        self._done_callbacks: tuple[Callable[..., object], ...] | list[Callable[..., object]] = ()
         self._is_cancel_announced = False
         self._ref: ObjectRef[Any] | None = None
         self._stop_watching: callbacks.Stop = _do_nothing
@@ -51,6 +52,10 @@ class Future(concurrent.futures.Future[T]):
             with submitter:
                 fn(future)
 
+        # Most futures get no callback, and an empty list in each would lengthen the collector's pauses.
+        made: list[Callable[..., object]] = []
+        with self._condition:
+            self._done_callbacks = self._done_callbacks if self._done_callbacks != () else made
         super().add_done_callback(call)
 
     def cancel(self) -> bool:
