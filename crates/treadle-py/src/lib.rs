@@ -16,12 +16,13 @@
 //! | `refs` | `ObjectRef` |
 //! | `session` | The owner and its link to the node, shared by all of the process's threads |
 //! | `cancellation`, `clock`, `hooks` | Interrupting a task; time and alarms; calling back into Python |
-//! | `convert`, `interpreter`, `sync`, `threads` | Small helpers with no state of the session |
+//! | `convert`, `current_folder`, `interpreter`, `sync`, `threads` | Small helpers with no state of the session |
 
 mod calls;
 mod cancellation;
 mod clock;
 mod convert;
+mod current_folder;
 mod halt;
 mod heap;
 mod hooks;

@@ -5,6 +5,7 @@
 //! on an entry that was locked at the fork.
 
 use std::cell::{RefCell, RefMut};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use pyo3::Python;
@@ -20,18 +21,27 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[derive(Debug)]
 pub struct FairMutex<T> {
     /// The thread that is next in line holds this while it waits for `value`, so no other thread can overtake it.
+    /// While nobody waits there is no line to join, which halves the cost of locking.
+    waiting: AtomicUsize,
     next_in_line: Mutex<()>,
     value: Mutex<T>,
 }
 
 impl<T> FairMutex<T> {
     pub fn new(value: T) -> Self {
-        Self { next_in_line: Mutex::new(()), value: Mutex::new(value) }
+        Self { waiting: AtomicUsize::new(0), next_in_line: Mutex::new(()), value: Mutex::new(value) }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, T> {
-        let _next_in_line = lock(&self.next_in_line);
-        lock(&self.value)
+        if self.waiting.load(Ordering::Relaxed) == 0
+            && let Ok(value) = self.value.try_lock()
+        {
+            return value;
+        }
+        self.waiting.fetch_add(1, Ordering::Relaxed);
+        let (_next_in_line, value) = (lock(&self.next_in_line), lock(&self.value));
+        self.waiting.fetch_sub(1, Ordering::Relaxed);
+        value
     }
 }
 

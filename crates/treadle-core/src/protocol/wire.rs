@@ -89,8 +89,15 @@ fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Err
 }
 
 /// A payload that is opaque to the core, and is shared rather than copied.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, Eq)]
 pub struct Blob(pub Bytes);
+
+impl PartialEq for Blob {
+    /// An empty slice may point at no page. With AVX-512, glibc's `memcmp` then takes hundreds of cycles to compare nothing.
+    fn eq(&self, other: &Self) -> bool {
+        self.len() == other.len() && (self.is_empty() || self.0 == other.0)
+    }
+}
 
 /// Several payloads that are sent as if they were one.
 struct Joined<'a>(&'a [Bytes]);

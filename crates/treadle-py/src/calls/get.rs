@@ -23,6 +23,7 @@ use crate::refs::{ObjectRef, lazy};
 use crate::session::drop_queue::Dropped;
 use crate::session::waiting::SlotPolicy;
 use crate::session::{CHUNK, Session};
+use crate::values::arrivals;
 use crate::values::decode::MOST_REREADS;
 use crate::values::piece_list::PieceList;
 
@@ -42,9 +43,12 @@ pub fn get<'py>(py: Python<'py>, refs: &Bound<'py, PyAny>, timeout: Option<f64>)
     if let Ok(reference) = refs.cast_exact::<ObjectRef>() {
         let (object, session) = reference.get().locate()?;
         let spans = [object.span()];
-        let mut pieces = GetCall::new(py, &session, &spans, deadline)?
-            .fetch_verified(&spans, |owner, retry| owner.get(&spans, retry))?;
-        return pieces.decode_next(py, &session).expect("one object has one piece");
+        let verify = |mut pieces: Vec<Bytes>, wanted| {
+            let identified = arrivals::identify(py, pieces.pop().expect("one object has one piece"));
+            Ok(identified.and_then(|(id, piece)| (id == wanted).then_some(piece)))
+        };
+        let call = GetCall::new(py, &session, &spans, deadline)?;
+        return call.fetch_until(&spans, |owner, retry| owner.get(&spans, retry), verify)?.decode(py, &session);
     }
     let refs = lazy::copy_of_list(refs)?.ok_or_else(|| PyValueError::new_err(not_refs(refs)))?;
     let mut spans = Vec::new();
@@ -182,10 +186,19 @@ impl<'py, 's> GetCall<'py, 's> {
         spans: &[Span],
         question: impl Fn(&mut Owner, Option<Outage>) -> Step,
     ) -> PyResult<PieceList> {
+        self.fetch_until(spans, question, |pieces, ids| PieceList::verify(self.py, pieces, ids))
+    }
+
+    fn fetch_until<T>(
+        &self,
+        spans: &[Span],
+        question: impl Fn(&mut Owner, Option<Outage>) -> Step,
+        verify: impl Fn(Vec<Bytes>, IdHash) -> PyResult<Option<T>>,
+    ) -> PyResult<T> {
         let mut retry = None;
         for _ in 0..=MOST_REREADS {
             let (pieces, outage, ids) = self.fetch(spans, |owner| question(owner, retry))?;
-            if let Some(pieces) = PieceList::verify(self.py, pieces, ids.unwrap_or_else(|| IdHash::of_spans(spans)))? {
+            if let Some(pieces) = verify(pieces, ids.unwrap_or_else(|| IdHash::of_spans(spans)))? {
                 return Ok(pieces);
             }
             retry = Some(outage);

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
-use std::{env, mem, slice};
+use std::{mem, slice};
 
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyTypeError, PyValueError};
@@ -26,6 +26,7 @@ use treadle_core::protocol::task::{self, Kind, Returns, Strategy};
 use super::actors;
 use super::stream::Stream;
 use crate::convert::parse_node_id;
+use crate::current_folder;
 use crate::hooks::Problem;
 use crate::refs::{ObjectRef, lazy};
 use crate::session::{self, Session};
@@ -141,10 +142,10 @@ impl Prepared {
         if self.template.kind == Kind::Method {
             return Ok(Arc::clone(&self.template));
         }
-        let here = env::current_dir().unwrap_or_default();
-        if let Some((_, template)) = lock(&self.last_used).as_ref().filter(|(it, _)| it.as_os_str() == here) {
+        if let Some((_, template)) = lock(&self.last_used).as_ref().filter(|(it, _)| current_folder::is(it)) {
             return Ok(Arc::clone(template));
         }
+        let here = current_folder::get();
         let folder: Vec<u8> = hooks::call(py, "describe_folder", (here.as_os_str(),))?.extract()?;
         let mut template = Arc::clone(&self.template);
         if !folder.is_empty() {

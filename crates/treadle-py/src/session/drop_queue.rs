@@ -103,6 +103,9 @@ impl DropQueue {
     /// Removes a batch of the oldest drops, and says whether more are left.
     pub fn take(&self) -> (SmallVec<[Dropped; 4]>, bool) {
         let mut dropped = lock(&self.dropped);
+        if dropped.is_empty() {
+            return (SmallVec::new(), false);
+        }
         let count = dropped.len().min(BATCH);
         let batch = dropped.drain(..count).collect();
         let more = !dropped.is_empty();

@@ -43,7 +43,11 @@ impl SubmitQueue {
     }
 
     pub fn empty_into(&self, owner: &mut Owner) {
-        let tasks = mem::take(&mut lock(&self.0).tasks);
+        // The next burst is likely to be as long as this one.
+        let tasks = match &mut lock(&self.0).tasks {
+            tasks if tasks.is_empty() => return,
+            tasks => mem::replace(tasks, Vec::with_capacity(tasks.len())),
+        };
         tasks.into_iter().for_each(|(task, submission)| owner.submit(task, submission));
     }
 }

@@ -87,7 +87,7 @@ fn ticket_for(py: Python<'_>, piece: &Bytes) -> PyResult<Option<Bytes>> {
 }
 
 /// Does what [`VerifiedPiece::identify`] does, for a piece or for its ticket.
-pub(super) fn identify(py: Python<'_>, piece: Bytes) -> Option<(IdHash, VerifiedPiece)> {
+pub fn identify(py: Python<'_>, piece: Bytes) -> Option<(IdHash, VerifiedPiece)> {
     if piece.len() >= HEADER_BYTES {
         return VerifiedPiece::identify(py, piece);
     }

@@ -3,7 +3,6 @@
 //! The loop asks Python what to call for the first task of each kind, and caches the answer. Later tasks of that kind
 //! are called directly, with no Python code in between.
 
-use std::env;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -22,6 +21,7 @@ use super::task::{Task, ancestry, finish, running};
 use super::title::ProcessTitle;
 use crate::cancellation::Cancellation;
 use crate::clock;
+use crate::current_folder;
 use crate::heap;
 use crate::session::waiting::Poll;
 use crate::session::{self, Session, State, WakeKey};
@@ -195,15 +195,15 @@ pub fn hand_over(py: Python<'_>) -> PyResult<()> {
 struct CachedDispatch<'py> {
     template: Arc<Template>,
     gpus: Vec<u32>,
-    folder: Option<PathBuf>,
+    folder: PathBuf,
     function: Bound<'py, PyAny>,
 }
 
 impl CachedDispatch<'_> {
     fn serves(&self, task: &Task) -> bool {
         (Arc::ptr_eq(&self.template, &task.template) || self.template == task.template)
-            && self.gpus == task.gpus
-            && (task.template.kind == Kind::Method || self.folder == env::current_dir().ok())
+            && self.gpus.iter().eq(&task.gpus)
+            && (task.template.kind == Kind::Method || current_folder::is(&self.folder))
     }
 }
 
@@ -221,7 +221,11 @@ impl<'py> DispatchCache<'py> {
 
     fn find(&mut self, task: &Bound<'py, Task>, dispatch: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAny>>> {
         let Task { template, gpus, .. } = task.get();
-        if let Some(cached) = self.0.get(&template.function).filter(|cached| cached.serves(task.get())) {
+        if let Some(cached) = self.0.get_mut(&template.function).filter(|cached| cached.serves(task.get())) {
+            // The rest of this task's batch is then recognised by its address.
+            if !Arc::ptr_eq(&cached.template, template) {
+                cached.template = Arc::clone(template);
+            }
             return Ok(Some(cached.function.clone()));
         }
         if template.kind != Kind::Method {
@@ -237,7 +241,7 @@ impl<'py> DispatchCache<'py> {
             let cached = CachedDispatch {
                 template: Arc::clone(template),
                 gpus: gpus.clone(),
-                folder: env::current_dir().ok(),
+                folder: current_folder::get(),
                 function: function.clone(),
             };
             self.0.insert(template.function, cached);

@@ -6,6 +6,7 @@
 //! That takes no system call, which matters because a worker may go idle after every task. Python has its own copy of
 //! the arguments. The environment, which follows them in memory, is left alone.
 
+use std::io::Write;
 use std::{env, fs};
 
 use treadle_core::protocol::task::{Kind, Template};
@@ -61,9 +62,9 @@ impl ProcessTitle {
     /// Shows `activity`, or as much of it as fits.
     fn write(memory: &mut [u8], activity: &str) {
         // The last byte stays zero. Otherwise Linux would take the title to continue into the environment.
-        let Some((_, room)) = memory.split_last_mut() else { return };
+        let Some((_, mut room)) = memory.split_last_mut() else { return };
         room.fill(0);
-        room.iter_mut().zip(PREFIX.bytes().chain(activity.bytes())).for_each(|(place, byte)| *place = byte);
+        let _is_cut_short = room.write_all(PREFIX.as_bytes()).and_then(|()| room.write_all(activity.as_bytes()));
     }
 }
 

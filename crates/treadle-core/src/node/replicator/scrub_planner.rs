@@ -122,7 +122,7 @@ impl ScrubPlanner {
         let (queue, batch) = match self.requests.front_mut() {
             _ if self.running.is_some() => return Vec::new(),
             Some(request) => (&mut request.unverified, Batch::OfOldestRequest),
-            None if now >= self.next_background_batch_at => {
+            None if now >= self.next_background_batch_at && !self.background.is_empty() => {
                 (&mut self.background, Batch::Background { started_at: now })
             }
             None => return Vec::new(),

@@ -198,7 +198,12 @@ impl<V> AttemptMap<V> {
     }
 
     /// Removes the first entry.
+    #[inline]
     pub fn pop(&mut self) -> Option<(AttemptId, V)> {
+        // Several worklists are asked in every poll, and are nearly always empty.
+        if self.is_empty() {
+            return None;
+        }
         let (attempt_id, _) = self.iter().next()?;
         Some((attempt_id, self.remove(attempt_id, |_| true)?))
     }

@@ -101,6 +101,8 @@ pub(super) struct SchedulingClass {
     preferred: usize,
     /// The functions that have been queued since the class last had nothing to do.
     functions: Vec<FunctionId>,
+    /// No task that was submitted after this one has ever been queued here.
+    latest_serial: u64,
     used_at: Time,
     /// A leaky bucket of the short tasks that were lately queued. It will be empty at this time.
     sparse_bucket_drains_at: Time,
@@ -159,6 +161,12 @@ impl SchedulingClass {
             }
             None => &mut self.anywhere,
         };
+        if serial > self.latest_serial {
+            self.latest_serial = serial;
+            if !goes_first {
+                return queue.push_back(serial);
+            }
+        }
         let place = if goes_first { Some(0) } else { queue.iter().take(PLACES_CONTESTED).position(|&it| it > serial) };
         queue.insert(place.unwrap_or(queue.len()), serial);
     }

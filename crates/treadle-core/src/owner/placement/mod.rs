@@ -128,9 +128,12 @@ impl Placement {
         let mut is_hot = false;
         let preference = may_choose.then(|| {
             let hot_piece_bytes = |pieces, index| self.stages.get_mut(&pieces)?.add_reader(ctx.now(), index);
-            let samples = sample_inputs(objects, task.serial, input_count, input_at, hot_piece_bytes);
-            is_hot = samples.iter().any(|sample| sample.is_hot);
-            preference_by_inputs(ctx, class, &samples, task.spillbacks > 0).or_else(|| {
+            let by_inputs = (input_count > 0).then(|| {
+                let samples = sample_inputs(objects, task.serial, input_count, input_at, hot_piece_bytes);
+                is_hot = samples.iter().any(|sample| sample.is_hot);
+                preference_by_inputs(ctx, class, &samples, task.spillbacks > 0)
+            });
+            by_inputs.flatten().or_else(|| {
                 // A worker knows only where its own tasks have run, although its job may have warm workers on every node.
                 let run_time = self.estimates.if_short(function).filter(|_| ctx.is_driver() && !task.has_been_sent)?;
                 class.warm_node_for_sparse_task(ctx.now(), function, run_time)

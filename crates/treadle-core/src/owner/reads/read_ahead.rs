@@ -66,6 +66,9 @@ impl ReadAhead {
 
     /// Returns the positions of a new `get`, if it asks for the next objects of the list.
     pub fn follow(&mut self, spans: &[Span]) -> Option<Range<usize>> {
+        if self.slots.is_empty() {
+            return None;
+        }
         let (start, count) = (self.next, spans.iter().map(|span| span.indices().len()).sum());
         let listed = self.slots.range(start - self.first_slot..).take(count).map(|&(object, _)| object);
         listed.eq(spans.iter().flat_map(|span| span.objects())).then_some(())?;
