@@ -84,3 +84,39 @@ fn end() -> usize {
     let end = unsafe { libc::sbrk(0) }.addr();
     end + PRELOADED.map_or(0, |growth| growth())
 }
+
+/// Serves the extension's own small allocations from mimalloc, and the others from the C heap.
+struct SmallFromMimalloc;
+
+#[global_allocator]
+static ALLOCATOR: SmallFromMimalloc = SmallFromMimalloc;
+const SMALL_BYTES: usize = 1024;
+
+// SAFETY: a block's size says which allocator it came from.
+unsafe impl std::alloc::GlobalAlloc for SmallFromMimalloc {
+    unsafe fn alloc(&self, layout: std::alloc::Layout) -> *mut u8 {
+        unsafe { if layout.size() <= SMALL_BYTES { mimalloc::MiMalloc.alloc(layout) } else { std::alloc::System.alloc(layout) } }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: std::alloc::Layout) -> *mut u8 {
+        unsafe { if layout.size() <= SMALL_BYTES { mimalloc::MiMalloc.alloc_zeroed(layout) } else { std::alloc::System.alloc_zeroed(layout) } }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: std::alloc::Layout) {
+        unsafe { if layout.size() <= SMALL_BYTES { mimalloc::MiMalloc.dealloc(block, layout) } else { std::alloc::System.dealloc(block, layout) } }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: std::alloc::Layout, size: usize) -> *mut u8 {
+        unsafe {
+            if layout.size().min(size) > SMALL_BYTES {
+                return std::alloc::System.realloc(block, layout, size);
+            }
+            let moved = self.alloc(std::alloc::Layout::from_size_align_unchecked(size, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, layout.size().min(size));
+                self.dealloc(block, layout);
+            }
+            moved
+        }
+    }
+}
