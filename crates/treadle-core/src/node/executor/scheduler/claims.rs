@@ -90,7 +90,7 @@ impl Scheduler {
     /// Returns when the claims that are left must be looked at again.
     pub(super) fn review_claims(&mut self, ctx: &Context, tasks: &TaskTable, workers: &WorkerPool) -> Option<Time> {
         while !self.claims.is_empty() && self.grant_next_claim(ctx, tasks, workers) {
-            self.put_jobs_in_turn(ctx.now());
+            self.put_jobs_in_turn(ctx.now(), tasks);
         }
         (!self.claims.is_empty()).then(|| ctx.now() + REVIEW_RESERVATION_AFTER)
     }

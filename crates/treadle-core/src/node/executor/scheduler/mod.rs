@@ -265,7 +265,7 @@ impl Scheduler {
 
     /// Returns the task that should start next, if any can start now. The task stays queued until `grant_slot`.
     pub fn choose_next(&mut self, ctx: &Context, tasks: &TaskTable, workers: &WorkerPool) -> Option<AttemptId> {
-        self.put_jobs_in_turn(ctx.now());
+        self.put_jobs_in_turn(ctx.now(), tasks);
         let review_claims_at = self.review_claims(ctx, tasks, workers);
         let heads = self.jobs.values().flat_map(JobQueues::heads).map(|attempt_id| &tasks[attempt_id]);
         let input_memory = self.admission.review(ctx, tasks, workers, heads);
@@ -299,9 +299,12 @@ impl Scheduler {
 
     /// A job that is using all the CPUs that it may cannot take another slot. So when its turn comes it moves from an extra slot
     /// to the regular one, which would otherwise go to a job that is beyond its share.
-    fn put_jobs_in_turn(&mut self, now: Time) {
+    fn put_jobs_in_turn(&mut self, now: Time, tasks: &TaskTable) {
         loop {
             let usage_of = |id| Usage {
+                may_be_long: self.jobs[&id]
+                    .heads()
+                    .any(|it| self.jobs[&id].expected_run_time(&tasks[it].batch).may_be_long()),
                 cpu: self.jobs[&id].cpu_used(),
                 is_waiting: self.jobs[&id].count() > 0 || self.claims.has_any_of(id),
             };

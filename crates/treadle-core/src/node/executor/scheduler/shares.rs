@@ -34,6 +34,8 @@ pub(super) struct Usage {
     /// The CPUs that it is using, in regular and extra slots together.
     pub cpu: u64,
     pub is_waiting: bool,
+    /// One of its next tasks is not known to be short.
+    pub may_be_long: bool,
 }
 
 /// A job's place in the order in which jobs get slots. The lowest is next.
@@ -144,7 +146,9 @@ impl<T> Accounts<T> {
         let (cpu, weight) = waiting.fold((UNIT, 0), |(cpu, weight), it| (cpu + it.counted_cpu, weight + it.weight));
         for it in self.0.iter_mut().filter(|it| it.usage.is_waiting) {
             let share = (cpu * it.weight).div_ceil(weight);
-            it.excess = (it.counted_cpu as i64 - share as i64).div_euclid(UNIT as i64);
+            let is_bursting = !it.usage.may_be_long && it.lead < -MOST_CREDIT / 4.0;
+            let counted_cpu = it.counted_cpu.saturating_sub(if is_bursting { UNIT } else { 0 });
+            it.excess = (counted_cpu as i64 - share as i64).div_euclid(UNIT as i64);
         }
         self.0.sort_by_key(|it| it.usage.is_waiting.then(|| (it.excess, it.seniority())).ok_or(()));
     }
@@ -203,6 +207,7 @@ impl Shares {
                 job.counted_cpu = job.usage.cpu;
                 job.is_competing = job.usage.is_waiting || job.of.busy >= BACKLOGGED_FROM;
                 user.is_competing |= job.is_competing;
+                user.usage.may_be_long |= job.usage.may_be_long;
                 user.usage.is_waiting |= job.usage.is_waiting;
                 if job.usage.cpu > 0 {
                     let extra = in_extra_slots.clone().filter(|&(id, _)| id == job.of.id).map(|(_, cpu)| cpu).sum();
