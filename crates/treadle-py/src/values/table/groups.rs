@@ -1,6 +1,6 @@
 //! Crosses into a library once for many small tables. An export or an import costs more than copying a few dozen rows.
 //!
-//! The stored bytes are the same as if each table had been encoded alone. journal/tables-in-groups.md has the gains.
+//! The stored bytes and the decoded values are the same as if each table had been alone. journal/tables-in-groups.md has the gains.
 
 use std::iter;
 use std::sync::Arc;
@@ -13,19 +13,18 @@ use super::exported::{Exported, schema_of, store};
 use super::ffi::ArrowArray;
 use super::packed::read::{self as packed, Batch};
 use super::read::{self, cut_short};
-use super::schema::{Class, LastSchema, Layout, Schema};
+use super::schema::{Class, LastSchema, Schema};
 use crate::hooks;
 use crate::interpreter::call;
 use crate::values::format::{Tag, Tagged};
 use crate::values::view::{View, make_private};
 
-/// Tables that are read together share this much memory, besides their dictionaries. A program that keeps one of them
-/// keeps it all.
-const SHARED_BYTES: usize = 256 << 10;
-/// They share up to this much if [`LEAST_SLICES`] of them need it.
-const MOST_SHARED_BYTES: usize = 1 << 20;
-/// Slicing fewer tables than this out of one saves next to nothing.
-const LEAST_SLICES: usize = 8;
+/// Joining fewer tables than this saves next to nothing.
+const LEAST_JOINED: usize = 8;
+/// Polars finds a chunk by walking over those before it, so one import has no more than this many.
+const MOST_CHUNKS: usize = 32;
+/// Tables are decoded this far ahead of their reader.
+const AHEAD_BYTES: usize = 256 << 10;
 /// A merged batch stays well within what offsets of 32 bits can reach, even in a list of booleans.
 const MERGED_BYTES: usize = 128 << 20;
 
@@ -43,7 +42,7 @@ pub fn encode_together(values: &[Bound<'_, PyAny>], last: &mut LastSchema) -> Py
     let (py, first) = (values[0].py(), &values[0]);
     // The other classes are no cheaper to join than to export. Joining would unify dictionaries.
     let Some(class @ (Class::Table | Class::PolarsFrame)) = Class::of(first) else { return Ok(None) };
-    if values.len() < LEAST_SLICES || schema_of(first, class, last)?.is_none_or(|it| it.root.has_dictionary()) {
+    if values.len() < LEAST_JOINED || schema_of(first, class, last)?.is_none_or(|it| it.root.has_dictionary()) {
         return Ok(None);
     }
     let hook = if class.is_polars() { "join_polars" } else { "join_pyarrow" };
@@ -139,43 +138,51 @@ pub fn merge<'a>(py: Python<'_>, pieces: impl Iterator<Item = (Tag, &'a [u8])>) 
 
 pub fn decode_packed<'py>(py: Python<'py>, body: &[u8]) -> PyResult<Bound<'py, PyAny>> {
     let table = packed::Table::parse(body).ok_or_else(cut_short)?;
-    let schema = Schema::parse(table.schema)?;
-    let batches = table.batches.iter().map(|&batch| packed::concatenate(&schema.root, &[batch]));
-    Exported { batches: batches.collect::<Option<_>>().ok_or_else(cut_short)?, schema }.into_value(py)
+    import(py, &Schema::parse(table.schema)?, &table.batches)
 }
 
-/// Decodes the first of these packed tables, and as many of the next as can be slices of the same import.
+/// Makes one value, in which each batch is a chunk with buffers of its own.
+fn import<'py>(py: Python<'py>, schema: &Arc<Schema>, batches: &[Batch<'_>]) -> PyResult<Bound<'py, PyAny>> {
+    let batches = batches.iter().map(|&batch| packed::concatenate(&schema.root, &[batch])).collect::<Option<_>>();
+    Exported { batches: batches.ok_or_else(cut_short)?, schema: Arc::clone(schema) }.into_value(py)
+}
+
+/// Decodes the first of these packed tables, and some of the next if they have its schema.
 pub fn decode_leading<'a, 'py>(
     py: Python<'py>,
-    bodies: impl Iterator<Item = &'a [u8]> + Clone,
+    mut bodies: impl Iterator<Item = &'a [u8]>,
 ) -> PyResult<Vec<Bound<'py, PyAny>>> {
-    let (mut stored_schema, mut run) = (None, Run::default());
-    for table in bodies.clone().map_while(packed::Table::parse) {
-        let is_alike = *stored_schema.get_or_insert(table.schema) == table.schema;
-        let most_bytes = if run.batches.len() < LEAST_SLICES { MOST_SHARED_BYTES } else { SHARED_BYTES };
+    let first = bodies.next().and_then(packed::Table::parse).ok_or_else(cut_short)?;
+    let schema = Schema::parse(first.schema)?;
+    let [batch] = first.batches[..] else { return Ok(vec![import(py, &schema, &first.batches)?]) };
+    let (mut batches, mut bytes) = (vec![batch], batch.unpacked_bytes);
+    for table in bodies.take(MOST_CHUNKS - 1).map_while(packed::Table::parse) {
         match table.batches[..] {
-            [batch] if is_alike && run.accepts(&batch, most_bytes) => run.push(batch),
+            [batch] if table.schema == first.schema && bytes + batch.unpacked_bytes <= AHEAD_BYTES => {
+                bytes += batch.unpacked_bytes;
+                batches.push(batch);
+            }
             _ => break,
         }
     }
-    let schema = Schema::parse(stored_schema.ok_or_else(cut_short)?)?;
-    if run.batches.len() < LEAST_SLICES || !may_be_slice(&schema) {
-        return bodies.take(run.batches.len().max(1)).map(|body| decode_packed(py, body)).collect();
-    }
-    let lengths = Vec::from_iter(run.batches.iter().map(|batch| batch.rows()));
-    let mut whole = Exported { schema, batches: Vec::new() };
-    run.flush(&mut whole)?;
-    let slice = whole.into_value(py)?.getattr(intern!(py, "slice"))?;
-    ends(lengths.iter().copied()).zip(&lengths).map(|(end, rows)| call(&slice, (end - rows, rows), None)).collect()
+    // A slice without rows would keep the buffers of some other chunk.
+    let chunks = Vec::from_iter(batches.iter().copied().filter(|batch| batch.rows() > 0));
+    let whole = (chunks.len() > 2 && may_be_chunk(&schema)).then(|| import(py, &schema, &chunks)).transpose()?;
+    let slice = whole.map(|whole| whole.getattr(intern!(py, "slice"))).transpose()?;
+    let value = |(end, &batch): (usize, &Batch<'_>)| match (&slice, batch.rows()) {
+        (Some(slice), rows @ 1..) => call(slice, (end - rows, rows), None),
+        _ => import(py, &schema, &[batch]),
+    };
+    ends(batches.iter().map(|batch| batch.rows())).zip(&batches).map(value).collect()
 }
 
-/// A sliced list's `values` are those of its neighbours too, and some releases of Polars export a sliced struct wrongly.
-/// pyarrow writes a slice of string views with all its neighbours' strings.
-fn may_be_slice(schema: &Schema) -> bool {
+/// Whether to import several values as the chunks of one, and take each chunk back out. Only Polars gains, since it parses the
+/// schema at each import. It may join the chunks of a nested column or of a dictionary.
+fn may_be_chunk(schema: &Schema) -> bool {
     let columns = match schema.class {
-        Class::PandasFrame => return false,
-        Class::Table | Class::RecordBatch | Class::PolarsFrame => schema.root.children(),
-        Class::Array | Class::ChunkedArray | Class::PolarsSeries => std::slice::from_ref(&schema.root),
+        Class::PolarsFrame => schema.root.children(),
+        Class::PolarsSeries => std::slice::from_ref(&schema.root),
+        _ => return false,
     };
-    columns.iter().all(|it| it.children().is_empty() && (schema.class.is_polars() || it.layout != Layout::BinaryView))
+    !schema.root.has_dictionary() && columns.iter().all(|it| it.children().is_empty())
 }
