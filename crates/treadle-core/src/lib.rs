@@ -24,3 +24,4 @@ mod transport;
 use self::collections::{BUDGET, count_down};
 pub use self::collections::{Map, Set};
 pub use self::protocol::PROTOCOL_VERSION;
+pub(crate) fn off(name: &str) -> bool { static OFF: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default()); OFF.contains(name) }

@@ -46,6 +46,12 @@ enum Command {
         /// A tenth of the machines vanish this many seconds into the night, and are replaced 30 s later.
         #[arg(long)]
         wave: Option<u64>,
+        /// The last machines have these parts of their speeds. Give it once for each.
+        #[arg(long)]
+        slow: Vec<f64>,
+        /// They are slow from this many seconds into the night.
+        #[arg(long, default_value_t = 0)]
+        slow_from: u64,
     },
 }
 
@@ -60,8 +66,10 @@ fn main() -> ExitCode {
             println!("{}", serde_json::json!(treadle_sim::shuffle(nodes, size)));
             true
         }
-        Command::Night { night, nodes, seed, wave } => {
-            println!("{}", serde_json::json!(treadle_sim::night(night, nodes, seed, wave.map(Duration::from_secs))));
+        Command::Night { night, nodes, seed, wave, slow, slow_from } => {
+            let slow = Vec::from_iter(slow.into_iter().map(|part| (Duration::from_secs(slow_from), part)));
+            let report = treadle_sim::night(night, nodes, seed, wave.map(Duration::from_secs), &slow);
+            println!("{}", serde_json::json!(report));
             true
         }
         Command::Search { count, from, fault_profile, first } => {

@@ -421,6 +421,10 @@ pub const STRIPE_STRAGGLES_AFTER: Duration = Duration::from_millis(500);
 pub const RELIEVE_STRAGGLER_AFTER: Duration = Duration::from_secs(6);
 /// How long a node that does not take its stripes is left out of a stage's map.
 pub const AVOID_SINK_FOR: Duration = Duration::from_secs(5);
+/// How long the first few such nodes are left out. The stage hardly misses them, and each trial of a slow one stalls every maker.
+pub const DISMISS_SINK_FOR: Duration = Duration::from_secs(30);
+/// A node that has held up the makers for this long may be one of those few.
+pub const DISMISS_STRAGGLER_AFTER: Duration = Duration::from_secs(1);
 
 // Sharing a node's CPUs between jobs.
 

@@ -38,8 +38,8 @@ pub struct Parcel {
 #[derive(Default)]
 pub struct Machine {
     speed: f64,
-    /// While other guests of its host take most of its core.
-    pub slow_spell: Range<Time>,
+    /// While other guests of its host take most of its core, and the part that they leave.
+    pub slow_spell: (Range<Time>, f64),
     pub arrived: Vec<Parcel>,
     pub sent: Vec<Parcel>,
     pub received: Vec<Parcel>,
@@ -72,7 +72,7 @@ impl Machine {
     /// Spends one step of the core. Returns the part of it that is for a driver which is still submitting tasks.
     pub fn step(&mut self, now: Time, host: &mut Host, jobs: &[NightJob], is_submitting: bool) -> f64 {
         self.take_in_frames(host);
-        let speed = if self.slow_spell.contains(&now) { self.speed / 3.0 } else { self.speed };
+        let speed = if self.slow_spell.0.contains(&now) { self.speed * self.slow_spell.1 } else { self.speed };
         let whole = STEP.as_secs_f64() * speed;
         let for_driver = if is_submitting { whole / 2.0 } else { 0.0 };
         let for_workers = (whole - for_driver) * (1.0 - NODES_PART_OF_A_BUSY_CORE);

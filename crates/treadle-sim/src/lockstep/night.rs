@@ -64,14 +64,15 @@ pub struct NightReport {
     pub mean_workers: f64,
 }
 
-pub fn night(night: Night, nodes: usize, seed: u64, wave_at: Option<Duration>) -> NightReport {
+/// `slow` has, for each of the last machines, when it slows down and to what part of its speed.
+pub fn night(night: Night, nodes: usize, seed: u64, wave_at: Option<Duration>, slow: &[(Duration, f64)]) -> NightReport {
     let mut rng = fastrand::Rng::with_seed(seed);
     // The standard deviation is a sixth, so the fastest machine of a hundred has twice the speed of the slowest.
     let speed = |_| 0.5 + (rng.f64() + rng.f64() + rng.f64()) / 3.0;
     let speeds: Vec<f64> = (0..nodes).map(speed).collect();
     let jobs = night.jobs(nodes, &mut rng);
     let wave = wave_at.map(|at| Wave { at, lost: rng.choose_multiple(jobs.len()..nodes, nodes / 10) });
-    run(&jobs, &speeds, wave)
+    run(&jobs, &speeds, wave, slow)
 }
 
 struct Wave {
@@ -80,7 +81,7 @@ struct Wave {
 }
 
 /// The driver of each job is on the machine that has the job's number.
-fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>) -> NightReport {
+fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>, slow: &[(Duration, f64)]) -> NightReport {
     let mut cluster = LockstepCluster::start_for_a_night(speeds.len());
     cluster.run_for(SETTLE_FOR);
     let mut machines: Vec<Machine> = speeds.iter().copied().map(Machine::new).collect();
@@ -93,7 +94,10 @@ fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>) -> NightReport {
     // From the twentieth second, two machines of a hundred have a third of their speed, each for forty seconds.
     for (nth, machine) in (0..).zip(machines.iter_mut().skip(13).step_by(20)) {
         let from = started + Duration::from_secs(20) * (1 + nth % 5);
-        machine.slow_spell = from..from + Duration::from_secs(40);
+        machine.slow_spell = (from..from + Duration::from_secs(40), 1.0 / 3.0);
+    }
+    for (machine, &(from, part)) in machines.iter_mut().rev().zip(slow) {
+        machine.slow_spell = (started + from..started + LONGEST_NIGHT, part);
     }
     let mut busy_so_far = Vec::new();
     while ends.contains(&None) {
@@ -192,14 +196,14 @@ mod tests {
 
     #[test]
     fn large_stripes_make_one_hop_on_a_large_cluster_and_hot_indices_have_nodes_of_their_own() {
-        let report = run(&[job(400, 64 << 10)], &[1.0; 70], None);
+        let report = run(&[job(400, 64 << 10)], &[1.0; 70], None, &[]);
         // A hot index has over three times a node's due. Half of what a node stores is first replicas.
         assert!(report.bytes_sent_over_data < 1.1 && report.fullest_over_mean < 2.2, "{report:?}");
     }
 
     #[test]
     fn a_slow_machine_does_not_set_the_pace_of_a_shuffle() {
-        let report = run(&[job(600, 8 << 10)], &[1.0, 1.0, 1.0, 1.0, 1.0, 0.25], None);
+        let report = run(&[job(600, 8 << 10)], &[1.0, 1.0, 1.0, 1.0, 1.0, 0.25], None, &[]);
         assert!(report.last_end_s < 1.5 * report.mean_busy_s && report.bytes_sent_over_data < 1.1, "{report:?}");
     }
 }

@@ -18,7 +18,7 @@ use crate::Map;
 use crate::protocol::ids::NodeId;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    EJECT_AFTER, FIRST_EJECTION, KEEP_TRANSFER_TIMES_FOR, LEAST_SLOW_TRANSFER, LONGEST_EJECTION, MODEST_TRANSFER_TAKES,
+    EJECT_AFTER, FIRST_EJECTION, KEEP_TRANSFER_TIMES_FOR, LEAST_SLOW_TRANSFER, LONGEST_EJECTION, MODEST_TRANSFER_TAKES, STRIPE_STRAGGLES_AFTER,
 };
 
 const SLOWER_BY: f64 = 8.0;
@@ -41,8 +41,15 @@ pub(crate) struct Transfer {
 
 impl Transfer {
     fn is_far_slower_than(self, other: Self) -> bool {
-        let scale = (self.bytes as f64 / other.bytes.max(1) as f64).max(1.0);
-        self.took.as_secs_f64() > SLOWER_BY * scale * other.took.as_secs_f64()
+        self.took.as_secs_f64() > SLOWER_BY * self.seconds_at_pace_of(other)
+    }
+
+    fn is_overdue_beside(self, other: Self) -> bool {
+        self.took.saturating_sub(STRIPE_STRAGGLES_AFTER).as_secs_f64() > 2.0 * self.seconds_at_pace_of(other)
+    }
+
+    fn seconds_at_pace_of(self, other: Self) -> f64 {
+        (self.bytes as f64 / other.bytes.max(1) as f64).max(1.0) * other.took.as_secs_f64()
     }
 }
 
@@ -79,7 +86,7 @@ impl OutlierDetector {
             oldest.entry(node).and_modify(|it| *it = transfer.max(*it)).or_insert(transfer);
         }
         let mut outliers: Vec<NodeId> = oldest.keys().copied().collect();
-        outliers.retain(|&node| !self.is_ejected(now, node) && self.is_outlier(node, &oldest));
+        outliers.retain(|&node| !self.is_ejected(now, node) && self.is_outlier(now, node, &oldest));
         let ejected = self.ejections.values().filter(|ejection| now < ejection.until).count();
         if outliers.len() + ejected > (self.completed.len() / EJECT_ONE_IN).max(1) {
             outliers.clear();
@@ -99,12 +106,13 @@ impl OutlierDetector {
     }
 
     /// A peer that has completed nothing lately is no evidence of how fast a transfer can be.
-    fn is_outlier(&self, node: NodeId, oldest: &Map<NodeId, Transfer>) -> bool {
+    fn is_outlier(&self, now: Time, node: NodeId, oldest: &Map<NodeId, Transfer>) -> bool {
         let (transfer, mut peers, mut faster) = (oldest[&node], 0, 0);
-        for (peer, &(completed, _)) in self.completed.iter().filter(|(peer, _)| **peer != node).take(MOST_PEERS) {
+        for (peer, &(completed, ended_at)) in self.completed.iter().filter(|(peer, _)| **peer != node).take(MOST_PEERS) {
             let slowest = oldest.get(peer).map_or(completed, |&under_way| under_way.max(completed));
             peers += 1;
-            faster += usize::from(transfer.is_far_slower_than(slowest));
+            let is_idle = !oldest.contains_key(peer) && now - ended_at >= STRIPE_STRAGGLES_AFTER && !crate::off("O");
+            faster += usize::from(transfer.is_far_slower_than(slowest) || (is_idle && transfer.is_overdue_beside(slowest)));
         }
         let is_far_slower =
             if peers < FEWEST_PEERS { transfer.is_far_slower_than(MODEST) } else { 4 * faster >= 3 * peers };

@@ -226,6 +226,7 @@ impl Reader {
             };
             self.local_loads.enqueue(wanted, on_disk);
         }
+        let is_column = sources.0.len() > CACHE_UP_TO_INPUTS && sources.0[0].0 != sources.0[1].0;
         for position in missing {
             let (record, outcome) = &sources.0[position];
             let (object, target) = (outcome.stored_as(*record).object(input_indices.at(position)), first.at(position));
@@ -238,6 +239,9 @@ impl Reader {
             }
             let mut request = PullRequest::new(object, outcome, target, is_shareable, ctx.scale());
             (request.verify, request.is_paced, request.is_scan) = (read.verify, is_bulk, is_scan);
+            if is_column && !crate::off("S") {
+                request.ask_maker_first(ctx, outcome);
+            }
             self.puller.start(ctx, peers, store, request);
         }
         self.fill_gathers(ctx, peers);

@@ -107,6 +107,18 @@ impl PullRequest {
         }
     }
 
+    /// A reader of one index of a mapped stage runs where that index is gathered, unless the node there was too slow, too full or
+    /// too busy. Such a node is also the worst one to ask, whereas each maker has only as much as it had the time to make.
+    pub fn ask_maker_first(&mut self, ctx: &Context, outcome: &Outcome) {
+        if let (Outcome::Stored(locations), [sink, maker]) = (outcome, &self.holders[..])
+            && locations.striping.is_of_stage()
+            && *maker == locations.home
+            && !ctx.is_on_this_machine(*sink)
+        {
+            self.holders.reverse();
+        }
+    }
+
     /// Creates a private request that looks in this node's store first, and then asks `holders`.
     pub fn from_holders(attempt_id: AttemptId, index: u32, holders: Holders, target: GatherIndex) -> Self {
         Self {

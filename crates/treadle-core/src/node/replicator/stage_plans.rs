@@ -52,7 +52,7 @@ impl Unreported {
         };
         LateTakers {
             all: later_by(STRIPE_IS_LATE_AFTER, usize::MAX),
-            stragglers: later_by(STRIPE_STRAGGLES_AFTER, self.takers.len().div_ceil(STRAGGLERS_ONE_IN)),
+            stragglers: later_by(if crate::off("T") { STRIPE_STRAGGLES_AFTER } else { ((median - self.began_at) * if crate::off("2") {2} else {4}).clamp(Duration::from_millis(if crate::off("1") {100} else {200}), STRIPE_STRAGGLES_AFTER) }, self.takers.len().div_ceil(STRAGGLERS_ONE_IN)),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::late_readers::share_out_late_readers;
 use super::class::{ClassKey, SchedulingClass};
 use super::{GroupViews, Placement};
 use crate::owner::session::Context;
@@ -224,6 +225,7 @@ impl Placement {
         self.quarantine.has_stranded_class = false;
         for (key, class) in &mut self.classes {
             class.tick(now);
+            share_out_late_readers(ctx, key, class);
             let has_tasks = class.queued() > 0;
             if let Some(isolation) = &mut class.isolation {
                 let usable = || class.nodes.iter().filter(|(_, it)| it.slots > 0).map(|(&node, _)| node);

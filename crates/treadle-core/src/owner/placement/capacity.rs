@@ -41,6 +41,27 @@ pub(super) enum Affinity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Column(pub u32);
 
+/// How a node is getting through the readers whose inputs were gathered on it, or how it got through them.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reading {
+    began_at: Time,
+    ended_at: Option<Time>,
+    finished: u32,
+    /// How long the inputs of the smallest reader would take to send.
+    pub time_to_send: Duration,
+}
+
+impl Reading {
+    pub fn time(self, now: Time) -> Duration {
+        self.ended_at.unwrap_or(now) - self.began_at
+    }
+
+    /// The time for each reader, including the waits for its inputs and for other jobs' tasks.
+    pub fn pace(self, now: Time) -> Duration {
+        self.time(now) / self.finished.max(1)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct NodeCapacity {
     /// How many of these tasks the node can run at once. It is zero if the node is not to be given any.
@@ -71,6 +92,7 @@ pub(super) struct NodeCapacity {
     /// How long the node would take to send the inputs of all its readers elsewhere. It keeps them for at least as long after
     /// its last progress, so waiting never costs more than giving them away would have.
     time_to_send_all: Duration,
+    reading: Option<Reading>,
     /// The longest round trip that the node's tasks have lately had. It is `None` until one of them has ended.
     round_trip: Option<Duration>,
     /// Until this time the node's tasks are not recalled, and only its own column may steal them.
@@ -157,6 +179,7 @@ impl NodeCapacity {
     /// ended.
     pub fn tick(&mut self, now: Time, is_class_busy: bool) -> bool {
         self.column.take_if(|_| !is_class_busy);
+        self.reading.take_if(|_| !is_class_busy);
         let periods = [&mut self.keeps_until, &mut self.bound_until, &mut self.excluded_until, &mut self.rests_until];
         periods.into_iter().filter_map(|until| until.take_if(|until| *until <= now)).count() > 0
     }
@@ -177,6 +200,10 @@ impl NodeCapacity {
         self.recalling = (*idle_slots).min(self.placed.saturating_sub(self.slots).max(1));
         *idle_slots -= self.recalling;
         self.recalling * LEAST_BATCH_WORK.div_duration_f32(self.placed_work / self.placed).clamp(1.0, 64.0) as u32
+    }
+
+    pub fn begin_recall_of_readers(&mut self, count: u32) {
+        self.recalling = count;
     }
 
     pub fn on_recalled(&mut self, has_more: bool) {
@@ -220,6 +247,23 @@ impl NodeCapacity {
         self.keeps_until = Some(until.max(since + self.patience_with_readers()));
     }
 
+    pub fn reading(&self) -> Option<Reading> {
+        self.reading
+    }
+
+    /// Counts a reader whose inputs were gathered on the node, and keeps it there.
+    pub fn add_own_reader(&mut self, now: Time, time_to_send: Duration) {
+        let fresh = Reading { began_at: now, ended_at: None, finished: 0, time_to_send };
+        let reading = self.reading.filter(|it| it.ended_at.is_none() && self.backlog() > 0).unwrap_or(fresh);
+        self.reading = Some(Reading { time_to_send: time_to_send.min(reading.time_to_send), ..reading });
+        self.keep(now, Affinity::Inputs(time_to_send));
+    }
+
+    /// Keeps a reader that the node takes over from a late one.
+    pub fn add_others_reader(&mut self, now: Time) {
+        self.keep(now, Affinity::Inputs(self.reading.map_or(Duration::ZERO, |it| it.time_to_send)));
+    }
+
     pub fn keeps_readers(&self) -> bool {
         matches!(self.affinity, Some(Affinity::Inputs(_))) && self.keeps_until.is_some()
     }
@@ -248,6 +292,10 @@ impl NodeCapacity {
             Some(self.round_trip.map_or(Duration::ZERO, |longest| latest_round_trip.max(longest * 7 / 8)));
         let time_left = took.saturating_mul(self.backlog() as u32) / self.slots.max(1);
         self.time_to_send_all -= self.time_to_send_all / (self.backlog() as u32 + 1);
+        let has_ended = self.backlog() == 0;
+        if let Some(reading) = self.reading.as_mut().filter(|it| it.ended_at.is_none()) {
+            (reading.finished, reading.ended_at) = (reading.finished.saturating_add(1), has_ended.then_some(now));
+        }
         let keeps_until = self.keeps_until.take();
         self.bound_until = None;
         match (self.column, self.affinity) {

@@ -75,6 +75,8 @@ pub(super) enum Preference {
     Holder(NodeId),
     /// The task's stripes were gathered on the node, which would take this long to send them to another machine.
     Gathered(NodeId, Duration),
+    /// The node has finished its own readers, and takes this one over from a node that is late.
+    Helper(NodeId),
     /// The node has some of the task's inputs, and links to the nodes that have the rest.
     InColumn(NodeId, Column),
     /// The node has a worker that has run the task's function, and that should soon be free.
@@ -102,6 +104,8 @@ pub(super) struct SchedulingClass {
     pub reruns: usize,
     /// The number of tasks that are queued for the nodes which they prefer.
     preferred: usize,
+    /// A node for each of the readers that are being recalled from late nodes.
+    helpers: Vec<NodeId>,
     /// The functions that have been queued since the class last had nothing to do.
     functions: Vec<FunctionId>,
     /// No task that was submitted after this one has ever been queued here.
@@ -220,6 +224,7 @@ impl SchedulingClass {
         // A node may have stalled, which raises the fan-out limit.
         self.is_dirty |= is_busy;
         self.functions.retain(|_| is_busy);
+        self.helpers.retain(|_| is_busy);
         self.nodes.values_mut().for_each(|capacity| self.is_dirty |= capacity.tick(now, is_busy));
     }
 
@@ -237,12 +242,13 @@ fn reserve(
     preference: Preference,
 ) -> Option<&mut NodeCapacity> {
     use Preference::*;
-    let (Holder(node) | Gathered(node, _) | InColumn(node, _) | WarmWorker(node)) = preference;
+    let (Holder(node) | Gathered(node, _) | Helper(node) | InColumn(node, _) | WarmWorker(node)) = preference;
     let capacity = nodes.get_mut(&node)?;
     match preference {
         InColumn(_, column) if capacity.is_feasible => capacity.join_column(now, column),
         _ if capacity.slots == 0 => return None,
-        Gathered(_, time_to_send) => capacity.keep(now, Affinity::Inputs(time_to_send)),
+        Gathered(_, time_to_send) => capacity.add_own_reader(now, time_to_send),
+        Helper(_) => capacity.add_others_reader(now),
         WarmWorker(_) => capacity.keep(now, Affinity::WarmWorker),
         Holder(_) | InColumn(..) => {}
     }
@@ -323,6 +329,27 @@ impl SchedulingClass {
         let (&node, best) = members().min_by_key(|(_, it)| (it.excluded_until(), !has_room(it), it.backlog()))?;
         let may_leave = members().any(|(_, it)| it.recalling() > 0 && it.may_give_to_anyone());
         (has_room(best) || !may_leave).then_some(node)
+    }
+
+    /// Gives one of a node's readers to each of these helpers. Returns how many of those must first be recalled from the node.
+    pub fn hand_over_readers(&mut self, now: Time, from: usize, helpers: impl Iterator<Item = usize>) -> u32 {
+        let mut to_recall = 0;
+        for helper in helpers {
+            if let Some(serial) = self.nodes[from].preferred.pop_back() {
+                self.nodes[helper].add_others_reader(now);
+                self.nodes[helper].preferred.push_front(serial);
+            } else {
+                self.helpers.push(self.node_at(helper));
+                to_recall += 1;
+            }
+        }
+        self.nodes[from].begin_recall_of_readers(to_recall);
+        self.is_dirty = true;
+        to_recall
+    }
+
+    pub fn helper_for_recalled_reader(&mut self) -> Option<Preference> {
+        self.helpers.pop().map(Preference::Helper)
     }
 
     pub fn columns_with_idle_slots(&self) -> Set<Column> {

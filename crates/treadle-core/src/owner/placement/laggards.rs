@@ -10,7 +10,7 @@ use std::mem;
 use crate::protocol::ids::NodeId;
 use crate::protocol::striping::LateTakers;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{AVOID_SINK_FOR, RELIEVE_STRAGGLER_AFTER};
+use crate::protocol::timing::{AVOID_SINK_FOR, DISMISS_STRAGGLER_AFTER, RELIEVE_STRAGGLER_AFTER};
 use crate::{Map, Set};
 
 /// A node lags if it was late for most results of the latest sample. Chance makes a few nodes late for each result.
@@ -66,6 +66,16 @@ impl Laggards {
             lower(self.speeds.entry(node).or_insert(1.0), 1.0);
             self.has_lowered = true;
         }
+    }
+
+    pub fn rest(&mut self, now: Time, node: NodeId) {
+        self.held_up_at.insert(node, now);
+    }
+
+    /// The results that one pause has held up are reported all at once, so a pause puts no node among these.
+    pub fn lasting_stragglers(&self) -> impl Iterator<Item = NodeId> {
+        let lasting = self.stragglers.iter().filter(|(_, since)| self.sampled_at - **since >= DISMISS_STRAGGLER_AFTER);
+        lasting.map(|(&node, _)| node)
     }
 
     pub fn rest_ends_at(&self, node: NodeId) -> Option<Time> {

@@ -31,7 +31,7 @@
 //! - `quarantine`: how fast the tasks that were lost with a node spread to others.
 //! - `demand`: this process's share of a busy cluster.
 //! - `sinks`: which nodes take a stage's stripes. `balance` gives each its indices, and `stage` says when that is done.
-//! - `laggards`: which of those nodes do not keep up.
+//! - `laggards`: which of those nodes do not keep up. `late_readers` shares out the readers of such a node.
 
 mod backlog;
 mod balance;
@@ -42,6 +42,7 @@ mod demand;
 mod estimates;
 mod group_views;
 mod laggards;
+mod late_readers;
 mod locality;
 mod quarantine;
 mod round;
@@ -137,6 +138,7 @@ impl Placement {
                 let samples = sample_inputs(objects, task.serial, input_count, input_at, hot_piece_bytes);
                 is_hot = samples.iter().any(|sample| sample.is_hot);
                 preference_by_inputs(ctx, class, &samples, task.spillbacks > 0)
+                    .or_else(|| (task.spillbacks > 0).then(|| class.helper_for_recalled_reader())?)
             });
             by_inputs.flatten().or_else(|| {
                 // A worker knows only where its own tasks have run, although its job may have warm workers on every node.

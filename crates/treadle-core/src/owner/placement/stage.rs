@@ -22,7 +22,7 @@ use crate::protocol::resources::UNIT;
 use crate::protocol::ring::{Stretch, ring};
 use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, WAIT_FOR_MORE_SHAPES};
+use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, WAIT_FOR_MORE_SHAPES};
 use crate::{Map, Set};
 
 /// Fewer tasks than this are not worth a round trip to their owner.
@@ -35,6 +35,10 @@ const EARLY_ONE_IN: usize = 16;
 const WORTH_GROWING_BY: usize = 3;
 /// A node is avoided once this many results in a row have had to put its stripe elsewhere.
 const MISSES_TO_AVOID: u32 = 8;
+/// Two sinks may be dismissed, and one more for each 32, but never over one in this many.
+const DISMISS_ONE_IN: usize = 5;
+/// A dismissed sink is given none of the last tasks, which are one in this many. The whole job would wait for them.
+const LAST_TASKS_ONE_IN: usize = 8;
 /// Less of each result than this is not worth taking from a node.
 const LEAST_MOVE_BYTES: u64 = 32 << 10;
 /// A task that runs for this many times as long as its result takes to send gains from more makers. The run time includes
@@ -68,6 +72,8 @@ pub(super) struct Stage {
     /// For each node that the latest results have passed over, how many of them have.
     misses: Map<NodeId, u32>,
     avoided_until: Map<NodeId, Time>,
+    /// The few sinks that are left out for much longer. See journal/stragglers.md.
+    dismissed_until: Map<NodeId, Time>,
     /// The sinks that have room for only a part of an even share of the rest of the stage, each with that part.
     short_of_room: Map<NodeId, f64>,
     has_news_of_room: bool,
@@ -256,6 +262,7 @@ impl Stage {
             return;
         }
         self.avoided_until.retain(|_, until| ctx.now() < *until);
+        self.dismiss_stragglers(ctx.now());
         self.find_sinks_in_ring(ctx);
         let (is_early, is_in_first_half) = (self.has_ended_less_than(EARLY_ONE_IN), self.has_ended_less_than(2));
         let is_judgement_due = !is_early && is_in_first_half && 4 * self.finished >= 7 * self.judged_at;
@@ -273,6 +280,21 @@ impl Stage {
             self.remap(ctx);
         } else if self.absent_sinks(ctx) != self.absent {
             self.publish(ctx);
+        }
+    }
+
+    /// Leaves out the sinks that makers wait for or pass over, as far as the stage can spare them.
+    fn dismiss_stragglers(&mut self, now: Time) {
+        self.dismissed_until.retain(|node, until| now < *until && self.sinks.contains(node));
+        let most = (self.sinks.len() / DISMISS_ONE_IN).min(2 + self.sinks.len() / 32);
+        for node in self.avoided_until.keys().copied().filter(|_| !crate::off("D")).chain(self.laggards.lasting_stragglers().filter(|_| !crate::off("L"))) {
+            if self.dismissed_until.len() < most && self.sinks.contains(&node) {
+                if crate::off("v") && !self.dismissed_until.contains_key(&node) { eprintln!("dismiss {} at {:?} {}", node.machine(), now - self.announced_at, self.avoided_until.contains_key(&node)); }
+                self.dismissed_until.entry(node).or_insert(now + DISMISS_SINK_FOR);
+            }
+        }
+        if self.unfinished.len() * LAST_TASKS_ONE_IN < self.finished + self.unfinished.len() && !crate::off("E") {
+            self.dismissed_until.keys().for_each(|&node| self.laggards.rest(now, node));
         }
     }
 
@@ -351,7 +373,7 @@ impl Stage {
     }
 
     fn absent_sinks(&self, ctx: &Context) -> Vec<NodeId> {
-        let is_absent = |node: &NodeId| !ctx.is_usable_or_suspect(*node) || self.avoided_until.contains_key(node);
+        let is_absent = |node: &NodeId| !ctx.is_usable_or_suspect(*node) || self.avoided_until.contains_key(node) || self.dismissed_until.contains_key(node);
         self.sinks.iter().copied().filter(is_absent).collect()
     }
 
