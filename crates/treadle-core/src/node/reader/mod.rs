@@ -45,6 +45,7 @@ use self::request::{NextSource, PullRequest};
 use self::resolved_inputs::{Column, ResolvedInputCache};
 use self::server::Server;
 use self::shared_pieces::IsMapped;
+use crate::Set;
 use crate::Map;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
@@ -65,6 +66,8 @@ use crate::protocol::wire::Blobs;
 const SCAN_FROM_BYTES: u64 = 64 << 20;
 /// A read of this few pieces is likely to be one of many reads of the same objects, so all its pieces are cached.
 const CACHE_UP_TO_INPUTS: usize = 16;
+/// A smaller fetch costs more in packets than in bytes.
+const ASK_MAKER_FROM_BYTES: u64 = 16 << 10;
 /// In a longer read, a piece is cached if it is at least this large or is its record's only piece.
 const CACHE_FROM_BYTES: u64 = 64 << 10;
 
@@ -226,7 +229,7 @@ impl Reader {
             };
             self.local_loads.enqueue(wanted, on_disk);
         }
-        let is_column = sources.0.len() > CACHE_UP_TO_INPUTS && sources.0[0].0 != sources.0[1].0;
+        let asks_makers = is_worth_asking_makers(ctx, sources, &missing);
         for position in missing {
             let (record, outcome) = &sources.0[position];
             let (object, target) = (outcome.stored_as(*record).object(input_indices.at(position)), first.at(position));
@@ -239,7 +242,7 @@ impl Reader {
             }
             let mut request = PullRequest::new(object, outcome, target, is_shareable, ctx.scale());
             (request.verify, request.is_paced, request.is_scan) = (read.verify, is_bulk, is_scan);
-            if is_column && !crate::off("S") {
+            if asks_makers && !crate::off("S") {
                 request.ask_maker_first(ctx, outcome);
             }
             self.puller.start(ctx, peers, store, request);
@@ -436,6 +439,23 @@ impl Reader {
     pub fn shrink_cache(&mut self, now: Time, unused_for: Duration) {
         self.puller.shrink_cache(now, unused_for);
     }
+}
+
+/// Returns whether the missing pieces are those of many results, and each maker has enough of them to be worth a fetch.
+fn is_worth_asking_makers(ctx: &Context, sources: &Sources, missing: &[usize]) -> bool {
+    if missing.len() <= ctx.scale().of(CACHE_UP_TO_INPUTS).max(1) || sources.0[0].0 == sources.0[1].0 {
+        return false;
+    }
+    let (mut makers, mut bytes) = (Set::default(), 0);
+    for &position in missing {
+        if let Outcome::Stored(locations) = &sources.0[position].1
+            && locations.striping.is_of_stage()
+        {
+            makers.insert(locations.home);
+            bytes += locations.mean_piece_bytes();
+        }
+    }
+    bytes > ctx.scale().of(ASK_MAKER_FROM_BYTES) * makers.len() as u64
 }
 
 /// Returns whether other readers on this node may want the same piece. A small piece from a long list is most likely
