@@ -4,7 +4,7 @@ import math
 
 from check.allowed_errors import DYING_READER, JOB_ENDED, justify_error
 from check.deadlines import deadline
-from check.history import BOUND_S, HEAL_S, PAUSE_S, SKEW_S, Findings, History, Request
+from check.history import BOUND_S, HEAL_S, PAUSE_S, SKEW_S, Findings, History, Request, process_of
 
 # This outlasts most long faults, and runs out in the longest.
 PATIENCE_S = 45
@@ -33,13 +33,17 @@ def deadline_with_patience(history: History, request: Request) -> float:
         is_lasting = fault.crashes and history.hits(fault, history.driver_of(request.ask["names"][0]))
         healed = math.inf if is_lasting else fault.end + HEAL_S
         again = min(healed, max(fault.start, request.start) + BOUND_S + patience, request.end)
-        if (
-            request.start < again
-            and fault.start < due
-            and justify_error(history, Request(request.ask, _TRANSIENT, again))
-        ):
+        if request.start < again and fault.start < due and _may_be_sitting_out(history, request, again):
             due = max(due, deadline(history, Request(request.ask | {"time": again}, request.answer, request.end)))
     return due
+
+
+def _may_be_sitting_out(history: History, request: Request, time: float) -> bool:
+    """Whether a transient error was allowed then, to this request or to one that its task was making."""
+    workers = {process_of(each) for name in request.ask["names"] for each in history.attempts(name)}
+    inner = (each for each in history.requests if each.start < time <= each.end + HEAL_S)
+    asks = [request.ask, *(each.ask for each in inner if process_of(each.ask) in workers)]
+    return any(justify_error(history, Request(ask, _TRANSIENT, time)) for ask in asks)
 
 
 def _patience(history: History, request: Request) -> float:

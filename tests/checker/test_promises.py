@@ -83,8 +83,11 @@ THIRD_MACHINE = [event("cluster", 0, nodes=["n2"]), BYE | {"working": ["n0", "n1
 WOKEN = [fault("freeze", 10, 50, "n0"), RESTART[1], event("born", 50, ("n0", 4), actor="job/actor", instance="third")]
 PATIENT = event("hello", 0, job="job", patience=45)
 HELD_BACK = {"blamed": ["job/lent"], "is_final": False, **LOST}
+SITTING_OUT = [PATIENT, fault("freeze", 5, 43, "n0"), *pending("job/slow", 6, 44)]
+SITTING_OUT += [event("started", 6, OTHER, names=["job/slow"], digests={})]
 
 BROKEN = {
+    "a patient task hangs beside a fault": ("thirty_seconds", SITTING_OUT),
     "a patient job is told at once": (
         "patience_holds",
         [PATIENT, fault("cut", 5, 125, "n0"), *request("get", "job/lent", 6, 21, **HELD_BACK)],
@@ -190,6 +193,7 @@ ALLOWED = {
         fault("power", 5, 8, "outside"),
         *request("get", "job/put", 6, 66, WORKER, **HELD_BACK | {"blamed": ["job/put"]}),
     ],
+    "a patient task holds up its waiter": [*SITTING_OUT, *request("get", "job/lent", 7, 43.5, OTHER)],
     "patience runs out": [PATIENT, fault("cut", 5, 125, "n0"), *request("get", "job/lent", 6, 66, **HELD_BACK)],
     "the owner is killed": [fault("kill", 5, 5, processes=[WORKER]), *lost("job/lent", 7)],
     "two nodes are killed": [fault("kill", 5, 6, "n0"), fault("kill", 8, 9, "n1"), *lost("job/put", 10)],
