@@ -229,6 +229,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [last-checks](runs/last-checks.md) | Both checkers, the soak and the storms before and after the last fix, and the leads that are left. |
 | [check-of-the-rules](runs/check-of-the-rules.md) | Both checkers and the simulator on the rules of 0.2.0, what the documents now promise, and what each flag came from. |
 | [check-of-the-shuffles](runs/check-of-the-shuffles.md) | The same after stage maps, streams and trimmed runs, with chains of shuffles under faults. |
+| [check-of-waves-and-resuming](runs/check-of-waves-and-resuming.md) | The same after zones, patience, resuming and placement groups, with a review of the checkers' new rules. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job is no slower after the fixes in `bugs`, but a shuffle of pandas frames is. |
 | [test-reviews](runs/test-reviews.md) | Independent reviews of the tests and rules that were changed after they failed. |
 | [simulator-searches](runs/simulator-searches.md) | The searches of the simulator, and the bugs that they found. |
