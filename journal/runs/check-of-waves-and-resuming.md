@@ -115,6 +115,14 @@ The machine had a load of 30 to 160. **This was not a clean run,** and `crates/`
 
 The aim was 5,000 fresh seeds of each kind. Over the three commits there were 27,820: 1,600 to 2,200 of most kinds, the new ones included, 480 storms, 80 long silences, and 2,060 with both groups and special faults.
 
+## Afterwards, on 293bb2fe
+
+The check ran for 100 s of kills, pauses and partitions (seeds 48230 and 48231): 79,958 requests, 8 faults and no flag. Two of 1,750 more seeds failed.
+Both fail on ec665d37 too. Neither was traced to its end, and both are now known issues.
+
+- In 12048030115 **a node's own invariant failed:** a task's third attempt waited for a commit that was not running. Two machines had been forgotten, one had notice, and that node's disk had been filled. It may be a hang.
+- In 6048030089 a worker that had been cut off for 2.6 s was told that a streamed input had been freed. Another worker had read it meanwhile, so this may only be an attempt that had lost.
+
 ## Not checked
 
 The heartbeats' p99, the storms, the soak, clusters of over eight nodes, security, the scaler, real GPUs, and any timing. No run of the check dealt its whole schedule, and zones were not run on real processes after 745834c4.
