@@ -4,7 +4,7 @@ import math
 
 from check.allowed_errors import DYING_READER, JOB_ENDED, justify_error
 from check.deadlines import deadline
-from check.history import BOUND_S, HEAL_S, PAUSE_S, SKEW_S, Findings, History, Request, process_of
+from check.history import BOUND_S, HEAL_S, PAUSE_S, SKEW_S, Event, Findings, History, Request, process_of
 
 # This outlasts most long faults, and runs out in the longest.
 PATIENCE_S = 45
@@ -30,7 +30,9 @@ def deadline_with_patience(history: History, request: Request) -> float:
     due, patience = deadline(history, request), _patience(history, request)
     for fault in history.harmful_faults if patience else []:
         # A driver that dies where no node sees it stays silent after the fault has ended.
-        is_lasting = fault.crashes and history.hits(fault, history.driver_of(request.ask["names"][0]))
+        driver = history.driver_of(request.ask["names"][0])
+        is_unseen = fault.kind == "power" or driver[0] not in history.nodes
+        is_lasting = fault.crashes and is_unseen and history.hits(fault, driver)
         healed = math.inf if is_lasting else fault.end + HEAL_S
         again = min(healed, max(fault.start, request.start) + BOUND_S + patience, request.end)
         if request.start < again and fault.start < due and _may_be_sitting_out(history, request, again):
@@ -40,10 +42,19 @@ def deadline_with_patience(history: History, request: Request) -> float:
 
 def _may_be_sitting_out(history: History, request: Request, time: float) -> bool:
     """Whether a transient error was allowed then, to this request or to one that its task was making."""
-    workers = {process_of(each) for name in request.ask["names"] for each in history.attempts(name)}
+    attempts = [
+        each for name in request.ask["names"] if history.saved_at(name) > time for each in history.attempts(name)
+    ]
     inner = (each for each in history.requests if each.start < time <= each.end + HEAL_S)
-    asks = [request.ask, *(each.ask for each in inner if process_of(each.ask) in workers)]
+    asks = [request.ask, *(each.ask for each in inner if any(_is_made_by(history, each, it) for it in attempts))]
     return any(justify_error(history, Request(ask, _TRANSIENT, time)) for ask in asks)
+
+
+def _is_made_by(history: History, request: Request, attempt: Event) -> bool:
+    """Whether the attempt is the last that the request's process had started."""
+    worker, began = process_of(attempt), attempt["time"]
+    later = (each for each in history.events["started"] if began < each["time"] <= request.start)
+    return process_of(request.ask) == worker and began <= request.start and worker not in map(process_of, later)
 
 
 def _patience(history: History, request: Request) -> float:

@@ -324,6 +324,9 @@ The testers' verdicts on the authors' changes are in [waves](waves-and-patience.
 Other new exceptions apply only to those who ask for a new feature: `forget`, a drain's deadline, two lives under `--retries`, names in `/metrics`,
 and `sudo` and signals in a watched worker.
 
+A last reading found both widenings of the patient deadline weaker than the promise. Now only a death that no node can see lasts, and only a request of the awaited attempt
+holds up its waiter. Each has a case that must be flagged. The tighter rule has not been run on a cluster.
+
 ### The last changes to the product
 
 These were only read. No way was found to lose data, hang or answer wrongly.

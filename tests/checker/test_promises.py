@@ -88,6 +88,22 @@ SITTING_OUT += [event("started", 6, OTHER, names=["job/slow"], digests={})]
 
 BROKEN = {
     "a patient task hangs beside a fault": ("thirty_seconds", SITTING_OUT),
+    "a patient task hangs while its worker's next one sits out a fault": (
+        "thirty_seconds",
+        [
+            *SITTING_OUT,
+            event("started", 6.5, OTHER, names=["job/pure"], digests={}),
+            *request("get", "job/lent", 7, 43.5, OTHER),
+        ],
+    ),
+    "a patient task sits out a death that its driver's node saw": (
+        "thirty_seconds",
+        [
+            event("hello", 0, ("n1", 9), job="job", patience=45),
+            fault("kill", 5, 5, processes=[("n1", 9)]),
+            *request("get", "job/put", 6, 76, WORKER, **HELD_BACK | {"blamed": ["job/put"]}),
+        ],
+    ),
     "a patient job is told at once": (
         "patience_holds",
         [PATIENT, fault("cut", 5, 125, "n0"), *request("get", "job/lent", 6, 21, **HELD_BACK)],
