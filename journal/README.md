@@ -258,6 +258,29 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [ray-data](runs/ray-data.md) | Ray Data under kills, its writers and strategies, and Modin and Daft beside each release of Ray. |
 | [waves-and-patience](runs/waves-and-patience.md) | Restored stripes, early repair, kept stages, zones and patient waiters under faults. |
 
+## The hunt for bugs after 9677b56d
+
+| Entry | What it has |
+|---|---|
+| [promises-at-9677b56d](runs/promises-at-9677b56d.md) | Every promise, with the id by which the scripts of bugs name it. |
+| [known-bugs-at-9677b56d](runs/known-bugs-at-9677b56d.md) | The bugs that were known at that commit and had no script, each with an id. |
+| [first-pass-of-fixes](runs/first-pass-of-fixes.md) | What was fixed first, what independent tests then found, which tests changed, and the costs. |
+| [unreleased-work](unreleased-work.md) | What became of commit 7be861fa, whose features were not released. |
+
+These entries are about that unreleased commit: [detached-actors](detached-actors.md),
+[publishing](publishing.md),
+[registry](registry.md),
+[stormy-night](stormy-night.md),
+[table-shapes](table-shapes.md),
+[detached-actors-tested](runs/detached-actors-tested.md),
+[exits-grids-and-acknowledgements](runs/exits-grids-and-acknowledgements.md),
+[final-check](runs/final-check.md),
+[fixing-what-the-check-found](runs/fixing-what-the-check-found.md),
+[interfaces](runs/interfaces.md),
+[last-losses](runs/last-losses.md),
+[published-results](runs/published-results.md),
+[registry-and-tables](runs/registry-and-tables.md).
+
 ## Words that the entries use
 
 The [glossary](../docs/glossary.md) defines the words of the design. This table adds those of the measurements.

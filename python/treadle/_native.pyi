@@ -322,6 +322,9 @@ def is_ready(ref: ObjectRef[Any]) -> bool:
 def open_run(name: str) -> tuple[int, int]:
     """Makes this driver a run's latest life. Returns how many lives came before, and how many tasks those recorded."""
 
+def hash_installed_code(folder: str, hash_file: Callable[[Any], str]) -> int:
+    """Hashes the files in a `site-packages` folder. `hash_file` is given those that no `RECORD` can speak for."""
+
 def adoption_of(ref: ObjectRef[Any]) -> tuple[bool, str] | None:
     """In the driver of a named run, whether the ref's task was adopted, and a sentence that explains that."""
 
@@ -601,8 +604,14 @@ class TableBatches:
 
 # ---- Running tasks
 
-def note_start_of_life(time: float) -> None:
-    """Says when the script of this worker's run was started. Reading a newer file keeps tasks from being adopted."""
+def note_start_of_life(began: float, code_cache: str) -> None:
+    """Says when the script of this worker's run was started. Looking at a newer file keeps tasks from being adopted."""
+
+def search_for_modules(search: Callable[[], Any]) -> Any:
+    """Makes a call whose lookups of paths count against no task."""
+
+def without_signals(call: Callable[[], Any]) -> Any:
+    """Makes a call with this thread's signals blocked."""
 
 def note_own_descriptor(descriptor: int) -> None:
     """Says that Treadle keeps this file open for writing until the process ends, so that it counts against no task."""

@@ -48,6 +48,7 @@ mod _native {
         get::get,
         groups::{create_group, describe_groups, find_group, id_of_current_group, remove_group, when_group_is_ready},
         input_stream::InputStream,
+        installed_code::hash_installed_code,
         introspection::{FreedObjects, nodes_of_own_actors, phase_of, place_of},
         objects::{
             cancel, failure_of, group_by_record, is_ready, lineage_store_budget, put, put_in_memory, size_with_contents,
@@ -83,7 +84,8 @@ mod _native {
     };
     #[pymodule_export]
     use crate::worker::{
-        effects::{EffectWatch, new_files::note_start_of_life, note_own_descriptor},
+        effects::new_files::{note_start_of_life, search_for_modules},
+        effects::{EffectWatch, note_own_descriptor, without_signals},
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},
         serve::{report_failed_ending, serves_last_call},

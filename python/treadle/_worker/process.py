@@ -16,7 +16,7 @@ from treadle._serialization import errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
-from treadle._worker import generators, known_modules, waking, zeroed_arrays
+from treadle._worker import generators, known_modules, lookups, waking, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack
 from treadle._worker.wind_down import wind_down
@@ -118,7 +118,8 @@ class _Worker:
         if setup.as_ray:
             install_as_ray()
         if setup.life_began is not None:
-            _native.note_start_of_life(setup.life_began)
+            _native.note_start_of_life(setup.life_began, self._code_cache.path)
+            lookups.prepare()
             known_modules.note_start(self._code_cache.path)
         self._resource_variables = _ResourceVariables(setup)
         return self._resource_variables

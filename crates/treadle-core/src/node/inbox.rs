@@ -235,6 +235,7 @@ impl Node {
             OwnerToNode::WorkerTainted => executor.on_worker_tainted(ctx, owner),
             OwnerToNode::WorkerOccupied => executor.on_worker_occupied(ctx, owner),
             OwnerToNode::WorkerOwnsRecords => executor.on_worker_owns_records(owner),
+            OwnerToNode::WorkerYieldsGpus => executor.on_worker_yields_gpus(owner),
             OwnerToNode::WorkerHasDependents(has_any) => executor.on_worker_has_dependents(owner, has_any),
             OwnerToNode::OfferPut { attempt_id, bytes } => {
                 self.invitations.on_offer(ctx, Offer::Put(attempt_id), bytes)

@@ -16,6 +16,7 @@ use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Message, NodeToOwner, OutputBody, OwnerToNode, OwnerToOwner, StreamId, TaskOutput,
 };
+use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 
 impl Owner {
@@ -249,6 +250,7 @@ impl Owner {
             }
             LeaseUntil(until) => worker.on_lease(ctx, until),
             ItemsConfirmed(task) => worker.on_items_confirmed(ctx, task),
+            CallerSilent(task) => worker.on_caller_silent(ctx, task),
             ResumeCalls(caller) => worker.resume_calls(caller),
             Retire(when) => {
                 worker.on_retire(ctx, when);
@@ -266,7 +268,7 @@ impl Owner {
     }
 
     /// A node reports in the same way on a task, on a put, and on a value that was stored for an heir.
-    fn on_attempt_ended(&mut self, node: NodeId, mut report: AttemptReport) {
+    pub(super) fn on_attempt_ended(&mut self, node: NodeId, mut report: AttemptReport) {
         let Self { ctx, objects, inheritance, placement, .. } = self;
         if inheritance.is_storing(report.attempt_id) {
             return inheritance.on_stored(ctx, objects, report.attempt_id, report.result);
@@ -280,7 +282,16 @@ impl Owner {
             objects.on_put_ended(ctx, report.attempt_id, report.result);
         } else {
             let finished = self.if_resumable(|it, below| it.before_attempt_ends(below, &mut report)).flatten();
+            if let Some(resumption) = &mut self.resumption {
+                let Some(passed) = resumption.divergences().pass(node, report) else { return };
+                report = passed;
+            }
             let Self { ctx, objects, placement, tasks, .. } = self;
+            if let Some(worker) = report.borrower.filter(|_| !ctx.is_driver())
+                && tasks.get(report.attempt_id.record).is_some_and(|task| task.template.kind == Kind::Function)
+            {
+                self.worker.descendants().on_child_ended(report.attempt_id.record, worker);
+            }
             let (attempt_id, cause) = (report.attempt_id, report.exception().and_then(|it| stored_cause_in(it)));
             self.progress_reporter.profiler.on_report(ctx, tasks, node, &report);
             let note = RerunNote::take(objects, &mut report);
@@ -346,6 +357,10 @@ impl Owner {
             CancelChildrenOf { task, force } => {
                 let children = worker.children_left_by(task, force);
                 self.cancel_children(children);
+            }
+            AbandonChildrenOf(task) => {
+                worker.abandon_children_of(task);
+                self.stop_abandoned_descendants();
             }
             AskAboutAttempts(operation, attempts) => {
                 let fates = attempts.into_iter().map(|(it, worker)| tasks.fate_of(objects, it, worker)).collect();

@@ -70,7 +70,7 @@ use self::tasks::Tasks;
 pub use self::tasks::{LONG_ARGUMENT_BYTES, Permit};
 pub use self::types::*;
 use self::worker::Worker;
-use crate::protocol::ids::{OwnerId, RecordId};
+use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Member;
 use crate::protocol::outcome::Outcome;
 use crate::protocol::task::Job;
@@ -163,6 +163,11 @@ impl Owner {
     /// What this process has recorded, whatever it believes of anyone's health. The simulator's oracle reads this.
     pub fn recorded_outcome(&self, record: RecordId) -> Option<Outcome> {
         self.objects.get(record)?.outcome()
+    }
+
+    /// The attempts that have been given to nodes, even those that still wait for their channel's credit. The staged faults read this.
+    pub fn attempts_in_flight(&self) -> impl Iterator<Item = (AttemptId, NodeId)> {
+        self.tasks.in_flight().iter().map(|(serial, it)| (it.attempt_id(self.ctx.own_record(serial)), it.node))
     }
 
     /// The finished tasks that this process could run again, its workers' included. The simulator's oracle reads this.

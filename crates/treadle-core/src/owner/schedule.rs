@@ -126,6 +126,7 @@ Groups,
         Endings,
         Printing,
         Interrupts,
+        AbandonedDescendants,
         UnstartedFunctions,
         LoanToRerun,
         Retirement,
@@ -284,12 +285,15 @@ impl Owner {
                     inheritance.queue_lineage(ctx, objects, |objects, records| tasks.bequeath(objects, records));
                 }
                 inheritance.send(ctx, objects);
+                tasks.on_lineage_confirmed(ctx, objects, inheritance.lineage_positions().1);
             }
             Flush::DriverLookups => objects.send_lookups(ctx),
             Flush::Dependents
                 if worker.has_news_of_dependents(tasks.unfinished_count() > 0 || self.groups.has_any()) =>
             {
-                worker.announce_dependents(ctx, tasks.unfinished_count() > 0 || self.groups.has_any())
+                worker.announce_dependents(ctx, tasks.unfinished_count() > 0 || self.groups.has_any());
+                // Its GPU would otherwise idle until the next tick.
+                self.exit_if_ready();
             }
             Flush::Dependents => {}
             Flush::HandBack => worker.hand_back_if_overdue(ctx),
@@ -303,7 +307,10 @@ impl Owner {
             Flush::Estate => {
                 let has_any =
                     objects.may_be_relied_on() || inheritance.needs_ticks(objects) || tasks.has_news_of_lineage();
-                worker.announce_estate(ctx, has_any || !tasks.unwanted_reruns().is_empty());
+                worker.announce_estate(
+                    ctx,
+                    has_any || !tasks.unwanted_reruns().is_empty() || worker.has_descendants_elsewhere(),
+                );
             }
             Flush::Notifications => objects.send_notifications(ctx),
         }
@@ -362,6 +369,7 @@ impl Owner {
                 if tasks.has_news_of_lineage() {
                     inheritance.queue_lineage(ctx, objects, |objects, records| tasks.bequeath(objects, records));
                 }
+                tasks.on_lineage_queued(inheritance.lineage_positions().0);
                 for creator in inheritance.tick(ctx, objects) {
                     tasks.on_takeover_completed(ctx, objects, creator);
                 }
@@ -422,6 +430,8 @@ impl Owner {
                 tasks.tick_lineage(ctx, objects);
             }
             Periodic::Resumption => {
+                let released = self.if_resumable(|it, below| it.divergences().take_released(below.ctx));
+                released.into_iter().flatten().for_each(|(node, report)| self.on_attempt_ended(node, report));
                 if let Some(news) = self.if_resumable(|it, below| it.tick(below)).flatten() {
                     self.printing.print_warning(&mut self.ctx, news);
                 }
@@ -432,12 +442,14 @@ impl Owner {
             Periodic::Groups => {
                 self.groups.review(ctx, objects, placement, actors);
                 self.groups.review_creators(ctx, objects, placement);
+                tasks.review_silent_groups(ctx, placement);
             }
             Periodic::Calls => tasks.recheck_calls(),
             Periodic::UnreadErrors => self.report_unread_errors(Unread::Dropped),
             Periodic::Endings => self.print_failed_endings(),
             Periodic::Printing => self.printing.tick(ctx),
             Periodic::Interrupts => worker.repeat_interrupts(ctx),
+            Periodic::AbandonedDescendants => self.stop_abandoned_descendants(),
             Periodic::UnstartedFunctions => worker.step_aside_if_occupied(ctx),
             Periodic::LoanToRerun => worker.expire_loan_to_rerun(ctx),
             Periodic::Retirement => self.exit_if_ready(),
@@ -494,6 +506,7 @@ impl Owner {
             | Periodic::Resumption
             | Periodic::Actors
             | Periodic::Loans
+            | Periodic::AbandonedDescendants
             | Periodic::Calls => false,
         }
     }

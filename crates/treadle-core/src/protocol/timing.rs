@@ -278,7 +278,7 @@ pub const EXPIRE_BLOCKED_TASKS_EVERY: Duration = Duration::from_secs(15);
 pub const RETRY_REPAIR_AFTER: Duration = Duration::from_secs(2);
 /// How long a replica is offered to one full node after another, before their machines are taken to be full.
 pub const SEARCH_FOR_ROOM_FOR: Duration = Duration::from_secs(5);
-// A task whose four attempts all find no room has its error within the promised limit.
+// A task whose four attempts all find no room has its error within the promised limit of giving up on the disks.
 const _: () = assert!(fit_within(
     &[SEARCH_FOR_ROOM_FOR.saturating_mul(4), OWNERS_MAKE_ROOM_WITHIN.saturating_mul(4)],
     PROMISED_LIMIT

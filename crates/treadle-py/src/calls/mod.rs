@@ -10,6 +10,7 @@ pub mod failure;
 pub mod get;
 pub mod groups;
 pub mod input_stream;
+pub mod installed_code;
 pub mod introspection;
 pub mod objects;
 pub mod observability;

@@ -266,6 +266,7 @@ impl Template {
             concurrency,
             replaces: None,
             serves_rerun: None,
+            has_lacked_room: false,
             tenure: None,
             streams_inputs_from: None,
             concurrency_group,

@@ -42,6 +42,11 @@ impl SubmitQueue {
         owner.renew(&mut lock(&self.0).permit)
     }
 
+    /// The next task then gets a higher serial than any record so far.
+    pub fn discard_permit(&self, owner: &Owner) {
+        lock(&self.0).permit = Permit::new(owner.id());
+    }
+
     pub fn empty_into(&self, owner: &mut Owner) {
         // The next burst is likely to be as long as this one.
         let tasks = match &mut lock(&self.0).tasks {

@@ -149,6 +149,9 @@ impl Oracle {
                 let in_flight = was_hit.then_some(Allowed(AllowedError::ActorCallInFlight));
                 in_flight.or_else(|| self.justify_actor_death(actor)).filter(|_| depends_on(actor))
             }
+            Failure::Lost { object: named, cause: Loss::OwnerSilent } if !depends_on(named.record) => tasks
+                .any(|(id, _)| self.awaited_silent_group(id, named.record))
+                .then_some(Allowed(AllowedError::OwnerOutOfReach)),
             Failure::Lost { object: named, .. } if !depends_on(named.record) => None,
             Failure::Lost { object: named, cause } => {
                 // An object that was rightly freed may be reported as having no replica, or as having an owner that has

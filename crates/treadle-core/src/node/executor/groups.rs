@@ -84,6 +84,10 @@ impl Executor {
         self.scheduler.refuse_claims(|_, group| self.leases.has_lapsed(group.owner));
         let unused = self.scheduler.review_silent_creators(|creator| self.leases.has_lapsed(creator));
         self.give_up(ctx, &unused);
+        // Only their owners can tell their waiters of the silence.
+        for attempt_id in self.scheduler.tasks_in_lapsed_bundles() {
+            self.end_task(ctx, attempt_id, AttemptResult::NoWorker);
+        }
         self.answer_creators(ctx, true);
     }
 

@@ -153,6 +153,11 @@ impl Recovery {
         let id = attempt_id.record;
         let may_be_freed = || objects.get(id).is_some_and(|record| record.is_possibly_freed(indices.clone()));
         if !objects.owns(id) && !ctx.is_dead(id.owner) && (ctx.health(id.owner) < Health::GivenUp || may_be_freed()) {
+            // The holder still has the rest of the stripe. A stand-in that needs this piece must make it again.
+            if objects.judges_replicas_of(ctx, id) {
+                self.damaged_pieces.add(node, attempt_id, indices);
+                objects.examine_soon(id);
+            }
             return;
         }
         self.holder_reports.on_replica_lost(objects, node, attempt_id, indices);
@@ -353,8 +358,8 @@ impl Recovery {
         // A rerun repeats the task's effects. A process that has no node has learnt nothing of the holders.
         let is_given_up = health == Health::Dead || (health == Health::GivenUp && !ctx.has_no_node());
         let may_rerun = (record.has_task() || tasks.can_stand_in(objects, id))
-            && (is_given_up || record.lacks_needed_pieces() || tasks.allows_speculation(id))
-            && !tasks.is_being_computed(id);
+            && !tasks.is_being_computed(id)
+            && (is_given_up || record.lacks_needed_pieces() || tasks.allows_early_rerun(objects, id));
         let before_stall = self.unreadable.last_good_before_stall(now, id).filter(|_| health == Health::Dead);
         let last_good = self.stripes(ctx, objects, id).last_good().min(before_stall.unwrap_or(now));
         // After a move or a pause of the node, the deadline may pass before that node has given up on the holders, which is too

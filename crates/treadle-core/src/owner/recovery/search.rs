@@ -14,7 +14,7 @@ use crate::Set;
 use crate::owner::objects::{Objects, Record, SearchResult};
 use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
-use crate::protocol::member::Health;
+use crate::protocol::member::{Health, MemberState};
 use crate::protocol::message::{LIST_LIMIT, OwnerToNode, RequestId};
 use crate::protocol::time::Time;
 use crate::protocol::timing::FLUSH_REPORTS_WITHIN;
@@ -27,6 +27,8 @@ pub(super) struct ReplicaSearch {
     /// The records whose last search was incomplete, and the nodes that did not answer it.
     incomplete: Set<RecordId>,
     unanswered: Set<NodeId>,
+    /// Those records that a drain may have moved to one of those nodes, while that is only suspect.
+    put_off: Set<RecordId>,
 }
 
 /// One round trip to every node.
@@ -61,7 +63,15 @@ impl ReplicaSearch {
         if result.is_none() && self.round.as_ref().is_none_or(|round| !round.records.contains(&id)) {
             self.request(id);
         }
+        if result == Some(SearchResult::Incomplete) && self.awaits_a_suspect(ctx) && may_have_moved(ctx, objects, id) {
+            self.put_off.insert(id);
+            return None;
+        }
         result
+    }
+
+    fn awaits_a_suspect(&self, ctx: &Context) -> bool {
+        self.unanswered.iter().any(|&node| ctx.health(node) == Health::Suspect)
     }
 
     pub fn on_answer(&mut self, node: NodeId, id: RequestId) {
@@ -76,6 +86,12 @@ impl ReplicaSearch {
         let is_incomplete =
             |id: &RecordId| objects.get(*id).and_then(Record::search_result) == Some(SearchResult::Incomplete);
         self.incomplete.retain(is_incomplete);
+        if !self.put_off.is_empty() && !self.awaits_a_suspect(ctx) {
+            for id in mem::take(&mut self.put_off).into_iter().filter(|&id| objects.contains(id)).collect::<Vec<_>>() {
+                objects.set_search_result(id, None);
+                self.request(id);
+            }
+        }
         if self.round.is_none() && self.unanswered.iter().any(|&node| ctx.may_answer(node) || !ctx.may_be_alive(node)) {
             self.requested.extend(self.incomplete.drain());
             self.unanswered.clear();
@@ -121,6 +137,13 @@ impl ReplicaSearch {
         );
         assert!(self.round.iter().all(|round| round.answered.is_subset(&round.asked)), "a node answered unasked");
     }
+}
+
+/// A holder that has left has passed its replica on, and only the receiver says so.
+fn may_have_moved(ctx: &Context, objects: &Objects, id: RecordId) -> bool {
+    let has_drained = |&node: &NodeId| ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain);
+    objects[id].locations().is_some_and(|it| it.all_holders().iter().any(has_drained))
+        && !objects.unavailable().is_overdue(ctx.now(), id)
 }
 
 impl SearchRound {

@@ -276,6 +276,24 @@ fn a_transient_loss_of_an_input_blocks_a_task_until_the_input_is_back() {
 }
 
 #[test]
+fn a_reader_looks_only_at_the_inputs_that_are_unavailable_just_now() {
+    let mut driver = Submitter::new();
+    let inputs = [(); 3].map(|()| driver.submit_function(0, &[]));
+    driver.poll().into_iter().for_each(|attempt| driver.report(attempt, stored_result(stored_on(0, [2, 3]), 0)));
+    let reader = driver.submit_function(0, &inputs);
+    driver.only_attempt();
+    let Submitter { ctx, objects, tasks, .. } = &mut driver;
+    let looked_at = |objects: &Objects| {
+        Vec::from_iter(tasks.input_lists.unavailable_inputs(objects, &tasks.table[reader]).map(|it| it.record))
+    };
+    assert_eq!(looked_at(objects), []);
+    [2, 1].into_iter().for_each(|nth| objects.mark_unavailable(ctx.now(), inputs[nth], ctx.now()));
+    assert_eq!(looked_at(objects), inputs[1..]);
+    objects.mark_available(ctx, inputs[1]);
+    assert_eq!(looked_at(objects), inputs[2..]);
+}
+
+#[test]
 fn a_rerun_replaces_the_replicas_only_if_it_made_the_same_bytes() {
     for (digest, accepted_attempt) in [(7, 1), (8, 0)] {
         let mut driver = Submitter::new();

@@ -170,6 +170,8 @@ pub enum NodeToOwner {
     ResultDiscarded(AttemptId),
     /// To a worker: answers its `ConfirmItems` for this task.
     ItemsConfirmed(AttemptId),
+    /// To a worker: the items are stored, but `ItemsConfirmed` must wait for a caller that has been given up on.
+    CallerSilent(AttemptId),
     /// To an actor's worker: says until when the actor may run, on the clock that the worker shares with its node.
     LeaseUntil(Time),
     /// To an actor's worker, in answer to a call's `InputMissing`: says that the node has taken back that caller's

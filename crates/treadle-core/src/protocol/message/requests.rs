@@ -206,6 +206,8 @@ pub enum OwnerToNode {
     WorkerOwnsRecords,
     /// From a worker: says whether its earlier tasks have left unfinished tasks or living actors, which would be lost with it.
     WorkerHasDependents(bool),
+    /// From a worker: says that what its task with GPUs leaves behind may need that task's resources, or has no end.
+    WorkerYieldsGpus,
     /// From a worker: says that it will run no more user code, and will not report on the tasks that it still has. It
     /// stays only to hand over what it owns.
     ProgramStopped { is_halted: bool },

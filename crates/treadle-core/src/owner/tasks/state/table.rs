@@ -52,6 +52,8 @@ pub struct Task {
     pub repeat: Option<Repeat>,
     /// Whether more than one attempt may have started.
     pub was_repeated: bool,
+    /// Whether making this finished task's inputs again could repeat a task that is not idempotent. Only set if this one is.
+    pub rests_on_effects: bool,
     /// When the task was last queued, by the clock that includes pauses.
     pub ready_at: Time,
 }
@@ -110,6 +112,7 @@ impl Task {
             is_cancelled: false,
             is_held: false,
             was_repeated: false,
+            rests_on_effects: false,
             was_cut_short: false,
             spillbacks: 0,
             has_constructed: false,

@@ -1,12 +1,15 @@
 //! A `get` waits until all of its objects can be read, takes the pieces that are in this process, and asks this process's
 //! node for the rest. A read that misses is reported to `objects`, and is tried again at the next tick.
 
+mod probes;
+
 use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::probes::Probe;
 use super::progress::ReadProgress;
 use super::read_ahead::{Found, ReadAhead, send_read};
 use crate::owner::objects::{Objects, Readability, Watcher};
@@ -39,6 +42,8 @@ pub(super) struct Gets {
     /// When bytes last arrived that the answer to any read may be waiting behind.
     bytes_arrived_at: Time,
     pub read_ahead: ReadAhead,
+    /// By the unanswered get that each is made for.
+    probes: Map<OperationId, Probe>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +65,7 @@ struct Get {
     spans: Vec<Span>,
     /// Whether the holders must verify their replicas first, because a checksum has failed in the caller.
     verify: bool,
+    is_probe: bool,
     unfired_watchers: usize,
     /// Where the objects are in the list that is being read ahead, if they are.
     listed_at: Option<Range<usize>>,
@@ -101,6 +107,7 @@ impl Get {
         Self {
             spans,
             verify,
+            is_probe: false,
             unfired_watchers: 0,
             listed_at: None,
             state: GetState::RetryAtNextTick,
@@ -358,6 +365,7 @@ impl Gets {
 
     /// Ends a get. If the answer is a loss that the job sits out, the get begins again instead, as its caller would have had it.
     pub fn answer(&mut self, ctx: &mut Context, operation: OperationId, answer: Answer) {
+        self.end_probe(ctx, operation);
         match (self.unanswered.remove(&operation), &answer) {
             (Some(get), Answer::Failed(_, failure)) if ctx.sits_out(failure) => {
                 if let GetState::Reading { id, .. } = get.state {
@@ -369,7 +377,8 @@ impl Gets {
         }
     }
 
-    pub fn forget(&mut self, operation: OperationId) {
+    pub fn forget(&mut self, ctx: &mut Context, operation: OperationId) {
+        self.end_probe(ctx, operation);
         self.unanswered.remove(&operation);
     }
 
@@ -382,7 +391,8 @@ impl Gets {
     ) {
         let Some(get) = self.unanswered.get_mut(&operation) else { return };
         get.unfired_watchers = get.unfired_watchers.saturating_sub(1);
-        if get.unfired_watchers == 0 || matches!(readability, Readability::Failed(_)) {
+        // One loss may block every object of the get, so they are not all looked at again for each that is sat out.
+        if get.unfired_watchers == 0 || matches!(readability, Readability::Failed(failure) if !ctx.sits_out(failure)) {
             self.advance(ctx, objects, operation);
         }
     }
@@ -582,6 +592,7 @@ impl Gets {
     }
 
     pub fn check_invariants(&self, ctx: &Context) {
+        assert!(self.probes.keys().all(|get| self.unanswered.contains_key(get)), "a probe outlived its get");
         for (&operation, get) in &self.unanswered {
             assert!(ctx.is_unanswered(operation), "a get outlived its operation");
             if let GetState::Reading { id, .. } = get.state {
