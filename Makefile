@@ -1,7 +1,7 @@
 # make build   builds the daemon and the extension into python/treadle, for use through .venv
 # make test    checks both languages: format, lints, types, tests
 # make -j test-quick  leaves out the fault tests and the simulator's seeds, for everyday work
-# make test-known-issues  runs the script of each open bug, and expects it to fail; needs root
+# make test-known-issues  runs the scripts of open bugs, which must fail, and of fixed ones, which must pass; needs root
 # make test-newest-python runs the tests of serialisation and of the API on NEWEST_PYTHON; needs micromamba
 # make test-ray-libraries runs one short case of each of Ray's own libraries, in an environment that has Ray's wheel
 # make demo    runs the main job on a few local nodes
@@ -82,8 +82,8 @@ test-newest-python: private BIN := .venv-newest/bin
 test-newest-python: .venv-newest/bin/treadle | build
 	$(SHARING) $(PYTEST) $(FEW_JOBS) -m "not disruptive" tests/serialization tests/api
 
-test-known-issues: build
-	$(SHARING) $(PYTEST) $(FEW_JOBS) tests/known_issues
+test-known-issues: build .venv-ray/bin/treadle .venv-libraries/bin/treadle
+	$(SHARING) $(PYTEST) $(FEW_JOBS) -r fEX tests/known_issues tests/fixed_issues
 
 .venv-ray/bin/treadle: pyproject.toml packaging/develop.py
 	test -x .venv-ray/bin/pip || $(PYTHON) -m venv .venv-ray
@@ -106,11 +106,14 @@ check-attacks: build
 	PYTHONPATH=tests $(SHARING) $(PYTEST) $(FEW_JOBS) check/attack --ignore check/attack/test_floods.py
 	PYTHONPATH=tests $(ALONE) $(PYTEST) $(TEST_JOBS) check/attack/test_floods.py
 
-check-libraries: build .venv-ray/bin/treadle
-	PYTHONPATH=tests .venv-ray/bin/pytest check/ray_libraries
+.venv-libraries/bin/treadle: pyproject.toml packaging/develop.py
 	test -x .venv-libraries/bin/pip || $(PYTHON) -m venv .venv-libraries
-	.venv-libraries/bin/python packaging/develop.py daft dask modin
-	.venv-libraries/bin/pip install --quiet flask-cors 'moto[s3]' prefect psutil pytest pytest-timeout sqlalchemy
+	.venv-libraries/bin/pip install --quiet psutil pytest pytest-timeout sqlalchemy
+	nice -n 19 .venv-libraries/bin/python packaging/develop.py daft dask modin
+
+check-libraries: build .venv-ray/bin/treadle .venv-libraries/bin/treadle
+	PYTHONPATH=tests .venv-ray/bin/pytest check/ray_libraries
+	.venv-libraries/bin/pip install --quiet flask-cors 'moto[s3]' prefect
 	.venv-libraries/bin/pip install --quiet --no-deps prefect-ray
 	PYTHONPATH=tests .venv-libraries/bin/pytest check/libraries
 

@@ -67,6 +67,6 @@ An ordinary call gains a few checks of an empty `Option`: in five runs in turn, 
 An ordinary named actor that a worker creates costs one more round trip to its driver.
 
 ```sh
-python 7be861fa:bench/shared_actors.py
+git checkout 7be861fa && python -- bench/shared_actors.py
 PYTHONPATH=tests python -m check.name_race --seconds 480 --seed 0    # as root
 ```

@@ -72,6 +72,6 @@ That was not measured by itself.
 ## Measuring it again
 
 ```sh
-python 7be861fa:bench/publishing.py && python 7be861fa:bench/publishing.py --columns
+git checkout 7be861fa && python -- bench/publishing.py && python -- bench/publishing.py --columns
 PUBLISH_SEEDS=0..500 cargo test --profile checked -p treadle-sim --test staged_faults publishing
 ```

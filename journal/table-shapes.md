@@ -51,6 +51,6 @@ arrays and dicts are still pickled row by row, since rows may share them.
 ## Measuring it again
 
 ```sh
-python 7be861fa:bench/table_shapes.py
+git checkout 7be861fa && python -- bench/table_shapes.py
 python bench/repartition.py tables FOLDER --partitions 20 --set '{"files_per_map": 2}'
 ```

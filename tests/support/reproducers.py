@@ -1,0 +1,81 @@
+"""Runs the scripts that show bugs, in `known_issues` and `fixed_issues`.
+
+A script prints `BUG:` and exits with 1, or prints `ok:` and exits with 0. With `--control` it leaves out its trigger,
+and passes. A run that ends in any other way has shown nothing. A script may begin with these lines:
+
+    # also: FLAG          It is run a second time, with this flag.
+    # needs: REQUIREMENT  It is run with this release of a package.
+    # venv: FOLDER        It is run in this environment of the checkout, which the Makefile builds.
+    # shows: sometimes    The bug depends on a race, so a run that passes is no surprise.
+
+An id such as C12 in a script is that of a promise in journal/runs/promises-at-9677b56d.md.
+"""
+
+import os
+import re
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from support.needs import need
+
+LIMIT_S = 420
+TESTS = Path(__file__).parents[1]
+# The script has only a loopback of its own, and whatever it starts ends with it.
+ISOLATED = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+ISOLATED += ["sh", "-c", 'ip link set lo up && "$@"', "sh"]
+# These keep libraries from looking for an outside address, or reporting to one.
+OFFLINE = {"DAFT_ANALYTICS_ENABLED": "0", "DO_NOT_TRACK": "true", "AWS_EC2_METADATA_DISABLED": "true"}
+MARKS = [
+    pytest.mark.treadle_only("these are Treadle's bugs"),
+    pytest.mark.known_issue,
+    pytest.mark.timeout(LIMIT_S + 300),
+]
+
+
+class BugShownError(Exception):
+    """Has a class of its own, so that a script which breaks or times out is not taken for its bug."""
+
+
+def declared(script: Path, word: str) -> list[str]:
+    return re.findall(rf"^# {word}: (\S+)$", script.read_text(), re.MULTILINE)
+
+
+def cases_of(script: Path, *marks: pytest.MarkDecorator) -> Iterator[object]:
+    for flags in [[], *([flag] for flag in declared(script, "also"))]:
+        yield pytest.param(script, flags, marks=marks, id="".join([script.stem, *flags]))
+
+
+def run(script: Path, flags: list[str]) -> None:
+    need(networked=True)
+    python = next((TESTS.parent / venv / "bin/python" for venv in declared(script, "venv")), Path(sys.executable))
+    with (
+        tempfile.TemporaryDirectory(dir="/tmp", ignore_cleanup_errors=True) as home,
+        tempfile.TemporaryDirectory() as packages,
+        tempfile.TemporaryFile("w+", errors="replace") as output,
+    ):
+        if requirements := declared(script, "needs"):
+            subprocess.run([python, "-m", "pip", "install", "-q", "--target", packages, *requirements], check=True)
+        paths = {
+            "TREADLE_HOME": home,
+            "PATH": os.pathsep.join([str(python.parent), os.environ["PATH"]]),
+            "PYTHONPATH": os.pathsep.join(map(str, [packages, TESTS, TESTS.parent])),
+        }
+        status = subprocess.call(
+            [*ISOLATED, python, script, *flags],
+            env=os.environ | OFFLINE | paths,
+            timeout=LIMIT_S,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+        )
+        output.seek(0)
+        printed = output.read()
+    print(printed)
+    if status != 0 and "BUG:" in printed:
+        raise BugShownError(script.stem)
+    assert status == 0, f"{script.stem} did not get as far as its bug"
