@@ -62,6 +62,22 @@ write it takes 52 CPU-seconds, against 65 with it.
 - Two more permissions on S3, and s3fs for Daft.
 - A write aborts another program's incomplete upload of the very same file.
 
+## Staging in the store
+
+The hidden folder above [was read](bugs/readers-counted-staged-files.md), and [shut out no ended job](bugs/ended-jobs-commit-replaced-newer-output.md).
+The numbers above are from before it was replaced. These options were weighed by reasoning.
+
+| Option | Why not |
+|---|---|
+| Stage beside the output | Its parent may be a table too, or not writable. |
+| Remove the folders of ended jobs at the next write | Readers see them until then, and nothing tells an ended job from another cluster's live one. |
+| Have the worker `put` each file | The worker would own it, so a long pause of its node would fail the write. |
+| **Make each file a result of its task** | Chosen. The caller owns it, and it has two copies. |
+
+A commit then uses nothing up, so it needs another fence. That is a *permit*: an empty folder beside the target, which the caller
+makes and removes. The file is written with no name, and linked by a path through the permit. Revoking a live write's permit costs it
+only time, so each write revokes all that it finds. Daft's spool is now in its node's folder, and its scheduler fetches each task's files.
+
 ## Wrong guesses
 
 - An attempt first listed its uploads by their ids, so that no other program's could be aborted. Killing nodes on the first request

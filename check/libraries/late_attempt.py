@@ -4,7 +4,6 @@ The arguments are a folder, and to write to S3 its endpoint.
 """
 
 import glob
-import os
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -53,7 +52,7 @@ with Fleet(cpus=2) as fleet, treadle.init(fleet.start(1)[0].address), ThreadPool
     writing = thread.submit(daft.range(800, partitions=8).select(ids).write_csv, output, io_config=daft.io.IOConfig(s3))
     wait_for(held)
     victim.freeze(workers=False)
-    [hidden] = fs.glob(f"{output}/.treadle-*")
+    assert not fs.find(output)
     paths = writing.result().to_pydict()["path"]
     released.touch()
     wait_for(woken)
@@ -61,5 +60,5 @@ with Fleet(cpus=2) as fleet, treadle.init(fleet.start(1)[0].address), ThreadPool
     victim.thaw()
     assert sorted(fs.ls(output, detail=False)) == sorted(paths)
     assert sorted(int(row) for path in paths for row in fs.cat_file(path).split()[1:]) == list(range(800))
-    assert not glob.glob(f"/tmp/{os.path.basename(hidden)}*")
+    assert not glob.glob("/tmp/.treadle-*")
     assert not (endpoint and fs.list_multipart_uploads("lake"))

@@ -1,5 +1,6 @@
 """Ray Data gives the rows that pandas gives, and what its scheduler is told of blocks and actors is true."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -14,15 +15,16 @@ import pytest
 import ray
 import ray.data
 from ray.core.generated.gcs_pb2 import ActorTableData
+from ray.data._internal.datasource.parquet_datasink import ParquetDatasink
 from ray.data._internal.execution.block_ref_counter import BlockRefCounter
 from ray.data._internal.stats import get_or_create_stats_actor
 from ray.util.metrics import Gauge
 
 from support import eventually
 from support.metrics import metrics_urls, scrape, spilled_bytes
-from support.signals import Gate
+from support.signals import Gate, Log
 from support.tasks import Keeper, after
-from treadle._output.folder import StagingFolder
+from treadle._output.folder import hidden_path_in
 from treadle.cluster_utils import Cluster
 
 ROWS, MIB = 40_000, 1 << 20
@@ -154,17 +156,18 @@ def test_tasks_read_a_streaming_split() -> None:
 
 
 @pytest.mark.usefixtures("job")
-def test_files_appear_only_when_the_whole_write_has_succeeded(tmp_path: Path) -> None:
+def test_files_appear_only_when_the_whole_write_has_succeeded(tmp_path: Path, log: Log) -> None:
     def fail_after_the_others(row: Any) -> Any:
-        if row["id"] == 3:
-            eventually(lambda: list(tmp_path.rglob("*.parquet")))
+        if log.add() == 4:
             raise ZeroDivisionError
         return row
 
     rows = ray.data.range(4, override_num_blocks=4).map(lambda row: row | {"odd": row["id"] % 2})
     with pytest.raises(ray.exceptions.UserCodeException):
-        rows.map(fail_after_the_others).write_parquet(str(tmp_path))
-    assert not list(tmp_path.glob("*.parquet"))
+        rows.map(fail_after_the_others, compute=ray.data.TaskPoolStrategy(1)).write_parquet(
+            str(tmp_path), concurrency=1
+        )
+    assert os.listdir(tmp_path) == [log.path.name]
     for mode, count in [("append", 4), ("append", 8), ("ignore", 8), ("overwrite", 4)]:
         rows.write_parquet(str(tmp_path / "output"), partition_cols=["odd"], mode=mode)
         assert len(pd.read_parquet(tmp_path / "output")) == count
@@ -172,11 +175,25 @@ def test_files_appear_only_when_the_whole_write_has_succeeded(tmp_path: Path) ->
 
 
 @pytest.mark.usefixtures("job")
+@pytest.mark.short
+def test_an_unstaged_write_that_is_retried_has_each_row_once_however_it_is_partitioned(tmp_path: Path) -> None:
+    class DiesOnce(ParquetDatasink):  # type: ignore[misc]
+        def write(self, *arguments: Any) -> None:
+            super().write(*arguments)
+            with contextlib.suppress(FileExistsError):
+                (tmp_path / "died").touch(exist_ok=False)
+                os._exit(1)
+
+    rows = ray.data.range(100, override_num_blocks=4).map(lambda row: row | {"loader": os.getpid()})
+    rows.write_datasink(DiesOnce(str(tmp_path / "output"), partition_cols=["loader"]))
+    assert sorted(pd.read_parquet(tmp_path / "output")["id"]) == list(range(100))
+
+
+@pytest.mark.usefixtures("job")
 @pytest.mark.parametrize("kind", ["parquet", "json"])
 def test_what_a_killed_write_had_staged_is_not_read(kind: str, tmp_path: Path) -> None:
     getattr(ray.data.range(10), f"write_{kind}")(day := str(tmp_path / "day=1"))
-    left = StagingFolder.inside(None, day)
-    shutil.copytree(day, left.new_path())
+    shutil.copytree(day, hidden_path_in(day))
     assert len(getattr(ray.data, f"read_{kind}")(str(tmp_path)).take_all()) == 10
 
 

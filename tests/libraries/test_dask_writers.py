@@ -25,8 +25,9 @@ import treadle
 from support import eventually
 from support.fleets import connected_fleet
 from support.needs import cannot_run
+from treadle._output import permits, placing
 from treadle._output.attempt import Attempt
-from treadle._output.folder import StagingFolder
+from treadle._output.folder import Folder
 from treadle.exceptions import UnsupportedError
 from treadle.util.dask import enable_dask_on_treadle, get
 
@@ -290,34 +291,27 @@ def test_a_file_with_two_names_is_written_through(enabled, tmp_path):
 
 def test_a_commit_in_an_object_store_takes_names_literally(tmp_path):
     fs, target = MemoryFileSystem(), f"{tmp_path}/sales[1]/part"
-    folder = StagingFolder(fs, f"{os.path.dirname(target)}/.hidden")
-    folder.create()
+    folder = Folder(fs, os.path.dirname(target))
     with Attempt() as attempt, attempt.open(folder, target) as file:
         file.write(b"rows")
-    attempt.staged[0].commit_once()
-    folder.remove()
+    attempt.staged[0].commit_once(attempt.contents)
     assert fs.find(str(tmp_path)) == [target] and fs.cat_file(target) == b"rows"
 
 
-class CreatedAsAnotherUser(LocalFileSystem):
-    """A file system on which what the driver creates belongs to another user than the nodes'."""
-
-    def makedirs(self, path, exist_ok=False):
-        super().makedirs(path, exist_ok)
-        if ".treadle-" in path and treadle.get_runtime_context().get_task_id() is None:
-            os.chown(path, 12345, -1)
-
-
-def test_the_hidden_folder_belongs_to_the_nodes_user(enabled, tmp_path):
+def test_the_driver_commits_if_the_nodes_are_another_user(enabled, tmp_path, monkeypatch):
     if os.geteuid() != 0:
         cannot_run("giving a folder to another user needs root")
+    grant, place, placed_here = permits.grant, placing.place, []
 
-    def make(_):
-        assert [folder.stat().st_uid for folder in tmp_path.glob(".treadle-*")] == [os.geteuid()]
-        return rows(0)
+    def grant_first_as_another_user(granted):
+        monkeypatch.setattr(permits, "grant", grant)
+        grant(granted)
+        os.chown(granted[str(tmp_path)], 12345, -1)
 
-    frame_of(make).to_parquet(tmp_path, filesystem=CreatedAsAnotherUser())
-    assert os.listdir(tmp_path) == ["part.0.parquet"]
+    monkeypatch.setattr(permits, "grant", grant_first_as_another_user)
+    monkeypatch.setattr(placing, "place", lambda *call: placed_here.append(call[1]) or place(*call))
+    frame_of(rows).to_parquet(tmp_path)
+    assert os.listdir(tmp_path) == ["part.0.parquet"] and placed_here == [f"{tmp_path}/part.0.parquet"]
 
 
 def test_options_that_would_not_be_obeyed_are_refused(enabled):

@@ -1,5 +1,6 @@
 """Staged files are committed once, on a file system and on S3, and Zarr's chunks are staged like any other file."""
 
+import contextlib
 import os
 import uuid
 
@@ -18,8 +19,10 @@ import treadle
 from support import eventually
 from support.fleets import connected_fleet
 from support.mock_s3 import ENVIRONMENT, mock_s3
+from treadle._output import permits
 from treadle._output.attempt import Attempt
-from treadle._output.staging import Staging
+from treadle._output.folder import Folder
+from treadle._output.staging import Batch, Staging
 from treadle.exceptions import UnsupportedError
 from treadle.util.dask import enable_dask_on_treadle
 
@@ -55,28 +58,30 @@ def stored_by_driver(monkeypatch):
 
 
 def staged(folder, name, content):
-    with Attempt() as attempt, attempt.open(folder, f"{folder.output}/{name}") as file:
+    with Attempt() as attempt, attempt.open(folder, f"{folder.path}/{name}") as file:
         file.write(content)
-    return attempt.staged
+    return Batch(attempt.staged, treadle.put(attempt.contents))
 
 
-def test_only_the_winner_is_committed_and_a_repeated_commit_changes_nothing(output):
+def test_only_the_winner_is_committed_and_a_repeated_commit_changes_nothing(output, monkeypatch):
     fs, path = output
+    granted, grant = {}, permits.grant
+    monkeypatch.setattr(permits, "grant", lambda new: granted.update(new) or grant(new))
     contents = {"empty": b"", "day=1/large": os.urandom(17 << 20)}
     with Staging() as staging:
         folder = staging.folder(fs, path)
         winners = [staged(folder, *file) for file in contents.items()]
-        [loser] = staged(folder, "empty", b"lost")
-        assert not fs.exists(f"{path}/empty")
+        loser = staged(folder, "empty", b"lost")
+        assert not fs.find(path)
         staging.commit(winners)
         staging.commit(winners)
     assert {name.removeprefix(f"{path}/"): fs.cat_file(name) for name in fs.find(path)} == contents
 
     fs.pipe_file(f"{path}/empty", b"newer")
-    for late in (winners[0][0], loser):
-        with pytest.raises(OSError):
-            late.commit()
-    with pytest.raises(UnsupportedError):
+    for late in (winners[0], loser):
+        with pytest.raises(OSError) if folder.uploads else contextlib.nullcontext():
+            assert not late.files[0].commit(treadle.get(late.contents), granted)
+    with pytest.raises(UnsupportedError) if folder.uploads else contextlib.nullcontext():
         staged(folder, "late", b"lost")
     fs.invalidate_cache()
     assert len(fs.find(path)) == 2 and fs.cat_file(f"{path}/empty") == b"newer"
@@ -104,21 +109,31 @@ def test_a_folder_is_shared_only_if_every_machine_sees_it_even_one_with_no_free_
         monkeypatch.setattr(treadle, "nodes", lambda: nodes)
         occupant = Occupant.remote()
         treadle.get(occupant.__ray_ready__.remote())
-        assert not any(staging.shared_folder(Unmounted(on=node["NodeID"]), str(tmp_path)) for node in nodes)
+        assert not any(staging._is_seen_by_nodes(Folder(Unmounted(on=it["NodeID"]), str(tmp_path))) for it in nodes)
         assert not os.listdir(tmp_path)
-        assert staging.shared_folder(Unmounted(on=None), str(tmp_path))
+        assert staging._is_seen_by_nodes(Folder(Unmounted(on=None), str(tmp_path)))
 
 
 def test_the_uploads_of_losers_are_aborted_and_those_of_other_files_are_not(s3):
     with Staging() as other:
-        [kept] = staged(other.folder(s3, "lake/both"), "other", b"rows")
+        [kept] = staged(other.folder(s3, "lake/both"), "other", b"rows").files
+        others = s3.list_multipart_uploads("lake")
         with Staging() as staging:
             staged(folder := staging.folder(s3, "lake/both"), "part", b"lost")
             s3.call_s3("create_multipart_upload", Bucket="lake", Key="both/part")  # Its attempt died before the reply.
         with pytest.raises(UnsupportedError):
             staged(folder, "part", b"late")
-        assert [upload["UploadId"] for upload in s3.list_multipart_uploads("lake")] == [kept.id]
+        assert s3.list_multipart_uploads("lake") == others and kept.id in [upload["UploadId"] for upload in others]
     assert not s3.list_multipart_uploads("lake") and not s3.find("lake/both")
+
+
+def test_an_earlier_write_cannot_commit_after_a_later_one(s3):
+    with Staging() as ended, Staging() as later:
+        old = staged(ended.folder(s3, "lake/twice"), "part", b"old")
+        later.commit([staged(later.folder(s3, "lake/twice"), "part", b"new")])
+        with pytest.raises(OSError):
+            ended.commit([old])
+    assert s3.cat_file("lake/twice/part") == b"new"
 
 
 def test_dask_commits_on_s3_by_completing_uploads(s3):

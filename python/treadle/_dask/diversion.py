@@ -8,7 +8,7 @@ from contextvars import ContextVar
 from typing import Any
 
 from treadle._output.attempt import Attempt
-from treadle._output.folder import StagingFolder
+from treadle._output.folder import Folder
 
 current_attempt: ContextVar[Attempt] = ContextVar("current_attempt")
 
@@ -26,12 +26,12 @@ def attempting() -> Iterator[Attempt]:
 class StagingFileSystem:
     """Stands in for a file system in one of Dask's writers."""
 
-    def __init__(self, folder: StagingFolder) -> None:
-        self._folder = folder
+    def __init__(self, folder: Folder, byte_order_mark: bytes = b"") -> None:
+        self._folder, self._mark = folder, byte_order_mark
         self.sep = folder.fs.sep
 
     def mkdirs(self, _path: str, exist_ok: bool = False) -> None:
         """Does nothing, because the commit makes the folders."""
 
     def open(self, target: str, mode: str) -> Any:
-        return current_attempt.get().open(self._folder, target, mode)
+        return current_attempt.get().open(self._folder, target, mode, self._mark)

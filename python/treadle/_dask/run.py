@@ -29,7 +29,7 @@ from treadle._dask.plan import Stage, Transposition
 from treadle._dask.program import Program
 from treadle._dask.siblings import Siblings, unpack
 from treadle._native import LazyRefs, ObjectRef
-from treadle._output.staging import Staging
+from treadle._output.staging import Batch, Staging
 from treadle._serialization.imports import import_module
 from treadle.exceptions import RayTaskError
 
@@ -69,7 +69,11 @@ class _Submitter:
         # The steps that were put aside, by a key that each still lacks, with the keys that are yet to be looked for.
         self._put_aside: defaultdict[Key, list[tuple[Step, list[Key]]]] = defaultdict(list)
         self._released: deque[tuple[Step, list[Key]]] = deque()
-        self._backlog = Backlog(_CHUNKS_FOR_EACH_CPU * max(1, int(treadle.cluster_resources().get("CPU", 0))))
+        cpus = max(1, int(treadle.cluster_resources().get("CPU", 0)))
+        self._backlog = Backlog(_CHUNKS_FOR_EACH_CPU * cpus)
+        # A commit takes no CPU, so nothing else would limit how many run at once.
+        self._room_for_commits = cpus
+        self._uncommitted: deque[tuple[Key, ObjectRef[Any], ObjectRef[Any]]] = deque()
         self._settings = settings.capture()
         self._siblings: defaultdict[object, Siblings] = defaultdict(Siblings)
 
@@ -143,9 +147,12 @@ class _Submitter:
         program = Program.of(stage.nodes + only_piece, [*exchanges, *stage.inputs])
         columns = [(exchanges.index(exchange), index) for exchange, index in stage.columns]
         siblings = self._siblings[key[0] if type(key) is tuple and key else name, len(program.constants)]
-        packed = siblings.pack((tuple(program), columns, isinstance(stage.nodes[-1], Write)), program.constants)
-        function = _function_for(name, stage.pieces or 1, self._settings, _libraries_of(program))
-        if stage.pieces is None:
+        is_write = isinstance(stage.nodes[-1], Write)
+        packed = siblings.pack((tuple(program), columns, is_write), program.constants)
+        function = _function_for(name, 2 if is_write else stage.pieces or 1, self._settings, _libraries_of(program))
+        if is_write:
+            first, returned = function.remote(*packed, *arguments)
+        elif stage.pieces is None:
             first = returned = function.remote(*packed, *arguments)
         else:
             returned = function._cached_remote().func.call_lazily((*packed, *arguments), {})
@@ -154,8 +161,8 @@ class _Submitter:
         if stage.retries:
             # Treadle's own `retry_exceptions` would share one number between exceptions and crashes.
             retry = functools.partial(self._start, stage._replace(retries=stage.retries - 1), arguments)
-        if isinstance(stage.nodes[-1], Write):
-            self._tasks.add(first, functools.partial(self._commit, stage.key, returned), retry)
+        if is_write:
+            self._tasks.add(first, functools.partial(self._commit, stage.key, first, returned), retry)
         elif retry:
             self._tasks.add(first, functools.partial(self._finish, stage.key, returned), retry)
         else:
@@ -166,17 +173,23 @@ class _Submitter:
         self._backlog.finish(key)
         self._hold(key, value)
 
-    def _commit(self, key: Key, written: ObjectRef[Any]) -> None:
+    def _commit(self, key: Key, written: ObjectRef[Any], contents: ObjectRef[Any]) -> None:
+        if not self._room_for_commits:
+            self._uncommitted.append((key, written, contents))
+            return
+        self._room_for_commits -= 1
         value, files = treadle.get(written)
-        self._backlog.finish(key)
-        rest = self._staging.start_commit(files)
+        commit = self._staging.start_commit(Batch(files, contents))
 
         def finish() -> None:
-            self._staging.finish_commit(treadle.get(rest))
+            commit.finish()
             # The value is stored anew, so that losing it can never make the writer run again.
-            self._hold(key, treadle.put(value))
+            self._finish(key, treadle.put(value))
+            self._room_for_commits += 1
+            if self._uncommitted:
+                self._commit(*self._uncommitted.popleft())
 
-        self._tasks.add(rest, finish, None)
+        self._tasks.add(commit.task, finish, None)
 
     def _run_here(self, stage: Stage, inputs: list[ObjectRef[Any]]) -> None:
         for retries_left in range(stage.retries, -1, -1):
@@ -256,7 +269,7 @@ def _execute(program: Program, inputs: Sequence[Any], *, is_write: bool) -> Any:
     with attempting() as attempt:
         result = program.run(inputs)
     if is_write:
-        return result, attempt.staged
+        return (result, attempt.staged), attempt.contents
     # A generator cannot be stored, and a task that returns one has its items taken for the task's results.
     return iter(list(result)) if isinstance(result, GeneratorType) else result
 

@@ -25,7 +25,7 @@ from treadle._dask.diversion import StagingFileSystem
 from treadle._dask.nodes import InDriver, Key, Write
 from treadle._dask.zarr_chunks import Block, StagedStore, block_of
 from treadle._native import ObjectRef
-from treadle._output.folder import StagingFolder, absolute
+from treadle._output.folder import Folder, absolute
 from treadle._output.staging import Staging
 from treadle.exceptions import UnsupportedError
 
@@ -108,9 +108,11 @@ class _Rewriter:
         in_parts = (block for _, _, block in self._zarr_blocks if not block.covers_whole_files())
         shared = {(block.path, name) for block in in_parts for name in block.files()}
         for key, node, block in self._zarr_blocks:
-            if not block.covers_whole_files() or (shared and any((block.path, it) in shared for it in block.files())):
+            if (folder := self._staging.callers_folder(block.fs, block.path)) is None:
                 continue
-            if folder := self._staging.shared_folder(block.fs, block.path):
+            if not block.covers_whole_files() or (shared and any((block.path, it) in shared for it in block.files())):
+                self._staging.shut_out_others(folder, [f"{block.path}/{name}" for name in block.files()])
+            else:
                 loads = all(_literal(node.kwargs.get(option)) for option in ("return_stored", "load_stored"))
                 store = _storing_with(StagedStore(block, folder, loads), self._as_fused.get(key, node))
                 self.nodes[key] = Write(key, _identity, store)
@@ -157,7 +159,7 @@ class _Rewriter:
             return node
         return Task(node.key, function, *arguments, **node.kwargs)
 
-    def _folder_of(self, name: str, writer: Any, literals: list[Any]) -> StagingFolder | None:
+    def _folder_of(self, name: str, writer: Any, literals: list[Any]) -> Folder | None:
         def first(kind: type) -> Any:
             return next((it for it in literals if isinstance(it, kind)), None)
 
@@ -179,7 +181,7 @@ class _Rewriter:
 class _Diverted:
     """Calls a writer with a `StagingFileSystem` in place of its file system."""
 
-    def __init__(self, writer: Any, folder: StagingFolder) -> None:
+    def __init__(self, writer: Any, folder: Folder) -> None:
         self._writer, self._folder = writer, folder
 
     def __call__(self, *arguments: Any, **keywords: Any) -> Any:
@@ -193,14 +195,17 @@ class _Diverted:
                         "file for each partition, or use another compression, such as gzip."
                     )
                 value = copy.copy(value)
-                value.fs = fs
+                is_plain_text = "b" not in value.mode and not value.compression
+                value.fs = StagingFileSystem(
+                    self._folder, "".encode(value.encoding or "utf-8") if is_plain_text else b""
+                )
             return fs if isinstance(value, AbstractFileSystem) else value
 
         if _name_of(writer) == _OF_PARQUET:
             writer = copy.copy(writer)
             writer.fs = fs
         elif _name_of(writer) == _OF_ARRAYS:
-            target = posixpath.join(self._folder.output, os.path.basename(arguments[0]))
+            target = posixpath.join(self._folder.path, os.path.basename(arguments[0]))
             with fs.open(target, "wb") as file:
                 return writer(file, *arguments[1:], **keywords)
         return writer(*map(diverted, arguments), **keywords)

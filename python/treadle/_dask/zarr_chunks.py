@@ -16,7 +16,7 @@ from fsspec import filesystem
 from fsspec.implementations.local import LocalFileSystem
 
 from treadle._dask.diversion import current_attempt
-from treadle._output.folder import StagingFolder, absolute
+from treadle._output.folder import Folder, absolute
 
 # The files of other file systems, such as an archive or a cache, cannot be written by several processes.
 _OBJECT_STORES = {"s3", "gs", "abfs"}
@@ -85,7 +85,7 @@ def _cells_of(shape: tuple[int, ...], index: Any, region: Any) -> tuple[range, .
 class StagedStore:
     """Stands for `load_store_chunk`, for a block that covers whole files."""
 
-    def __init__(self, block: Block, folder: StagingFolder, loads: bool) -> None:
+    def __init__(self, block: Block, folder: Folder, loads: bool) -> None:
         self._block, self._folder, self._loads = block, folder, loads
 
     def __call__(self, values: Any) -> Any:

@@ -1,157 +1,235 @@
-"""The caller's side of a write: makes the hidden folders, has the staged files committed, and removes what is left."""
+"""The caller's side of a write: has the staged files committed, and removes what is left."""
 
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Callable, Sequence
-from typing import Any
+import functools
+import os
+import posixpath
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, NamedTuple
 
 from fsspec.implementations.memory import MemoryFileSystem
 
 import treadle
 from treadle._native import ObjectRef
-from treadle._output import uploads
+from treadle._output import permits, uploads
 from treadle._output.attempt import Staged
-from treadle._output.folder import StagingFolder, concurrently
-from treadle.exceptions import UnsupportedError
-from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+from treadle._output.errands import Errands
+from treadle._output.files import Contents
+from treadle._output.folder import Folder, concurrently, hidden_path_in
+from treadle._output.permits import Permits
+from treadle.exceptions import RayError, UnsupportedError
+
+
+class Batch(NamedTuple):
+    """What one attempt has staged."""
+
+    files: list[Staged]
+    contents: Any
+    """A ref to the attempt's contents, or to a value in which `unpack` finds them."""
+    unpack: Callable[[Any], Contents] = list
+
+
+class Commit(NamedTuple):
+    task: ObjectRef[Any]
+    finish: Callable[[], None]
+    """Waits for the task, and commits whatever that has left."""
 
 
 class Staging:
-    """The hidden folders of one write. Use it in a `with` statement, which removes them.
+    """One write. Use it in a `with` statement, after which nothing of the write can be committed.
 
-    Tasks commit whatever is safe to commit twice. The rest, such as an append, is done by this process if the nodes see
-    what it sees, as the same user. Otherwise a task does it which is never run again, so that the death of its node is
-    an error and never a second commit.
+    Tasks commit whatever they cannot commit late. The rest, such as an append, is done by this process. If the output
+    is in a folder of the nodes' own, a task that is never run again takes this process's place.
     """
 
     def __init__(self) -> None:
-        self._made: dict[tuple[Any, str], StagingFolder | None] = {}
-        self._shared: dict[tuple[Any, str], StagingFolder | None] = {}
-        self._left_to_nodes: dict[tuple[Any, str], StagingFolder] = {}
-        self._removals = contextlib.ExitStack()
+        self._callers: dict[tuple[Any, str], Folder | None] = {}
+        self._folders: dict[tuple[Any, str], Folder] = {}
+        self._of_the_nodes: set[Folder] = set()
+        self._swept: set[str] = set()
+        self._earlier_uploads: dict[Folder, uploads.ByTarget] = {}
+        self._revocations: dict[object, Callable[[], None]] = {}
+        self._clean_ups = contextlib.ExitStack()
 
     def __enter__(self) -> Staging:
         return self
 
     def __exit__(self, *_exception: object) -> None:
-        self._removals.close()
+        with self._clean_ups:
+            for revoke in self._revocations.values():
+                self._clean_ups.callback(_if_possible, revoke)
 
-    def shared_folder(self, fs: Any, output: str) -> StagingFolder | None:
-        """Returns the output's hidden folder, unless this process and the nodes do not see the same output."""
-        if (fs, output) not in self._shared:
-            folder = self._shared[fs, output] = self._made_here(fs, output)
-            if folder and not _is_own_on_nodes(folder):
-                self._remove(folder)
-                self._shared[fs, output] = self._made[fs, output] = None
-        return self._shared[fs, output]
+    @functools.cached_property
+    def _errands(self) -> Errands:
+        return Errands()
 
-    def folder(self, fs: Any, output: str) -> StagingFolder:
-        """Returns a hidden folder in the output as the nodes see it."""
+    def callers_folder(self, fs: Any, path: str) -> Folder | None:
+        """Returns the folder that this process knows by the path, unless it is on S3 and someone cannot upload."""
+        if (fs, path) not in self._callers:
+            folder = self._open(fs, path)
+            is_usable = not uploads.has_uploads(fs) or (folder.uploads and self._errands.ask(_can_upload, folder))
+            self._callers[fs, path] = folder if is_usable else None
+        return self._callers[fs, path]
+
+    def folder(self, fs: Any, path: str) -> Folder:
+        """Returns the folder that all the nodes know by the path, or this process's if they share none."""
         if isinstance(fs, MemoryFileSystem):
             raise UnsupportedError(
                 "Each process has a memory:// file system of its own, so the output would be lost. Write to a file "
                 "system that all the nodes share, or to an object store."
             )
-        # A bucket is the same for all who reach it, so the writers need not wait for a node to say so.
-        folder = self._made_here(fs, output) if uploads.has_uploads(fs) else self.shared_folder(fs, output)
-        folder = folder or self._left_to_nodes.get((fs, output))
-        if folder is None:
-            folder = self._left_to_nodes[fs, output] = StagingFolder.inside(fs, output)
-            self._removals.callback(self._remove, folder)
-            self._once(folder, StagingFolder.create, folder)
-        return folder
+        if (fs, path) not in self._folders:
+            folder = self._open(fs, path)
+            if uploads.has_uploads(fs) and not folder.uploads:
+                self._of_the_nodes.add(folder := folder._replace(uploads=hidden_path_in(path)))
+                self._open_uploads(folder)
+            elif folder.is_local and not self._is_seen_by_nodes(folder) and self._is_shared_among_nodes(folder):
+                self._of_the_nodes.add(folder)
+            self._folders[fs, path] = folder
+        return self._folders[fs, path]
 
-    def start_commit(self, files: list[Staged] | ObjectRef[list[Staged]]) -> ObjectRef[list[Staged]]:
-        """Starts a task that commits the files. Pass its result to `finish_commit`."""
-        return _COMMIT.remote(files)
+    def shut_out_others(self, folder: Folder, targets: Iterable[str]) -> None:
+        """Keeps every earlier write, whose job may have ended, from committing these files after this one has."""
+        if folder.is_local and (unswept := set(map(posixpath.dirname, targets)) - self._swept):
+            self._at(folder, permits.revoke_all_in, unswept)
+            self._swept |= unswept
+        elif earlier := self._earlier_uploads.get(folder):
+            keys = earlier.keys() & map(folder.fs._strip_protocol, targets)
+            self._at(folder, uploads.abort, folder.fs, {key: earlier.pop(key) for key in keys})
 
-    def finish_commit(self, rest: Sequence[Staged]) -> None:
-        for file in rest:
-            self._once(file.folder, _commit_once, file)
+    def shut_out_all_others(self, folder: Folder) -> None:
+        """Does the same for every file, at any depth, of a folder that this process sees."""
+        if folder.is_local:
+            permits.revoke_all_in([parent for parent, _, _ in os.walk(folder.path)])
+        self.shut_out_others(folder, [*self._earlier_uploads.get(folder, ())])
 
-    def commit(self, groups: Sequence[list[Staged] | ObjectRef[list[Staged]]]) -> None:
-        """Commits each group of files as soon as it is staged, and waits for all of them."""
-        commits = list(map(self.start_commit, groups))
-        try:
-            for rest in treadle.get(commits):
-                self.finish_commit(rest)
-        except BaseException:
-            for task in (*commits, *groups):
-                if isinstance(task, ObjectRef):
-                    treadle.cancel(task)
-            raise
+    def start_commit(self, batch: Batch) -> Commit:
+        granted: Permits = {}
+        revocations = contextlib.ExitStack()
+        self._revocations[revocations] = revocations.close
+        for folder in (folders := {file.folder for file in batch.files}):
+            self.shut_out_others(folder, targets := [file.target for file in batch.files if file.folder == folder])
+            if folder.is_local:
+                granted |= (its_own := permits.for_targets(targets))
+                revocations.callback(self._at, folder, permits.revoke, list(its_own.values()))
+                self._at(folder, permits.grant, its_own)
+        task = self._errands.start(_commit, granted, *batch, anywhere=not any(folder.uploads for folder in folders))
 
-    def _made_here(self, fs: Any, output: str) -> StagingFolder | None:
-        if (fs, output) not in self._made:
-            folder = self._made[fs, output] = StagingFolder.inside(fs, output)
-            self._removals.callback(self._remove, folder)
+        def finish() -> None:
+            rest = batch._replace(files=[batch.files[position] for position in treadle.get(task)])
+            self._revocations.pop(revocations)()
+            if theirs := [file for file in rest.files if file.folder in self._of_the_nodes]:
+                self._errands.call_once(_commit_once, theirs, rest.contents, rest.unpack)
+            if ours := [file for file in rest.files if file.folder not in self._of_the_nodes]:
+                _commit_once(ours, treadle.get(rest.contents), rest.unpack)
+
+        return Commit(task, finish)
+
+    def commit(self, batches: Iterable[Batch], after_each: Callable[[], object] = lambda: None) -> None:
+        """Commits about one batch for each CPU at a time, and finishes them in their order."""
+        running: deque[Commit] = deque()
+
+        def leave_running(most: float) -> None:
+            while len(running) > most:
+                running.popleft().finish()
+                after_each()
+
+        cpus = treadle.cluster_resources().get("CPU", 0)
+        for batch in batches:
+            running.append(self.start_commit(batch))
+            leave_running(max(cpus - 1, 0))
+        leave_running(0)
+
+    def _open(self, fs: Any, path: str) -> Folder:
+        self._clean_ups.callback(fs.invalidate_cache)  # Other processes will have changed what this one has listed.
+        if uploads.has_uploads(fs):
+            with contextlib.suppress(OSError):
+                self._open_uploads(folder := Folder(fs, path, hidden_path_in(path)))
+                return folder
+        return Folder(fs, path)
+
+    def _open_uploads(self, folder: Folder) -> None:
+        self._clean_ups.callback(_if_possible, functools.partial(self._at, folder, uploads.close, folder))
+        self._earlier_uploads[folder] = self._at(folder, uploads.begin_write, folder)
+
+    def _is_seen_by_nodes(self, folder: Folder) -> bool:
+        while True:
             try:
-                folder.create()
+                folder.fs.makedirs(sign := hidden_path_in(folder.path))
             except OSError:
-                self._made[fs, output] = None
-        return self._made[fs, output]
+                return False
+            try:
+                is_seen = self._errands.ask_each_machine(_exists, folder.fs, sign)
+                if is_seen or os.path.exists(sign):  # Another write may have taken it for a permit.
+                    return is_seen
+            finally:
+                permits.revoke([sign])
 
-    def _remove(self, folder: StagingFolder) -> None:
-        with contextlib.suppress(OSError, treadle.exceptions.RayError):
-            self._once(folder, _remove, folder)
-        folder.fs.invalidate_cache()  # Other processes have changed what this one has listed.
+    def _is_shared_among_nodes(self, folder: Folder) -> bool:
+        while True:
+            try:
+                treadle.get(self._errands.start(folder.fs.makedirs, sign := hidden_path_in(folder.path), True))
+            except OSError:
+                return False
+            is_shared = self._errands.ask_each_machine(_exists, folder.fs, sign)
+            if not self._errands.ask_each_machine(_finds_nothing_to_remove, sign) or is_shared:
+                return is_shared
 
-    def _once(self, folder: StagingFolder, step: Callable[[Any], None], argument: object) -> None:
-        if folder in self._left_to_nodes.values():
-            treadle.get(_CALL_ONCE.remote(step, argument))
-        else:
-            step(argument)
-
-
-def on_each_machine(function: Any, argument: object) -> list[ObjectRef[Any]]:
-    """Starts the task on each machine that has CPUs. That of a machine which has failed runs on another.
-
-    It takes none of those CPUs, since actors may hold them all for good.
-    """
-    nodes = [node for node in treadle.nodes() if node["Alive"] and node["Resources"].get("CPU")]
-    machines = {(node["NodeManagerHostname"], node["NodeManagerAddress"]): node["NodeID"] for node in nodes}
-    if not machines:
-        return [function.remote(argument)]
-    strategies = [NodeAffinitySchedulingStrategy(node_id, soft=True) for node_id in machines.values()]
-    return [function.options(num_cpus=0, scheduling_strategy=strategy).remote(argument) for strategy in strategies]
+    def _at(self, folder: Folder, step: Callable[..., Any], *arguments: Any) -> Any:
+        """Takes a step that may be repeated, in a process that sees the folder."""
+        return treadle.get(self._errands.start(step, *arguments)) if folder in self._of_the_nodes else step(*arguments)
 
 
-def _is_own_on_nodes(folder: StagingFolder) -> bool:
-    return all(treadle.get(on_each_machine(_IS_OWN, folder) if folder.is_local else [_IS_OWN.remote(folder)]))
+def _if_possible(clean_up: Callable[[], object]) -> None:
+    with contextlib.suppress(OSError, RayError):
+        clean_up()
 
 
-def _is_own(folder: StagingFolder) -> bool:
+def _exists(fs: Any, path: str) -> bool:
     try:
-        return folder.is_own()
+        return bool(fs.exists(path))
+    except Exception:  # A file system may have errors of its own for a node that may not use it.
+        return False
+
+
+def _finds_nothing_to_remove(sign: str) -> bool:
+    is_missing = not os.path.exists(sign)
+    permits.revoke([sign])
+    return is_missing
+
+
+def _can_upload(folder: Folder) -> bool:
+    try:
+        return uploads.is_open(folder)
     except Exception:  # An object store's client has errors of its own for a node that lacks the credentials.
         return False
 
 
-def _commit(files: list[Staged]) -> list[Staged]:
-    """Returns the files that must be committed only once, in their order."""
-    committed = concurrently(lambda file: file.commit(), files)
-    return [file for file, is_committed in zip(files, committed, strict=True) if not is_committed]
+def _commit(granted: Permits, files: Sequence[Staged], stored: Any, unpack: Callable[[Any], Contents]) -> list[int]:
+    """Returns the positions of the files that are still to be committed."""
+    contents = unpack(stored)
+    committed = concurrently(lambda file: file.commit(contents, granted), files)
+    return [position for position, is_committed in enumerate(committed) if not is_committed]
 
 
-def _commit_once(file: Staged) -> None:
-    file.folder.fs.invalidate_cache()
-    file.commit_once()
-
-
-def _remove(folder: StagingFolder) -> None:
-    folder.close()
+def _commit_once(files: Sequence[Staged], stored: Any, unpack: Callable[[Any], Contents]) -> None:
+    """A task may have left a file only for want of a permit, and that file must still appear whole."""
+    permits.grant(granted := permits.for_targets(file.target for file in files if file.folder.is_local))
     try:
-        if uploads.has_uploads(folder.fs):
-            uploads.abort_the_rest(folder)
+        rest = [files[position] for position in _commit(granted, files, stored, unpack)]
     finally:
-        folder.remove()
+        permits.revoke(granted.values())
+    contents, by_target = unpack(stored), dict[str, list[Staged]]()
+    for file in rest:
+        by_target.setdefault(file.target, []).append(file)
 
+    def commit_in_order(changes: list[Staged]) -> None:
+        for file in changes:
+            assert not isinstance(file, uploads.StagedUpload), "a task completes an upload, or raises"
+            file.folder.fs.invalidate_cache()
+            file.commit_once(contents)
 
-def _call(step: Callable[[Any], None], argument: object) -> None:
-    step(argument)
-
-
-_IS_OWN = treadle.remote(name="find-output", idempotent=True)(_is_own)
-_COMMIT = treadle.remote(name="commit-output")(_commit)
-_CALL_ONCE = treadle.remote(name="change-output", max_retries=0)(_call)
+    concurrently(commit_in_order, list(by_target.values()))

@@ -14,7 +14,9 @@ import contextlib
 import weakref
 from typing import Any
 
+import treadle
 from treadle import _native
+from treadle._objects.callbacks import when_ready
 from treadle.exceptions import ActorDiedError, ActorUnreachableError, RayActorError
 
 _LOOK_EVERY_SECONDS = 1.0
@@ -32,9 +34,7 @@ def _adapt_scheduler(module: Any) -> None:
         return handle
 
     async def get_result_or_dismiss(handle: Any) -> Any:
-        if await _meets_a_silent_actor(handle.result_handle.completed()):
-            await _refuse_in_limits(handle._treadle_actor)
-            module.ray.kill(handle._treadle_actor)
+        await dismiss_if_silent(handle._treadle_actor, handle.result_handle.completed())
         return await get_result(handle)
 
     def start_workers_that_answer(*arguments: Any, **options: Any) -> Any:
@@ -50,25 +50,32 @@ def _adapt_scheduler(module: Any) -> None:
     module.get_head_node_id = lambda: module.ray.get_runtime_context().get_node_id()
 
 
+async def dismiss_if_silent(worker: Any, call: _native.ObjectRef[Any]) -> bool:
+    """Waits for a call to the worker, or else kills the worker and returns true."""
+    if is_silent := await _meets_a_silent_actor(call):
+        await _refuse_in_limits(worker)
+        treadle.kill(worker)
+    return is_silent
+
+
 async def _meets_a_silent_actor(ref: _native.ObjectRef[Any]) -> bool:
     """Waits for a call. The job's patience does not apply, since a worker can be replaced without waiting for it."""
     import asyncio  # Daft has imported it already, and other libraries need not pay for it.
 
-    async def wait() -> None:
-        with contextlib.suppress(Exception):  # Daft reads the outcome again, and deals with any error.
-            await ref
-
-    ready = asyncio.create_task(wait())
+    # Awaiting the ref would fetch its value, which may be a task's files.
+    ready, loop = asyncio.Event(), asyncio.get_running_loop()
+    stop = when_ready(ref, lambda _ended: loop.call_soon_threadsafe(ready.set))
     try:
         while True:
-            await asyncio.wait([ready], timeout=_LOOK_EVERY_SECONDS)
+            with contextlib.suppress(asyncio.TimeoutError):
+                await asyncio.wait_for(ready.wait(), _LOOK_EVERY_SECONDS)
             failure = _native.failure_of(ref)
             if failure is not None and failure.loss in ("actor_silent", "actor_owner_silent"):
                 return True
-            if ready.done():
+            if ready.is_set():
                 return False
     finally:
-        ready.cancel()
+        stop()
 
 
 async def _refuse_in_limits(worker: Any) -> None:

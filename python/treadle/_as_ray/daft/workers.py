@@ -1,92 +1,68 @@
-"""Makes Daft's workers stage the files that its engine writes.
+"""Runs each query of Daft's in its caller's current folder, and stages the files that its engine writes.
 
-The engine takes only a folder's name, the same on every machine, and creates that folder if it is missing. So it is
-given a *spool*, a name on the worker's own machine. For a shared file system that is a link to the hidden folder, which
-a late attempt therefore cannot create again. For S3 it is a folder, whose files are then uploaded.
+The scheduler and the workers are actors, which would stay in the folder where they began. The caller tells the
+scheduler of each query, and the scheduler tells the workers with each task.
 
-A task returns each file's description in place of its path, and Daft passes on only the results of attempts that count.
+A task of a write counts only once the scheduler has fetched what it staged, which from then on needs no worker.
 """
 
 from __future__ import annotations
 
 import asyncio
-import contextlib
-import os
 import pickle
-import posixpath
-import shutil
+import uuid
 from collections.abc import AsyncIterator
+from contextvars import ContextVar
 from typing import Any, NamedTuple
 
-from treadle._output.attempt import Attempt, Staged
-from treadle._output.folder import StagingFolder
+import treadle
+from treadle import _native
+from treadle._as_ray.daft.retries import dismiss_if_silent
+from treadle._as_ray.daft.spools import Spool, open_spools
+from treadle._native import ObjectRef
+from treadle._runtime_env import task_folder
+from treadle._runtime_env.job_setup import current_folder
 
-_CONTEXT_KEY = "treadle_spool"
-
-
-class Spool(NamedTuple):
-    folder: StagingFolder
-
-    @property
-    def path(self) -> str:
-        return f"/tmp/{posixpath.basename(self.folder.path)}"
-
-    def create(self) -> None:
-        if not os.path.lexists(self.path):
-            self.folder.require()
-            with contextlib.suppress(FileExistsError):
-                if self.folder.is_local:
-                    os.symlink(self.folder.path, self.path)
-                else:
-                    os.mkdir(self.path, 0o700)
-        if os.lstat(self.path).st_uid != os.geteuid():
-            raise PermissionError(f"Another user has created {self.path}, and would get the rows. Write again.")
-
-    def remove(self) -> None:
-        """A late attempt may have made a folder where the link was."""
-        with contextlib.suppress(FileNotFoundError):
-            if os.path.islink(self.path):
-                os.unlink(self.path)
-            else:
-                shutil.rmtree(self.path, ignore_errors=True)
-
-    def stage(self, paths: list[str]) -> list[str]:
-        """Returns each file's description."""
-        targets = [posixpath.join(self.folder.output, os.path.relpath(path, self.path)) for path in paths]
-        try:
-            with Attempt() as attempt:
-                for target, path in zip(targets, paths, strict=True):
-                    attempt.take(self.folder, target, path)
-        except Exception:
-            if not self.folder.exists():
-                self.remove()
-            raise
-        # The folder is left out, since it has the credentials.
-        return [pickle.dumps((type(file), file[1:])).hex() for file in attempt.staged]
-
-    def described(self, description: str) -> Staged:
-        kind, fields = pickle.loads(bytes.fromhex(description))
-        file: Staged = kind(self.folder, *fields)
-        return file
+_CONTEXT_KEY = "treadle_query"
 
 
-def with_paths(files: Any, paths: list[str]) -> Any:
-    """Returns one of Daft's tables of written files, with other paths."""
-    from daft import DataType, Series
+class Handover(NamedTuple):
+    """The three results of `Spool.stage` for one task."""
 
-    columns = {name: files.get_column_by_name(name) for name in files.column_names()}
-    return type(files).from_pydict(columns | {"path": Series.from_pylist(paths, dtype=DataType.string())})
-
-
-# In Daft's scheduler, this has the pickled spool of each query that writes files.
-_spools: dict[str, str] = {}
+    files: ObjectRef[Any]
+    contents: ObjectRef[Any]
+    seals: ObjectRef[Any]
 
 
-def announce(_scheduler: Any, query_id: str, spool: Spool | None) -> None:
-    if spool is None:
-        _spools.pop(query_id, None)
-    else:
-        _spools[query_id] = pickle.dumps(spool).hex()
+# The spool of the query that this thread is writing, and a list for the handovers of its finished tasks.
+writing: ContextVar[tuple[Spool, list[Handover]] | None] = ContextVar("writing", default=None)
+_latest_query: ContextVar[str] = ContextVar("latest_query")
+
+
+class _Query(NamedTuple):
+    current_folder: bytes
+    spool: Spool | None
+
+
+# In the scheduler, these have the queries that are running, by their ids.
+_queries: dict[str, _Query] = {}
+_handovers: dict[str, list[Handover]] = {}
+# In a worker, this has what each task has staged, until the scheduler fetches it.
+_staged: dict[tuple[str, str], Any] = {}
+
+
+def _begin(_scheduler: Any, query_id: str, query: _Query) -> None:
+    task_folder.enter(query.current_folder)
+    _queries[query_id], _handovers[query_id] = query, []
+
+
+def _end(_scheduler: Any, query_id: str) -> list[Handover]:
+    del _queries[query_id]
+    return _handovers.pop(query_id)
+
+
+def _hand_over(_worker: Any, query_id: str, task_id: str) -> Any:
+    return _staged.pop((query_id, task_id))
 
 
 class _Wrapper:
@@ -98,43 +74,61 @@ class _Wrapper:
 
 
 class _Task(_Wrapper):
+    def __init__(self, inner: Any, query: _Query | None) -> None:
+        super().__init__(inner)
+        self._query = query
+
     def context(self) -> Any:
-        context = self._inner.context()
-        return context | {_CONTEXT_KEY: spool} if (spool := _spools.get(context["query_id"])) else context
+        return self._inner.context() | {_CONTEXT_KEY: pickle.dumps(self._query).hex()}
 
 
 class _Executor(_Wrapper):
-    def __init__(self, **options: Any) -> None:
+    def __init__(self, **_options: Any) -> None:
         from daft.daft import NativeExecutor
 
-        super().__init__(NativeExecutor(**options))
+        open_spools()
+        # As a worker, the engine would serve the files of a shuffle to anyone. `shuffles` sees that it has none.
+        super().__init__(NativeExecutor(is_flotilla_worker=False, ip=""))
+
+    def shuffle_address(self) -> str:
+        return ""
 
     async def run(self, plan: Any, settings: Any, task_id: int, inputs: Any, context: Any, *rest: Any) -> Any:
-        if _CONTEXT_KEY not in (context or ()):
+        if (query := pickle.loads(bytes.fromhex(context.pop(_CONTEXT_KEY)))) is None:
+            raise RuntimeError("The caller has abandoned this task's query.")
+        task_folder.enter(query.current_folder)
+        if query.spool is None:
             return await self._inner.run(plan, settings, task_id, inputs, context, *rest)
-        spool = pickle.loads(bytes.fromhex(context.pop(_CONTEXT_KEY)))
-        await asyncio.to_thread(spool.create)
-        return _Results(await self._inner.run(plan, settings, task_id, inputs, context, *rest), spool)
+        results = await self._inner.run(
+            query.spool.with_seals_diverted(plan), settings, task_id, inputs, context, *rest
+        )
+        return _Results(results, query.spool, context["query_id"], task_id)
 
 
 class _Results(_Wrapper):
-    def __init__(self, inner: Any, spool: Spool) -> None:
+    def __init__(self, inner: Any, spool: Spool, query_id: str, task_id: int) -> None:
         super().__init__(inner)
-        self._spool = spool
+        self._spool, self._query_id, self._task_id = spool, query_id, task_id
+        self._paths: list[str] = []
 
     async def __aiter__(self) -> AsyncIterator[Any]:
-        from daft.daft import FlightPartitionRef, PyMicroPartition
+        from daft.daft import PyMicroPartition
         from daft.recordbatch import MicroPartition
 
         async for result in self._inner:
-            if isinstance(result, PyMicroPartition):
-                table = MicroPartition._from_pymicropartition(result)
-                if self._lists_files(table):
-                    paths = table.get_column_by_name("path").to_pylist()
-                    result = with_paths(table, await asyncio.to_thread(self._spool.stage, paths))._micropartition
-            elif not isinstance(result, FlightPartitionRef):
+            if not isinstance(result, PyMicroPartition):
                 return  # This is how the engine ends its results.
+            table = MicroPartition._from_pymicropartition(result)
+            if self._lists_files(table):
+                self._paths += (paths := table.get_column_by_name("path").to_pylist())
+                result = _with_paths(table, list(map(self._spool.target_of, paths)))._micropartition
             yield result
+
+    async def try_finish(self) -> Any:
+        statistics = await self._inner.try_finish()
+        staged = await asyncio.to_thread(self._spool.stage, self._task_id, self._paths)
+        _staged[self._query_id, str(self._task_id)] = staged
+        return statistics
 
     def _lists_files(self, table: Any) -> bool:
         """The query's other tasks return the user's rows, which cannot have the spool's random name."""
@@ -143,10 +137,77 @@ class _Results(_Wrapper):
         return str(table.head(1).get_column_by_name("path").to_pylist()[0]).startswith(self._spool.path)
 
 
+def _with_paths(files: Any, paths: list[str]) -> Any:
+    """Returns one of Daft's tables of written files, with other paths."""
+    from daft import DataType, Series
+
+    columns = {name: files.get_column_by_name(name) for name in files.column_names()}
+    return type(files).from_pydict(columns | {"path": Series.from_pylist(paths, dtype=DataType.string())})
+
+
+def _adapt_caller(module: Any) -> None:
+    stream_plan = module.FlotillaRunner.stream_plan
+
+    def announce_and_stream(flotilla: Any, *arguments: Any) -> Any:
+        call, query_id = flotilla.runner.__ray_call__.remote, _latest_query.get()
+        spool, handovers = writing.get() or (None, [])
+        treadle.get(call(_begin, query_id, _Query(task_folder.describe_folder(current_folder()), spool)))
+        try:
+            return (yield from stream_plan(flotilla, *arguments))
+        finally:
+            if treadle.is_initialized():  # An iterator that was left unfinished may outlast its job.
+                ended = call(_end, query_id)
+                handovers += treadle.get(ended) if spool else []
+
+    module.FlotillaRunner.stream_plan = announce_and_stream
+    # Each process numbers its plans from 0, so those that shared a scheduler would be given each other's rows.
+    module._FLOTILLA_RUNNER_NAME_SUFFIX = uuid.uuid4().hex
+
+
+def _adapt_scheduler(module: Any) -> None:
+    submit, get_result = module.RaySwordfishActorHandle.submit_task, module.RaySwordfishTaskHandle._get_result
+
+    def submit_with_query(worker: Any, task: Any) -> Any:
+        query = _queries.get((context := task.context())["query_id"])
+        handle = submit(worker, _Task(task, query))
+        handle._treadle_write = (context["query_id"], context["task_id"]) if query and query.spool else None
+        return handle
+
+    async def get_result_and_files(handle: Any) -> Any:
+        result = await get_result(handle)
+        if handle._treadle_write is None or _native.failure_of(handle.result_handle.completed()):
+            return result
+        worker = handle._treadle_actor
+        handover = Handover(*worker.__ray_call__.options(num_returns=3).remote(_hand_over, *handle._treadle_write))
+        for ref in handover:
+            if await dismiss_if_silent(worker, ref):
+                return module.RayTaskResult.worker_died()
+            if _native.failure_of(ref):
+                try:
+                    await ref
+                except treadle.exceptions.RayActorError:
+                    return module.RayTaskResult.worker_died()
+        _handovers.get(handle._treadle_write[0], []).append(handover)
+        return result
+
+    module.RaySwordfishActorHandle.submit_task = submit_with_query
+    module.RaySwordfishTaskHandle._get_result = get_result_and_files
+
+
 def _adapt_flotilla(module: Any) -> None:
-    submit = module.RaySwordfishActorHandle.submit_task
-    module.RaySwordfishActorHandle.submit_task = lambda worker, task: submit(worker, _Task(task) if _spools else task)
+    _adapt_caller(module)
+    _adapt_scheduler(module)
     module.NativeExecutor = _Executor
 
 
-PATCHES = {"daft.runners.flotilla": _adapt_flotilla}
+def _adapt_runner(module: Any) -> None:
+    new_name = module.generate_query_name
+
+    def name_and_remember() -> str:
+        _latest_query.set(new_name())
+        return _latest_query.get()
+
+    module.generate_query_name = name_and_remember
+
+
+PATCHES = {"daft.runners.flotilla": _adapt_flotilla, "daft.runners.ray_runner": _adapt_runner}

@@ -10,30 +10,37 @@ Iceberg and Delta Lake list the files that count, so their writers are left as t
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import os
 import posixpath
 import re
 import uuid
 from collections.abc import Callable, Iterator
-from contextvars import ContextVar
+from types import SimpleNamespace
 from typing import Any
 
 import fsspec
 
 import treadle
-from treadle._as_ray.daft.workers import Spool, announce, with_paths
-from treadle._output.folder import StagingFolder, absolute, concurrently
-from treadle._output.staging import Staging, on_each_machine
-from treadle.exceptions import RayError
-
-_FILES_IN_A_COMMIT = 64
+from treadle._as_ray.daft.spools import Checkpoint, Spool
+from treadle._as_ray.daft.workers import Handover, writing
+from treadle._output.folder import Folder, absolute, concurrently
+from treadle._output.staging import Batch, Staging
 
 # The saved partitions of each write that is under way. Daft may pickle a source, which would keep its refs for good.
 _inputs: dict[str, list[Any]] = {}
-# The id and the spool of the query that this thread is writing.
-_writing: ContextVar[tuple[str, Spool] | None] = ContextVar("writing", default=None)
+# The checkpoints that this process has described, by their paths.
+_checkpoints: dict[str, Checkpoint] = {}
+
+
+def _adapt_checkpoints(module: Any) -> None:
+    describe = module.CheckpointStoreConfig.object_store
+
+    def describe_and_remember(path: str, io_config: Any) -> Any:
+        _checkpoints[path] = Checkpoint(path, io_config)
+        return describe(path, io_config)
+
+    module.CheckpointStoreConfig = SimpleNamespace(object_store=describe_and_remember)
 
 
 def _adapt_builder(module: Any) -> None:
@@ -54,34 +61,18 @@ def _remembering_its_input(add_write: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def _adapt_runner(module: Any) -> None:
-    run_on_cluster, new_query_id = module.RayRunner.run, module.generate_query_name
+    run_on_cluster = module.RayRunner.run
 
     def run(runner: Any, builder: Any) -> Any:
         if not hasattr(builder, "_treadle_write"):
             return run_on_cluster(runner, builder)
         query, add_write, options = builder._treadle_write
         with Staging() as staging:
-            if (output := _output_of(options)) and (folder := staging.shared_folder(*output)):
+            if (output := _output_of(options)) and (folder := staging.callers_folder(*output)):
                 return _write_on_workers(runner, functools.partial(add_write, query), options, staging, folder)
         return _write_here(runner, query, add_write)
 
     module.RayRunner.run = run
-    module.generate_query_name = lambda: writing[0] if (writing := _writing.get()) else new_query_id()
-
-
-def _adapt_flotilla(module: Any) -> None:
-    stream_plan = module.FlotillaRunner.stream_plan
-
-    def announce_and_stream(flotilla: Any, *arguments: Any) -> Any:
-        if (writing := _writing.get()) is None:
-            return (yield from stream_plan(flotilla, *arguments))
-        treadle.get(flotilla.runner.__ray_call__.remote(announce, *writing))
-        try:
-            return (yield from stream_plan(flotilla, *arguments))
-        finally:
-            flotilla.runner.__ray_call__.remote(announce, writing[0], None)
-
-    module.FlotillaRunner.stream_plan = announce_and_stream
 
 
 def _output_of(options: dict[str, Any]) -> tuple[Any, str] | None:
@@ -111,37 +102,51 @@ def _output_of(options: dict[str, Any]) -> tuple[Any, str] | None:
 
 
 def _write_on_workers(
-    runner: Any, plan_write: Callable[..., Any], options: dict[str, Any], staging: Staging, folder: StagingFolder
+    runner: Any, plan_write: Callable[..., Any], options: dict[str, Any], staging: Staging, folder: Folder
 ) -> Any:
     from daft.daft import WriteMode
-    from daft.runners.partitioning import LocalPartitionSet
-    from daft.runners.ray_runner import generate_query_name
 
-    token = _writing.set((generate_query_name(), spool := Spool(folder)))
+    spool, handovers = Spool(uuid.uuid4().hex, folder, [*_checkpoints.values()]), list[Handover]()
+    plan = plan_write(root_dir=spool.path, write_mode=WriteMode.Append, write_success_file=False)
     try:
-        listed, metadata = runner.run(
-            plan_write(root_dir=spool.path, write_mode=WriteMode.Append, write_success_file=False)
-        )
-    finally:
-        _writing.reset(token)
-        with contextlib.suppress(RayError):
-            treadle.get(on_each_machine(_REMOVE_SPOOL, spool))
-    table = listed.value._get_merged_micropartition(plan_write().schema())
-    files = list(map(spool.described, table.get_column_by_name("path").to_pylist()))
-    staging.commit([files[start : start + _FILES_IN_A_COMMIT] for start in range(0, len(files), _FILES_IN_A_COMMIT)])
-    targets = [file.target for file in files]
+        listed, metadata = _spooling(spool, handovers, lambda: runner.run(plan))
+    except Exception:
+        # A checkpoint is there to keep the work of the tasks that have finished.
+        _commit(staging, spool, [task for task in handovers if treadle.get(task.seals)])
+        raise
+    targets = listed.value._get_merged_micropartition(plan.schema()).get_column_by_name("path").to_pylist()
+    staged = [file.target for files in treadle.get([task.files for task in handovers]) for file in files]
+    assert sorted(staged) == sorted(targets), "Daft lists the files of the tasks that count"
     if options["write_mode"] == WriteMode.Overwrite:
-        _remove_old_files(folder, {folder.output}, set(targets), options["io_config"])
+        staging.shut_out_all_others(folder)
+    _commit(staging, spool, handovers)
+    if options["write_mode"] == WriteMode.Overwrite:
+        _remove_old_files(folder, {folder.path}, set(targets), options["io_config"])
     elif options["write_mode"] == WriteMode.OverwritePartitions:
         _remove_old_files(folder, set(map(posixpath.dirname, targets)), set(targets), options["io_config"])
     if options.get("write_success_file"):
-        folder.fs.pipe_file(f"{folder.output}/_SUCCESS", b"")
-    written = LocalPartitionSet()
-    written.set_partition_from_table(0, with_paths(table, targets))
-    return runner.put_partition_set_into_cache(written), metadata
+        folder.fs.pipe_file(f"{folder.path}/_SUCCESS", b"")
+    return listed, metadata
 
 
-def _remove_old_files(folder: StagingFolder, overwritten: set[str], new: set[str], io_config: Any) -> None:
+def _spooling(spool: Spool, handovers: list[Handover], run_query: Callable[[], Any]) -> Any:
+    token = writing.set((spool, handovers))
+    try:
+        return run_query()
+    finally:
+        writing.reset(token)
+
+
+def _commit(staging: Staging, spool: Spool, tasks: list[Handover]) -> None:
+    """Commits each task's files, and then its seals."""
+    seals = (task.seals for task in tasks)
+    staging.commit(
+        (Batch(treadle.get(task.files), task.contents) for task in tasks),
+        after_each=lambda: spool.copy_to_checkpoints(treadle.get(next(seals))),
+    )
+
+
+def _remove_old_files(folder: Folder, overwritten: set[str], new: set[str], io_config: Any) -> None:
     """Daft lists the files, since it spares some, such as `_SUCCESS`."""
     from daft.daft import io_glob
 
@@ -150,7 +155,7 @@ def _remove_old_files(folder: StagingFolder, overwritten: set[str], new: set[str
         return [file["path"].partition("://")[2] for file in io_glob(pattern, io_config=io_config)]
 
     old = {path for paths in concurrently(files_in, list(overwritten)) for path in paths} - new
-    concurrently(folder.fs.rm_file, [path for path in old if not path.startswith(folder.path)])
+    concurrently(folder.fs.rm_file, list(old))
 
 
 def _write_here(runner: Any, query: Any, add_write: Callable[[Any], Any]) -> Any:
@@ -158,13 +163,16 @@ def _write_here(runner: Any, query: Any, add_write: Callable[[Any], Any]) -> Any
     from daft.runners.native_runner import NativeRunner
 
     key = uuid.uuid4().hex
-    _inputs[key] = list(runner.run_iter(query))
+    spool, handovers = Spool(key, None, [*_checkpoints.values()]), list[Handover]()
+    _inputs[key] = _spooling(spool, handovers, lambda: list(runner.run_iter(query)))
     try:
         # Daft would run several readers at once, and so would mix the partitions of a sorted frame.
         readers = iter([functools.partial(_read, key)])
         written, metadata = NativeRunner().run(add_write(read_generator(readers, query.schema())._builder))
     finally:
         del _inputs[key]
+    for task in handovers:
+        spool.copy_to_checkpoints(treadle.get(task.seals))
     return runner.put_partition_set_into_cache(written.value), metadata
 
 
@@ -173,14 +181,8 @@ def _read(key: str) -> Iterator[Any]:
         yield from partition.micropartition().get_record_batches()
 
 
-def _remove_spool(spool: Spool) -> None:
-    spool.remove()
-
-
-_REMOVE_SPOOL = treadle.remote(name="remove-spool", idempotent=True)(_remove_spool)
-
 PATCHES = {
+    "daft.checkpoint": _adapt_checkpoints,
     "daft.logical.builder": _adapt_builder,
-    "daft.runners.flotilla": _adapt_flotilla,
     "daft.runners.ray_runner": _adapt_runner,
 }

@@ -3,7 +3,7 @@
 Modin appends to a file or a table from ordinary tasks, and rewrites whole files under their real names, so a task that
 ran twice would double rows and damage files. So Modin's code for each partition runs in the calling process, on a
 stand-in that leaves the work to a task. A file for each partition is staged. The text of a single CSV file is made by
-tasks, and appended here. The rows come here only for a database, a folder that the nodes do not see, or an option that
+tasks, and appended here. The rows come here only for a database, a bucket that the nodes cannot use, or an option that
 a staged write could not obey.
 """
 
@@ -11,9 +11,7 @@ from __future__ import annotations
 
 import collections
 import itertools
-import os
 import posixpath
-import tempfile
 from collections.abc import Callable
 from functools import partial
 from types import SimpleNamespace
@@ -24,8 +22,8 @@ from fsspec.core import url_to_fs
 import treadle
 from treadle._native import ObjectRef
 from treadle._output.attempt import Attempt, Staged
-from treadle._output.folder import StagingFolder
-from treadle._output.staging import Staging
+from treadle._output.folder import Folder
+from treadle._output.staging import Batch, Staging
 
 _WRITERS = ("to_csv", "to_parquet", "to_sql", "to_json_glob", "to_parquet_glob", "to_pickle_glob", "to_xml_glob")
 _TEXTS_FOR_EACH_CPU = 2
@@ -77,7 +75,7 @@ class _LocalFrame:
                 write = texts.write_next if self._method == "to_csv" else partial(files.write, row)
                 frame = _joined(*treadle.get(row)) if self._method == "to_sql" else _having(self._method, write)
                 map_func(frame, **{"partition_idx": number} if enumerate_partitions else {})
-            staging.commit(files.staged)
+            staging.commit(Batch(treadle.get(staged), contents) for staged, contents in files.results)
         return []
 
     def apply_full_axis(self, _axis: int, func: Any, enumerate_partitions: bool = False, **_: Any) -> Any:
@@ -94,16 +92,19 @@ class _Files:
 
     def __init__(self, method: str, staging: Staging) -> None:
         self._method, self._staging = method, staging
-        self.staged: list[ObjectRef[list[Staged]]] = []
+        self.results: list[list[ObjectRef[Any]]] = []
 
     def write(self, row: list[ObjectRef[Any]], /, path: str, **options: Any) -> None:
         is_plain = options.get("mode", "w") == "w" and all(options.get(name) is None for name in _UNSTAGED_OPTIONS)
-        if is_plain and "::" not in path:
+        if "::" not in path and options.get("filesystem") is None:
             fs, target = url_to_fs(path, **options.get("storage_options") or {})
-            if folder := self._staging.shared_folder(fs, posixpath.dirname(target)):
+            folder = self._staging.callers_folder(fs, posixpath.dirname(target))
+            if folder and is_plain:
                 options = options | {"storage_options": None}
-                self.staged.append(_STAGE.remote(folder, posixpath.basename(target), self._method, options, *row))
+                self.results.append(_STAGE.remote(folder, posixpath.basename(target), self._method, options, *row))
                 return
+            if folder:
+                self._staging.shut_out_others(folder, [target])
         getattr(_joined(*treadle.get(row)), self._method)(path, **options)
 
 
@@ -141,18 +142,11 @@ def _joined(*row: Any) -> Any:
     return pandas.concat(row, axis=1)
 
 
-def _stage(folder: StagingFolder, name: str, method: str, options: dict[str, Any], *row: Any) -> list[Staged]:
+def _stage(folder: Folder, name: str, method: str, options: dict[str, Any], *row: Any) -> tuple[list[Staged], Any]:
     """pandas is given a path with the file's own name, since it may infer a compression or make a folder of it."""
-    folder.require()
-    with tempfile.TemporaryDirectory() as scratch, Attempt() as attempt:
-        if folder.is_local:
-            # A late attempt cannot create the hidden folder again through a link.
-            os.mkdir(hidden := folder.new_path())
-            os.symlink(hidden, scratch := os.path.join(scratch, "link"))
-        getattr(_joined(*row), method)(os.path.join(scratch, name), **options)
-        for path in [os.path.join(parent, file) for parent, _, files in os.walk(scratch) for file in files]:
-            attempt.take(folder, posixpath.join(folder.output, os.path.relpath(path, scratch)), path)
-    return attempt.staged
+    with Attempt() as attempt, attempt.stand_in_for(folder) as scratch:
+        getattr(_joined(*row), method)(posixpath.join(scratch, name), **options)
+    return attempt.staged, attempt.contents
 
 
 def _format(buffer_type: type, options: dict[str, Any], *row: Any) -> Any:
@@ -170,7 +164,7 @@ class _NoSignals:
     send = wait = property(_itself)
 
 
-_STAGE: Any = treadle.remote(name="write-partition")(_stage)
+_STAGE: Any = treadle.remote(name="write-partition", num_returns=2)(_stage)
 _FORMAT: Any = treadle.remote(name="format-partition")(_format)
 
 PATCHES = {"modin.core.execution.ray.implementations.pandas_on_ray.io.io": _adapt_io}

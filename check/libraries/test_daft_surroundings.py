@@ -1,0 +1,75 @@
+"""A query of Daft's uses its caller's folder, and shares no file, port or plan with anybody else."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+START = """
+import os, pathlib, psutil, treadle
+treadle.install_as_ray()
+treadle.init(address="local", num_cpus=4)
+import daft
+daft.set_runner_ray(noop_if_initialized=True)
+"""
+
+
+def run(program: str, folder: Path) -> None:
+    environment = os.environ | {"DO_NOT_TRACK": "1", "PYTHONPATH": str(Path(__file__).parents[2] / "tests")}
+    subprocess.run([sys.executable, "-c", START + program], check=True, cwd=folder, env=environment)
+
+
+RELATIVE = """
+top = pathlib.Path.cwd()
+for day in 1, 2, 3:
+    (top / str(day)).mkdir()
+    os.chdir(top / str(day))
+    pathlib.Path("sales.csv").write_text(text := f"cents\\n{day}\\n")
+    assert daft.read_csv("sales.csv").to_pydict() == {"cents": [day]}
+    named = daft.from_pydict({"name": ["sales.csv"]})
+    assert named.select(daft.functions.download(named["name"])).to_pydict() == {"name": [text.encode()]}
+"""
+
+
+def test_a_relative_path_is_in_the_callers_current_folder(tmp_path: Path) -> None:
+    run(RELATIVE, tmp_path)
+
+
+FLIGHT = """
+top = os.getcwd()
+daft.set_execution_config(shuffle_algorithm="flight_shuffle", flight_shuffle_dirs=[top])
+
+@daft.func(use_process=False)
+def exposed(_key: int) -> int:
+    return len(os.listdir(top)) + sum(it.status == "LISTEN" for it in psutil.Process().net_connections())
+
+rows = daft.range(20, partitions=2).repartition(4, "id").with_column("exposed", exposed(daft.col("id"))).to_pydict()
+assert sorted(rows["id"]) == list(range(20)) and not any(rows["exposed"])
+"""
+
+
+def test_the_flight_shuffle_opens_no_port_and_writes_no_shared_file(tmp_path: Path) -> None:
+    run(FLIGHT, tmp_path)
+
+
+SEVERAL_CALLERS = """
+from support import eventually
+top = pathlib.Path.cwd()
+
+@treadle.remote
+def query(number):
+    @daft.func
+    def own(_key: int) -> int:
+        return number
+
+    (top / f"ready-{number}").touch()
+    eventually(lambda: len(list(top.glob("ready-*"))) == 3)
+    daft.set_runner_ray(noop_if_initialized=True)
+    return daft.range(4, partitions=2).select(own(daft.col("id"))).to_pydict()["id"]
+
+assert treadle.get([query.remote(number) for number in range(3)]) == [[number] * 4 for number in range(3)]
+"""
+
+
+def test_tasks_that_query_at_once_each_get_their_own_rows(tmp_path: Path) -> None:
+    run(SEVERAL_CALLERS, tmp_path)
