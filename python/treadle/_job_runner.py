@@ -3,9 +3,9 @@
 `python -m treadle._job_runner pack FOLDER` writes an archive of a job's working folder to standard output.
 
 `python -m treadle._job_runner run SCRATCH` is how a node runs a submitted job. The runner reads a `Submission` and
-the archive from its standard input, and runs the command. When the last of the job's processes has exited, it removes
-the folder SCRATCH, and exits with the command's status. If its standard input closes first, because the job was stopped
-or the node is gone, it ends those processes.
+the archive from its standard input, and runs the command once the node has given it tenure. When the last of the job's
+processes has exited, it removes the folder SCRATCH, and exits with the command's status. If its standard input closes
+first, because the job was stopped or the node is gone, it ends those processes.
 
 The job's output is the runner's standard output. Its standard error is for notices, one to a line, which the node shows
 apart from that output. A notice that begins with `error: ` fails the job. The job's own processes can add one through
@@ -18,14 +18,16 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import functools
 import json
+import math
 import os
 import select
 import shutil
 import signal
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple, TextIO
 
@@ -35,6 +37,7 @@ from treadle._runtime_env.places import Places
 from treadle.exceptions import RuntimeEnvSetupError
 
 _PR_SET_CHILD_SUBREAPER = 36
+_CLOCK_OF_FILE_TIMES = 5  # CLOCK_REALTIME_COARSE
 _SECONDS_BEFORE_KILL = 3.0
 _SECONDS_BEFORE_NOTICE = 3.0
 _POLL_SECONDS = 0.02
@@ -52,7 +55,23 @@ class Submission(NamedTuple):
     client_user: str | None
     kill_leftovers: bool
     discard_files: bool
+    may_be_replaced: bool
     runtime_env: str | None
+
+
+class _Tenure:
+    """The time until which no other command can have taken this one's place. See `daemon/jobs/tenure.rs`."""
+
+    def __init__(self, submission: Submission) -> None:
+        self._ends_at = -math.inf if submission.may_be_replaced else math.inf
+
+    def extend(self, lines: bytes) -> bool:
+        """Takes what was read from the node, and returns whether the node still wants the job."""
+        self._ends_at = max([self._ends_at, *(int(microseconds) / 1e6 for microseconds in lines.split())])
+        return bool(lines)
+
+    def holds(self) -> bool:
+        return time.clock_gettime(time.CLOCK_BOOTTIME) < self._ends_at
 
 
 def pack(folder: str) -> None:
@@ -65,7 +84,7 @@ def pack(folder: str) -> None:
 
 
 def run(scratch: str, submission: Submission, notices: TextIO) -> int:
-    command = submission.command
+    command, tenure = submission.command, _Tenure(submission)
     # A process that signals its parent must not end the runner. Unlike SIG_IGN, a handler is not inherited.
     for number in (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda _number, _frame: None)
@@ -80,20 +99,24 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         _adopt_orphans()
         woken, wake_up = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wake_up, warn_on_full_buffer=False)
-        variables = _enter_folder(scratch, sys.stdin.buffer.read(submission.archive_bytes), submission)
+        variables = _enter_folder(scratch, sys.stdin.buffer.read(submission.archive_bytes), submission, notices)
+        if not tenure.extend(sys.stdin.buffer.readline()):
+            return _SIGNAL_BASE + signal.SIGTERM
         variables["TREADLE_JOB_FAILURES"] = f"/proc/{os.readlink('/proc/self')}/fd/{notices.fileno()}"
         # The command's `python` must be the node's own, because a driver and its workers need the same one.
         os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", os.defpath)])
         if submission.runtime_env is not None:
             submitted_env.apply(submission.runtime_env, scratch, Places(submission.client_user, {}))
-        status = _wait(_spawn(command, variables), woken, parent_gone)
+        variables["TREADLE_COMMAND_BEGAN"] = str(time.clock_gettime(_CLOCK_OF_FILE_TIMES))
+        sleep = functools.partial(_sleep_while_wanted, woken, parent_gone, tenure)
+        status = _wait(_spawn(command, variables), sleep)
         if status is None:
             return _SIGNAL_BASE + signal.SIGTERM
         if submission.kill_leftovers:
             if names := _name_descendants():
                 print(f"Ending what the command has left running: {names}.", file=notices)
-            _end_descendants()
-        elif not _wait_for_descendants(status, woken, parent_gone, notices):
+            _end_descendants(tenure)
+        elif not _wait_for_descendants(status, sleep, notices):
             return _SIGNAL_BASE + signal.SIGTERM
         if not submission.discard_files and (written := next(archives.written_files(scratch), None)):
             print(f"error: {_describe_deletion(written, submission)}", file=notices)
@@ -102,7 +125,7 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         print(f"treadle: cannot run {command[0]} at {os.environ['TREADLE_ADDRESS']}: {error}", file=sys.stderr)
         return _NOT_FOUND if isinstance(error, FileNotFoundError) else _CANNOT_RUN
     finally:
-        _end_descendants()
+        _end_descendants(tenure)
         for folder in (scratch, submitted_env.packages_folder(scratch)):
             shutil.rmtree(folder, ignore_errors=True)
 
@@ -127,10 +150,16 @@ def _shell_status(wait_status: int) -> int:
     return code if code >= 0 else _SIGNAL_BASE - code
 
 
-def _enter_folder(scratch: str, archive: bytes, submission: Submission) -> dict[str, str]:
+def _enter_folder(scratch: str, archive: bytes, submission: Submission, notices: TextIO) -> dict[str, str]:
     """Changes to the folder in which the command is to run, and returns the variables that describe that folder."""
     if archive:
-        archives.unpack(archive, scratch)
+        # The node waits for one of these two lines, so that it can still leave the job to another.
+        try:
+            archives.unpack(archive, scratch)
+        except OSError as error:
+            print(f"cannot unpack: {error.strerror}", file=notices)
+            raise
+        print(file=notices)
         os.chdir(scratch)
         return {"PWD": scratch, "TREADLE_WORKING_DIR": scratch}
     folder = submission.client_folder
@@ -176,25 +205,25 @@ def _new_process_group() -> int:
     return leader
 
 
-def _wait(command: int, woken: int, parent_gone: int) -> int | None:
+def _wait(command: int, sleep_while_wanted: Callable[[float | None], bool]) -> int | None:
     """Reaps children until the command has exited, and returns its status, or None once the job is no longer wanted."""
     while True:
         pid, status = os.waitpid(-1, os.WNOHANG)
         if pid == command:
             return _shell_status(status)
-        if pid == 0 and not _sleep_while_wanted(woken, parent_gone):
+        if pid == 0 and not sleep_while_wanted(None):
             return None
 
 
-def _sleep_while_wanted(woken: int, parent_gone: int, seconds: float | None = None) -> bool:
+def _sleep_while_wanted(woken: int, parent_gone: int, tenure: _Tenure, seconds: float | None) -> bool:
     """Sleeps until a signal comes or the time is up, and returns whether the job is still wanted."""
     ready = select.select([sys.stdin, parent_gone, woken], [], [], seconds)[0]
-    if ready == [woken]:
+    if woken in ready:
         os.read(woken, 4096)
-    return ready in ([], [woken])
+    return parent_gone not in ready and (sys.stdin not in ready or tenure.extend(os.read(sys.stdin.fileno(), 1 << 20)))
 
 
-def _wait_for_descendants(status: int, woken: int, parent_gone: int, notices: TextIO) -> bool:
+def _wait_for_descendants(status: int, sleep_while_wanted: Callable[[float | None], bool], notices: TextIO) -> bool:
     """Waits for what the command has left running. Returns False if the job is no longer wanted before that has exited.
 
     A forgotten server cannot be told from a filter that has yet to write its file, so neither is ended.
@@ -209,7 +238,7 @@ def _wait_for_descendants(status: int, woken: int, parent_gone: int, notices: Te
                 file=notices,
             )
         seconds = None if notice_at is None else max(notice_at - time.monotonic(), _POLL_SECONDS)
-        if not _sleep_while_wanted(woken, parent_gone, seconds):
+        if not sleep_while_wanted(seconds):
             return False
     return True
 
@@ -218,14 +247,15 @@ def _name_descendants() -> str:
     return name_processes([pid for pid, _ in _descendants()]) if _has_children() else ""
 
 
-def _end_descendants() -> None:
+def _end_descendants(tenure: _Tenure) -> None:
     """Sends every descendant SIGTERM, and SIGKILL a few seconds later. Returns when none is left.
 
     Whole process groups are signalled as soon as they are found, because a busy job leaves this process very little
-    time on a CPU.
+    time on a CPU. Without tenure there is no SIGTERM, since a handler might clear up what a successor has written.
     """
-    kill_at, groups = time.monotonic() + _SECONDS_BEFORE_KILL, set()
-    for _, group in _descendants() if _has_children() else ():
+    grace = _SECONDS_BEFORE_KILL if tenure.holds() else 0
+    kill_at, groups = time.monotonic() + grace, set()
+    for _, group in _descendants() if grace and _has_children() else ():
         if group not in groups:
             groups.add(group)
             _signal_group(group, signal.SIGTERM)

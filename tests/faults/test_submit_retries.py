@@ -7,6 +7,7 @@ from typing import NamedTuple
 import psutil
 import pytest
 
+import treadle
 from support import ON_RAY, eventually
 from support.command import COMMAND, ask, attempt, past_job, run
 from support.needs import need
@@ -28,12 +29,13 @@ class Start(NamedTuple):
 class Job:
     """A command that notes each of its starts, and ends when it is told to."""
 
-    def __init__(self, folder, *options):
+    def __init__(self, folder, *options, run=None):
         self._starts, self._go = folder / "starts", folder / "go"
         self._starts.touch()
         script = f"""echo $TREADLE_ADDRESS $$ $TREADLE_RESUME >> {self._starts}
             until [ -e {self._go} ]; do sleep 0.05; done; echo the result"""
-        self.arguments = ["--name=nightly", *options, "--", "sh", "-c", script]
+        naming = ["env", f"TREADLE_RESUME={run}"] if run else []
+        self.arguments = ["--name=nightly", *options, "--", *naming, "sh", "-c", script]
 
     def submit(self, node, *options):
         return attempt("submit", "--address", node.address, *options, *self.arguments)
@@ -64,7 +66,7 @@ def listed(node):
 
 
 def test_a_job_outlives_a_killed_node_and_a_drained_one_with_no_client_and_is_listed_once(tmp_path):
-    job = Job(tmp_path, "--retries=2", "--id=sales")
+    job = Job(tmp_path, "--retries=2", "--id=sales", run="sales")
     with Fleet() as fleet:
         job_id = job.submit(fleet.start(4)[0], "--no-wait").stdout.strip()
         fleet.kill(job.await_life(1, fleet))
@@ -78,10 +80,39 @@ def test_a_job_outlives_a_killed_node_and_a_drained_one_with_no_client_and_is_li
         assert [start.run for start in job.starts()] == ["sales"] * 3
 
 
+def test_a_job_is_started_again_while_the_drain_that_has_ended_it_still_goes_on(tmp_path):
+    job = Job(tmp_path, "--retries=1")
+    with Fleet() as fleet, treadle.init(address=fleet.start(3)[0].address):
+        [leaving] = fleet.start(resources="leaving=1")
+        job.submit(leaving, "--no-wait")
+        job.await_life(1, fleet)
+        # A frozen worker holds the drain up.
+        actor = treadle.remote(resources={"leaving": 1})(type("Idle", (), {})).remote()
+        leaving.freeze_worker(treadle.get(actor.__ray_call__.remote(lambda _: psutil.Process().pid)))
+        with subprocess.Popen([COMMAND, "drain", leaving.address, "--timeout=0", "--address", leaving.address]):
+            try:
+                job.finish(job.await_life(2, fleet))
+            finally:
+                leaving.thaw()
+
+
+def test_a_job_keeps_its_retries_if_its_standbys_leave_between_two_lives(tmp_path):
+    job = Job(tmp_path, "--retries=5")
+    with Fleet() as fleet:
+        first, standby = fleet.start(2)
+        job.submit(first, "--no-wait")
+        job.await_life(1, fleet)
+        attempt("drain", first.address, "--timeout=0", "--address", first.address)
+        newcomer = fleet.restart(first)
+        attempt("drain", standby.address, "--timeout=0", "--address", standby.address)
+        job.finish(newcomer)
+        assert {start.run for start in job.starts()} == {""}
+
+
 def test_submit_follows_the_next_life_which_has_the_folder_and_gives_up_after_the_last(tmp_path):
     (code := tmp_path / "code").mkdir()
     (code / "greeting").write_text("hello\n")
-    job = Job(tmp_path, "--retries=1", f"--working-dir={code}")
+    job = Job(tmp_path, "--retries=1", f"--working-dir={code}", run="sales")
     job.arguments[-1] = f"cat greeting; {job.arguments[-1]}"
     with Fleet() as fleet:
         command = [COMMAND, "submit", "--address", fleet.start(3)[0].address, *job.arguments]
@@ -133,7 +164,7 @@ while not os.path.exists(f"{sys.argv[1]}/go"):
 @pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "paused"])
 def test_the_next_life_resumes_the_run(is_killed, tmp_path):
     job = Job(tmp_path)
-    job.arguments = ["--name=nightly", "--retries=1", "python", "-c", RESUMED, tmp_path]
+    job.arguments = ["--name=nightly", "--retries=1", "env", "TREADLE_RESUME=sales", "python", "-c", RESUMED, tmp_path]
     with Fleet() as fleet:
         first, other, *_ = fleet.start(4)
         job.submit(first, "--no-wait")

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from faultkit import Fleet
 from support import eventually
 from support.command import COMMAND, alive, ask, attempt, past_job, refusal, run, up
 
@@ -60,3 +61,14 @@ def test_a_signal_to_submit_stops_its_job_if_it_was_asked_to(retries, tmp_path):
         client.send_signal(signal.SIGTERM)
     assert client.returncode == 143
     assert (past_job("nightly")["outcome"], past_job("nightly")["lives"]) == ("stopped", 1)
+
+
+def test_a_signal_stops_the_job_from_a_machine_with_no_node(tmp_path):
+    with Fleet() as fleet:
+        address = ["--address", fleet.start()[0].address]
+        script = f"touch {tmp_path}/began; sleep 1000"
+        command = [COMMAND, "submit", *address, "--name=nightly", "--stop-on-signal", "sh", "-c", script]
+        with subprocess.Popen(command, env=fleet.remote_environment()) as client:
+            eventually((tmp_path / "began").exists)
+            client.send_signal(signal.SIGTERM)
+        assert (client.returncode, past_job("nightly", *address)["outcome"]) == (143, "stopped")

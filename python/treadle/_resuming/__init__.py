@@ -84,7 +84,12 @@ def known_modules(environment: bytes) -> tuple[bytes, ...]:
 
 
 def start_of_script() -> float:
-    """Returns when this process began, in seconds since 1970. The script may write files long before `init`."""
+    """Returns when this process began, or its submitted command, in seconds since 1970.
+
+    The script may write files long before `init`, and so may the command's earlier steps.
+    """
+    if began := os.environ.get("TREADLE_COMMAND_BEGAN"):
+        return float(began)
     with open("/proc/self/stat", "rb") as status:
         ticks = int(status.read().rpartition(b")")[2].split()[19]) + 1  # The kernel rounds down.
     return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")

@@ -15,7 +15,7 @@ mod replicas;
 mod table;
 
 pub use self::clock::Stamp;
-pub use self::record::{JobRecord, JobState, Life, Version};
+pub use self::record::{JobRecord, JobState, Life, Version, digest_of_id};
 pub use self::recorder::{CHECKPOINT_EVERY, Milestone, Query, Recorder};
 pub use self::replicas::{REPLICAS, choose_replicas};
 pub use self::table::Table;

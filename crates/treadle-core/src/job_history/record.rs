@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use super::clock::Stamp;
 use crate::protocol::ids::{JobId, NodeId};
@@ -105,6 +106,11 @@ impl Version {
     pub fn is_final(self) -> bool {
         self.is_final
     }
+}
+
+/// Stands for a [`JobRecord::submission_id`] in the names of files, so it must stay the same in every version.
+pub fn digest_of_id(id: &str) -> u64 {
+    XxHash3_64::oneshot(id.as_bytes())
 }
 
 impl JobRecord {

@@ -35,6 +35,13 @@ impl Table {
         self.records.get(&job)
     }
 
+    /// If the table is about full, returns the time before which it may have dropped records. Unlike `horizon`, this holds for a
+    /// table that was filled from a disk or from another node.
+    pub fn is_full_since(&self) -> Option<Stamp> {
+        let is_full = self.records.len() >= MOST_RECORDS / 10 * 9 || self.bytes >= MOST_BYTES / 10 * 9;
+        self.records().map(|record| record.last_seen_at).min().filter(|_| is_full)
+    }
+
     /// Whether this version of the job's record is later than the one in the table.
     pub fn lacks(&self, job: JobId, version: Version) -> bool {
         self.get(job).is_none_or(|known| known.version() < version)

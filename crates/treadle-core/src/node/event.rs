@@ -85,6 +85,10 @@ pub enum Event {
     LastStarted(OwnerId, u64),
     /// Someone has asked to end this job on every node. The job's driver is told so.
     StopJob(JobId),
+    /// This job was stopped before, and gossip may not have that. Unlike `StopJob`, this leaves its run to be resumed.
+    StopJobAgain(JobId),
+    /// A later life has taken the place of this submitted command. Every node stops the jobs of that command's drivers.
+    CommandReplaced(JobId),
     /// The shell has something to tell this job's driver, if that is still there.
     WarnDriver(JobId, String),
     /// This many submitted commands are now running on this node. A drain waits for them as it does for actors.

@@ -63,6 +63,8 @@ impl Node {
                 cluster.stop_job(ctx, job);
                 self.runs.forget(ctx, cluster, store, job.driver);
             }
+            Event::StopJobAgain(job) => cluster.stop_job(ctx, job),
+            Event::CommandReplaced(command) => cluster.end_job(ctx, command),
             Event::WarnDriver(job, _) if ctx.is_dead(job.driver) => {}
             Event::WarnDriver(job, warning) => ctx.send_to_owner(job.driver, NodeToOwner::Warning(warning)),
             Event::SubmittedJobs(count) => drain.set_submitted_jobs(count),

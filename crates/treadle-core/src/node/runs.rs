@@ -81,6 +81,9 @@ impl Runs {
                 let ledgers = run.iter().flat_map(|run| &run.ledgers).map(|(life, pages)| (*life, pages.len()));
                 reply(ctx, RunReply::Known { state: run.map(|run| run.state.clone()), ledgers: ledgers.collect() });
             }
+            RunRequest::Claim { state, .. } if state.lives().iter().all(|life| life.driver != driver) => {
+                cluster.stop_job(ctx, JobId { driver });
+            }
             RunRequest::Claim { state, ledgers } => {
                 // The earlier lives are stopped first, so that they delete nothing that is listed here.
                 self.merge(ctx, cluster, store, &state, None);
@@ -241,7 +244,7 @@ mod tests {
         let (mut ctx, mut cluster) = cluster_with([node(1)]);
         let (mut runs, mut store, driver) = (Runs::default(), Store::default(), OwnerId::driver(node(1), 0));
         let mut state = RunState::new(RunName { user: "user".into(), name: "nightly".into() });
-        state.begin_life(driver, 0);
+        state.begin_life(driver, 0, None);
         for count in [2, 3] {
             let pages = (0..count).map(|index| RunRequest::KeepPage(index, vec![index as u8].into()));
             for request in [RunRequest::Announce(state.clone())].into_iter().chain(pages) {

@@ -223,8 +223,14 @@ impl Node {
             Periodic::Retransmission => ctx.transport.tick(now),
             Periodic::IsolationWarnings => cluster.warn_drivers_if_isolated(ctx),
             Periodic::Expiry => {
-                // A submitted command dies with its node, so that node's death is proof that its drivers have ended.
-                executor.orphaned_jobs(ctx).into_iter().for_each(|job| cluster.end_job(ctx, job));
+                for (job, command) in executor.submitted_jobs() {
+                    // A submitted command dies with its node, so that node's death is proof that its drivers have ended.
+                    if ctx.is_dead(command.driver.home) {
+                        cluster.end_job(ctx, job);
+                    } else if ctx.is_dead(command.driver) {
+                        cluster.stop_job(ctx, job);
+                    }
+                }
                 cluster.review_silences(ctx, executor.jobs());
             }
             Periodic::Routes => router.tick(ctx, cluster.peers_mut()),

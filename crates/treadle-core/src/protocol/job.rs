@@ -27,6 +27,9 @@ pub struct JobOrigin {
     /// The submitted job whose command started this driver, if there is one. Such a driver cannot outlive the node that
     /// runs the command, which is the `home` in this id.
     pub submission: Option<JobId>,
+    /// If that command has retries: the id that all its lives share, and the number of this one.
+    #[serde(default)]
+    pub life: Option<(JobId, u32)>,
     /// Whether the job's tasks are idempotent unless their options say otherwise.
     #[serde(default)]
     pub is_idempotent: bool,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Map;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::wire::Blob;
 
@@ -24,6 +25,8 @@ pub struct RunName {
 pub struct Life {
     pub number: u64,
     pub driver: OwnerId,
+    /// The driver's `JobOrigin::life`.
+    command: Option<(JobId, u32)>,
 }
 
 /// What every node knows of a run. Merging gives the same state in any order.
@@ -52,9 +55,9 @@ impl RunState {
     }
 
     /// Adds the latest life. Its number is at least the time of its start, so that it also follows the lives that only some
-    /// silent node knows of.
-    pub fn begin_life(&mut self, driver: OwnerId, started: u64) -> Life {
-        let life = Life { number: self.next_number().max(started), driver };
+    /// silent node knows of. It is not added if its driver's command has been replaced by that of another life.
+    pub fn begin_life(&mut self, driver: OwnerId, started: u64, command: Option<(JobId, u32)>) -> Life {
+        let life = Life { number: self.next_number().max(started), driver, command };
         self.merge(&Self { lives: vec![life], ..Self::new(self.name.clone()) });
         life
     }
@@ -81,6 +84,15 @@ impl RunState {
         self.lives.extend(&other.lives);
         self.lives.sort_unstable();
         self.lives.dedup();
+        // The lives of a submitted command have an order of their own. A replaced one may be the later to reach `init`.
+        let mut latest_of_job = Map::<JobId, u32>::default();
+        self.lives.retain(|life| {
+            life.command.is_none_or(|(job, nth)| {
+                let latest = latest_of_job.entry(job).or_default();
+                *latest = nth.max(*latest);
+                *latest == nth
+            })
+        });
         let oldest_kept = self.lives.iter().rev().nth(MOST_LIVES - 1).map_or(0, |life| life.number);
         self.first_number = self.first_number.max(other.first_number).max(oldest_kept);
         self.first_adoptable = self.first_adoptable.max(other.first_adoptable);
@@ -157,13 +169,27 @@ mod tests {
     use crate::protocol::ids::NodeId;
 
     #[test]
+    fn a_replaced_command_does_not_take_the_run_from_its_successor() {
+        let driver = |nth| OwnerId::driver(NodeId::from_bits(1), nth);
+        let command = |nth| Some((JobId { driver: driver(9) }, nth));
+        let mut cut_off = RunState::new(RunName { user: "ann".into(), name: "sales".into() });
+        let mut state = cut_off.clone();
+        let successor = state.begin_life(driver(0), 100, command(2));
+        cut_off.begin_life(driver(1), 200, command(1));
+        state.merge(&cut_off);
+        cut_off.merge(&state);
+        state.begin_life(driver(2), 300, command(1));
+        assert_eq!((state.lives(), &cut_off), (&[successor][..], &state));
+    }
+
+    #[test]
     fn a_life_that_ended_well_is_not_revived_by_a_node_that_missed_its_end() {
         let driver = |nth| OwnerId::driver(NodeId::from_bits(1), nth);
         let mut stale = RunState::new(RunName { user: "ann".into(), name: "sales".into() });
-        stale.begin_life(driver(0), 100);
+        stale.begin_life(driver(0), 100, None);
         let mut state = stale.clone();
         state.forget_lives();
-        let next = state.begin_life(driver(1), 50);
+        let next = state.begin_life(driver(1), 50, None);
         state.merge(&stale);
         stale.merge(&state);
         assert_eq!((state.lives(), &stale), (&[next][..], &state));

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use treadle_core::Map;
@@ -202,12 +203,12 @@ impl Admin {
         Ok(unsaved)
     }
 
-    pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
+    pub fn submit(&mut self, submission: Arc<Submission>) -> Result<Submitted, Error> {
         // The node may have to wait for others, to ask about the id and to find one that stands by.
         let waits = 1 + u32::from(submission.id.is_some()) + u32::from(submission.retries > 0);
         self.time_limit =
             if submission.working_dir.is_empty() { waits * PROMISED_LIMIT } else { TIMEOUT_FOR_SUBMISSION };
-        let reply = self.ask(Request::Jobs(JobRequest::Submit(submission.into())));
+        let reply = self.ask(Request::Jobs(JobRequest::Submit(submission)));
         match reply.map_err(|error| Error::SubmitUnconfirmed(error.into()))? {
             Reply::Jobs(JobReply::Submitted(outcome)) => {
                 outcome.map_err(|cause| Error::SubmitRefused { address: self.member().address(), cause })

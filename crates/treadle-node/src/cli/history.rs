@@ -132,10 +132,12 @@ impl History {
     }
 }
 
-/// Returns the job that has this id of Treadle's, or else the last that was submitted with it as `--id`.
+/// Returns the job that has this id of Treadle's, or else the one that holds it as its `--id`, or else the last that did.
 pub fn with_id<'j>(jobs: &'j [JobView], id: &str) -> Option<&'j JobView> {
     let (parsed, is_submitted_as) = (JobId::parse(id), |job: &&JobView| job.submission_id.as_deref() == Some(id));
-    jobs.iter().find(|job| job.ids().any(|its| Some(its) == parsed)).or_else(|| jobs.iter().rfind(is_submitted_as))
+    let holds_it = |job: &&JobView| matches!(job.outcome, JobState::Running | JobState::Succeeded);
+    let by_own_id = jobs.iter().find(|job| job.ids().any(|its| Some(its) == parsed));
+    by_own_id.or_else(|| jobs.iter().filter(is_submitted_as).max_by_key(holds_it))
 }
 
 pub fn warn_of_silence(nodes: usize) {

@@ -225,7 +225,7 @@ impl Stop {
         let overview = self.cluster.overview(&mut node)?;
         let (ids, job) = match runs::find(&overview, &self.job)? {
             Some(run) => {
-                // The run of a job with retries is named by that job's id, and the job would start it again.
+                // A run may have the same name as its job's id, and a job with retries would start it again.
                 let history = History::connect(&self.cluster)?.all_jobs();
                 let its_job = history::with_id(&history, &self.job).filter(|job| !job.outcome.is_final());
                 (

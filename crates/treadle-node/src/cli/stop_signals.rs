@@ -9,7 +9,8 @@ pub struct StopSignals(libc::sigset_t);
 
 impl StopSignals {
     /// Holds the signals back, so that one which comes while the job is being submitted waits until there is a job to stop. A
-    /// signal that the caller has chosen to ignore, as `nohup` does, stays ignored. Call this while there is only one thread.
+    /// signal that the caller has chosen to ignore, as `nohup` does, stays ignored. Call this while there is only one thread,
+    /// and so before any connection is made.
     pub fn hold_back() -> Self {
         // SAFETY: the structures are plain data, which these calls fill in before they are read.
         unsafe {
@@ -23,6 +24,14 @@ impl StopSignals {
             }
             libc::pthread_sigmask(libc::SIG_BLOCK, &set, ptr::null_mut());
             Self(set)
+        }
+    }
+
+    /// Lets a signal that has come so far end this process, while there is no job to stop.
+    pub fn obey_those_held_back(&self) {
+        for how in [libc::SIG_UNBLOCK, libc::SIG_BLOCK] {
+            // SAFETY: the set is valid for the call.
+            unsafe { libc::pthread_sigmask(how, &self.0, ptr::null_mut()) };
         }
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::io::{Read, Write, stdin, stdout};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 use std::{env, io};
@@ -42,7 +43,7 @@ pub struct Submit {
     #[arg(long, value_parser = parse_id)]
     id: Option<String>,
     /// Start the command again on another node, up to this many times, when its node dies or is given up on. Each start
-    /// resumes the one before, so the job's outside inputs must not change meanwhile
+    /// begins afresh, unless the command names a run to resume
     #[arg(long, value_name = "N", default_value_t, value_parser = clap::value_parser!(u32).range(..=MOST_RETRIES))]
     retries: u32,
     /// Stop the job if this command gets SIGTERM, SIGINT or SIGHUP, instead of leaving it to run
@@ -114,13 +115,10 @@ impl Submit {
         let from_client = self.from_client.then(FromClient::read).transpose().map_err(Error::FromClient)?;
         let FromClient { runtime_env, metadata, archive } = from_client.unwrap_or_default();
         let working_dir = working_dir.or((!archive.is_empty()).then_some(archive));
-        let history = History::connect(&self.cluster)?;
-        let mut node = match working_dir.as_ref().and_then(|_| least_busy_node(&history)) {
-            Some(node) => node,
-            None => self.cluster.connect_to_cluster()?,
-        };
         let stop_signals = self.stop_on_signal.then(StopSignals::hold_back);
-        let Submitted { job, life, node: node_id, how } = node.submit(Submission {
+        let history = History::connect(&self.cluster)?;
+        let may_run_anywhere = working_dir.is_some();
+        let submission = Arc::new(Submission {
             id: self.id,
             retries: self.retries,
             runtime_env,
@@ -137,7 +135,21 @@ impl Submit {
             is_followed: !self.no_wait,
             kill_leftovers: self.kill_leftovers,
             discard_files: self.discard_files,
-        })?;
+        });
+        let mut others = may_run_anywhere.then(|| least_busy_nodes(&history)).into_iter().flatten();
+        let mut node = others.next().map_or_else(|| self.cluster.connect_to_cluster(), Ok)?;
+        let Submitted { job, life, node: node_id, how } = loop {
+            stop_signals.iter().for_each(StopSignals::obey_those_held_back);
+            let outcome = node.submit(submission.clone());
+            match &outcome {
+                Err(Error::SubmitRefused { cause, .. }) if cause.is_about_the_node() => match others.next() {
+                    Some(next) => node = next,
+                    None => break outcome?,
+                },
+                _ => break outcome?,
+            }
+        };
+        drop(others);
         announce(job, &node.member().address(), how, self.stop_on_signal);
         if let Some(signals) = stop_signals {
             let history = history.clone();
@@ -200,17 +212,21 @@ fn stop(job: JobId, mut history: History) -> Result<(), Error> {
     Ok(())
 }
 
-/// Picks a few healthy nodes at random, and returns the one that runs the fewest commands. Jobs that are submitted in
-/// the same second would all pick the same node if each compared every node.
-fn least_busy_node(history: &History) -> Option<Admin> {
+/// Yields the healthy nodes in random groups of a few, and in each group first the one that runs the fewest commands. Jobs that
+/// are submitted in the same second would all pick the same node if each compared every node.
+fn least_busy_nodes(history: &History) -> impl Iterator<Item = Admin> {
     let healthy = history.membership().iter().filter(|state| state.status == MemberStatus::Alive);
     let mut healthy: Vec<NodeId> = healthy.map(|state| state.member.id).collect();
     healthy.sort_by_cached_key(|_| treadle_net::random::<8>());
-    let with_load = |node| {
+    let with_load = move |node| {
         let mut node = history.connect_to(node)?;
         Some((node.node_status().ok()?.commands.len(), node))
     };
-    healthy.into_iter().take(CANDIDATES).filter_map(with_load).min_by_key(|(load, _)| *load).map(|(_, node)| node)
+    Vec::from_iter(healthy.chunks(CANDIDATES).map(<[NodeId]>::to_vec)).into_iter().flat_map(move |group| {
+        let mut nodes: Vec<_> = group.into_iter().filter_map(with_load).collect();
+        nodes.sort_by_key(|(load, _)| *load);
+        nodes.into_iter().map(|(_, node)| node)
+    })
 }
 
 /// Names a job after the first Python script in its command, or else after its program. People who may not see the

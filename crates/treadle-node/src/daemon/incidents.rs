@@ -48,7 +48,7 @@ pub fn log(event: &Event) {
         Event::Attached { owner, moves } if owner.is_driver() => tracing::info!(job = %owner, moves, "driver attached"),
         Event::Exited { owner, reason } if owner.is_driver() => tracing::info!(job = %owner, reason, "driver exited"),
         Event::Exited { owner, reason } => tracing::debug!(worker = %owner, reason, "worker exited"),
-        Event::StopJob(job) => tracing::warn!(job = %job.driver, "told to stop a job"),
+        Event::StopJob(job) | Event::StopJobAgain(job) => tracing::warn!(job = %job.driver, "told to stop a job"),
         Event::LinkSample { node, lane, sample } => tracing::debug!(%node, ?lane, is_bad = sample.is_bad(), ?sample),
         Event::Drain | Event::DrainWithin(_) => tracing::info!("draining"),
         Event::LeaveWithin(notice) => tracing::info!(seconds = notice.as_secs(), "the drain has a deadline"),

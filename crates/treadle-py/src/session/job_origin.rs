@@ -23,6 +23,7 @@ pub fn of_this_process(py: Python<'_>, settings: &HashMap<String, String>) -> Py
         pid: process::id(),
         started: unix_seconds(),
         submission: env::var("TREADLE_SUBMISSION").ok().and_then(|id| JobId::parse(&id)),
+        life: life_of_command(),
         // This is off by default for the reasons that are given beside the `idempotent` option, in `_options`.
         is_idempotent: env::var_os("TREADLE_IDEMPOTENT").is_some_and(|value| value == "1"),
         priority: setting(settings, "priority", "TREADLE_PRIORITY")?,
@@ -42,6 +43,12 @@ fn setting<T: FromStr<Err: Display> + Default>(
         (None, None) => return Ok(T::default()),
     };
     text.parse().map_err(|error| PyValueError::new_err(format!("In {source}, {error}.")))
+}
+
+fn life_of_command() -> Option<(JobId, u32)> {
+    let text = variable("TREADLE_LIFE")?;
+    let (job, number) = text.split_once(' ')?;
+    Some((JobId::parse(job)?, number.parse().ok()?))
 }
 
 fn variable(name: &str) -> Option<String> {

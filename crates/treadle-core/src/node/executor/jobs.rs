@@ -88,10 +88,9 @@ impl JobTable {
         total
     }
 
-    /// Lists the jobs whose drivers were started by a submitted command on a node that is now dead.
-    pub fn orphaned(&self, ctx: &Context) -> Vec<JobId> {
-        let is_orphaned = |job: &&Arc<Job>| job.origin.submission.is_some_and(|it| ctx.is_dead(it.driver.home));
-        self.0.values().map(|record| &record.definition).filter(is_orphaned).map(|job| job.id).collect()
+    /// Lists the jobs whose drivers were started by a submitted command, each with that command.
+    pub fn submitted(&self) -> impl Iterator<Item = (JobId, JobId)> {
+        self.0.values().filter_map(|record| Some((record.definition.id, record.definition.origin.submission?)))
     }
 
     pub fn history(&self, job: JobId) -> Option<&History> {

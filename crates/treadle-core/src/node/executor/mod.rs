@@ -425,8 +425,8 @@ impl Executor {
         !self.jobs.is_empty()
     }
 
-    pub fn orphaned_jobs(&self, ctx: &Context) -> Vec<JobId> {
-        self.jobs.orphaned(ctx)
+    pub fn submitted_jobs(&self) -> impl Iterator<Item = (JobId, JobId)> {
+        self.jobs.submitted()
     }
 
     pub fn jobs(&self) -> impl Iterator<Item = JobId> {

@@ -91,7 +91,8 @@ impl Opening {
         if mem::replace(&mut self.is_claiming, true) {
             return true;
         }
-        run.begin_life(ctx.id(), ctx.job().map_or(0, |job| job.origin.started));
+        let (started, command) = ctx.job().map_or((0, None), |job| (job.origin.started, job.origin.life));
+        run.begin_life(ctx.id(), started, command);
         self.keepers.retain(|life, keepers| {
             keepers.sort_unstable();
             keepers.truncate(COPIES_READ);

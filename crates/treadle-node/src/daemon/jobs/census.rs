@@ -2,6 +2,7 @@
 //!
 //! There is no vote and no lock. A node first notes that it means to start the job, and then asks every running node what it
 //! knows. Of two nodes that do so at once, at least one therefore sees the other's note, or the record that has replaced it.
+//! That holds only while the others still ask this node, so a census is good for a few seconds only.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -9,16 +10,21 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use treadle_core::job_history::{JobRecord, choose_replicas};
+use treadle_core::job_history::{JobRecord, Life, Stamp, choose_replicas};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{MemberState, MemberStatus};
-use treadle_core::protocol::timing::PROMISED_LIMIT;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::{GIVE_UP_AFTER, PROMISED_LIMIT};
 use treadle_core::{Map, Set};
 
 use super::routed::{self, TIME_TO_ANSWER};
+use super::starts::Start;
+use super::submission::Submission;
 use super::{Context, JobReply, JobRequest};
 
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
+/// A node that has heard from the others cannot have been given up on within this time.
+pub const FRESH_FOR: Duration = Duration::from_secs(GIVE_UP_AFTER.as_secs() * 2 / 3);
 
 /// What must not run twice at once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +36,10 @@ pub enum Subject {
 }
 
 impl Subject {
+    pub fn of(submission: &Submission, life: Option<Life>) -> Option<Self> {
+        submission.id.clone().map(Self::Id).or(life.map(|life| Self::Lives(life.job)))
+    }
+
     fn covers(&self, record: &JobRecord) -> bool {
         match self {
             Self::Id(id) => record.submission_id.as_ref() == Some(id),
@@ -44,6 +54,9 @@ pub struct Sighting {
     means_to_start: bool,
     has_read_disk: bool,
     pub records: Vec<JobRecord>,
+    starts: Vec<Start>,
+    /// The records of jobs that started before this may have been dropped for lack of room.
+    is_full_since: Option<Stamp>,
     /// The records whose commands are running on this node.
     pub running: Vec<JobId>,
     /// The jobs that this node would start again.
@@ -70,15 +83,16 @@ impl Drop for Intent {
     }
 }
 
-/// The answers of all running nodes. None of them starts the subject while this exists, so record the new job first.
+/// The answers of the running nodes. None of them starts the subject while this exists and is fresh, so record the new job first.
 pub struct Census {
     pub sightings: Map<NodeId, Sighting>,
     membership: Vec<MemberState>,
+    asked_at: Time,
     _intent: Intent,
 }
 
 impl Census {
-    /// Returns `None` if some node has neither answered nor been given up on in the time that this should take.
+    /// Returns `None` if other nodes mean to start the subject for longer than that should take.
     pub async fn take(context: &Arc<Context>, subject: &Subject, suspect: Option<NodeId>) -> Option<Self> {
         let until_unopposed = async {
             loop {
@@ -95,25 +109,31 @@ impl Census {
     async fn take_unless_opposed(context: &Arc<Context>, subject: &Subject, suspect: Option<NodeId>) -> Option<Self> {
         let is_first_here = context.jobs.intents.lock().insert(subject.clone());
         let intent = is_first_here.then(|| Intent(context.clone(), subject.clone()))?;
-        let (me, mut sightings) = (context.member.id, Map::<NodeId, Sighting>::default());
+        let (me, began_at) = (context.member.id, treadle_net::now());
+        let mut membership = context.inbox.membership().await?;
         loop {
-            let membership = context.inbox.membership().await?;
+            let asked_at = treadle_net::now();
             let running = membership.iter().filter(|state| state.status.is_running()).map(|state| state.member.id);
-            let missing: Vec<NodeId> = running.filter(|node| !sightings.contains_key(node)).collect();
-            if missing.is_empty() {
-                return Some(Self { sightings, membership, _intent: intent });
-            }
-            for (node, sighting) in ask(context, missing.iter().copied(), subject, suspect).await {
-                if node == me || !sighting.means_to_start {
-                    sightings.insert(node, sighting);
-                } else if node < me {
-                    return None;
+            let sightings = ask(context, Vec::from_iter(running), subject, suspect).await;
+            membership = context.inbox.membership().await?;
+            // A node whose heartbeats pass while its messages do not is never given up on. It counts as a silent one does.
+            let is_awaited = |state: &MemberState| {
+                matches!(state.status, MemberStatus::Alive | MemberStatus::Draining)
+                    && !sightings.contains_key(&state.member.id)
+                    && asked_at - began_at < GIVE_UP_AFTER
+            };
+            match sightings.iter().filter(|(node, it)| **node != me && it.means_to_start).map(|(node, _)| *node).min() {
+                Some(rival) if rival < me => return None,
+                None if !membership.iter().any(is_awaited) && treadle_net::now() - asked_at < FRESH_FOR => {
+                    return Some(Self { sightings, membership, asked_at, _intent: intent });
                 }
-            }
-            if !missing.iter().all(|node| sightings.contains_key(node)) {
-                sleep(PAUSE_BETWEEN_ROUNDS).await;
+                _ => sleep(PAUSE_BETWEEN_ROUNDS).await,
             }
         }
+    }
+
+    pub fn is_fresh(&self) -> bool {
+        treadle_net::now() - self.asked_at < FRESH_FOR
     }
 
     pub fn status_of(&self, node: NodeId) -> MemberStatus {
@@ -122,15 +142,21 @@ impl Census {
 
     /// The number of members that may be running on the other side of a partition.
     pub fn silent(&self) -> usize {
-        self.membership.iter().filter(|state| state.status == MemberStatus::Silent).count()
+        let members = self.membership.iter().filter(|state| state.status <= MemberStatus::Silent);
+        members.filter(|state| !self.sightings.contains_key(&state.member.id)).count()
     }
 
-    /// Whether some node has answered that was a replica of the history before any fell silent, and that has read its disk.
+    /// Whether one of the history's replicas has answered, and has read its disk.
     pub fn includes_a_replica(&self) -> bool {
-        let mut membership = self.membership.clone();
-        let silent = membership.iter_mut().filter(|state| state.status == MemberStatus::Silent);
-        silent.for_each(|state| state.status = MemberStatus::Alive);
-        choose_replicas(&membership).iter().any(|it| self.sightings.get(&it.id).is_some_and(|it| it.has_read_disk))
+        choose_replicas(&self.membership).iter().any(|it| self.sightings.get(&it.id).is_some_and(|it| it.has_read_disk))
+    }
+
+    /// Whether a command of the subject is known to have been started, and no node has its record although one should.
+    pub fn lacks_a_record(&self) -> bool {
+        let sightings = || self.sightings.values();
+        let found = Set::from_iter(sightings().flat_map(|sighting| &sighting.records).map(|record| record.id));
+        let is_full_since = sightings().filter_map(|sighting| sighting.is_full_since).max();
+        sightings().flat_map(|it| &it.starts).any(|it| !found.contains(&it.record) && Some(it.at) > is_full_since)
     }
 }
 
@@ -168,14 +194,18 @@ pub async fn ask(
 
 pub async fn look(context: &Context, subject: &Subject, suspect: Option<NodeId>) -> Sighting {
     let (jobs, mut sighting) = (&context.jobs, Sighting::default());
-    jobs.await_loaded().await;
+    let ((), has_read_starts) = tokio::join!(jobs.await_loaded(), jobs.starts.await_loaded());
     if let Some(node) = suspect {
         sighting.hears_suspect = status_of(&context.inbox.membership().await.unwrap_or_default(), node).is_running();
     }
     // A record is made before its intent is dropped, so the two must be read in the opposite order.
     sighting.means_to_start = jobs.intents.lock().contains(subject);
-    sighting.has_read_disk = jobs.has_read_disk.load(std::sync::atomic::Ordering::Acquire);
+    if let Subject::Id(id) = subject {
+        sighting.starts = jobs.starts.with_id(id);
+    }
+    sighting.has_read_disk = has_read_starts && jobs.has_read_disk.load(std::sync::atomic::Ordering::Acquire);
     let recorder = jobs.recorder.borrow();
+    sighting.is_full_since = recorder.table().is_full_since();
     let all = recorder.table().records().map(|record| &**record).chain(recorder.active());
     sighting.records = all.filter(|record| subject.covers(record)).map(JobRecord::summary).collect();
     sighting.running = recorder.active().filter(|record| subject.covers(record)).map(|record| record.id).collect();

@@ -1,8 +1,7 @@
-//! Starts a job that has `--retries` again when its node is lost, and ends the earlier life if that turns out to be alive.
+//! Starts a job that has `--retries` again when its node is lost.
 //!
 //! The node that runs a life gives the submission to a few *standbys*. When gossip lists that node as silent or dead, each
-//! standby takes a census, and the first starts the next life. Each life keeps asking the history's replicas whether there is a
-//! later one. It never ends itself because of silence, since nobody may be left to replace it. See journal/submit-once.md.
+//! standby takes a census, and the first starts the next life. `tenure` ends the earlier one. See journal/submit-once.md.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -11,14 +10,17 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use treadle_core::job_history::{JobRecord, Life, choose_replicas};
+use treadle_core::job_history::{JobRecord, JobState, Life};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
 use treadle_core::protocol::timing::{FORGET_AFTER, GIVE_UP_AFTER};
 use treadle_core::{Map, Set};
 
 use super::census::{self, Census, Subject, latest_lives, status_of};
-use super::submitted::{Launch, Submission, TIME_TO_STOP};
+use super::routed::TIME_TO_ANSWER;
+use super::runner::TIME_TO_STOP;
+use super::submission::{Submission, SubmitError};
+use super::submitted::{Launch, Staged};
 use super::{Context, JobReply, JobRequest};
 use crate::daemon::admin::{self, Reply, Request};
 
@@ -89,7 +91,7 @@ pub async fn start(context: &Arc<Context>, launch: Launch) -> bool {
         tokio::spawn(async move {
             tokio::select! {
                 () = ended => {}
-                _ = async { tokio::join!(keep_standbys(&context, &own, has_standby), end_if_superseded(&context, &own)) } => {}
+                _ = keep_standbys(&context, &own, has_standby) => {}
             }
         });
         let _ = first_news.changed().await;
@@ -107,7 +109,7 @@ async fn keep_standbys(context: &Arc<Context>, own: &Standby, has_standby: watch
         membership.retain(|state| !refused_at.contains_key(&state.member.id));
         let mut asked = JoinSet::new();
         for member in choose_standbys(&membership, own.id).into_iter().filter(|it| !accepted.contains(&it.id)) {
-            asked.spawn(ask_to_stand_by(context.clone(), member, own.clone()));
+            asked.spawn(ask_to_stand_by(context.clone(), member, own.clone(), GIVE_UP_AFTER));
         }
         if asked.is_empty() {
             has_standby.send_replace(!accepted.is_empty());
@@ -136,28 +138,35 @@ fn choose_standbys(membership: &[MemberState], life: JobId) -> Vec<Arc<Member>> 
     apart.into_iter().chain(beside).take(STANDBYS).collect()
 }
 
-async fn ask_to_stand_by(context: Arc<Context>, member: Arc<Member>, own: Standby) -> (NodeId, bool) {
+async fn ask_to_stand_by(
+    context: Arc<Context>,
+    member: Arc<Member>,
+    own: Standby,
+    patience: Duration,
+) -> (NodeId, bool) {
     let time_to_send = Duration::from_secs((own.submission.working_dir.len() / SLOWEST_BYTES_PER_SECOND) as u64);
     let request = Request::Jobs(JobRequest::StandBy(own.submission, own.id, own.life));
-    let reply = timeout(GIVE_UP_AFTER + time_to_send, admin::ask_peer(&context, &member, &mut None, request)).await;
+    let reply = timeout(patience + time_to_send, admin::ask_peer(&context, &member, &mut None, request)).await;
     (member.id, matches!(reply, Ok(Some(Reply::Jobs(JobReply::StandingBy(true))))))
 }
 
-async fn end_if_superseded(context: &Arc<Context>, own: &Standby) -> Option<()> {
-    loop {
-        sleep(LOOK_EVERY).await;
-        let replicas: Vec<NodeId> =
-            choose_replicas(&context.inbox.membership().await?).iter().map(|it| it.id).collect();
-        let sightings = census::ask(context, replicas, &own.subject(), None).await;
-        if latest_lives(&sightings).get(&own.life.job).is_some_and(|latest| latest.rank_among_lives() > own.rank()) {
-            context.jobs.submitted.supersede(own.id);
-            return Some(());
+/// Call this when the node has left. Only a running life finds new standbys, so a job that is between two lives needs this
+/// node to pass its submission on.
+pub async fn hand_over(context: &Arc<Context>, others: &[MemberState]) {
+    let (standbys, mut asked) = (Vec::from_iter(context.jobs.standbys.lock().values().cloned()), JoinSet::new());
+    for standby in standbys.into_iter().filter(|it| status_of(others, it.node()) >= MemberStatus::Draining) {
+        for member in choose_standbys(others, standby.id) {
+            asked.spawn(ask_to_stand_by(context.clone(), member, standby.clone(), TIME_TO_ANSWER));
         }
     }
+    asked.join_all().await;
 }
 
-/// Returns whether this node has room to stand by for the job of this life.
+/// Returns whether this node is staying, and has room to stand by for the job of this life.
 pub fn stand_by(context: &Arc<Context>, submission: Arc<Submission>, id: JobId, life: Life) -> bool {
+    if context.inbox.is_closed() {
+        return false;
+    }
     context.jobs.standbys.follow_if_later(id, life);
     let mut standbys = context.jobs.standbys.lock();
     let bytes: usize = standbys.values().map(|standby| standby.submission.working_dir.len()).sum();
@@ -167,6 +176,8 @@ pub fn stand_by(context: &Arc<Context>, submission: Arc<Submission>, id: JobId, 
         let context = context.clone();
         tokio::spawn(async move {
             let next_life = await_turn(&context, life.job).await;
+            // A node that has left keeps the entry for `hand_over`.
+            (next_life.is_some() || !context.inbox.is_closed()).then_some(())?;
             // A stop that came before the new life was prepared has removed the entry, and a later one finds that life.
             if context.jobs.standbys.lock().remove(&life.job).is_none() {
                 context.jobs.submitted.stop(life.job);
@@ -180,7 +191,7 @@ pub fn stand_by(context: &Arc<Context>, submission: Arc<Submission>, id: JobId, 
 
 /// Returns the job's next life if it falls to this node, or `None` once the job needs no other.
 async fn await_turn(context: &Arc<Context>, job: JobId) -> Option<Launch> {
-    let (mut heard_at, mut asked_at) = (Instant::now(), Instant::now());
+    let (mut heard_at, mut asked_at, mut kept) = (Instant::now(), Instant::now(), None);
     // A node that is cut off for long enough forgets the others, and would then take itself for the whole cluster.
     while heard_at.elapsed() < FORGET_AFTER / 2 {
         sleep(LOOK_EVERY).await;
@@ -196,7 +207,10 @@ async fn await_turn(context: &Arc<Context>, job: JobId) -> Option<Launch> {
             if sightings.values().all(|sighting| sighting.running.contains(&watched.id)) {
                 continue;
             }
-            latest_lives(&sightings).get(&job).filter(|record| !record.state.is_final())?;
+            // A node forgets the record of a lost job once the replicas have it, so a missing one calls for a census.
+            if latest_lives(&sightings).get(&job).is_some_and(|record| record.state.is_final()) {
+                return None;
+            }
         } else if status == MemberStatus::Dead {
             sleep(TIME_TO_STOP).await;
         }
@@ -204,8 +218,9 @@ async fn await_turn(context: &Arc<Context>, job: JobId) -> Option<Launch> {
         match next_step(&census, &watched) {
             Step::Retire => return None,
             Step::Follow(id, life) => context.jobs.standbys.follow_if_later(id, life),
-            Step::Start(life) => match Launch::prepare(context, watched.submission, Some(life)).await {
-                Ok(launch) => return Some(launch),
+            Step::Start(life) => match prepare(context, &census, watched.submission, life, &mut kept).await {
+                Ok(Some(launch)) => return Some(launch),
+                Ok(None) => {}
                 Err(error) => tracing::warn!(%job, "this node cannot start the job again, because {error}"),
             },
             Step::Wait => {}
@@ -214,6 +229,25 @@ async fn await_turn(context: &Arc<Context>, job: JobId) -> Option<Launch> {
         sleep(LOOK_EVERY).await;
     }
     None
+}
+
+/// Records the life. If the census is too old for that once the job's files are in place, they are left in `kept` for the next.
+async fn prepare(
+    context: &Arc<Context>,
+    census: &Census,
+    submission: Arc<Submission>,
+    life: Life,
+    kept: &mut Option<Staged>,
+) -> Result<Option<Launch>, SubmitError> {
+    let staged = match kept.take().filter(|staged| staged.life() == Some(life)) {
+        Some(staged) => staged,
+        None => Staged::new(context, submission, Some(life)).await?,
+    };
+    if census.is_fresh() {
+        return Launch::record(context, staged).await.map(Some);
+    }
+    *kept = Some(staged);
+    Ok(None)
 }
 
 enum Step {
@@ -227,14 +261,24 @@ fn next_step(census: &Census, watched: &Standby) -> Step {
     let (Life { job, number, retries_left }, mut lives) = (watched.life, latest_lives(&census.sightings));
     let latest = lives.remove(&job).filter(|record| record.rank_among_lives() >= watched.rank());
     let is_running = |record: &JobRecord| census.sightings.values().any(|it| it.running.contains(&record.id));
-    let has_taken_the_id =
-        |other: &&JobRecord| is_running(other) || latest.is_some_and(|it| other.started_at > it.started_at);
+    let has_taken_the_id = |other: &&JobRecord| {
+        is_running(other)
+            || other.state == JobState::Succeeded
+            || latest.is_some_and(|it| other.started_at > it.started_at)
+    };
     // A node that has just come back from a partition may be alone in listing the life's node as silent.
     let is_lost = latest.is_some_and(|record| record.ending.error.is_some())
         || !census.sightings.values().any(|sighting| sighting.hears_suspect);
     match latest {
         _ if lives.values().any(has_taken_the_id) => Step::Retire,
         Some(record) if record.state.is_final() => Step::Retire,
+        // The job has ended, and the history has had no room for its record.
+        None if census.sightings.contains_key(&watched.node())
+            && census.includes_a_replica()
+            && !census.lacks_a_record() =>
+        {
+            Step::Retire
+        }
         Some(&JobRecord { id, life: Some(life), .. }) if id != watched.id => Step::Follow(id, life),
         _ if is_lost && census.sightings.len() >= census.silent() => {
             Step::Start(Life { job, number: number + 1, retries_left: retries_left - 1 })

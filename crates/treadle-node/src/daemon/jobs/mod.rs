@@ -1,21 +1,27 @@
 //! The daemon's part in submitted jobs and in the job history.
 //!
 //! [`treadle_core::job_history`] has the rules. `submitted` runs commands, `once` and `lives` decide by a `census`
-//! whether to start one or to start it again, `replication` exchanges records with other
+//! whether to start one or to start it again, `tenure` ends one that has been replaced,
+//! `replication` exchanges records with other
 //! nodes, `database` saves them, and `leftovers` clears up after a job's workers.
 //! The whole history is in memory and no caller waits for the disk for more than a
 //! second, so a stalled or full disk costs only this node's saved copy. A node that has no records runs no timer, opens
-//! no link and creates no file, except those of `stops`.
+//! no link and creates no file, except those of `starts` and `stops`.
 
 mod census;
 mod database;
+mod empty_files;
 mod leftovers;
 mod lives;
 mod once;
 mod replication;
 mod routed;
+mod runner;
+mod starts;
 mod stops;
+mod submission;
 mod submitted;
+mod tenure;
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -46,10 +52,12 @@ pub use self::once::{Acceptance, Submitted};
 pub(super) use self::replication::read_from_replicas;
 use self::routed::RoutedRequests;
 pub(super) use self::routed::receive;
+use self::starts::{Start, Starts};
 use self::stops::Stops;
 pub use self::stops::UnsavedStop;
+pub use self::submission::{Submission, SubmitError};
 use self::submitted::SubmittedJobs;
-pub use self::submitted::{Follower, LiveOutput, Submission, SubmitError};
+pub use self::submitted::{Follower, LiveOutput};
 use super::{Config, Context, admin};
 
 const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
@@ -78,6 +86,10 @@ pub enum JobRequest {
     Store(Vec<Arc<JobRecord>>),
     /// From a node that is joining: asks for a reading of the history's clock. Answered by `Clock`.
     Clock,
+    /// From a node that is joining: asks which ids have been started. Answered by `Starts`.
+    Starts,
+    /// From a node that is about to start a command with an id, to each other. Answered by `Starts`, with none.
+    SaveStarts(Vec<Start>),
     /// Has every node save that these jobs were stopped. Answered by `StopsSavedExcept`.
     SaveStopsEverywhere(Vec<JobId>),
     /// From that node to each other. Answered by `StopsSaved`, within a second.
@@ -106,6 +118,7 @@ pub enum JobReply {
     /// The replica has the records in memory, and on its disk unless that disk is slow or full. This is its clock.
     Stored(Stamp),
     Clock(Stamp),
+    Starts(Vec<Start>),
     /// The replica is draining, so the sender must not count on it.
     Leaving,
     StopsSavedExcept(UnsavedStop),
@@ -144,6 +157,7 @@ pub(super) struct Jobs {
     routed: RoutedRequests,
     intents: Intents,
     standbys: Standbys,
+    pub starts: Starts,
     stops: Stops,
     submitted: SubmittedJobs,
 }
@@ -170,6 +184,7 @@ impl Jobs {
             routed,
             intents,
             standbys,
+            starts: Starts::new(config.history.is_some()),
             stops: Stops::new(config.history.is_some()),
             submitted: SubmittedJobs::new(config),
         }
@@ -204,6 +219,7 @@ impl Jobs {
     pub fn start(config: &Config, context: &Arc<Context>) {
         if let Some(folder) = &config.history {
             tokio::spawn(database::keep_saved(folder.clone(), config.is_history_lasting, context.clone()));
+            tokio::spawn(starts::keep_saved(folder.clone(), context.clone()));
             tokio::spawn(stops::keep_saved(folder.clone(), context.clone()));
         }
         tokio::spawn(replication::keep_replicated(context.clone()));
@@ -215,6 +231,7 @@ impl Jobs {
     pub async fn publish_old_records(context: &Arc<Context>) {
         tokio::join!(context.jobs.await_loaded(), context.jobs.stops.await_loaded());
         if context.jobs.recorder.borrow().table().generation() > 0 {
+            tokio::spawn(starts::publish_those_of_old_records(context.clone()));
             replication::push_with_timeout(context, None).await;
         }
     }
@@ -240,6 +257,10 @@ impl Jobs {
         let jobs = &context.jobs;
         if let JobEvent::Ended { .. } = event {
             jobs.leftovers.on_job_ended(job);
+        }
+        // Gossip lists a command as ended only if a later life has replaced it.
+        if let JobEvent::Ended { was_stopped: false } = event {
+            jobs.submitted.supersede(job);
         }
         match event {
             JobEvent::Reported(report) => jobs.update(|recorder| recorder.on_driver_report(now_ms(), job, *report)),
@@ -324,7 +345,7 @@ impl Jobs {
 pub(super) async fn stop_if_revived(context: &Context, job: JobId) {
     let was_stopped = context.jobs.recorder.borrow().table().get(job).is_some_and(|it| it.state == JobState::Stopped);
     if was_stopped || context.jobs.stops.is_saved(job) {
-        context.inbox.send(Event::StopJob(job)).await;
+        context.inbox.send(Event::StopJobAgain(job)).await;
     }
 }
 
@@ -333,7 +354,7 @@ pub(super) async fn stop_if_revived(context: &Context, job: JobId) {
 async fn announce_stops(context: &Context, records: &[Arc<JobRecord>]) {
     let since_ms = now_ms().saturating_sub(FORGET_AFTER.as_millis() as u64);
     for record in records.iter().filter(|it| it.state == JobState::Stopped && it.last_seen_ms >= since_ms) {
-        context.inbox.send(Event::StopJob(record.id)).await;
+        context.inbox.send(Event::StopJobAgain(record.id)).await;
     }
 }
 
@@ -376,6 +397,14 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
             if is_leaving(context).await { JobReply::Leaving } else { JobReply::Stored(jobs.read_clock()) }
         }
         JobRequest::Clock => JobReply::Clock(jobs.read_clock()),
+        JobRequest::Starts => {
+            jobs.starts.await_loaded().await;
+            JobReply::Starts(jobs.starts.all())
+        }
+        JobRequest::SaveStarts(starts) => {
+            jobs.starts.save(&starts).await;
+            JobReply::Starts(Vec::new())
+        }
         JobRequest::SaveStopsEverywhere(ids) => JobReply::StopsSavedExcept(stops::save_everywhere(context, ids).await),
         JobRequest::KeepLosses(losses) => {
             losses.into_iter().for_each(|loss| jobs.leftovers.keep(loss));
@@ -454,7 +483,7 @@ pub(super) async fn leave(context: &Arc<Context>, mut membership: Vec<MemberStat
     context.jobs.save_again();
     membership.retain(|member_state| member_state.member.id != context.member.id);
     let push = timeout(TIME_FOR_LAST_PUSH, replication::push_now(context, &membership, None));
-    let _ = tokio::join!(push, context.jobs.await_saved());
+    let _ = tokio::join!(push, context.jobs.await_saved(), lives::hand_over(context, &membership));
 }
 
 async fn checkpoint_active_jobs(context: Arc<Context>) -> Option<()> {

@@ -10,7 +10,9 @@ use treadle_core::protocol::job::JobOrigin;
 use treadle_core::protocol::member::MemberStatus;
 
 use super::census::{Census, Subject, latest_lives};
-use super::submitted::{Launch, Submission, SubmitError, TIME_TO_STOP};
+use super::runner::TIME_TO_STOP;
+use super::submission::{Submission, SubmitError};
+use super::submitted::{Launch, Staged};
 use super::{Context, lives};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -61,26 +63,35 @@ fn bearing_of(latest: &JobRecord, census: &Census) -> Bearing {
 }
 
 pub async fn submit(context: &Arc<Context>, submission: Arc<Submission>) -> Result<Submitted, SubmitError> {
-    let mut census = None;
-    if let Some(id) = &submission.id {
-        let census =
-            census.insert(Census::take(context, &Subject::Id(id.clone()), None).await.ok_or(SubmitError::NoAnswer)?);
-        let earlier = latest_lives(&census.sightings).into_values().map(|record| (bearing_of(record, census), record));
-        match earlier.max_by_key(|(bearing, record)| (*bearing, record.started_at)) {
-            Some((Bearing::Running | Bearing::Succeeded, record)) => return attach(record, &submission),
-            Some((Bearing::Stopping, record)) => return Err(SubmitError::StillStopping(record.job())),
-            Some((Bearing::Unheard, record)) => return Err(SubmitError::Unheard(record.job())),
-            _ if census.silent() >= census.sightings.len() || !census.includes_a_replica() => {
-                return Err(SubmitError::OutOfTouch);
-            }
-            Some((Bearing::Orphaned, _)) => sleep(TIME_TO_STOP).await,
-            Some((Bearing::Ended, _)) | None => {}
-        }
-    }
     let first = || Life { job: JobId { driver: context.new_driver_id() }, number: 1, retries_left: submission.retries };
-    let life = (submission.retries > 0).then(first);
-    let launch = Launch::prepare(context, submission, life).await?;
-    drop(census);
+    let (life, mut kept) = ((submission.retries > 0).then(first), None);
+    let launch = loop {
+        let mut census = None;
+        if let Some(id) = &submission.id {
+            let taken = Census::take(context, &Subject::Id(id.clone()), None).await;
+            let census = census.insert(taken.ok_or(SubmitError::NoAnswer)?);
+            let earlier = latest_lives(&census.sightings).into_values().map(|it| (bearing_of(it, census), it));
+            match earlier.max_by_key(|(bearing, record)| (*bearing, record.started_at)) {
+                Some((Bearing::Running | Bearing::Succeeded, record)) => return attach(record, &submission),
+                Some((Bearing::Stopping, record)) => return Err(SubmitError::StillStopping(record.job())),
+                Some((Bearing::Unheard, record)) => return Err(SubmitError::Unheard(record.job())),
+                _ if census.silent() >= census.sightings.len() || !census.includes_a_replica() => {
+                    return Err(SubmitError::OutOfTouch);
+                }
+                _ if census.lacks_a_record() => return Err(SubmitError::RecordMissing),
+                Some((Bearing::Orphaned, _)) => sleep(TIME_TO_STOP).await,
+                Some((Bearing::Ended, _)) | None => {}
+            }
+        }
+        let staged = match kept.take() {
+            Some(staged) => staged,
+            None => Staged::new(context, submission.clone(), life).await?,
+        };
+        if census.as_ref().is_none_or(Census::is_fresh) {
+            break Launch::record(context, staged).await?;
+        }
+        kept = Some(staged);
+    };
     let id = launch.id();
     let lacks_standby = lives::start(context, launch).await;
     let job = life.map_or(id, |life| life.job);

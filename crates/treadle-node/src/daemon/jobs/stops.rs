@@ -4,7 +4,7 @@
 //! may come to any node, and perhaps none of those few is running.
 
 use std::cmp::Reverse;
-use std::fs::{self, File};
+use std::fs;
 use std::mem;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,10 +17,9 @@ use tokio::time::{sleep, timeout};
 use treadle_core::Set;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::member::{MemberState, MemberStatus};
-use treadle_net::discovery::private_folder;
 
 use super::database::{Error, PAUSE_AFTER_FAILURE};
-use super::{Context, JobReply, JobRequest, LONGEST_WAIT_FOR_DISK, routed};
+use super::{Context, JobReply, JobRequest, LONGEST_WAIT_FOR_DISK, empty_files, routed};
 
 const PREFIX: &str = "stopped-";
 const MOST_STOPS: usize = 2000;
@@ -113,16 +112,8 @@ pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
 
 /// Adds these stops to the folder, removes the oldest if there are too many, and returns those that it then has.
 fn save(folder: &Path, new: &Set<JobId>) -> Result<Set<JobId>, Error> {
-    if new.is_empty() && !folder.try_exists()? {
-        return Ok(Set::default());
-    }
-    let folder = private_folder(folder)?;
-    for job in new {
-        File::create(folder.join(format!("{PREFIX}{job}")))?.sync_all()?;
-        File::open(&folder)?.sync_all()?;
-    }
-    let job_of = |file: &fs::DirEntry| JobId::parse(file.file_name().to_str()?.strip_prefix(PREFIX)?);
-    let mut found: Vec<_> = fs::read_dir(&folder)?.flatten().filter_map(|it| Some((job_of(&it)?, it.path()))).collect();
+    let mut found =
+        empty_files::add_and_list(folder, PREFIX, new.iter().map(JobId::to_string).collect(), JobId::parse)?;
     if found.len() > MOST_STOPS {
         found.sort_by_cached_key(|(_, path)| Reverse(path.metadata().and_then(|metadata| metadata.modified()).ok()));
         // Another node that shares the folder may have removed a file already.

@@ -1,24 +1,15 @@
 //! Runs the commands that users submit to this node, and keeps their latest output for whoever follows it.
 //!
-//! Each command runs under a runner, which is the Python module `treadle._job_runner`. The runner reads the command and the
-//! job's files from its standard input, and ends the command and all its descendants when that input closes. A command
-//! therefore never outlives its node, and goes on without the client that submitted it.
+//! Each command runs under a `runner`, and goes on without the client that submitted it.
 
-use std::collections::{BTreeMap, HashSet};
-use std::os::unix::process::ExitStatusExt;
-use std::path::{Path, PathBuf};
-use std::process::{ExitStatus, Stdio};
+use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
-use std::{fs, io, mem};
 
-use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
-use tokio::process::{Child, ChildStderr, Command};
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use treadle_core::Map;
 use treadle_core::job_history::{JobRecord, JobState, Life, Query};
@@ -26,17 +17,17 @@ use treadle_core::node::Event;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::{JobEnding, JobOrigin};
 use treadle_core::protocol::output_tail::OutputTail;
-use treadle_core::protocol::patience::Patience;
-use treadle_core::protocol::share::Priority;
-use treadle_core::protocol::wire::Blob;
+use treadle_core::protocol::time::Time;
 
+use super::census::Subject;
 use super::leftovers::{Lost, losses_everywhere};
+use super::runner::{self, Notices, Runner};
+use super::starts::{self, Start};
+use super::submission::{MOST_RUNNING, Submission, SubmitError};
+use super::tenure::Tenure;
 use super::{Config, Context, is_leaving, now_ms, replication};
-use crate::daemon::descendants::Mark;
 use crate::exact_text;
-use crate::processes::{self, Process};
 
-const MOST_RUNNING: usize = 128;
 /// A follower that falls further behind than this misses some output.
 const LIVE_OUTPUT_BYTES: usize = 4 << 20;
 /// The command waits for a submitter that is this far behind. The rest is for what the pipe holds when the command ends.
@@ -51,10 +42,6 @@ const KEEP_OUTPUT_AFTER_END: Duration = Duration::from_secs(30);
 const LONGEST_WAIT_FOR_SUBMITTER: Duration = Duration::from_secs(30);
 /// A job's workers are killed when it ends, so one that outlasts this is stuck.
 const LONGEST_WAIT_FOR_WORKERS: Duration = Duration::from_secs(30);
-/// The runner gives a command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
-pub const TIME_TO_STOP: Duration = Duration::from_millis(3500);
-/// The runner and the processes that the command starts have the job's id in this environment variable.
-const JOB_VARIABLE: &str = "TREADLE_SUBMISSION";
 const NODE_LEFT: &str = "The job was ended because its node left the cluster.";
 const SUPERSEDED: &str = "The command was killed, because it had been started again on another node.";
 /// A notice that begins like this fails its job, with this status if the command's own was 0.
@@ -63,91 +50,12 @@ const STATUS_OF_LOST_WORK: i32 = 75;
 const MOST_NOTICES: usize = 32;
 const TRACEBACK_HEADING: &str = "Traceback (most recent call last):\n";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Submission {
-    /// Nothing is started if a job with this id is running or has succeeded.
-    pub id: Option<String>,
-    /// How often the command is started again when its node is lost.
-    pub retries: u32,
-    /// What the runner applies to the command, as JSON. It may hold secrets, and is not kept in the history.
-    pub runtime_env: Option<String>,
-    pub metadata: BTreeMap<String, String>,
-    pub name: String,
-    pub user: String,
-    pub priority: Priority,
-    pub patience: Patience,
-    pub command: Vec<String>,
-    /// A zip archive of the folder in which to run the command. It is empty if no folder is shipped.
-    pub working_dir: Blob,
-    /// The client's current folder. Without an archive, the command runs there if the node's machine has that folder.
-    pub client_folder: Vec<u8>,
-    /// What [`treadle_net::trust`] says of that folder and of the client's user, on the client's machine.
-    pub client_folder_identity: Option<String>,
-    pub client_user: Option<String>,
-    /// Whether the client is going to print the command's output.
-    pub is_followed: bool,
-    /// The user has asked that what the command leaves running be ended, and not waited for.
-    pub kill_leftovers: bool,
-    /// The user has said that the files which the job writes in its copies are not needed.
-    pub discard_files: bool,
-}
-
 /// Who asks for a command's output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Follower {
     /// The command waits for its submitter, as it would for the reader of a pipe.
     Submitter,
     Onlooker,
-}
-
-impl Submission {
-    /// Returns a line of JSON, followed by the archive. Every user of the machine could read the runner's arguments.
-    fn runner_input(&self) -> Blob {
-        let header = serde_json::json!({
-            "command": self.command,
-            "archive_bytes": self.working_dir.len(),
-            "client_folder": self.client_folder,
-            "client_folder_identity": self.client_folder_identity,
-            "client_user": self.client_user,
-            "kill_leftovers": self.kill_leftovers,
-            "discard_files": self.discard_files,
-            "runtime_env": self.runtime_env,
-        });
-        [format!("{header}\n").as_bytes(), &self.working_dir].concat().into()
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
-pub enum SubmitError {
-    #[error("it is leaving the cluster. Give --address another node")]
-    Leaving,
-    #[error("it already runs {MOST_RUNNING} submitted jobs. Wait for one to end, or give --address another node")]
-    Full,
-    #[error("it cannot start Python: {0}. Start the node with --python")]
-    NoRunner(String),
-    #[error("another user's job, {0}, has that --id. Choose another")]
-    IdOfAnotherUser(JobId),
-    #[error("job {0} has that --id, and is still being stopped. Try again in a few seconds")]
-    StillStopping(JobId),
-    #[error(
-        "job {0} has that --id, and may be running on a node that does not answer. Try again when that node is back, or \
-         after `treadle stop {0}`"
-    )]
-    Unheard(JobId),
-    #[error("it cannot tell whether a job has that --id: some nodes did not answer in time. Try again")]
-    NoAnswer,
-    #[error(
-        "it cannot tell whether a job has that --id: half of the nodes are silent, or the job history cannot be read. \
-         Try again when `treadle status` shows that they answer, or give --address another node"
-    )]
-    OutOfTouch,
-}
-
-impl SubmitError {
-    /// Whether a job with the submission's id may be running.
-    pub fn leaves_outcome_unknown(&self) -> bool {
-        matches!(self, Self::StillStopping(_) | Self::Unheard(_) | Self::NoAnswer | Self::OutOfTouch)
-    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -162,17 +70,16 @@ pub struct LiveOutput {
 
 #[derive(Debug)]
 pub struct SubmittedJobs {
-    python: PathBuf,
-    folder: PathBuf,
-    environment: Vec<(String, PathBuf)>,
+    runners: runner::Settings,
     /// The jobs that are running, and those that have ended while their output is still kept.
     handles: Mutex<Map<JobId, Handle>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Of several interruptions, the greatest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Interruption {
-    Stopped,
     NodeLeft,
+    Stopped,
     Superseded,
 }
 
@@ -188,6 +95,14 @@ struct Handle {
 }
 
 impl Handle {
+    fn interrupt(&self, why: Interruption) {
+        self.interruption.send_modify(|earlier| *earlier = Some(why).max(*earlier));
+    }
+
+    async fn await_interruption(&self, least: Interruption) {
+        let _ = self.interruption.subscribe().wait_for(|why| *why >= Some(least)).await;
+    }
+
     fn note_submitter_at(&self, position: u64) {
         self.submitter.send_replace(Some((position, Instant::now() + LONGEST_WAIT_FOR_SUBMITTER)));
     }
@@ -207,28 +122,26 @@ impl Handle {
 
 impl SubmittedJobs {
     pub fn new(config: &Config) -> Self {
-        let mut environment = config.environment.clone();
-        environment.push(("TREADLE_KEY_FILE".to_owned(), config.key_file.clone()));
-        Self { python: config.python.clone(), folder: config.submitted.clone(), environment, handles: Mutex::default() }
+        Self { runners: runner::Settings::new(config), handles: Mutex::default() }
     }
 
     /// Ends the job's command, if that command runs on this node.
     pub fn stop(&self, job: JobId) {
         for (_, handle) in self.handles().iter().filter(|(id, handle)| **id == job || handle.whole_job == job) {
-            handle.interruption.send_replace(Some(Interruption::Stopped));
+            handle.interrupt(Interruption::Stopped);
         }
     }
 
     /// Kills the command of a life that a later one has replaced.
     pub fn supersede(&self, life: JobId) {
         if let Some(handle) = self.handles().get(&life) {
-            handle.interruption.send_replace(Some(Interruption::Superseded));
+            handle.interrupt(Interruption::Superseded);
         }
     }
 
     pub fn interrupt_all(&self) {
         for handle in self.handles().values() {
-            handle.interruption.send_modify(|state| _ = state.get_or_insert(Interruption::NodeLeft));
+            handle.interrupt(Interruption::NodeLeft);
         }
     }
 
@@ -258,34 +171,32 @@ impl SubmittedJobs {
     fn handles(&self) -> MutexGuard<'_, Map<JobId, Handle>> {
         self.handles.lock().expect("a panic ends the daemon")
     }
+}
 
-    fn spawn_runner(
-        &self,
-        job: JobId,
-        life: Option<Life>,
-        mark: Mark,
-        address: &str,
-        submission: &Submission,
-    ) -> io::Result<(Child, pipe::Receiver)> {
-        let (output, far_end) = io::pipe()?;
-        let mut command = Command::new(&self.python);
-        command.args(["-P", "-m", "treadle._job_runner", "run"]).arg(self.folder.join(job.to_string()));
-        command.envs(self.environment.clone());
-        command.env("TREADLE_ADDRESS", address).env("TREADLE_JOB_NAME", &submission.name);
-        // The command runs as the node's user, but its drivers take their share from the submitter's.
-        command.env("TREADLE_USER", &submission.user).env("TREADLE_PRIORITY", submission.priority.to_string());
-        command.env("TREADLE_PATIENCE", submission.patience.to_string());
-        command
-            .envs(life.map(|life| ("TREADLE_RESUME", submission.id.clone().unwrap_or_else(|| life.job.to_string()))));
-        command.env(JOB_VARIABLE, job.to_string()).process_group(0);
-        command.stdin(Stdio::piped()).stdout(far_end).stderr(Stdio::piped());
-        let apply_mark = move || {
-            mark.apply();
-            Ok(())
-        };
-        // SAFETY: the closure neither allocates nor locks.
-        unsafe { command.pre_exec(apply_mark) };
-        Ok((command.spawn()?, pipe::Receiver::from_owned_fd(output.into())?))
+async fn check_room(context: &Context) -> Result<(), SubmitError> {
+    if is_leaving(context).await {
+        return Err(SubmitError::Leaving);
+    }
+    if context.jobs.running_commands().len() >= MOST_RUNNING { Err(SubmitError::Full) } else { Ok(()) }
+}
+
+/// A command whose files are in place. Nothing is known of it elsewhere, so it may still be dropped.
+pub struct Staged {
+    submission: Arc<Submission>,
+    life: Option<Life>,
+    runner: Runner,
+}
+
+impl Staged {
+    pub async fn new(context: &Context, submission: Arc<Submission>, life: Option<Life>) -> Result<Self, SubmitError> {
+        check_room(context).await?;
+        let (job, settings) = (JobId { driver: context.new_driver_id() }, &context.jobs.submitted.runners);
+        let runner = Runner::start(settings, job, life, &context.member.address(), &submission).await?;
+        Ok(Self { submission, life, runner })
+    }
+
+    pub fn life(&self) -> Option<Life> {
+        self.life
     }
 }
 
@@ -294,26 +205,14 @@ pub struct Launch {
     pub submission: Arc<Submission>,
     pub life: Option<Life>,
     supervisor: Supervisor,
-    runner: Child,
-    output: pipe::Receiver,
+    runner: Runner,
 }
 
 impl Launch {
-    pub async fn prepare(
-        context: &Arc<Context>,
-        submission: Arc<Submission>,
-        life: Option<Life>,
-    ) -> Result<Self, SubmitError> {
-        let jobs = &context.jobs;
-        if is_leaving(context).await {
-            return Err(SubmitError::Leaving);
-        }
-        if jobs.running_commands().len() >= MOST_RUNNING {
-            return Err(SubmitError::Full);
-        }
-        let (job, mark) = (JobId { driver: context.new_driver_id() }, Mark::new());
-        let spawned = jobs.submitted.spawn_runner(job, life, mark, &context.member.address(), &submission);
-        let (runner, output) = spawned.map_err(|error| SubmitError::NoRunner(error.to_string()))?;
+    pub async fn record(context: &Arc<Context>, staged: Staged) -> Result<Self, SubmitError> {
+        check_room(context).await?;
+        let Staged { submission, life, runner } = staged;
+        let (jobs, job) = (&context.jobs, runner.job);
         let origin = JobOrigin {
             is_idempotent: false,
             priority: submission.priority,
@@ -321,9 +220,10 @@ impl Launch {
             name: JobOrigin::truncate_name(&submission.name),
             user: JobOrigin::truncate_name(&submission.user),
             host: treadle_net::host_name(),
-            pid: runner.id().unwrap_or_default(),
+            pid: runner.process.pid(),
             started: treadle_net::unix_seconds(),
             submission: None,
+            life: None,
         };
         let later_life = life.map(|life| life.number).filter(|&number| number > 1);
         let event = if later_life.is_some() { "job started again" } else { "job submitted" };
@@ -342,10 +242,9 @@ impl Launch {
         }
         jobs.submitted.handles().insert(job, handle.clone());
         jobs.update(|recorder| recorder.on_command_started(now_ms(), record));
-        let supervisor =
-            Supervisor { context: context.clone(), job, mark, handle, discard_files: submission.discard_files };
+        let supervisor = Supervisor { context: context.clone(), job, handle, discard_files: submission.discard_files };
         supervisor.report_running_count().await;
-        Ok(Self { submission, life, supervisor, runner, output })
+        Ok(Self { submission, life, supervisor, runner })
     }
 
     pub fn id(&self) -> JobId {
@@ -361,15 +260,29 @@ impl Launch {
     /// Starts the command, and returns once the replicas know of its job.
     pub async fn run(self) {
         let (context, job) = (self.supervisor.context.clone(), self.id());
+        let (ends_at, tenure_for_runner) = watch::channel(Time(u64::MAX));
+        let Some(subject) = Subject::of(&self.submission, self.life) else {
+            tokio::spawn(self.supervisor.run(self.runner, tenure_for_runner));
+            return await_durable(&context, job).await;
+        };
         // A census must find the record even if the command takes its machine down.
-        let is_recorded_first = self.submission.id.is_some() || self.life.is_some();
-        if is_recorded_first {
-            await_durable(&context, job).await;
+        await_durable(&context, job).await;
+        let start = context.jobs.recorder.borrow().table().get(job).and_then(|record| Start::of(record));
+        if let Some(start) = start {
+            starts::save_everywhere(&context, vec![start]).await;
         }
-        tokio::spawn(self.supervisor.run(self.runner, self.output, self.submission.runner_input()));
-        if !is_recorded_first {
-            await_durable(&context, job).await;
+        let (mut tenure, ended) = (Tenure::new(&context, subject, job, self.life), self.ended());
+        match tenure.begin().await {
+            Some(first_end) => _ = ends_at.send_replace(first_end),
+            None => self.supervisor.handle.interrupt(Interruption::Superseded),
         }
+        tokio::spawn(self.supervisor.run(self.runner, tenure_for_runner));
+        tokio::spawn(async move {
+            tokio::select! {
+                () = ended => {}
+                _ = tenure.keep(ends_at) => {}
+            }
+        });
     }
 }
 
@@ -381,19 +294,19 @@ async fn await_durable(context: &Arc<Context>, job: JobId) {
 struct Supervisor {
     context: Arc<Context>,
     job: JobId,
-    mark: Mark,
     handle: Handle,
     discard_files: bool,
 }
 
 impl Supervisor {
-    async fn run(self, mut runner: Child, output: pipe::Receiver, input: Blob) {
+    async fn run(self, Runner { process, output, notices, .. }: Runner, tenure: watch::Receiver<Time>) {
         let exit_status = {
             let has_exited = watch::Sender::new(false);
-            let (output, notices) =
-                (self.relay_output(output, has_exited.subscribe()), self.relay_notices(runner.stderr.take()));
+            let (output, notices) = (self.relay_output(output, has_exited.subscribe()), self.relay_notices(notices));
             let mut relay = Box::pin(async { tokio::join!(output, notices) });
-            let exit = self.await_exit(runner, input);
+            let [must_end, must_be_killed] =
+                [Interruption::NodeLeft, Interruption::Superseded].map(|least| self.handle.await_interruption(least));
+            let exit = process.run(tenure, must_end, must_be_killed);
             tokio::pin!(exit);
             tokio::select! {
                 _ = &mut relay => exit.await,
@@ -443,54 +356,6 @@ impl Supervisor {
         self.context.inbox.send_with(count).await;
     }
 
-    /// Sends the runner its input, and waits for the runner to exit or for the job to be interrupted. Returns the
-    /// exit status as a shell would report it.
-    async fn await_exit(&self, mut runner: Child, input: Blob) -> i32 {
-        let (mut stdin, mut interruption) = (runner.stdin.take(), self.handle.interruption.subscribe());
-        let send_files = async move {
-            stdin.as_mut()?.write_all(&input).await.ok()?;
-            drop(input);
-            std::future::pending::<Option<()>>().await
-        };
-        let must_end = async {
-            let why = interruption.wait_for(Option::is_some).await.ok().and_then(|why| *why);
-            // A handler of SIGTERM might clear up what the later life has written.
-            if why == Some(Interruption::Superseded) {
-                self.kill().await;
-            }
-        };
-        let interrupted = async {
-            tokio::select! {
-                biased;
-                () = must_end => {}
-                Some(()) = send_files => {}
-            }
-            // Dropping `send_files` has closed the runner's standard input.
-            sleep(TIME_TO_STOP).await;
-        };
-        let status: Option<ExitStatus> = tokio::select! {
-            status = runner.wait() => status.ok(),
-            () = interrupted => None,
-        };
-        if let Some(code) = status.and_then(|status| status.code()) {
-            return code;
-        }
-        // The runner was killed or is stuck, so the command may still be running. The job has not ended until it has.
-        self.kill().await;
-        128 + status.and_then(|status| status.signal()).unwrap_or(libc::SIGKILL)
-    }
-
-    /// Kills the runner and all that it has started, and removes the folders that the runner would have.
-    async fn kill(&self) {
-        let (job, mark) = (self.job.to_string(), self.mark);
-        let scratch = self.context.jobs.submitted.folder.join(&job);
-        let kill = move || {
-            kill_processes_of(&job, mark);
-            [scratch.with_extension("packages"), scratch].iter().for_each(|folder| drop(fs::remove_dir_all(folder)));
-        };
-        let _ = spawn_blocking(kill).await;
-    }
-
     async fn relay_output(&self, mut pipe: pipe::Receiver, mut has_exited: watch::Receiver<bool>) {
         let (mut buffer, mut undecoded) = (vec![0; READ_BYTES], Vec::new());
         while let Ok(count @ 1..) = pipe.read(&mut buffer).await {
@@ -505,10 +370,11 @@ impl Supervisor {
         self.add_output(&undecoded);
     }
 
-    async fn relay_notices(&self, from_runner: Option<ChildStderr>) -> Option<()> {
-        let mut lines = BufReader::new(from_runner?).split(b'\n');
-        loop {
-            let notice = String::from_utf8_lossy(&lines.next_segment().await.ok()??).into_owned();
+    async fn relay_notices(&self, mut notices: Notices) {
+        while let Some(notice) = notices.next().await {
+            if notice.is_empty() {
+                continue;
+            }
             tracing::warn!(job = %self.job, "{notice}");
             self.add_notice(notice);
         }
@@ -553,25 +419,6 @@ impl Supervisor {
         let records = self.context.jobs.recorder.borrow().query(Query::Job(self.job));
         let mut text = records.into_iter().find(|record| record.id == self.job)?.output.text;
         text.rfind(TRACEBACK_HEADING).map(|start| text.split_off(start))
-    }
-}
-
-/// Kills every process that has the job's mark or its variable, and all their descendants. Returns once none is left.
-fn kill_processes_of(job: &str, mark: Mark) {
-    let mut victims = Vec::new();
-    loop {
-        victims.extend(mark.carriers().filter_map(|pid| Process::running(pid.as_raw_pid() as u32)));
-        victims.extend(Process::marked(JOB_VARIABLE, &HashSet::from([Path::new(job)])));
-        if victims.is_empty() {
-            return;
-        }
-        let killed = Process::with_descendants(victims);
-        let survivors = processes::end(killed.clone(), Signal::KILL, TIME_TO_STOP);
-        // A process that this user may not signal, or that is stuck on a disk, must not keep the job running for ever.
-        if survivors.len() == killed.len() {
-            return tracing::warn!(job, pid = survivors[0].pid, "a process of the job survived SIGKILL");
-        }
-        victims = survivors;
     }
 }
 
