@@ -52,6 +52,21 @@ def test_nothing_saved_is_lost_with_a_zone(before):
             assert all(treadle.get(row) == list(map(value, range(PIECES))) for row in rows)
 
 
+def test_a_result_is_saved_in_another_zone_however_many_of_that_zones_nodes_are_full():
+    with Fleet() as fleet:
+        [roomy] = fleet.start(zone="b", cpus=0)
+        fleet.start(10, zone="b", cpus=0, object_store_memory="1MiB", spill_limit="1MiB")
+        doomed = fleet.start(3, zone="a")
+        eventually(lambda: all(len(node.membership()) == 14 for node in doomed))
+        with treadle.init(roomy.address):
+            make = treadle.remote(max_retries=0, scheduling_strategy="SPREAD")(lambda it, times: value(it) * times)
+            treadle.get([make.remote(0, 0) for _ in range(30)])
+            refs = [make.remote(number, 10) for number in range(6)]
+            treadle.wait(refs, num_returns=6, fetch_local=False)
+            fleet.kill(*doomed)
+            assert treadle.get(refs) == [value(number) * 10 for number in range(6)]
+
+
 def test_status_shows_each_zone():
     with Fleet() as fleet:
         [first], [second] = fleet.start(zone="us-east-1a"), fleet.start()

@@ -25,7 +25,7 @@ use crate::protocol::timing::{RETRY_REPAIR_AFTER, SEARCH_FOR_ROOM_FOR};
 use crate::{Map, Set};
 
 /// However long the search for room has taken, it goes on until this many nodes have refused a replica. It then goes on
-/// to new machines, until this many machines have.
+/// to new machines, until this many machines have. A cluster with several zones has no such limit.
 const LEAST_REFUSALS: usize = 8;
 
 #[derive(Debug, Default)]
@@ -256,9 +256,8 @@ impl Pusher {
         if store.is_abandoned(ctx, push.replica.stripe.attempt_id) {
             return NextStep::GiveUp;
         }
-        let (avoided, is_untried, now) = (push.machine_to_avoid(ctx, peers), push.untried(ctx.now()), ctx.now());
-        let avoided_zone =
-            push.other_holder(ctx, peers).and_then(NodeId::zone).filter(|_| push.refused_by.len() < LEAST_REFUSALS / 2);
+        let (avoided, is_untried, now) = (push.machine_to_avoid(ctx, peers), push.untried(ctx.now(), peers), ctx.now());
+        let avoided_zone = push.other_holder(ctx, peers).and_then(NodeId::zone);
         for is_apart in [true, false] {
             let is_placed_so = |node: NodeId| (Some(node.machine()) != avoided) == is_apart;
             let suits_goal = |node| if let PushReason::Repair(goal) = push.reason { goal.accepts(node) } else { true };
@@ -333,7 +332,7 @@ impl Pusher {
             (node.machine() != me.machine() || to.machine() == me.machine())
                 && (!node.shares_zone_with(me) || to.shares_zone_with(me))
         };
-        let (is_untried, now) = (push.untried(ctx.now()), ctx.now());
+        let (is_untried, now) = (push.untried(ctx.now(), peers), ctx.now());
         let is_allowed =
             |node: NodeId| node != to && is_as_safe(node) && is_untried(node) && !push.is_stalled(now, node);
         self.next_target(ctx, peers, store, push, is_allowed).filter(|&node| !peers.is_slow(ctx, node))
@@ -550,11 +549,13 @@ impl Push {
 
     /// Returns a test of whether a node is still worth asking for room. Each refusal costs the sending of the replica,
     /// so a search that has gone on for long passes over the other nodes of the machines that have refused.
-    fn untried(&self, now: Time) -> impl Fn(NodeId) -> bool {
+    fn untried(&self, now: Time, peers: &Peers) -> impl Fn(NodeId) -> bool {
         let is_late = self.refused_by.len() >= LEAST_REFUSALS
             && self.first_refused_at.is_some_and(|at| now - at >= SEARCH_FOR_ROOM_FOR);
         let full: Set<u32> = self.refused_by.iter().filter(|_| is_late).map(|node| node.machine()).collect();
-        move |node| !self.except.contains(&node) && !full.contains(&node.machine()) && full.len() < LEAST_REFUSALS
+        // Other zones are asked first, so a limit could end the search before it has come to this one.
+        let goes_on = full.len() < LEAST_REFUSALS || peers.membership().spans_zones();
+        move |node| !self.except.contains(&node) && !full.contains(&node.machine()) && goes_on
     }
 
     /// A stall may last for any time, and a full node may find room meanwhile, so the full nodes are asked again too.
