@@ -89,8 +89,11 @@ impl Node {
                 replicator.on_loaded(ctx, cluster.peers_mut(), store, stripes, results);
             }
             StoreEvent::Loaded(LoadFor::Scrub, results) => replicator.on_scrubbed(ctx, store, results),
-            StoreEvent::FoundCorrupt { attempt_id, indices } => {
-                replicator.on_found_corrupt(ctx, store, attempt_id, indices)
+            StoreEvent::FoundCorrupt { attempt_id, indices, is_on_disk } => {
+                replicator.on_found_corrupt(ctx, store, attempt_id, indices);
+                if is_on_disk {
+                    replicator.doubt_disk();
+                }
             }
             StoreEvent::RoomNeeded => replicator.offer_spares(ctx, cluster.peers()),
             StoreEvent::Changed(attempt_id) => {

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use treadle_net::discovery::{Home, private_folder};
+use rustix::io::Errno;
+use treadle_net::discovery::{DiscoveryError, Home, private_folder};
 use treadle_node::daemon::CODE;
 use treadle_node::logs::Log;
 
@@ -24,6 +25,17 @@ pub const HISTORY: &str = "job-history";
 /// leftover processes.
 pub const MARK: &str = "TREADLE_NODE_DIR";
 
+const FAULTS_OF_A_DISK: [Errno; 9] = [
+    Errno::IO,
+    Errno::NOSPC,
+    Errno::DQUOT,
+    Errno::ROFS,
+    Errno::UCLEAN,
+    Errno::STALE,
+    Errno::NXIO,
+    Errno::NODEV,
+    Errno::NOTCONN,
+];
 const PREFIX: &str = "node-";
 const KEEP_REMOVING_FOR: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(20);
@@ -59,10 +71,26 @@ impl Folder {
         Ok(folder)
     }
 
-    /// Locks a folder that is to have nothing but spill files, and creates it if necessary.
-    pub fn for_spills(home: &Home, chosen: &Path) -> Result<Self, Error> {
+    /// Locks a folder that is to have nothing but spill files, and creates it if necessary. Returns `None` if its disk is dead,
+    /// read-only or full, since a node can do without any of its further disks.
+    pub fn for_spills(home: &Home, chosen: &Path) -> Result<Option<Self>, Error> {
+        match Self::emptied_for_spills(home, chosen) {
+            Err(Error::File { cause, .. } | Error::Discovery(DiscoveryError::Unusable { source: cause, .. }))
+                if Errno::from_io_error(&cause).is_some_and(|errno| FAULTS_OF_A_DISK.contains(&errno)) =>
+            {
+                tell!("warning: cannot spill to {}: {cause}. Mend its disk, and restart the node", chosen.display());
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
+        }
+    }
+
+    fn emptied_for_spills(home: &Home, chosen: &Path) -> Result<Self, Error> {
         let path = private_folder(chosen)?;
-        Self::claim_spills(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))
+        let spill = path.join(SPILL);
+        let folder = Self::claim_spills(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))?;
+        remove_leftovers(&spill).and_then(|()| fs::create_dir(&spill)).map_err(Error::file(&spill))?;
+        Ok(folder)
     }
 
     pub fn claim_spills(home: &Home, path: &Path) -> io::Result<Option<Self>> {

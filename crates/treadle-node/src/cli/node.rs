@@ -85,7 +85,7 @@ impl Node {
             history_folder::check(&self.options)?;
         }
         let mut folder = Folder::create(&home, self.dir.first().map(PathBuf::as_path))?;
-        let further = self.dir.iter().skip(1).map(|path| Folder::for_spills(&home, path));
+        let further = self.dir.iter().skip(1).filter_map(|path| Folder::for_spills(&home, path).transpose());
         let further: Vec<Folder> = further.collect::<Result<_, _>>()?;
         let spill_folders = Vec::from_iter(further.iter().map(|it| it.path().to_owned()));
         if !self.dir.is_empty() {

@@ -1,7 +1,7 @@
-//! Finds the files of a dead or hung disk, on a node that has several disks.
+//! Finds the files of a disk that is dead, hung or gone.
 //!
-//! The store judges its disks as one, which works for as long as any read succeeds. Left to that, it would find a dead disk's
-//! replicas only by scrubbing them, and they would have one copy until then.
+//! The store judges its disks as one, which works for as long as any read gets an answer, even that a file is missing. Left to
+//! that, it would find such a disk's replicas only by scrubbing them, and they would have one copy until then.
 
 use std::sync::Weak;
 
@@ -47,15 +47,21 @@ pub async fn watch(disk: Weak<Disk>, folder: usize, inbox: Inbox) -> Option<()> 
 }
 
 /// Has every read of a hung disk fail at once, or the store would wait out each of its replicas in turn. Returns the store's
-/// names for the disk's files.
+/// names for the disk's files. A node's only disk is left to the store, which sees that it hangs.
 fn give_up_on_reads(Disk { files, runs, .. }: &Disk, folder: usize) -> Set<FileId> {
     files.quota.set_reads(folder, Reads::Hang);
-    files.quota.written_in(folder).into_iter().flat_map(|file| runs.names_of(file)).collect()
+    let hung = files.quota.written_in(folder).into_iter().filter(|&file| files.quota.is_on_hung_disk(file));
+    hung.flat_map(|file| runs.names_of(file)).collect()
 }
 
+/// A file that is open can still be read when its folder has gone, so it is looked for as well.
 fn has_failed(disk: &Disk, folder: usize, turn: usize) -> bool {
     let written = disk.files.quota.written_in(folder);
-    !written.is_empty() && fails(disk, written[turn % written.len()])
+    let probed = turn.checked_rem(written.len()).map(|nth| written[nth]);
+    // The store may have deleted the file meanwhile.
+    probed.is_some_and(|file| {
+        (!disk.files.path(file).exists() || fails(disk, file)) && disk.files.quota.written_in(folder).contains(&file)
+    })
 }
 
 /// Returns the store's names for the files that fail.

@@ -20,7 +20,8 @@ const EXPIRE_BANDS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct IoPool {
     disk: Arc<Disk>,
-    deleting: Arc<Semaphore>,
+    /// Each disk has permits of its own, or deletes that hang on one disk would hold up those of all.
+    deleting: Arc<[Semaphore]>,
     inbox: Inbox,
 }
 
@@ -33,12 +34,10 @@ impl IoPool {
                 sleep(EXPIRE_BANDS_EVERY).await;
             }
         });
-        if folders.len() > 1 {
-            for folder in 0..folders.len() {
-                tokio::spawn(disk_watch::watch(Arc::downgrade(&disk), folder, inbox.clone()));
-            }
+        for folder in 0..folders.len() {
+            tokio::spawn(disk_watch::watch(Arc::downgrade(&disk), folder, inbox.clone()));
         }
-        Ok(Self { disk, deleting: Arc::new(Semaphore::new(MOST_DELETES_AT_ONCE)), inbox })
+        Ok(Self { disk, deleting: folders.iter().map(|_| Semaphore::new(MOST_DELETES_AT_ONCE)).collect(), inbox })
     }
 
     pub fn limit_read_ahead(&self, unused_store_bytes: u64) {
@@ -82,7 +81,8 @@ impl IoPool {
     pub fn delete(&self, file: FileId) {
         let (disk, deleting) = (self.disk.clone(), self.deleting.clone());
         tokio::spawn(async move {
-            let _thread = deleting.acquire().await;
+            let written_as = disk.runs.get(file).map_or(file, |run| run.file);
+            let _thread = deleting[disk.files.quota.position_of(written_as)].acquire().await;
             let _ = spawn_blocking(move || disk.delete(file)).await;
         });
     }

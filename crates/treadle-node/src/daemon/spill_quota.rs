@@ -131,7 +131,12 @@ impl SpillQuota {
     }
 
     fn disk_of(&self, file: FileId) -> &SpillDisk {
-        &self.disks[self.usage().files.get(&file).map_or(0, |&(disk, _)| disk)]
+        &self.disks[self.position_of(file)]
+    }
+
+    /// Returns the position of the folder that has this file.
+    pub fn position_of(&self, file: FileId) -> usize {
+        self.usage().files.get(&file).map_or(0, |&(disk, _)| disk)
     }
 
     /// Lists the complete files in the folder at this position.

@@ -354,6 +354,11 @@ impl Replicator {
         }
     }
 
+    /// Has all that is spilled verified, because a disk that has lost or changed one file may have done so to any.
+    pub fn doubt_disk(&mut self) {
+        self.scrubber.is_disk_in_doubt = true;
+    }
+
     pub fn on_replica_added(
         &mut self,
         ctx: &mut Context,

@@ -11,6 +11,7 @@
 //! - The requests that a joining node causes share one pass, since together they cover the whole store. While this node has
 //!   tasks, that pass too spends only a tenth of the time reading, after its first [`UNPACED_BYTES`]. Machines join one after
 //!   another, so a pass that closely follows another has only what that one left of those bytes.
+//! - A *sweep*, which follows any damage on the disk, is not paced, and gives way only to the requests of holders.
 //! - One batch of replicas is read at a time.
 //!
 //! The planner leaves it to the `scrubber` to list the replicas and to read them.
@@ -41,6 +42,8 @@ pub(super) struct ScrubPlanner {
     requests: VecDeque<Request>,
     shared: SharedPass,
     pub is_node_busy: bool,
+    /// The replicas that the sweep has yet to verify.
+    sweep: StripeSet,
     /// The replicas that the background pass has yet to verify.
     background: StripeSet,
     next_pass_at: Time,
@@ -72,6 +75,7 @@ struct SharedPass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Batch {
     OfOldestRequest,
+    Sweep,
     Shared { started_at: Time },
     Background { started_at: Time },
 }
@@ -124,6 +128,14 @@ impl ScrubPlanner {
         (!self.shared.holders.is_empty()).then_some(if is_paced { self.shared.next_batch_at } else { Time(0) })
     }
 
+    pub fn is_sweeping(&self) -> bool {
+        !self.sweep.is_empty()
+    }
+
+    pub fn begin_sweep(&mut self, replicas: impl IntoIterator<Item = StripeId>) {
+        self.sweep = replicas.into_iter().collect();
+    }
+
     pub fn is_background_pass_due(&self, now: Time) -> bool {
         self.background.is_empty() && now >= self.next_pass_at
     }
@@ -145,7 +157,11 @@ impl ScrubPlanner {
 
     pub fn metadata_bytes(&self) -> u64 {
         let requested: u64 = self.requests.iter().map(|request| request.unverified.bytes()).sum();
-        requested + self.shared.unverified.bytes() + self.background.bytes() + self.verified_at.bytes()
+        requested
+            + self.shared.unverified.bytes()
+            + self.sweep.bytes()
+            + self.background.bytes()
+            + self.verified_at.bytes()
     }
 
     /// Returns the replicas to read now, if there are any. The caller must then call `finish_batch`. `size_of` gives
@@ -166,6 +182,7 @@ impl ScrubPlanner {
             None if is_shared_pass_due == Some(true) => {
                 (&mut self.shared.unverified, Batch::Shared { started_at: now })
             }
+            None if !self.sweep.is_empty() => (&mut self.sweep, Batch::Sweep),
             None if is_shared_pass_due.is_none()
                 && now >= self.next_background_batch_at
                 && !self.background.is_empty() =>
@@ -197,7 +214,7 @@ impl ScrubPlanner {
                 self.shared.bytes_read = 0;
             }
             self.shared.bytes_read += bytes;
-        } else if batch != Batch::OfOldestRequest {
+        } else if let Batch::Background { .. } = batch {
             self.next_background_batch_at = now + time_to_read(bytes, BACKGROUND_BYTES_PER_SECOND);
         }
         self.running = (!replicas.is_empty()).then_some(batch);
@@ -224,9 +241,8 @@ impl ScrubPlanner {
     /// Returns when `take_answer` or `start_batch` will next have something to do, unless a batch is being read.
     pub fn due_at(&self) -> Option<Time> {
         let background = (!self.background.is_empty()).then_some(self.next_background_batch_at);
-        self.requests
-            .front()
-            .map(|_| Time(0))
+        (!self.requests.is_empty() || self.is_sweeping())
+            .then_some(Time(0))
             .or(self.shared_pass_due_at())
             .or(background)
             .filter(|_| self.running.is_none())

@@ -17,6 +17,8 @@ use crate::protocol::timing::{BUSY_AFTER_A_TASK_FOR, SCRUB_FROM_AGE};
 pub(super) struct Scrubber {
     planner: ScrubPlanner,
     busy_until: Time,
+    /// Damage has been found on the disk since the latest sweep began.
+    pub is_disk_in_doubt: bool,
     /// The replicas that the store is verifying, in the order of its results, each with its number of results.
     reading: Vec<(StripeId, usize)>,
 }
@@ -45,10 +47,14 @@ impl Scrubber {
 
     /// An only replica is not scrubbed, because finding its damage would repair nothing.
     pub fn tick(&mut self, ctx: &Context, store: &Store, table: &ReplicaTable) {
+        let replicated = || stripes_where(table, |set| !set.co_holders().is_empty());
+        if self.is_disk_in_doubt && !self.planner.is_sweeping() {
+            self.is_disk_in_doubt = false;
+            self.planner.begin_sweep(replicated().filter(|stripe| store.parts().is_on_disk(stripe)));
+        }
         if self.planner.is_background_pass_due(ctx.now()) {
             let is_old = |part: &Part| ctx.now() - part.stored_at >= SCRUB_FROM_AGE;
-            let replicated = stripes_where(table, |set| !set.co_holders().is_empty());
-            let old = replicated.filter(|stripe| store.parts().parts_with(stripe).any(is_old));
+            let old = replicated().filter(|stripe| store.parts().parts_with(stripe).any(is_old));
             self.planner.begin_background_pass(ctx.now(), old, |stripe| table.get(stripe).is_some());
         }
     }

@@ -131,6 +131,11 @@ impl DiskMonitor {
         now >= self.next_write_at
     }
 
+    /// The write that has just found no space was too large, and smaller ones may succeed.
+    pub fn note_room(&mut self) {
+        (self.found_full_at, self.next_write_at) = (None, Time(0));
+    }
+
     pub fn postpone_writes(&mut self, now: Time) {
         self.next_write_at = now + RETRY_SPILL_AFTER;
     }

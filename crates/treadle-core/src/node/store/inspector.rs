@@ -13,6 +13,9 @@ use crate::protocol::ids::AttemptId;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{REPLACE_UNREADABLE_AFTER, RETRY_REPAIR_AFTER};
 
+/// Each mark makes work for the replicator, so a disk with millions of pieces is marked over several ticks.
+const MARKS_PER_TICK: usize = 64 << 10;
+
 #[derive(Debug, Default)]
 pub(super) struct Inspector {
     doubts: BTreeMap<PartId, Doubt>,
@@ -33,6 +36,9 @@ struct Doubt {
     are_marked: bool,
     /// The last inspection failed although the rest of the disk could be read.
     has_failed_alone: bool,
+    /// The marked pieces that have no good copy here, unless that may have changed. They are asked for at every tick, and a
+    /// disk may have millions.
+    unreadable: Option<Vec<Range<u32>>>,
 }
 
 /// One reading of some pieces of a part, which may be moved or removed meanwhile.
@@ -58,7 +64,11 @@ impl Inspector {
     /// The whole disk has been unreadable since this time, and so has every piece on it.
     pub fn on_disk_failed(&mut self, since: Time, parts: &PartTable) {
         let has_sound_piece = |part: &Part| part.contents.iter().any(|(index, _)| !part.flaws.contains_key(&index));
-        for (attempt_id, part) in parts.spilled().filter(|(_, part)| has_sound_piece(part)) {
+        for (attempt_id, part) in parts.spilled() {
+            let is_all_marked = |doubt: &Doubt| doubt.are_marked && doubt.failing.len() == part.contents.count();
+            if self.doubts.get(&part.id).is_some_and(is_all_marked) || !has_sound_piece(part) {
+                continue;
+            }
             let doubt = self.entry(since, attempt_id, part.id);
             (doubt.since, doubt.failing, doubt.are_marked) = (doubt.since.min(since), undamaged(part).collect(), false);
         }
@@ -67,8 +77,16 @@ impl Inspector {
     fn entry(&mut self, now: Time, attempt_id: AttemptId, part: PartId) -> &mut Doubt {
         self.doubts.entry(part).or_insert_with(|| {
             self.waiting.push_back(part);
-            let (failing, has_failed_alone) = Default::default();
-            Doubt { attempt_id, since: now, must_read_all: true, failing, are_marked: true, has_failed_alone }
+            let (failing, has_failed_alone, unreadable) = Default::default();
+            Doubt {
+                attempt_id,
+                since: now,
+                must_read_all: true,
+                failing,
+                are_marked: true,
+                has_failed_alone,
+                unreadable,
+            }
         })
     }
 
@@ -82,23 +100,38 @@ impl Inspector {
     }
 
     /// Lists the pieces that are marked as unreadable on a disk that works, each with when it was last readable.
-    pub fn unreadable(&self, parts: &PartTable) -> impl Iterator<Item = (AttemptId, Range<u32>, Time)> {
-        self.doubts.values().filter(|doubt| doubt.has_failed_alone).flat_map(move |doubt| {
-            let is_marked = move |index: u32| {
-                parts.gaps(doubt.attempt_id, index..index + 1).any(|(_, flaw)| flaw == Flaw::Unreadable)
-            };
-            let marked = doubt.failing.iter().filter(move |&&index| is_marked(index));
-            marked.map(|&index| (doubt.attempt_id, index..index + 1, doubt.since))
+    pub fn unreadable(&mut self, parts: &PartTable) -> impl Iterator<Item = (AttemptId, Range<u32>, Time)> {
+        self.doubts.values_mut().filter(|doubt| doubt.has_failed_alone).flat_map(move |doubt| {
+            let (attempt_id, since, failing) = (doubt.attempt_id, doubt.since, &doubt.failing);
+            let ranges = doubt.unreadable.get_or_insert_with(|| {
+                let span = failing.first().zip(failing.last()).map_or(0..0, |(&first, &last)| first..last + 1);
+                let marked =
+                    parts.gaps(attempt_id, span).filter(|(it, flaw)| *flaw == Flaw::Unreadable && failing.contains(it));
+                let marked = Vec::from_iter(marked.map(|(index, _)| index));
+                marked.chunk_by(|last, next| last + 1 == *next).map(|run| run[0]..run[0] + run.len() as u32).collect()
+            });
+            ranges.iter().map(move |range| (attempt_id, range.clone(), since))
         })
+    }
+
+    /// Call this when a part of this attempt's output, or the flaw of a piece, has changed.
+    pub fn on_changed(&mut self, attempt_id: AttemptId, parts: &PartTable) {
+        if !self.doubts.is_empty() {
+            for part in parts.of(attempt_id) {
+                self.doubts.entry(part.id).and_modify(|doubt| doubt.unreadable = None);
+            }
+        }
     }
 
     /// Marks the pieces that have been failing for too long. Call it at every tick.
     pub fn mark_unreadable(&mut self, now: Time, parts: &mut PartTable) {
         self.doubts.retain(|&part, doubt| parts.get(doubt.attempt_id, part).is_some());
+        let mut marked = 0;
         for (&part, doubt) in &mut self.doubts {
-            if !doubt.are_marked && now - doubt.since >= REPLACE_UNREADABLE_AFTER {
+            if marked < MARKS_PER_TICK && !doubt.are_marked && now - doubt.since >= REPLACE_UNREADABLE_AFTER {
                 doubt.failing.iter().for_each(|&it| parts.set_flaw(doubt.attempt_id, part, it, Some(Flaw::Unreadable)));
                 doubt.are_marked = true;
+                marked += doubt.failing.len();
             }
         }
     }
@@ -150,6 +183,7 @@ impl Inspector {
             }
         }
         doubt.has_failed_alone = !doubt.failing.is_empty();
+        doubt.unreadable = None;
         if doubt.must_read_all || !doubt.failing.is_empty() {
             self.backing_off.push_back((now + RETRY_REPAIR_AFTER, read.part));
         } else {

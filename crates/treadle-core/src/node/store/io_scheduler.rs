@@ -164,6 +164,10 @@ impl<P> IoScheduler<P> {
         stalled.into_iter().filter_map(fail).collect()
     }
 
+    pub fn note_room(&mut self) {
+        self.disk.note_room();
+    }
+
     pub fn postpone_writes(&mut self, now: Time) {
         self.disk.postpone_writes(now);
     }

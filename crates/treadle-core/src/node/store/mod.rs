@@ -104,7 +104,7 @@ pub(crate) enum StoreEvent {
     /// An I/O job that was given to [`Store::load`] has ended, with these results.
     Loaded(LoadFor, Vec<IoResult>),
     /// Some of these pieces have proved corrupt. This event comes before the `Changed` that shows which are left.
-    FoundCorrupt { attempt_id: AttemptId, indices: Range<u32> },
+    FoundCorrupt { attempt_id: AttemptId, indices: Range<u32>, is_on_disk: bool },
     /// A part of this attempt's output has been removed, spilled or compacted, or the flaws of its pieces have changed.
     Changed(AttemptId),
     /// The disk is full, and a replica that has found no room on any node is waiting for some.
@@ -151,6 +151,7 @@ impl Store {
             return self.events.pop_front();
         }
         let changed = self.parts.pop_changed()?;
+        self.inspector.on_changed(changed, &self.parts);
         self.is_dirty = true;
         Some(StoreEvent::Changed(changed))
     }
@@ -173,6 +174,7 @@ impl Store {
         ctx.request_death_notice(self.responsible_for(ctx, attempt_id));
         let source = if let ReplyTo::Push(node, _) = reply_to { Some(node) } else { None };
         let part = self.parts.insert(ctx.now(), attempt_id, indices, segment, (role, source));
+        self.inspector.on_changed(attempt_id, &self.parts);
         self.spill_manager.await_room(attempt_id, part, reply_to);
         self.is_dirty = true;
     }
@@ -592,7 +594,13 @@ impl Store {
         let mut only_result = || results.pop().expect("this kind of job gives one result");
         match purpose {
             IoPurpose::Spill(spill) => {
-                self.spill_manager.on_spilled(ctx, &mut self.parts, spill, only_result().is_ok());
+                let result = only_result();
+                let room = self.job_shares.disk_bytes().unwrap_or(0).saturating_sub(self.parts.spilled_bytes());
+                if result == Err(IoError::Full) && self.spill_manager.pass_over(ctx, &self.parts, &spill, room) {
+                    self.io.note_room();
+                    self.is_dirty = true;
+                }
+                self.spill_manager.on_spilled(ctx, &mut self.parts, spill, result.is_ok());
                 self.is_dirty |= !self.parts.unused_files().is_empty();
             }
             IoPurpose::Compaction(compaction) => {
@@ -676,11 +684,12 @@ impl Store {
     fn condemn(&mut self, ctx: &mut Context, attempt_id: AttemptId, id: PartId, damaged: &[u32]) {
         let Some(part) = self.parts.get(attempt_id, id).filter(|_| !damaged.is_empty()) else { return };
         let (indices, owner) = (part.indices.clone(), self.responsible_for(ctx, attempt_id));
+        let is_on_disk = part.file().is_some();
         let was_damaged = part.flaws.values().any(|&flaw| flaw == Flaw::Damaged);
         ctx.counters.corrupt_copies += u64::from(!was_damaged);
         ctx.record_incident(Incident::CorruptReplica);
         damaged.iter().for_each(|&index| self.parts.set_flaw(attempt_id, id, index, Some(Flaw::Damaged)));
-        self.events.push_back(StoreEvent::FoundCorrupt { attempt_id, indices: indices.clone() });
+        self.events.push_back(StoreEvent::FoundCorrupt { attempt_id, indices: indices.clone(), is_on_disk });
 
         let is_needed = |part: &Part| match part.id == id {
             true => part.contents.iter().any(|(index, _)| part.has(index)),

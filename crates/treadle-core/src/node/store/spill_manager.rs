@@ -72,6 +72,8 @@ pub(super) struct SpillManager {
     spilled_up_to: SpillCursor,
     /// The later parts that are being spilled too, because they share a file with an earlier one.
     spilling_ahead: Set<PartId>,
+    /// Parts of more bytes than this are passed over, because one was too large for the room that any one disk has.
+    largest_spillable: Option<u64>,
     /// The parts that have been neither admitted nor refused, oldest first.
     awaiting_room: VecDeque<(AttemptId, PartId, ReplyTo)>,
     /// The processes that keep objects only for reruns, and free those when they are told that the disk is full.
@@ -214,6 +216,12 @@ pub(super) fn capacity(ctx: &Context, parts: &PartTable) -> u64 {
 /// Returns what a shortage of memory would have the store spill.
 pub(super) fn spillable_bytes(now: Time, parts: &PartTable, disk: &DiskMonitor) -> u64 {
     if disk.is_unwritable(now) { 0 } else { parts.memory_bytes().saturating_sub(SHARED_FILE_BYTES) }
+}
+
+/// Returns whether room is needed now, and only parts of more than this size are left to make it.
+fn must_spill_more_than(ctx: &Context, parts: &PartTable, bytes: u64) -> bool {
+    (parts.memory_bytes() > capacity(ctx, parts) || ctx.memory.shortfall() > 0)
+        && parts.spill_order(SpillCursor::default()).all(|(.., part)| part.contents.bytes() > bytes)
 }
 
 pub(super) fn is_nearly_full(ctx: &Context, parts: &PartTable, bytes_in_memory: u64) -> bool {
@@ -386,9 +394,11 @@ impl SpillManager {
         }
         if self.running == 0 {
             self.spilled_up_to = SpillCursor::default();
+            self.largest_spillable.take_if(|bytes| must_spill_more_than(ctx, parts, *bytes));
         }
         let is_urgent = is_memory_short || is_nearly_full(ctx, parts, resident);
         let order = parts.spill_order(self.spilled_up_to).filter(|(.., part)| !self.spilling_ahead.contains(&part.id));
+        let order = order.filter(|(.., part)| self.largest_spillable.is_none_or(|it| part.contents.bytes() <= it));
         let mut order = order.take_while(|(.., part)| is_urgent || is_worth_spilling_early(ctx, part)).peekable();
         // A disk that had no room for a whole run may have room for a short one.
         let run_bytes = RUN_BYTES.min(capacity / 8) / if disk.found_full_at().is_some() { 8 } else { 1 };
@@ -443,6 +453,16 @@ impl SpillManager {
     /// Nodes that share a machine do not spill early, because their disk would not keep up with all of them.
     fn may_spill_early(&self, ctx: &Context, peers: &Peers) -> bool {
         self.running < EARLY_SPILLS_AT_ONCE && neighbours(ctx, peers) == 0
+    }
+
+    /// This spill has found no space, although the disks have `room` bytes left together. Returns whether that is due to the size
+    /// of its one part, which then stays in memory while smaller ones are spilled.
+    pub fn pass_over(&mut self, ctx: &Context, parts: &PartTable, spill: &Spill, room: u64) -> bool {
+        let largest = room.min(spill.bytes / 8 * 7);
+        let is_too_large =
+            spill.moves.len() == 1 && largest >= SHARED_FILE_BYTES && !must_spill_more_than(ctx, parts, largest);
+        self.largest_spillable = is_too_large.then_some(largest);
+        is_too_large
     }
 
     pub fn on_spilled(&mut self, ctx: &mut Context, parts: &mut PartTable, spill: Spill, was_written: bool) {
