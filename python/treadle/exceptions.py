@@ -228,6 +228,10 @@ class ActorAlreadyExistsError(RayError, ValueError):
     """A living actor has that name."""
 
 
+class _GroupNameTakenError(ValueError):
+    """A placement group that has not been removed has that name."""
+
+
 # ---- Losses
 
 

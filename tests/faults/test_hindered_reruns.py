@@ -1,10 +1,12 @@
-"""A rerun that lacks memory, disk space, packages, time or a process is tried again, and its result is not lost."""
+"""A rerun that lacks memory, disk space, packages, time, a process, a name or a server is tried again."""
 
 import errno
 import os
 import shutil
+import socket
 import time
 from concurrent.futures import Future
+from urllib.error import HTTPError
 
 import pytest
 
@@ -13,6 +15,7 @@ from support import KIB, MIB, ON_RAY, eventually
 from support.signals import Gate
 from support.wheels import slow_project
 from treadle.exceptions import ObjectLostError, OutOfDiskError
+from treadle.util import placement_group, remove_placement_group
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 if ON_RAY:
@@ -104,6 +107,33 @@ def wait_too_long_for_a_subtasks_future():
     treadle.remote(lambda: time.sleep(1)).remote().future().result(timeout=0)
 
 
+def have_a_subtasks_helper_crash():
+    treadle.get(treadle.remote(have_a_helper_crash).remote())
+
+
+def find_an_actors_name_taken():
+    helper = treadle.remote(type("Helper", (), {})).options(name=f"helper-{os.urandom(8).hex()}")
+    return helper.remote(), helper.remote()
+
+
+def find_a_groups_name_taken():
+    group = placement_group([{"CPU": 0.01}], name="team")
+    try:
+        placement_group([{"CPU": 0.01}], name="team")
+    finally:
+        remove_placement_group(group)
+
+
+def be_refused_by_a_server():
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        socket.create_connection(closed.getsockname())
+
+
+def find_a_server_busy():
+    raise HTTPError("/", 503, "Service Unavailable", {}, None)
+
+
 def wrap_a_lack():
     raise RuntimeError from ExceptionGroup("All failed.", [MemoryError()])
 
@@ -118,6 +148,10 @@ def wrap_a_lack():
         have_a_subtask_time_out,
         have_a_subtask_crash,
         have_a_helper_crash,
+        find_an_actors_name_taken,
+        find_a_groups_name_taken,
+        be_refused_by_a_server,
+        find_a_server_busy,
         wrap_a_lack,
     ],
 )
@@ -125,6 +159,18 @@ def test_a_rerun_that_meets_a_fault_or_a_time_limit_is_tried_again(log, hindranc
     def make():
         if log.add() in (2, 3):
             hindrance()
+        return VALUE
+
+    with connected_fleet(2) as fleet:
+        ref = saved_only_on(fleet.members[1], make)
+        fleet.kill(fleet.members[1])
+        assert get_eventually(ref) == VALUE
+
+
+def test_a_rerun_whose_subtasks_helper_dies_is_retried(log):
+    def make():
+        if log.add() == 2:
+            have_a_subtasks_helper_crash()
         return VALUE
 
     with connected_fleet(2) as fleet:

@@ -9,6 +9,7 @@ from treadle import _native
 from treadle._group_handle import PlacementGroup as PlacementGroup
 from treadle._ids import PlacementGroupID
 from treadle._options import groups
+from treadle.exceptions import _GroupNameTakenError
 
 
 def placement_group(
@@ -33,7 +34,9 @@ def placement_group(
     hex_id = _native.create_group(with_selectors, strategy, name, _soft_target_node_id, domain_label)
     try:
         if name and _native.find_group(name, hex_id):
-            raise ValueError(f"A placement group with the name '{name}' already exists. Remove it, or choose another.")
+            raise _GroupNameTakenError(
+                f"A placement group with the name '{name}' already exists. Remove it, or choose another."
+            )
     except BaseException:
         _native.remove_group(hex_id)
         raise

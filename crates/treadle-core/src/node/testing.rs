@@ -128,6 +128,7 @@ pub fn template(name: &str) -> Template {
         replaces: None,
         serves_rerun: None,
         has_lacked_room: false,
+        left_bundle: None,
         tenure: None,
         streams_inputs_from: None,
         concurrency_group: 0,

@@ -316,17 +316,16 @@ impl Owner {
         self.note_effect(SideEffect::CalledTreadle);
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
         let parent = submission.parent;
+        let rerun = parent.and_then(|it| worker.rerun_served_by(it));
         // An actor outlives the task that creates it, so its constructor is no leftover.
-        if let Some(rerun) =
-            parent.and_then(|it| worker.rerun_served_by(it)).filter(|_| submission.template.kind != Kind::Actor)
-        {
+        if let Some(rerun) = rerun.filter(|_| submission.template.kind != Kind::Actor) {
             Arc::make_mut(&mut submission.template).serves_rerun = Some(rerun);
         }
         // An actor that needs no tenure still passes its creators on to its own actors.
         if submission.template.kind == Kind::Actor || submission.template.needs_tenure() {
             let is_replaceable = submission.template.may_be_evicted();
             let tenure = Arc::make_mut(&mut submission.template).tenure.get_or_insert_default();
-            tenure.is_replaceable = is_replaceable;
+            (tenure.is_replaceable, tenure.serves_rerun) = (is_replaceable, rerun.is_some());
             tenure.creators.extend(worker.as_creators(ctx, parent));
         }
         let call = submission.call.clone();
@@ -452,7 +451,8 @@ impl Owner {
     /// Returns an object that is saved once the group has all its bundles, and fails if the group is removed first. `value`
     /// binds the piece to the object's id. The caller gets one ref to the object.
     pub fn when_group_is_ready(&mut self, group: RecordId, value: impl FnOnce(ObjectId) -> Bytes) -> ObjectId {
-        let object = self.groups.ready(&mut self.ctx, &mut self.objects, &mut self.placement, group, value);
+        let was_ready = group.owner != self.ctx.id() && self.worker.serves_a_rerun();
+        let object = self.groups.ready(&mut self.ctx, &mut self.objects, &mut self.placement, group, was_ready, value);
         self.route_component_events();
         object
     }

@@ -75,6 +75,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         replaces: None,
         serves_rerun: None,
         has_lacked_room: false,
+        left_bundle: None,
         tenure: None,
         streams_inputs_from: None,
         concurrency_group: 0,

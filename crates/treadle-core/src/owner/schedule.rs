@@ -118,6 +118,7 @@ steps! {
         Lineage,
 Resumption,
         UnwantedReruns,
+        TiedReruns,
         Actors,
         Loans,
 Groups,
@@ -437,6 +438,7 @@ impl Owner {
                 }
             }
             Periodic::UnwantedReruns => tasks.expire_unwanted_reruns(ctx),
+            Periodic::TiedReruns => tasks.review_tied_reruns(ctx, objects, placement),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
             Periodic::Loans => actors.review_loans(ctx, objects, tasks),
             Periodic::Groups => {
@@ -480,6 +482,7 @@ impl Owner {
             Periodic::Endings => self.actors.endings().needs_ticks() || worker.last_calls().is_in_its_turn(),
             Periodic::Printing => self.printing.needs_ticks(),
             Periodic::UnwantedReruns => !tasks.unwanted_reruns().is_empty(),
+            Periodic::TiedReruns => tasks.has_tied_reruns(),
             Periodic::Interrupts => worker.has_interrupted_tasks(),
             Periodic::UnstartedFunctions => worker.has_function_to_start(),
             Periodic::LoanToRerun => worker.has_loan_to_rerun(),

@@ -8,7 +8,7 @@ use crate::protocol::effects::EffectPolicy;
 use crate::protocol::ids::{Attempt, AttemptId, FunctionId, JobId, NodeId, OwnerId, RecordId};
 use crate::protocol::job::JobOrigin;
 use crate::protocol::labels::LabelSelector;
-use crate::protocol::resources::{MEMORY, Resources};
+use crate::protocol::resources::{BundleChoice, MEMORY, Resources};
 use crate::protocol::wire::Blob;
 
 /// The options that a remote function was called with. All calls with the same options share one template.
@@ -60,6 +60,8 @@ pub struct Template {
     pub serves_rerun: Option<AttemptId>,
     /// An earlier attempt's result has waited for room in vain.
     pub has_lacked_room: bool,
+    /// The bundles that a rerun was given, while it runs outside them. Its code is still told that it is in their group.
+    pub left_bundle: Option<Box<BundleChoice>>,
     /// The owner sets this for each actor, and for a generator that has more than CPUs.
     pub tenure: Option<Box<Tenure>>,
     /// The inputs from this position on are streamed: the task reads them in batches while it runs.
@@ -73,6 +75,8 @@ pub struct Tenure {
     pub is_replaceable: bool,
     /// What submitted it, and what that works for.
     pub creators: Vec<Creator>,
+    /// A rerun submitted it, or a task that descends from one.
+    pub serves_rerun: bool,
 }
 
 /// The run of a function, or the instance of an actor, that submitted a task.
@@ -117,7 +121,7 @@ impl Template {
     }
 
     /// Whether the task can run only on nodes that it names, and to which `other` is not tied as well. A node that is
-    /// restarted has a new id, so this task may then never run again while `other` can.
+    /// restarted has a new id, so this task may then have to run where it cannot repeat its result.
     pub fn may_be_outlived_by(&self, other: &Self) -> bool {
         let is_tied = matches!(self.strategy, Strategy::OnNode { soft: false, .. });
         (is_tied && self.strategy != other.strategy)

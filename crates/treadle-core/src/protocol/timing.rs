@@ -266,6 +266,8 @@ pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(8);
 /// How long a rerun that must be tried again waits for the tasks that its last try started, before it cancels them.
 pub const LEFTOVERS_LIMIT: Duration = Duration::from_secs(300);
+/// How long a rerun waits for the machine or the bundle that its task is tied to, before it tries elsewhere.
+pub const UNTIE_RERUN_AFTER: Duration = Duration::from_secs(5);
 /// A process that hears that its own silence blocks a borrowed record waits this long for the report to be withdrawn.
 pub const OWN_SILENCE_WITHDRAWN_WITHIN: Duration = Duration::from_secs(5);
 const _: () = assert!(fit_within(&[DETECTION_LIMIT, OWN_SILENCE_WITHDRAWN_WITHIN, TICK], Duration::from_secs(25)));

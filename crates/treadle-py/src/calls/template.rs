@@ -267,6 +267,7 @@ impl Template {
             replaces: None,
             serves_rerun: None,
             has_lacked_room: false,
+            left_bundle: None,
             tenure: None,
             streams_inputs_from: None,
             concurrency_group,

@@ -13,7 +13,7 @@ static CHOICE: Mutex<Option<BundleChoice>> = Mutex::new(None);
 static IS_IN_GROUP: AtomicBool = AtomicBool::new(false);
 
 pub fn enter(template: &Template) {
-    let choice = template.resources.bundle.as_deref().copied();
+    let choice = template.resources.bundle.as_deref().or(template.left_bundle.as_deref()).copied();
     if template.kind != Kind::Method && (choice.is_some() || IS_IN_GROUP.load(Ordering::Relaxed)) {
         *lock(&CHOICE) = choice;
         IS_IN_GROUP.store(choice.is_some(), Ordering::Relaxed);

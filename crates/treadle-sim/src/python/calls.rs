@@ -228,6 +228,7 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         replaces: None,
         serves_rerun: None,
         has_lacked_room: false,
+        left_bundle: None,
         tenure: None,
         streams_inputs_from: None,
         concurrency_group: 0,

@@ -464,6 +464,7 @@ impl Cluster {
             replaces: None,
             serves_rerun: None,
             has_lacked_room: false,
+            left_bundle: None,
             tenure: None,
             streams_inputs_from: None,
             concurrency_group: 0,

@@ -127,7 +127,7 @@ impl Executor {
         let created =
             self.workers.iter().filter(|(_, worker)| worker.tenure.iter().any(|it| it.creators.contains(&creator)));
         for id in created.map(|(id, _)| id).collect::<Vec<_>>() {
-            self.workers.set_tenure(id, Tenure { is_replaceable: true, creators: Vec::new() });
+            self.workers.set_tenure(id, Tenure { is_replaceable: true, ..Tenure::default() });
         }
     }
 

@@ -41,8 +41,9 @@ pub struct Groups {
     vacancies: Vacancies,
     /// Something has changed that may let a pending group be placed.
     is_dirty: bool,
-    /// The pending records of `ready` for each group, each with the value that it will have.
-    ready_records: Map<RecordId, Vec<(RecordId, Bytes)>>,
+    /// The pending records of `ready` for each group, each with the value that it will have, and whether it has that even if the
+    /// group is removed.
+    ready_records: Map<RecordId, Vec<(RecordId, Bytes, bool)>>,
     /// Only a driver has entries.
     names: Map<String, RecordId>,
 }

@@ -106,18 +106,20 @@ impl Groups {
     }
 
     /// Makes an object that is saved once the group has all its bundles. `value` returns the piece for the object's id.
+    /// A rerun can do without a group that `was_ready` for the first run, so that group's removal is no failure.
     pub fn ready(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         group: RecordId,
+        was_ready: bool,
         value: impl FnOnce(ObjectId) -> Bytes,
     ) -> ObjectId {
         let serial = ctx.reserve_serials(1).start;
         let record = ctx.own_record(serial);
         objects.create(record, 1);
-        self.ready_records.entry(group).or_default().push((record, value(record.object(0))));
+        self.ready_records.entry(group).or_default().push((record, value(record.object(0)), was_ready));
         placement.follow_group(ctx, group);
         self.settle_ready_records(ctx, objects, placement, group);
         record.object(0)
@@ -132,11 +134,11 @@ impl Groups {
     ) {
         let state = placement.groups().get(group).map(|view| view.state);
         let Some(state @ (GroupState::Created | GroupState::Removed)) = state else { return };
-        for (record, piece) in self.ready_records.remove(&group).into_iter().flatten() {
+        for (record, piece, was_ready) in self.ready_records.remove(&group).into_iter().flatten() {
             if objects.get(record).is_some_and(Record::is_pending) {
                 let outcome = match state {
-                    GroupState::Created => RecordState::Pieces(vec![piece]),
-                    _ => RecordState::Failed(group_removed().into()),
+                    GroupState::Removed if !was_ready => RecordState::Failed(group_removed().into()),
+                    _ => RecordState::Pieces(vec![piece]),
                 };
                 objects.resolve(ctx, record, outcome);
             }
@@ -151,9 +153,9 @@ impl Groups {
             self.on_view(ctx, objects, placement, view);
         }
         self.ready_records.retain(|group, records| {
-            records.retain(|&(record, _)| objects.get(record).is_some_and(Record::is_pending));
+            records.retain(|&(record, ..)| objects.get(record).is_some_and(Record::is_pending));
             let is_silent = ctx.health_for_waiters(group.owner) == Health::GivenUp;
-            for &(record, _) in records.iter() {
+            for &(record, ..) in records.iter() {
                 objects.set_blocked_by(
                     ctx,
                     record,
@@ -167,7 +169,7 @@ impl Groups {
     /// Explains a record of `ready`, or one of this process's groups.
     pub fn explain(&self, ctx: &Context, id: RecordId) -> Option<Explanation> {
         let named = |name: &str, explanation| Explanation { name: Some(name.to_owned()), ..explanation };
-        let awaited = self.ready_records.iter().find(|(_, records)| records.iter().any(|(record, _)| *record == id));
+        let awaited = self.ready_records.iter().find(|(_, records)| records.iter().any(|(record, ..)| *record == id));
         match awaited {
             Some((&group, _)) => Some(named(
                 "ready",

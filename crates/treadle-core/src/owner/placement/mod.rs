@@ -157,6 +157,13 @@ impl Placement {
         self.is_dirty = true;
     }
 
+    /// Empties the queues of this template's class, and returns the serials that were in them. Some may have just been found
+    /// unschedulable, so all of those are returned too.
+    pub fn take_queued(&mut self, template: &Template) -> Vec<u64> {
+        let queued = self.classes.get_mut(&ClassKey::of(template)).map(SchedulingClass::take_all);
+        self.unschedulable.drain(..).map(|(serials, _)| serials).chain(queued).flatten().collect()
+    }
+
     pub fn has_tasks_to_place(&self) -> bool {
         self.is_dirty
     }

@@ -11,7 +11,6 @@ use crate::owner::placement::{Placement, is_tied_to_expired_node};
 use crate::owner::session::Context;
 use crate::owner::types::CannotForce;
 use crate::protocol::failure::Failure;
-use crate::protocol::groups::group_removed;
 use crate::protocol::ids::RecordId;
 use crate::protocol::message::{ChildPolicy, OwnerToNode, OwnerToOwner};
 use crate::protocol::task::Kind;
@@ -106,9 +105,7 @@ impl Tasks {
         if self.table.get(id).is_none_or(|task| task.state() != TaskState::Queued) {
             return;
         }
-        // A saved result outlives its task's placement group, so it is computed again outside that.
-        if self.is_wanted_rerun(objects, id) && !self.in_flight.has_any(serial) && *failure == group_removed() {
-            Arc::make_mut(&mut self.table[id].template).resources.bundle = None;
+        if self.will_be_untied(ctx, placement, id) {
             self.enqueue(ctx, objects, placement, id);
         } else {
             self.fail_to_start(ctx, objects, placement, id, failure);
@@ -167,6 +164,9 @@ impl Tasks {
         placement.on_finished(ctx, id.serial, &self.table[id].template);
         self.former_workers.forget(id);
         self.early_readers.forget(id.serial);
+        if self.has_tied_reruns() {
+            self.tied_reruns.remove(&id.serial);
+        }
         self.forget_leftovers(ctx, id);
         if let Some(rerun) = self.table[id].template.serves_rerun {
             self.remove_leftover(ctx, id, rerun);

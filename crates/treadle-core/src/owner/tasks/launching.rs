@@ -78,6 +78,7 @@ fn lost_stripes(ctx: &Context, record: &Record, task: &Task) -> Option<Arc<LostS
 impl Tasks {
     /// Hands a function or a constructor whose inputs are ready to `placement`.
     pub(super) fn enqueue(&mut self, ctx: &mut Context, objects: &Objects, placement: &mut Placement, id: RecordId) {
+        self.note_if_tied_rerun(ctx, objects, id);
         let task = &self.table[id];
         if task.dependencies().is_some() && self.pending_part(ctx, objects, id, usize::MAX) > Some(0) {
             self.early_readers.note_queued(id.serial);

@@ -28,6 +28,7 @@
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
 //! - `silent_sources`: what follows when the attempt that a stream comes from is given up on.
 //! - `leftovers`: what becomes of the tasks that a failed rerun has left running.
+//! - `untying`: where a rerun goes when its node or its bundle cannot take it.
 //! - `repeats`: counting the attempts that may repeat a task's effects.
 //! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
 //! - `lineage`: what a finished task keeps alive, and what gives way on a full disk.
@@ -67,6 +68,7 @@ mod tests;
 mod ties;
 mod transferable;
 mod unread_inputs;
+mod untying;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -134,6 +136,8 @@ pub struct Tasks {
     inherited: InheritedTasks,
     in_flight: InFlight,
     unwanted_reruns: UnwantedReruns,
+    /// The unfinished reruns that have been queued for certain nodes or bundles, by serial.
+    tied_reruns: Map<u64, untying::Stay>,
     former_workers: FormerWorkers,
     losers: Losers,
     leftovers: Leftovers,
@@ -179,6 +183,7 @@ impl Tasks {
             bequeathed: Default::default(),
             inherited: Default::default(),
             in_flight: Default::default(),
+            tied_reruns: Map::default(),
             unwanted_reruns: Default::default(),
             former_workers: Default::default(),
             leftovers: Default::default(),

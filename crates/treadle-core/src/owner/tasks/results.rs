@@ -171,7 +171,8 @@ impl Tasks {
             }
             (AttemptResult::Failed { failure, .. }, _)
                 if kind == Kind::Function
-                    && (is_rerun || task.template.replaces.is_some())
+                    && (is_rerun || task.template.replaces.is_some() || task.template.serves_rerun.is_some())
+                    && task.template.retries > 0
                     && failure == group_removed() =>
             {
                 self.try_again(ctx, objects, placement, id)
@@ -227,6 +228,9 @@ impl Tasks {
             }
             (AttemptResult::NotStarted, _) => {
                 task.spillbacks = task.spillbacks.saturating_add(1);
+                if !self.in_flight.has_any(id.serial) {
+                    self.untie(ctx, objects, placement, &[id]);
+                }
                 self.try_again(ctx, objects, placement, id);
             }
         }

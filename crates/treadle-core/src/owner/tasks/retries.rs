@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Tasks;
 use super::inherited_tasks::needs_rerun;
-use super::state::parked::Parking;
+use super::state::parked::{ParkedTasks, Parking};
 use super::state::table::{Task, TaskState};
 use crate::owner::objects::{Objects, Readability, is_own_silence};
 use crate::owner::placement::Placement;
@@ -61,8 +61,8 @@ impl Tasks {
         failure: Failure,
         is_retryable: bool,
     ) {
-        if matches!(failure, Failure::NoRoom { .. } | Failure::OutOfMemory { .. }) && self.is_wanted_rerun(objects, id)
-        {
+        let is_rerun = self.is_wanted_rerun(objects, id);
+        if matches!(failure, Failure::NoRoom { .. } | Failure::OutOfMemory { .. }) && is_rerun {
             return self.put_off_rerun(ctx, objects, placement, id);
         }
         let has_other_attempt = self.has_other_attempt(id);
@@ -70,7 +70,9 @@ impl Tasks {
         let task = &mut self.table[id];
         if is_retryable && task.take_retry() {
             if matches!(failure, Failure::Raised(_)) && !has_other_attempt {
-                self.parked.back_off(ctx.now(), id.serial);
+                // A saved object depends on a rerun's retries, so they are spread over a longer outage.
+                let back_off = if is_rerun { ParkedTasks::back_off_further } else { ParkedTasks::back_off };
+                back_off(&mut self.parked, ctx.now(), id.serial);
             }
             self.try_again(ctx, objects, placement, id);
         } else if (is_retryable && has_other_attempt || has_silent_source) && !task.is_cancelled {

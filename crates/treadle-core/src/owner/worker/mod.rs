@@ -518,6 +518,10 @@ impl Worker {
         self.running.get(&task)?.rerun
     }
 
+    pub fn serves_a_rerun(&self) -> bool {
+        !self.running.is_empty() && self.running.values().all(|running| running.rerun.is_some())
+    }
+
     /// Nothing shows whose work a thread does, so an effect counts against whichever function is running.
     pub fn note_effect(&mut self, effect: SideEffect) {
         if self.running.len() == 1 {
