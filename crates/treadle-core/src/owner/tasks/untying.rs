@@ -46,8 +46,10 @@ fn lost_nodes(ctx: &Context, template: &Template) -> Option<Vec<NodeId>> {
         Strategy::OnNode { node, soft: false } => vec![node],
         _ => template.label_selector.named_nodes()?.into_iter().filter_map(parse).collect(),
     };
+    // A node that is in trouble itself gives up on nodes that others can still read from.
+    let lost_from = if ctx.is_usable(ctx.node().id) { Health::GivenUp } else { Health::Dead };
     let is_lost = |&node: &NodeId| {
-        ctx.health(node) >= Health::GivenUp || ctx.cluster().member_state(node).is_none_or(|it| it.has_begun_to_drain())
+        ctx.health(node) >= lost_from || ctx.cluster().member_state(node).is_none_or(|it| it.has_begun_to_drain())
     };
     (ctx.cluster().has_membership() && !ctx.has_no_node() && nodes.iter().all(is_lost)).then_some(nodes)
 }
