@@ -18,7 +18,7 @@ import psutil
 
 from faultkit.disk import Disk
 from faultkit.network import Host, Network
-from faultkit.processes import workers_of
+from faultkit.processes import suspend, workers_of
 from support.metrics import scrape
 from support.ports import PORTS_IN_A_RUN, free_ports
 from support.processes import await_stop
@@ -51,7 +51,7 @@ class Member(_daemon.Node):
         while pending:
             with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
                 process = pending.pop()
-                process.suspend()
+                suspend(process)
                 self._frozen.append(process)
                 pending += process.children() if workers else []
         for process in self._frozen:
@@ -67,7 +67,7 @@ class Member(_daemon.Node):
             for worker in self.workers():
                 with contextlib.suppress(psutil.NoSuchProcess):
                     if worker.pid == pid or (pid is None and worker.status() == psutil.STATUS_RUNNING):
-                        worker.suspend()
+                        suspend(worker)
                         self._frozen_workers.append(worker)
                         await_stop(worker.pid)
                         return worker.pid

@@ -2,6 +2,7 @@
 
 import contextlib
 import resource
+import time
 from collections.abc import Iterator
 
 import psutil
@@ -17,6 +18,16 @@ def workers_of(node_pid: int) -> list[psutil.Process]:
         with contextlib.suppress(psutil.NoSuchProcess):
             workers += zygote.children()
     return workers
+
+
+def suspend(process: psutil.Process) -> None:
+    """Returns once no thread of the process runs. The others run on until the one that got SIGSTOP has a CPU."""
+    process.suspend()
+    for thread in process.threads():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            while psutil.Process(thread.id).status() in (psutil.STATUS_RUNNING, psutil.STATUS_SLEEPING):
+                time.sleep(0.001)
+                process.suspend()  # A node continues the workers that it has paused itself.
 
 
 @contextlib.contextmanager

@@ -1,7 +1,7 @@
 //! Tells an owner when its tasks are waiting on this node, and tells it again when there is room.
 //!
-//! Every `ResourcesBusy` is eventually followed by a `ResourcesAvailable`, once the resources are free. What to do with
-//! either signal is left to the owner.
+//! Every `ResourcesBusy` is eventually followed by a `ResourcesAvailable`, once the resources are free or can be freed.
+//! What to do with either signal is left to the owner.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -88,6 +88,17 @@ impl Backpressure {
 
     pub fn is_check_due(&self, now: Time) -> bool {
         self.next_check_at.is_some_and(|at| at <= now)
+    }
+
+    /// Takes back the signals about these resources, and returns whether there were any.
+    pub fn withdraw_signals(&mut self, ctx: &mut Context, is_selected: impl Fn(OwnerId, &Resources) -> bool) -> bool {
+        let count = self.signalled_busy.len();
+        for ((owner, resources), _) in self.signalled_busy.extract_if(|key, _| is_selected(key.0, &key.1)) {
+            ctx.send_to_owner(owner, NodeToOwner::ResourcesAvailable(resources));
+        }
+        self.check_order.retain(|key| self.signalled_busy.contains_key(key));
+        self.unchecked = self.unchecked.min(self.check_order.len());
+        self.signalled_busy.len() < count
     }
 
     /// Checks some of the busy resources, and leaves the rest for a moment later.

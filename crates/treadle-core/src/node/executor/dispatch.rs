@@ -220,13 +220,19 @@ impl Executor {
         if self.backpressure.is_check_due(now) {
             self.signal_available(ctx);
         }
+        let mut has_any_waited = false;
         while let Some((attempt_id, task)) = self.backpressure.next_overdue(now, &self.tasks) {
+            has_any_waited = true;
             // A task that is about to get an extra slot is better off here, where its job may have a warm worker.
             if self.scheduler.is_about_to_get_extra_slot(ctx, task, &self.workers) {
                 self.backpressure.look_again_at(now + EXTRA_SLOT_DELAY, attempt_id);
             } else {
                 self.backpressure.signal_busy(ctx, attempt_id.record.owner, task.resources(), TICK);
             }
+        }
+        // By the next tick, a task that has taken up the offer might have left for another node's.
+        if has_any_waited && self.has_offered_evictions {
+            self.evict_for_waiting_work(ctx);
         }
     }
 

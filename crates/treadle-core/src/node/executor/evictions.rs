@@ -6,6 +6,7 @@
 //! either may run again or has been superseded. Any other process keeps what it has.
 
 use super::Executor;
+use super::clients::Client;
 use super::worker_pool::{Program, Worker};
 use crate::Set;
 use crate::node::context::Context;
@@ -94,7 +95,8 @@ impl Executor {
         self.workers.iter().filter(|(id, worker)| !worker.is_dying() && self.scheduler.resources_of(*id).is_some())
     }
 
-    pub(super) fn evict_for_waiting_work(&mut self, ctx: &mut Context) {
+    /// Returns whether any process may be killed for its resources.
+    pub(super) fn evict_for_waiting_work(&mut self, ctx: &mut Context) -> bool {
         self.limit_stays_with_gpus(ctx.now());
         let (mut halted, mut stranded, mut creators) = (Vec::new(), Vec::new(), Set::<Creator>::default());
         for (id, worker) in self.holders() {
@@ -118,9 +120,22 @@ impl Executor {
                 }
             }
         }
-        for victim in self.scheduler.choose_evictions(&self.tasks, &self.workers, [halted, stranded].concat()) {
+        let expendable = [halted, stranded].concat();
+        let has_any = !expendable.is_empty();
+        for victim in self.scheduler.choose_evictions(&self.tasks, &self.workers, expendable) {
             self.workers.evict(ctx, victim);
         }
+        has_any
+    }
+
+    /// Nothing is evicted until a task waits here, and an owner that has been told that this node is busy sends none. Its task
+    /// may have gone on to a node where it would wait for ever, so the owner is told of the room that can be made.
+    pub(super) fn offer_evictions(&mut self, ctx: &mut Context) {
+        let would_evict = |owner, wanted: &Resources| {
+            let job = self.clients.get(&owner).and_then(Client::job);
+            job.is_some_and(|job| self.scheduler.would_evict_for(&self.workers, job, wanted))
+        };
+        self.has_offered_evictions = self.backpressure.withdraw_signals(ctx, would_evict);
     }
 
     pub fn on_creator_superseded(&mut self, creator: Creator) {

@@ -314,7 +314,10 @@ impl Executor {
         for (worker, is_out_of_reach) in self.actors.workers(&self.leases) {
             self.scheduler.set_cpus_lent(worker, is_out_of_reach);
         }
-        self.evict_for_waiting_work(ctx);
+        self.has_offered_evictions = false;
+        if self.evict_for_waiting_work(ctx) {
+            self.offer_evictions(ctx);
+        }
         self.review_groups(ctx);
         if self.has_actors()
             && self.scheduler.has_task_that_waits_for(self.actors.workers(&self.leases).map(|(it, _)| it), &self.tasks)

@@ -103,6 +103,8 @@ pub(crate) struct Executor {
     /// When owners may next be asked whether the attempts that created stranded actors still count.
     ask_about_creators_at: Time,
     warned_of_shared_gpus: Set<JobId>,
+    /// At the last tick an owner was told that it can have what some expendable process holds.
+    has_offered_evictions: bool,
     /// The creators of pending groups that wait for this node's vacancy, each with the count of releases that it knows.
     vacancy_askers: Vec<(OwnerId, u64)>,
     ended_actors: EndedActors,
@@ -153,6 +155,7 @@ impl Executor {
             leases: Leases::default(),
             ask_about_creators_at: Time(0),
             warned_of_shared_gpus: Set::default(),
+            has_offered_evictions: false,
             vacancy_askers: Vec::new(),
             ended_actors: EndedActors::default(),
             results: ResultReporter::default(),

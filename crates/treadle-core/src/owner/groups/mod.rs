@@ -54,6 +54,9 @@ struct Group {
     followers: Set<OwnerId>,
     /// Every node that has had a bundle, and so may still run something of the group's.
     hosts: Set<NodeId>,
+    /// The bundles that silent nodes have, while other places are sought for them. Such a node is told to let go only once
+    /// those have been found, since the group's own actors may be using the only room that there is.
+    in_abeyance: Map<NodeId, Vec<u32>>,
 }
 
 fn request(ctx: &mut Context, node: NodeId, request: GroupRequest) {
@@ -81,7 +84,7 @@ impl Groups {
         let (id, nodes) = (ctx.own_record(serial), vec![None; shape.bundles.len()]);
         let view = Arc::new(GroupView { id, name, shape: shape.into(), state: GroupState::Pending, nodes });
         let followers = Set::from_iter((!ctx.is_driver()).then(|| ctx.driver_id()));
-        self.own.insert(id, Group { view, followers, hosts: Set::default() });
+        self.own.insert(id, Group { view, followers, hosts: Set::default(), in_abeyance: Map::default() });
         self.begin_placing(ctx, id, Seniority::NO_TICKET);
         self.publish(ctx, objects, placement, id, |_| {});
         id
@@ -106,7 +109,7 @@ impl Groups {
         id: RecordId,
         change: impl FnOnce(&mut GroupView),
     ) {
-        let Group { view, followers, hosts } = self.own.get_mut(&id).expect("only a living group changes");
+        let Group { view, followers, hosts, .. } = self.own.get_mut(&id).expect("only a living group changes");
         self.vacancies.forget_bundles_of(view);
         change(Arc::make_mut(view));
         self.vacancies.count_bundles_of(view);
@@ -124,7 +127,8 @@ impl Groups {
 
     /// The nodes that have this process's bundles, or have been asked for some.
     pub fn watched_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.vacancies.nodes().chain(self.pending.values().flat_map(Pending::asked_nodes))
+        let silent = self.pending.keys().flat_map(|id| self.own[id].in_abeyance.keys().copied());
+        self.vacancies.nodes().chain(self.pending.values().flat_map(Pending::asked_nodes)).chain(silent)
     }
 
     pub fn check_invariants(&self) {

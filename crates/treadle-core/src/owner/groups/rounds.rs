@@ -129,7 +129,8 @@ impl Groups {
     /// Returns whether the group seems to have room at once.
     fn try_to_place(&mut self, ctx: &mut Context, view: &GroupView, mut members: Vec<Arc<Member>>) -> bool {
         let Pending { since, seniority, round, avoided, .. } = &self.pending[&view.id];
-        members.retain(|member| !avoided.contains(&member.id));
+        members
+            .retain(|member| !avoided.contains(&member.id) && !self.own[&view.id].in_abeyance.contains_key(&member.id));
         members.sort_by_key(|member| Some(member.id) != view.shape.preferred_node);
         // What the group has asked for is no obstacle to itself.
         let asked = || round.iter().flat_map(|round| &round.totals);
@@ -196,7 +197,11 @@ impl Groups {
             GroupNotice::Answered { group, round, answer } => {
                 self.on_answer(ctx, objects, placement, node, (group, round), answer)
             }
-            GroupNotice::Lost { group, indices } => self.on_lost(ctx, objects, placement, group, node, indices),
+            GroupNotice::Lost { group, indices } => {
+                let kept = self.own.get_mut(&group).and_then(|group| group.in_abeyance.get_mut(&node));
+                kept.into_iter().for_each(|kept| kept.retain(|index| !indices.contains(index)));
+                self.on_lost(ctx, objects, placement, group, node, indices)
+            }
             GroupNotice::Vacancy(vacancy) => {
                 self.vacancies.forget(node);
                 if !self.pending.is_empty() {
@@ -216,6 +221,7 @@ impl Groups {
         (id, number): (RecordId, u64),
         answer: ClaimAnswer,
     ) {
+        self.take_back_bundles(ctx, objects, placement, id);
         let Some(pending) = self.pending.get_mut(&id) else { return };
         let Some(round) = pending.round.as_mut().filter(|round| round.number == number) else { return };
         match answer {
@@ -223,6 +229,8 @@ impl Groups {
                 round.unreserved.remove(&node);
                 if round.unreserved.is_empty() {
                     let plan = self.end_round(ctx, id, GroupRequest::Commit);
+                    let replaced = self.own.get_mut(&id).into_iter().flat_map(|group| group.in_abeyance.drain());
+                    replaced.for_each(|(node, _)| request(ctx, node, GroupRequest::Release(id)));
                     self.pending.remove(&id);
                     self.is_dirty = !self.pending.is_empty();
                     self.publish(ctx, objects, placement, id, |view| {
@@ -276,6 +284,29 @@ impl Groups {
         }
     }
 
+    /// The bundles that have found no other place stay on their node, if that answers again.
+    fn take_back_bundles(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, id: RecordId) {
+        let Some(group) = self.own.get_mut(&id) else { return };
+        group.in_abeyance.retain(|&node, _| !ctx.is_dead(node));
+        let back = Vec::from_iter(group.in_abeyance.extract_if(|&node, _| ctx.health(node) == Health::Healthy));
+        if back.is_empty() {
+            return;
+        }
+        self.withdraw(ctx, id);
+        self.publish(ctx, objects, placement, id, |view| {
+            for (node, indices) in back {
+                indices.into_iter().for_each(|index| view.nodes[index as usize] = Some(node));
+            }
+            if view.unplaced().next().is_none() {
+                view.state = GroupState::Created;
+            }
+        });
+        if self.own[&id].view.state == GroupState::Created {
+            self.pending.remove(&id);
+        }
+        self.is_dirty = !self.pending.is_empty();
+    }
+
     /// Acts on the health of the nodes. Call this at each tick, and when the membership or a node's health has changed.
     pub fn review(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement, actors: &mut Actors) {
         for node in Set::from_iter(self.vacancies.nodes().filter(|&node| ctx.health(node) != Health::Healthy)) {
@@ -289,10 +320,13 @@ impl Groups {
                     (0..).zip(nodes).filter(|(_, it)| is_lost && **it == Some(node)).map(|(index, _)| index),
                 );
                 if !lost.is_empty() {
-                    request(ctx, node, GroupRequest::Release(id));
+                    self.own.entry(id).and_modify(|group| _ = group.in_abeyance.insert(node, lost.clone()));
                 }
                 self.on_lost(ctx, objects, placement, id, node, lost);
             }
+        }
+        for id in Vec::from_iter(self.pending.keys().copied()) {
+            self.take_back_bundles(ctx, objects, placement, id);
         }
         for (id, pending) in &mut self.pending {
             pending.avoided.clear();

@@ -6,7 +6,7 @@ use super::queues::JobQueues;
 use super::slots::{BundleId, SlotGrant, Slots};
 use crate::node::executor::tasks::TaskTable;
 use crate::node::executor::worker_pool::{Worker, WorkerPool};
-use crate::protocol::ids::OwnerId;
+use crate::protocol::ids::{JobId, OwnerId};
 use crate::protocol::resources::Resources;
 
 /// A grant, with the workers that have yet to be killed for it to come back.
@@ -24,17 +24,7 @@ impl Scheduler {
         if self.expendable.is_empty() {
             return Vec::new();
         }
-        let for_task = |wanted: &Resources| {
-            let fits = |slots: &Slots| slots.fits_but_for_cpus(wanted);
-            if wanted.bundle.is_none() {
-                return self.victims_in(workers, None, &self.slots, fits);
-            }
-            let mut chosen = self.bundles.chosen_by(wanted);
-            let has_room = self.bundles.chosen_by(wanted).any(|(_, bundle)| fits(&bundle.slots));
-            chosen
-                .find_map(|(id, bundle)| self.victims_in(workers, Some(id), &bundle.slots, fits))
-                .filter(|_| !has_room)
-        };
+        let for_task = |wanted| self.victims_for_task(workers, wanted);
         let for_claim = |wanted: &Resources| {
             self.victims_in(workers, None, &self.slots, |slots| {
                 let mut available = slots.available();
@@ -44,6 +34,23 @@ impl Scheduler {
         };
         let mut heads = self.jobs.values().flat_map(JobQueues::heads).map(|head| tasks[head].resources());
         heads.find_map(for_task).or_else(|| self.claims.totals().find_map(for_claim)).unwrap_or_default()
+    }
+
+    /// Whether a worker would be killed for a new task of the job, if one came.
+    pub fn would_evict_for(&self, workers: &WorkerPool, job: JobId, wanted: &Resources) -> bool {
+        !self.expendable.is_empty()
+            && self.jobs.get(&job).is_some_and(|job| job.queue(wanted).is_none())
+            && self.victims_for_task(workers, wanted).is_some()
+    }
+
+    fn victims_for_task(&self, workers: &WorkerPool, wanted: &Resources) -> Option<Vec<OwnerId>> {
+        let fits = |slots: &Slots| slots.fits_but_for_cpus(wanted);
+        if wanted.bundle.is_none() {
+            return self.victims_in(workers, None, &self.slots, fits);
+        }
+        let mut chosen = self.bundles.chosen_by(wanted);
+        let has_room = self.bundles.chosen_by(wanted).any(|(_, bundle)| fits(&bundle.slots));
+        chosen.find_map(|(id, bundle)| self.victims_in(workers, Some(id), &bundle.slots, fits)).filter(|_| !has_room)
     }
 
     pub(super) fn can_be_ended(&self, workers: &WorkerPool, worker: OwnerId) -> bool {
