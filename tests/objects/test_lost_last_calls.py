@@ -12,21 +12,6 @@ from support.tasks import Boom, Keeper, fail
 pytestmark = pytest.mark.treadle_only("Ray kills an actor with its creator or its job")
 
 
-@pytest.fixture
-def end_job(shared_cluster, tmp_path, monkeypatch, capsys):
-    """Starts a job as if it had been submitted. Gives a function that ends it, and returns why it has failed."""
-    (failures := tmp_path / "failures").touch()
-    monkeypatch.setenv("TREADLE_JOB_FAILURES", str(failures))
-    treadle.init(shared_cluster.address)
-
-    def end():
-        treadle.shutdown()
-        assert ("A last call may be lost" in capsys.readouterr().err) == bool(failures.read_text())
-        return failures.read_text()
-
-    return end
-
-
 @treadle.remote(num_cpus=0)
 class Ender:
     def keep(self, hook=None, peer=None):

@@ -1,6 +1,6 @@
 """Clusters of real node processes, and the check that nothing outlives them."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -93,3 +93,20 @@ def log(tmp_path: Path) -> Log:
 def idempotent_job(monkeypatch: pytest.MonkeyPatch) -> None:
     """Has the test's tasks started again after 2 s of silence. It must come before the test's driver connects."""
     monkeypatch.setenv("TREADLE_IDEMPOTENT", "1")
+
+
+@pytest.fixture
+def end_job(
+    shared_cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> Callable[[], str]:
+    """Starts a job as if it had been submitted. Gives a function that ends it, and returns why it has failed."""
+    (failures := tmp_path / "failures").touch()
+    monkeypatch.setenv("TREADLE_JOB_FAILURES", str(failures))
+    treadle.init(shared_cluster.address)
+
+    def end() -> str:
+        treadle.shutdown()
+        assert ("A last call may be lost" in capsys.readouterr().err) == bool(failures.read_text())
+        return failures.read_text()
+
+    return end

@@ -692,7 +692,7 @@ impl Owner {
 
     /// Lists the nodes on which an actor of this driver's job may be winding down, each with the actor's creator.
     pub fn hosts_of_ending_actors(&self) -> Vec<(NodeId, OwnerId)> {
-        self.actors.hosts_of_ending_actors(&self.objects).into_iter().collect()
+        self.actors.hosts_of_ending_actors(&self.objects, &self.tasks).into_iter().collect()
     }
 
     /// Answers whether an actor of this driver's job is winding down on the node, once the node has heard of all that

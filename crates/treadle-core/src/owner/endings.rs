@@ -45,13 +45,18 @@ impl Owner {
 
 /// These calls are made by a driver that is about to end its job.
 impl Owner {
+    /// Call this first, and again after each poll until it returns true.
+    pub fn has_dropped_unused_handles(&mut self) -> bool {
+        !self.actors.may_job_have_any() || self.drop_unused_handles()
+    }
+
     /// How many times an actor that the job's end waits for has been given its turn, or has been ended.
     pub fn turns_begun(&self) -> u64 {
         self.actors.wind_down().turns_begun()
     }
 
     pub fn ask_for_last_reports(&mut self) {
-        self.actors.endings_mut().ask_for_last_reports(&mut self.ctx);
+        self.actors.endings_mut().ask_for_last_reports(&mut self.ctx, &self.objects);
     }
 
     pub fn awaits_last_reports(&self, time_for_calls: bool) -> bool {
@@ -60,7 +65,7 @@ impl Owner {
 
     /// Says what became of the first last call that failed, came too late or is about to be cut short, if any did.
     pub fn conclude_endings(&mut self) -> Option<String> {
-        let failure = self.actors.endings_mut().conclude(&self.ctx);
+        let failure = self.actors.endings_mut().conclude(&mut self.ctx);
         self.print_failed_endings();
         failure
     }

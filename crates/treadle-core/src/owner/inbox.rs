@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Owner;
-use super::actors::InstanceEnd;
+use super::actors::{InstanceEnd, Question};
 use super::objects::Unread;
 use super::session::{HealthChanges, Inbound};
 use super::tasks::RerunNote;
@@ -395,17 +395,19 @@ impl Owner {
             TakeTurn => worker.last_calls_mut().on_turn_given(),
             TurnTaken => actors.on_turn_taken(from),
             TurnBegun => actors.wind_down_mut().count_turn_of(from),
-            Ending(news) => actors.endings_mut().on_news(from, news),
+            Ending(news) => actors.endings_mut().on_news(ctx, from, news),
             PrintUnreadErrors => self.report_unread_errors(Unread::All),
-            MayMakeLastCalls { actor, has_hook } => actors.expect_last_calls(actor, has_hook),
+            MayMakeLastCalls { actor, has_hook } => actors.expect_last_calls(ctx, actor, has_hook),
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),
             ActorNames(operation, names) => actors.on_names_listed(ctx, operation, names),
             HasActorOn(node) => actors.wind_down_mut().add_host(ctx, node, from),
-            AskIfWindingDown { operation, node, is_last_turn } => {
-                actors.queue_question(ctx, objects, operation, (node, ctx.id()), is_last_turn)
+            AskIfWindingDown { operation, node, is_last_turn, is_node_given_up } => {
+                let question = Question { operation, node, creator: ctx.id(), is_node_given_up };
+                actors.queue_question(ctx, objects, question, is_last_turn)
             }
+            NothingWindsDown(operation) => ctx.answer(operation, Answer::WindingDown(false)),
             SendReleases => actors.wind_down_mut().on_asked_for_releases(from),
-            ReleasesSent => actors.wind_down_mut().on_releases_sent(from),
+            ReleasesSent(only_called) => actors.on_releases_sent(from, only_called),
             AskIfIdle(round) => {
                 if let Some(answer) = self.as_idle_process() {
                     self.ctx.send_to_owner(from, IsIdle(round, answer));

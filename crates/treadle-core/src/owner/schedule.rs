@@ -279,7 +279,7 @@ impl Owner {
             Flush::WindDownQuestion => self.send_wind_down_question(),
             Flush::UnreadErrors => self.announce_unread_errors(),
             Flush::LastCalls => self.advance_last_calls(),
-            Flush::Exit if worker.is_retiring_at_once() => self.exit_if_ready(),
+            Flush::Exit if worker.is_retiring_at_once() || worker.awaits_acknowledgements() => self.exit_if_ready(),
             Flush::Exit => {}
             Flush::Inheritance => {
                 if inheritance.has_batches_without_lineage() {
@@ -514,11 +514,21 @@ impl Owner {
         }
     }
 
+    /// Frees now what would be freed at the next tick, since it may have an actor's last handle inside. Returns whether nothing
+    /// follows from that.
+    pub(super) fn drop_unused_handles(&mut self) -> bool {
+        self.objects.answer_actor_questions(&mut self.ctx);
+        self.objects.trim_records(&mut self.ctx);
+        self.objects.start_sending_releases();
+        self.route_component_events();
+        self.first_nonempty_worklist().is_none()
+    }
+
     /// The question goes after the releases and the stops that are due, which would otherwise wait for a tick or a poll.
     fn send_wind_down_question(&mut self) {
         if self.actors.wind_down().has_message_due(&self.ctx) {
-            self.objects.start_sending_releases();
-            if self.first_nonempty_worklist().is_none() && !self.objects.has_borrows_to_register() {
+            let is_settled = self.drop_unused_handles();
+            if is_settled && !self.objects.has_borrows_to_register() {
                 let Self { ctx, objects, placement, tasks, worker, actors, .. } = self;
                 // The job is about to end, so it no longer matters that this worker's program or its calls have not.
                 if actors.wind_down().is_last_turn() && worker.is_retiring_at_once() {
@@ -565,7 +575,9 @@ impl Owner {
             || awaits_reruns
             || (policy == RetirePolicy::WhenUnneeded && self.groups.has_any());
         let own_tasks = OwnTasks { are_any_unfinished, are_any_awaited };
-        worker.exit_if_ready(ctx, objects, inheritance, own_tasks, |objects| estate(objects, tasks));
+        let is_in_a_hurry =
+            is_draining || policy == RetirePolicy::BeforeItIsKilled || self.actors.wind_down().is_job_ending();
+        worker.exit_if_ready(ctx, objects, inheritance, own_tasks, is_in_a_hurry, |objects| estate(objects, tasks));
     }
 
     /// Describes this process if it is a halted worker or an idle actor, and waits for nothing but its own actors.
@@ -664,8 +676,8 @@ impl Owner {
         watching.extend(inheritance.watched_processes(ctx, objects).map(Endpoint::Owner));
         watching.extend(self.groups.watched_nodes().map(Endpoint::Node));
         watching.extend(placement.groups().creators().filter(|&it| it != ctx.id()).map(Endpoint::Owner));
-        let awaits_driver = actors.awaits_driver() || worker.last_calls().awaits_driver(ctx);
-        watching.extend(awaits_driver.then(|| Endpoint::Owner(ctx.driver_id())));
+        watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(ctx.driver_id())));
+        watching.extend(worker.has_program_stopped().then(|| ctx.peers_that_must_hear()).into_iter().flatten());
         let is_ending = worker.is_retiring_at_once() || worker.last_calls().is_in_its_turn();
         watching.extend(actors.awaited_processes(ctx).filter(|_| is_ending).map(Endpoint::Owner));
         watching.extend(actors.endings().watched_workers().map(Endpoint::Owner));

@@ -126,6 +126,12 @@ pub fn await_ended_actors(py: Python<'_>) -> PyResult<Option<String>> {
     let Some(session) = session::connect::existing() else { return Ok(None) };
     _ = session.apply_drops();
     session.flush();
+    let deadline = clock::now() + WIND_DOWN_LIMIT;
+    while clock::now() < deadline && !session.with(Owner::has_dropped_unused_handles).unwrap_or(true) {
+        session.flush();
+        py.check_signals()?;
+    }
+    session.flush();
     let is_out_of_time = ask_while_any_winds_down(py, &session, false)?;
     if is_out_of_time {
         ask_while_any_winds_down(py, &session, true)?;
@@ -136,7 +142,9 @@ pub fn await_ended_actors(py: Python<'_>) -> PyResult<Option<String>> {
     while clock::now() < deadline && session.with(|owner| owner.awaits_last_reports(!is_out_of_time)).unwrap_or(false) {
         pause(py, ASK_ABOUT_ENDINGS_EVERY)?;
     }
-    Ok(session.with(Owner::conclude_endings).ok().flatten())
+    let failure = session.with(Owner::conclude_endings).ok().flatten();
+    session.flush();
+    Ok(failure)
 }
 
 fn pause(py: Python<'_>, time: Duration) -> PyResult<()> {

@@ -73,6 +73,8 @@ pub fn find_group<'py>(py: Python<'py>, name: String, claimant: Option<&str>) ->
 
 #[pyfunction]
 pub fn remove_group(py: Python<'_>, group: &str) -> PyResult<()> {
+    // An actor whose last handle has just been dropped ends for that reason, and so owes its hook.
+    session::connect::current_with_job(py)?.apply_drops()?;
     ask(py, GroupQuestion::Remove(parse_group_id(group)?)).map(drop)
 }
 

@@ -117,8 +117,14 @@ impl Executor {
                         actor.owner,
                         NodeToOwner::ActorEnded { actor, epoch, reason, may_restart: false },
                     );
-                    self.end_task_with(ctx, AttemptReport { borrower: Some(id), ..report });
-                    self.halt_actor(ctx, actor, epoch, RetirePolicy::Replaced);
+                    if self.tasks.get(report.attempt_id).is_some() {
+                        self.end_task_with(ctx, AttemptReport { borrower: Some(id), ..report });
+                        self.halt_actor(ctx, actor, epoch, RetirePolicy::Replaced);
+                    } else {
+                        // The news that its last handle has been dropped may be on its way, so the actor gets to finish its files.
+                        self.retire_actor(ctx, id, None);
+                        ctx.send_to_owner(id, NodeToOwner::ActorKilled);
+                    }
                 }
                 None if let Some(&running) = sent.first() => {
                     self.kill_worker_to_stop(ctx, id, running, group_removed())

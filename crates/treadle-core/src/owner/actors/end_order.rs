@@ -17,7 +17,7 @@ use crate::owner::session::Context;
 use crate::owner::tasks::{Tasks, actor_died};
 use crate::protocol::ids::{OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::OwnerToOwner;
+use crate::protocol::message::{OwnerToOwner, Standing};
 use crate::protocol::time::Time;
 use crate::protocol::timing::ENDED_ACTOR_AWAITED_FOR;
 use crate::{Map, Set};
@@ -66,9 +66,10 @@ impl Actors {
         all.filter(|&(_, at)| ctx.now() - at < ENDED_ACTOR_AWAITED_FOR).map(|(process, _)| process)
     }
 
-    pub fn expect_last_calls(&mut self, id: RecordId, has_hook: bool) {
+    pub fn expect_last_calls(&mut self, ctx: &mut Context, id: RecordId, has_hook: bool) {
         self.family.expects_last_calls = true;
         self.all.entry(id).and_modify(|actor| (actor.may_make_last_calls, actor.has_hook) = (true, has_hook));
+        self.list_with_driver(ctx, id, if self.is_alive(id) { Standing::Living } else { Standing::Ended });
     }
 
     pub fn on_turn_taken(&mut self, process: OwnerId) {

@@ -12,7 +12,7 @@ use crate::protocol::failure::{Failure, KILLED, Loss, lost};
 use crate::protocol::groups::{GROUP_REMOVED, GroupState};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorState, OwnerToNode, OwnerToOwner};
+use crate::protocol::message::{ActorState, OwnerToNode, OwnerToOwner, Standing};
 use crate::protocol::task::Strategy;
 
 fn silent(actor: RecordId) -> ActorState {
@@ -50,6 +50,8 @@ impl Actors {
                 is_kept: false,
                 may_make_last_calls: false,
                 has_hook: false,
+                class: String::new(),
+                listed: None,
             },
         );
     }
@@ -102,12 +104,16 @@ impl Actors {
     ) {
         let actor = self.all.get_mut(&id).expect("a constructor runs only while its actor lives");
         actor.instance = Some((node, epoch));
+        actor.class =
+            tasks.get(id).map(|it| it.template.name.trim_end_matches(".__init__").to_owned()).unwrap_or_default();
         self.wind_down.on_actor_constructed(ctx, node);
-        if let Some(end) = actor.early_end.take().filter(|end| end.epoch == epoch) {
+        let early_end = actor.early_end.take().filter(|end| end.epoch == epoch);
+        self.list_with_driver(ctx, id, Standing::Living);
+        if let Some(end) = early_end {
             return self.on_instance_ended(ctx, objects, placement, tasks, id, end);
         }
         // The first request had no effect if the constructor was still waiting for a worker.
-        if actor.killed == Some(epoch) {
+        if self.all[&id].killed == Some(epoch) {
             ctx.send_to_node(node, OwnerToNode::CrashActor { actor: id, epoch });
         }
         self.publish_instance(ctx, id, node, epoch);
@@ -137,6 +143,7 @@ impl Actors {
         id: RecordId,
         restart: bool,
     ) {
+        self.excuse_hook(ctx, id);
         if let Some((node, epoch)) = self.all.get_mut(&id).and_then(|actor| actor.exiting.take()) {
             ctx.send_to_node(node, OwnerToNode::CrashActor { actor: id, epoch });
         }
@@ -232,6 +239,9 @@ impl Actors {
     fn halt_instance(&mut self, ctx: &mut Context, id: RecordId) {
         if let Some((node, epoch)) = self.all.get_mut(&id).and_then(|actor| actor.instance.take()) {
             ctx.send_to_node(node, OwnerToNode::HaltActor { actor: id, epoch });
+            if self.all[&id].exiting.is_none() {
+                self.excuse_hook(ctx, id);
+            }
         }
     }
 
@@ -240,6 +250,7 @@ impl Actors {
             ctx.send_to_node(node, OwnerToNode::StopActor { actor: id, epoch, force });
             if !force {
                 self.note_orderly_end(ctx, id, (node, epoch));
+                self.list_with_driver(ctx, id, Standing::Ended);
             }
         }
     }
@@ -282,6 +293,12 @@ impl Actors {
             self.restart_or_end(ctx, objects, placement, tasks, id, &end.reason);
         } else {
             self.all[&id].instance.into_iter().for_each(|instance| self.note_orderly_end(ctx, id, instance));
+            // To remove the group of an actor that is still in use is to kill it, even if its hook may then get to run.
+            if end.reason == GROUP_REMOVED && self.calls_that_alone_keep(objects, tasks, id).is_none() {
+                self.excuse_hook(ctx, id);
+            } else {
+                self.list_with_driver(ctx, id, Standing::Ended);
+            }
             self.end(ctx, objects, placement, tasks, id, actor_died(id, &end.reason));
         }
     }

@@ -14,16 +14,19 @@
 //! node's lease is renewed, and `isolation` whether a silence may be this process's own fault. `loans` finds the
 //! actors that should lend their CPUs. `names` is the driver's registry of names, together with every process's
 //! requests to it. `end_order` ends an actor's own actors in turn, and `wind_down` lets a driver wait for the actors that have
-//! yet to finish their files. `endings` is the driver's account of last calls. `cycles` finds the actors that only halted workers and their actors need.
+//! yet to finish their files, or that `only_called` finds. `endings` and `hooks` are the driver's account of last calls.
+//! `cycles` finds the actors that only halted workers and their actors need.
 
 mod cycles;
 mod end_order;
 mod endings;
+mod hooks;
 mod isolation;
 mod leases;
 mod lifecycle;
 mod loans;
 mod names;
+mod only_called;
 #[cfg(test)]
 mod tests;
 mod wind_down;
@@ -35,13 +38,15 @@ use self::endings::Endings;
 use self::isolation::Isolation;
 use self::leases::Leases;
 use self::names::{NameRegistry, NameRequests};
+use self::only_called::OnlyCalled;
+pub use self::wind_down::Question;
 use self::wind_down::WindDownQuestions;
 use super::objects::Objects;
 use super::session::Context;
 use super::tasks::{Task, TaskState, Tasks};
 use crate::protocol::ids::{Attempt, Endpoint, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorState, OwnerToNode};
+use crate::protocol::message::{ActorState, OwnerToNode, Standing};
 use crate::protocol::task::{Creator, Fate};
 use crate::protocol::time::Time;
 use crate::{Map, Set};
@@ -57,6 +62,7 @@ pub struct Actors {
     family: Family,
     endings: Endings,
     wind_down: WindDownQuestions,
+    only_called: OnlyCalled,
     cycle_search: CycleSearch,
 }
 
@@ -90,6 +96,10 @@ struct Actor {
     /// Whether the actor has a `__ray_shutdown__`, or actors of its own.
     may_make_last_calls: bool,
     has_hook: bool,
+    /// The name of the actor's class, once it has been constructed.
+    class: String,
+    /// What the driver was last told of the present instance.
+    listed: Option<Standing>,
 }
 
 /// A node's report that one instance of an actor has ended.

@@ -5,8 +5,10 @@
 //! the actors whose handles no living process has, and only then
 //! passes the question on to the node. If the creator is suspect, the driver asks the node itself, and waits for the creator only
 //! if that has an actor there. It waits in the same way for a creator that is ending, whose actors are taking their turns.
+//! A node that has been given up on is not asked. The creator still is, so that the driver hears of the hooks that are lost there.
 
 use super::Actors;
+use super::only_called::only_called_of;
 use crate::Set;
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
@@ -39,10 +41,11 @@ pub struct WindDownQuestions {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Question {
-    operation: OperationId,
-    node: NodeId,
-    creator: OwnerId,
+pub struct Question {
+    pub operation: OperationId,
+    pub node: NodeId,
+    pub creator: OwnerId,
+    pub is_node_given_up: bool,
 }
 
 impl WindDownQuestions {
@@ -90,8 +93,8 @@ impl WindDownQuestions {
         self.askers.insert(creator);
     }
 
-    pub fn on_releases_sent(&mut self, holder: OwnerId) {
-        self.awaited.remove(&holder);
+    pub fn is_job_ending(&self) -> bool {
+        self.is_job_ending
     }
 
     pub fn has_message_due(&self, ctx: &Context) -> bool {
@@ -109,6 +112,16 @@ impl WindDownQuestions {
 }
 
 impl Actors {
+    pub fn on_releases_sent(&mut self, holder: OwnerId, only_called: Vec<(RecordId, u64)>) {
+        self.wind_down.awaited.remove(&holder);
+        self.only_called.of_holders.insert(holder, only_called.into_iter().collect());
+    }
+
+    /// Whether any process of this driver's job may have an actor.
+    pub fn may_job_have_any(&self) -> bool {
+        !self.all.is_empty() || !self.wind_down.hosts.is_empty()
+    }
+
     /// Call this once the process has queued its releases, and has stopped the actors that have no handle left.
     pub fn send_wind_down_messages(
         &mut self,
@@ -117,33 +130,49 @@ impl Actors {
         placement: &mut Placement,
         tasks: &mut Tasks,
     ) {
-        self.wind_down.askers.drain().for_each(|it| objects.send_once_registered(it, OwnerToOwner::ReleasesSent));
-        let Some(question @ Question { operation, node, creator }) = self.wind_down.due_question(ctx) else { return };
+        for asker in self.wind_down.askers.drain() {
+            objects.send_once_registered(asker, OwnerToOwner::ReleasesSent(only_called_of(asker, objects, tasks)));
+        }
+        let Some(question @ Question { operation, node, creator, is_node_given_up }) = self.wind_down.due_question(ctx)
+        else {
+            return;
+        };
         self.wind_down.unsent = None;
         let is_last_turn = self.wind_down.is_last_turn;
         let health_of_creator = (creator != ctx.id()).then(|| ctx.health(creator));
         self.wind_down.sent = (health_of_creator == Some(Health::Healthy)).then_some(question);
         if self.wind_down.sent.is_some() {
-            return ctx.send_to_owner(creator, OwnerToOwner::AskIfWindingDown { operation, node, is_last_turn });
+            return ctx.send_to_owner(
+                creator,
+                OwnerToOwner::AskIfWindingDown { operation, node, is_last_turn, is_node_given_up },
+            );
         }
         // The job will have ended before the grace period of a dead holder has.
         for id in objects.actors_without_live_handles(ctx, self.running_on(node)) {
             self.on_last_handle_dropped(ctx, objects, placement, tasks, id);
         }
+        let awaits_calls = self.await_calls_on(ctx, objects, placement, tasks, node, is_last_turn);
+        if is_node_given_up {
+            return ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::NothingWindsDown(operation));
+        }
         let is_awaited = health_of_creator.map_or(self.family.is_ending() && !is_last_turn, |it| it == Health::Suspect);
-        let (job, awaited_creator) = (ctx.job_id(), is_awaited.then_some(creator));
+        let (job, awaited_creator) =
+            (ctx.job_id(), if awaits_calls { Some(ctx.id()) } else { is_awaited.then_some(creator) });
         ctx.send_to_node(node, OwnerToNode::AskIfWindingDown { operation, job, is_last_turn, awaited_creator });
     }
 
-    fn running_on(&self, node: NodeId) -> impl Iterator<Item = RecordId> {
+    pub(super) fn running_on(&self, node: NodeId) -> impl Iterator<Item = RecordId> {
         self.all.iter().filter(move |(_, it)| it.instance.is_some_and(|(host, _)| host == node)).map(|(&id, _)| id)
     }
 
     /// Lists the nodes that the driver must ask, each with the process to ask it through.
-    pub fn hosts_of_ending_actors(&self, objects: &Objects) -> Set<(NodeId, OwnerId)> {
-        let lent = self.all.iter().filter(|(id, _)| objects.other_holders_of(**id).next().is_some());
-        let lent = lent.filter_map(|(id, actor)| Some((actor.instance?.0, id.owner)));
-        self.wind_down.hosts.iter().copied().chain(lent).collect()
+    pub fn hosts_of_ending_actors(&self, objects: &Objects, tasks: &Tasks) -> Set<(NodeId, OwnerId)> {
+        let may_end = |id| {
+            objects.other_holders_of(id).next().is_some() || self.calls_that_alone_keep(objects, tasks, id).is_some()
+        };
+        let own = self.all.iter().filter(|(id, _)| may_end(**id));
+        let own = own.filter_map(|(id, actor)| Some((actor.instance?.0, id.owner)));
+        self.wind_down.hosts.iter().copied().chain(own).collect()
     }
 
     /// Asks a node, by way of `creator`, whether an actor of this job is winding down there. The answer is yes while the node
@@ -156,17 +185,14 @@ impl Actors {
         (node, creator): (NodeId, OwnerId),
         is_last_turn: bool,
     ) -> Step {
-        if ctx.health(node) >= Health::GivenUp {
-            return Step::Done(Answer::WindingDown(false));
-        }
         if !std::mem::replace(&mut self.wind_down.is_job_ending, true) {
             self.wind_down.first_creators = self.wind_down.hosts.iter().map(|&(_, creator)| creator).collect();
         }
         if ctx.health(node) == Health::Suspect {
             return Step::Done(Answer::WindingDown(true));
         }
-        let operation = ctx.open_operation();
-        self.queue_question(ctx, objects, operation, (node, creator), is_last_turn);
+        let (operation, is_node_given_up) = (ctx.open_operation(), ctx.health(node) >= Health::GivenUp);
+        self.queue_question(ctx, objects, Question { operation, node, creator, is_node_given_up }, is_last_turn);
         Step::Pending(operation)
     }
 
@@ -174,16 +200,17 @@ impl Actors {
         &mut self,
         ctx: &mut Context,
         objects: &Objects,
-        operation: OperationId,
-        (node, creator): (NodeId, OwnerId),
+        question @ Question { node, creator, .. }: Question,
         is_last_turn: bool,
     ) {
         self.wind_down.is_job_ending = true;
         self.wind_down.is_last_turn |= is_last_turn;
-        let actors = self.running_on(node).filter(|_| creator == ctx.id());
-        let holders = actors.flat_map(|id| objects.other_holders_of(id));
+        let actors = Vec::from_iter(self.running_on(node).filter(|_| creator == ctx.id()));
+        // A handle may also be inside one of this process's objects, which its borrower has dropped.
+        let borrowers = (!actors.is_empty()).then(|| objects.borrowers_that_may_have_handles()).into_iter().flatten();
+        let holders = actors.iter().flat_map(|&id| objects.other_holders_of(id)).chain(borrowers);
         self.wind_down.awaited = holders.filter(|&holder| ctx.health(holder) == Health::Healthy).collect();
         self.wind_down.awaited.iter().for_each(|&holder| ctx.send_to_owner(holder, OwnerToOwner::SendReleases));
-        self.wind_down.unsent = Some(Question { operation, node, creator });
+        self.wind_down.unsent = Some(question);
     }
 }

@@ -256,6 +256,13 @@ impl Context {
         self.outbox.transport().is_delivered(receipt)
     }
 
+    /// The peers that have yet to acknowledge a message which must outlive this process.
+    pub fn peers_that_must_hear(&self) -> Set<Endpoint> {
+        let transport = self.outbox.transport();
+        let must_hear = |&peer: &Endpoint| transport.undelivered_to(peer).any(Message::must_outlive_its_sender);
+        transport.undelivered().filter(must_hear).collect()
+    }
+
     /// The attempts that were sent to this node, and that the node has not acknowledged.
     pub fn unacknowledged_attempts(&mut self, node: NodeId) -> Vec<AttemptId> {
         self.outbox.unacknowledged_attempts(node)

@@ -8,9 +8,7 @@ use std::mem;
 use crate::owner::session::Context;
 use crate::owner::types::Effect;
 use crate::protocol::ids::RecordId;
-use crate::protocol::member::Health;
-use crate::protocol::message::{EndingNews, OwnerToOwner};
-use crate::transport::Receipt;
+use crate::protocol::message::{EndingNews, OwnerToOwner, actor_name};
 
 #[derive(Debug, Default)]
 pub struct LastCalls {
@@ -27,8 +25,6 @@ pub struct LastCalls {
     /// The driver was last told that the last calls have begun.
     are_under_way: bool,
     has_failed: bool,
-    /// For all that the driver has been told.
-    receipt: Option<Receipt>,
 }
 
 /// In its turn an actor runs its hook, and then stays, since a sibling's hook may still call it.
@@ -52,7 +48,7 @@ impl LastCalls {
 
     pub fn announce(&mut self, ctx: &mut Context, is_for_hook: bool) {
         self.has_hook |= is_for_hook;
-        if let Some(&(actor, _)) = self.actor.as_ref().filter(|(actor, _)| !actor.owner.is_driver())
+        if let Some((actor, _)) = self.actor
             && !mem::replace(&mut self.is_announced, true)
         {
             ctx.send_to_owner(actor.owner, OwnerToOwner::MayMakeLastCalls { actor, has_hook: self.has_hook });
@@ -118,29 +114,23 @@ impl LastCalls {
     }
 
     pub fn set_under_way(&mut self, ctx: &mut Context, are_under_way: bool) {
-        if mem::replace(&mut self.are_under_way, are_under_way) != are_under_way {
-            self.tell_driver(ctx, if are_under_way { EndingNews::Began(self.name()) } else { EndingNews::Over });
+        if let Some((actor, class)) = &self.actor
+            && mem::replace(&mut self.are_under_way, are_under_way) != are_under_way
+        {
+            tell_driver(ctx, if are_under_way { EndingNews::Began(*actor, class.clone()) } else { EndingNews::Over });
         }
     }
 
     /// `what` completes a sentence that begins with the actor's name. Only an actor's first failure is reported.
     pub fn report_failure(&mut self, ctx: &mut Context, what: &str) {
-        if self.actor.is_some() && !mem::replace(&mut self.has_failed, true) {
-            self.tell_driver(ctx, EndingNews::Failed(format!("{} {what}", self.name())));
+        if let Some((actor, class)) = &self.actor
+            && !mem::replace(&mut self.has_failed, true)
+        {
+            tell_driver(ctx, EndingNews::Failed(*actor, format!("{} {what}", actor_name(class, *actor))));
         }
     }
+}
 
-    fn name(&self) -> String {
-        self.actor.as_ref().map(|(actor, class)| format!("Actor {class} ({actor})")).unwrap_or_default()
-    }
-
-    fn tell_driver(&mut self, ctx: &mut Context, news: EndingNews) {
-        ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(news));
-        self.receipt = Some(ctx.request_receipt(ctx.driver_id()));
-    }
-
-    /// Nobody would send the news again if this process exited now.
-    pub fn awaits_driver(&self, ctx: &Context) -> bool {
-        self.receipt.is_some_and(|receipt| !ctx.is_delivered(receipt)) && ctx.health(ctx.driver_id()) < Health::GivenUp
-    }
+fn tell_driver(ctx: &mut Context, news: EndingNews) {
+    ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(news));
 }

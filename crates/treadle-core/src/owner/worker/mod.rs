@@ -3,7 +3,7 @@
 //! **Guarantees.** The tasks of one concurrency group start in the order in which they arrived.
 //! An actor's call starts only while the actor's lease
 //! lasts. A result is reported only after the refs inside it are pinned. A worker exits only when the values that other
-//! processes need no longer depend on it.
+//! processes need no longer depend on it, and every kill, cancellation and end of an actor that it has sent has been acknowledged.
 //!
 //! **Left to others.** The node decides which worker runs what, and stores the results. The extension decodes the
 //! arguments and calls the function. The tasks that a running task submits belong to `tasks`, like any others.
@@ -96,6 +96,8 @@ pub struct Worker {
     last_started_at: Time,
     last_calls: LastCalls,
     retirement: Retirement,
+    /// Only unacknowledged messages have kept this worker from exiting.
+    awaits_acknowledgements: bool,
     unread_items: UnreadItems,
     generators_of_silent_callers: Set<RecordId>,
 }
@@ -871,6 +873,10 @@ impl Worker {
         self.retirement.refuses_tasks() && self.retirement.policy().is_some()
     }
 
+    pub fn awaits_acknowledgements(&self) -> bool {
+        self.awaits_acknowledgements
+    }
+
     pub fn has_program_stopped(&self) -> bool {
         self.retirement.has_program_stopped()
     }
@@ -886,13 +892,15 @@ impl Worker {
         halted.flat_map(|task| &task.children).chain(&self.children_of_orphan).copied()
     }
 
-    /// Ends the program, hands over and then exits, as soon as the node's request allows each step.
+    /// Ends the program, hands over and then exits, as soon as the node's request allows each step. A worker that
+    /// `is_in_a_hurry` does not wait to be heard by those that have been given up on, which may be gone for good.
     pub fn exit_if_ready(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
         inheritance: &mut InheritanceProtocol,
         own_tasks: OwnTasks,
+        is_in_a_hurry: bool,
         estate: impl FnOnce(&mut Objects) -> Estate,
     ) {
         let Some(policy) = self.retirement.policy() else { return };
@@ -922,11 +930,23 @@ impl Worker {
             let what = "was halted, because it took too long to end. Do such long work in a method, and wait for that.";
             self.last_calls.report_failure(ctx, what);
         }
-        if !had_program_stopped || is_needed || objects.has_unstored_puts() || self.last_calls.awaits_driver(ctx) {
+        if !had_program_stopped || is_needed || objects.has_unstored_puts() {
+            return;
+        }
+        // This comes before the handover, since a worker that has begun that confirms no more borrows.
+        let mut unaware = ctx.peers_that_must_hear();
+        unaware.retain(|&peer| !is_in_a_hurry || ctx.health(peer) < Health::GivenUp);
+        if !std::mem::replace(&mut self.awaits_acknowledgements, !unaware.is_empty()) {
+            unaware.iter().for_each(|&peer| _ = ctx.request_receipt(peer));
+        }
+        // One that is about to be killed has only a moment for its handover.
+        if self.awaits_acknowledgements && policy != RetirePolicy::BeforeItIsKilled {
             return;
         }
         inheritance.advance_handover(ctx, objects, may_lend_more, estate);
-        if inheritance.is_handover_over(ctx, policy < RetirePolicy::BeforeItsNodeLeaves) {
+        if !self.awaits_acknowledgements
+            && inheritance.is_handover_over(ctx, policy < RetirePolicy::BeforeItsNodeLeaves)
+        {
             if policy == RetirePolicy::OutOfTime && !ctx.has_created_records() {
                 for owner in Set::from_iter(self.running.keys().map(|task| task.owner).filter(|it| !it.is_driver())) {
                     ctx.send_to_owner(owner, OwnerToOwner::SubmittedNothing);

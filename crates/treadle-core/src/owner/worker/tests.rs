@@ -37,7 +37,7 @@ impl IdleWorker {
         self.worker.on_retire(&mut self.ctx, when);
         let Self { ctx, objects, inheritance, worker } = self;
         for _ in 0..2 {
-            worker.exit_if_ready(ctx, objects, inheritance, OwnTasks::default(), |objects| Estate {
+            worker.exit_if_ready(ctx, objects, inheritance, OwnTasks::default(), false, |objects| Estate {
                 records: objects.lent_records([].into_iter()),
                 lineage: Default::default(),
             });
@@ -129,7 +129,7 @@ fn a_worker_that_halts_its_program_does_not_exit_before_it_has_looked_at_its_act
     worker.on_retire(ctx, RetirePolicy::WhenIdle);
     for (has_stopped, has_exited) in [(false, false), (true, false), (true, true)] {
         let estate = |_: &mut Objects| Estate { records: Default::default(), lineage: Default::default() };
-        worker.exit_if_ready(ctx, objects, inheritance, OwnTasks::default(), estate);
+        worker.exit_if_ready(ctx, objects, inheritance, OwnTasks::default(), false, estate);
         assert_eq!((worker.has_program_stopped(), worker.retire_policy().is_none()), (has_stopped, has_exited));
         ctx.pass_time(WIND_DOWN_LIMIT);
     }

@@ -27,7 +27,9 @@ pub use self::notices::{NodeToOwner, RetirePolicy, UnreadablePieces};
 pub use self::observability::{
     ExplainTarget, Explanation, HistoryPage, Listed, Listing, ListingOf, PastRun, PendingReason, PrintedLines,
 };
-pub use self::owners::{ActorQuestion, EndingNews, IdleProcess, NamedActor, OwnerToOwner, RecordBlock};
+pub use self::owners::{
+    ActorQuestion, EndingNews, IdleProcess, ListedActor, NamedActor, OwnerToOwner, RecordBlock, Standing, actor_name,
+};
 pub use self::pieces::{InputCursor, InputPieces, StreamId};
 pub use self::requests::OwnerToNode;
 pub use self::runs::IdRuns;
@@ -121,6 +123,23 @@ impl Message {
             _ => 0,
         };
         4 * ENTRY + payload
+    }
+
+    /// Whether a process must not exit until this message has been acknowledged. Only its sender would send it again, and the
+    /// news of the sender's death does not take its place, as it does for a release, a question or a task.
+    pub(crate) fn must_outlive_its_sender(&self) -> bool {
+        use OwnerToOwner::{Cancel, CancelChildrenOf, CancelLeftovers, Ending, KillActor};
+        match self {
+            Self::OwnerToOwner(message) => matches!(
+                message,
+                KillActor { .. } | Cancel { .. } | CancelChildrenOf { .. } | CancelLeftovers(_) | Ending(_)
+            ),
+            Self::OwnerToNode(OwnerToNode::StopActor { .. } | OwnerToNode::CrashActor { .. }) => true,
+            Self::OwnerToNode(OwnerToNode::Cancel { children, .. }) => {
+                matches!(children, ChildPolicy::Cancelled | ChildPolicy::Spared)
+            }
+            _ => false,
+        }
     }
 
     /// Whether two nodes may exchange this message through a relay. Any other message between two nodes makes them open

@@ -168,7 +168,7 @@ pub enum OwnerToOwner {
     RemoveActorName(RecordId),
     /// Asks or tells about placement groups.
     Group(Box<GroupMessage>),
-    /// From an actor to the worker that created it: says that it has a `__ray_shutdown__`, or actors of its own.
+    /// From an actor to the process that created it: says that it has a `__ray_shutdown__`, or actors of its own.
     MayMakeLastCalls {
         actor: RecordId,
         has_hook: bool,
@@ -179,7 +179,7 @@ pub enum OwnerToOwner {
     TurnTaken,
     /// From an ending creator to a driver that is waiting to end the job: says that another actor has begun to end.
     TurnBegun,
-    /// From a worker to the job's driver.
+    /// From any process to the job's driver.
     Ending(EndingNews),
     /// From a driver that is about to end the job to a worker that has unread errors.
     PrintUnreadErrors,
@@ -190,17 +190,22 @@ pub enum OwnerToOwner {
     /// From a worker to the job's driver, once for each node: says that the worker has created an actor there.
     HasActorOn(NodeId),
     /// From the job's driver to such a worker, which passes the question on to that node. In the last turn, a worker
-    /// whose actor has ended first ends all of its own.
+    /// whose actor has ended first ends all of its own. For a node that the driver has given up on, the worker itself
+    /// answers with `NothingWindsDown`.
     AskIfWindingDown {
         operation: OperationId,
         node: NodeId,
         is_last_turn: bool,
+        is_node_given_up: bool,
     },
+    /// Answers `AskIfWindingDown`, after the news of the actors that have ended on that node.
+    NothingWindsDown(OperationId),
     /// From an actor's owner, before it passes that question on, to a process that may have dropped the actor's handle.
     /// Answered by `ReleasesSent`.
     SendReleases,
-    /// Answers `SendReleases`, after the `RemoveBorrows` of every ref that the sender had dropped by then.
-    ReleasesSent,
+    /// Answers `SendReleases`, after the `RemoveBorrows` of every ref that the sender had dropped by then. It lists the
+    /// asker's actors to which the sender has no handle but unfinished calls, each with the number of those.
+    ReleasesSent(Vec<(RecordId, u64)>),
     /// From a halted worker to a process that may need its actors. Answered by `IsIdle`, or not at all if the process is busy.
     AskIfIdle(RequestId),
     /// Answers `AskIfIdle`.
@@ -255,12 +260,40 @@ pub struct NamedActor {
 /// What the end of the job must not destroy in silence.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EndingNews {
-    /// The last calls of the worker's actor, which is named here, are under way.
-    Began(String),
+    /// From an actor's creator: says how the instance in this worker stands.
+    Listed(OwnerId, Box<ListedActor>),
+    /// From an actor's creator: the instance in this worker has not ended in good order, and owes no hook.
+    Excused(OwnerId),
+    /// The last calls of the worker's actor, whose class is named here, are under way.
+    Began(RecordId, String),
     Over,
-    /// Says, for people, how a last call has failed.
-    Failed(String),
+    /// Says, for people, how a last call of this actor has failed. It comes from the actor or from its creator.
+    Failed(RecordId, String),
     HasUnreadErrors(bool),
+}
+
+/// An actor of which the end of the job may have to give an account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListedActor {
+    pub actor: RecordId,
+    pub class: String,
+    /// Whether the actor has a `__ray_shutdown__` that has yet to begin.
+    pub has_hook: bool,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    Living,
+    /// The job is ending, and only unfinished calls keep the actor alive.
+    OnlyCalled,
+    /// The actor has ended in good order, although it may not know that yet.
+    Ended,
+}
+
+/// Names an actor for people.
+pub fn actor_name(class: &str, actor: RecordId) -> String {
+    format!("Actor {class} ({actor})")
 }
 
 /// Asks whether the record `inside` keeps an actor alive. It is the record `about`, or is somewhere inside that one.

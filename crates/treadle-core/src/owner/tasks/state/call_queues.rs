@@ -157,6 +157,11 @@ impl CallQueues {
         self.by_actor.get(&actor).map_or(0, |queue| queue.unfinished)
     }
 
+    /// The actors that have unfinished calls, each with the number of those.
+    pub fn unfinished_counts(&self) -> impl Iterator<Item = (RecordId, usize)> {
+        self.by_actor.iter().map(|(&actor, queue)| (actor, queue.unfinished)).filter(|&(_, count)| count > 0)
+    }
+
     pub fn with_unfinished_calls(&self, actor: RecordId) -> Option<&CallQueue> {
         self.by_actor.get(&actor).filter(|queue| queue.unfinished > 0)
     }

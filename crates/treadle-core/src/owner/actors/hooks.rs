@@ -1,0 +1,108 @@
+//! The driver's list of the hooks that have yet to begin, and what the creators of actors tell it for that list.
+//!
+//! An actor that is paused, cut off or killed cannot say that its `__ray_shutdown__` is due. So its creator lists it when it is
+//! constructed, and says when it ends. From then on the hook counts as lost until the actor itself says otherwise.
+
+use super::Actors;
+use crate::Map;
+use crate::owner::objects::Objects;
+use crate::owner::session::Context;
+use crate::protocol::ids::{OwnerId, RecordId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{EndingNews, ListedActor, OwnerToOwner, Standing};
+
+/// The listed actors, by their workers. One without a hook is listed for the sake of its own actors, or of its unfinished calls.
+#[derive(Debug, Default)]
+pub(super) struct Hooks(Map<OwnerId, ListedActor>);
+
+impl Hooks {
+    pub fn list(&mut self, ctx: &Context, worker: OwnerId, listed: ListedActor) {
+        if let Some(known) = self.0.get_mut(&worker) {
+            known.standing = known.standing.max(listed.standing);
+        } else if !ctx.is_dead(worker) {
+            self.0.insert(worker, listed);
+        }
+    }
+
+    /// The actor now answers for its hook itself. Its word may overtake its creator's, so it stays listed until it has exited.
+    pub fn on_begun(&mut self, worker: OwnerId, actor: RecordId) {
+        self.0.insert(worker, ListedActor { actor, class: String::new(), has_hook: false, standing: Standing::Ended });
+    }
+
+    /// The actor has not ended in good order, so neither it nor its living actors owe a hook.
+    pub fn excuse(&mut self, worker: OwnerId) {
+        let mut excused = vec![worker];
+        while let Some(worker) = excused.pop() {
+            self.0.remove(&worker);
+            let own = self.0.iter().filter(|(_, it)| it.actor.owner == worker && it.standing != Standing::Ended);
+            excused.extend(own.map(|(&worker, _)| worker));
+        }
+    }
+
+    /// Forgets the dead, and returns those of them whose hooks were due.
+    pub fn take_dead(&mut self, ctx: &Context) -> Vec<ListedActor> {
+        let mut lost = Vec::new();
+        while let Some(worker) = { self.ended().find(|&worker| ctx.is_dead(worker)) } {
+            lost.extend(self.0.remove(&worker).filter(|it| it.has_hook));
+            self.0.values_mut().filter(|it| it.actor.owner == worker).for_each(|it| it.standing = Standing::Ended);
+        }
+        // An actor that has died by itself stays, since its creator may have ended it first.
+        self.0.retain(|_, it| it.standing == Standing::Ended || !ctx.is_dead(it.actor.owner));
+        lost
+    }
+
+    pub fn ended(&self) -> impl Iterator<Item = OwnerId> {
+        self.0.iter().filter(|(_, it)| it.standing == Standing::Ended).map(|(&worker, _)| worker)
+    }
+
+    /// The workers whose hooks are due, or would be but for an unfinished call or a silent creator.
+    pub fn owed(&self, ctx: &Context, objects: &Objects) -> impl Iterator<Item = OwnerId> {
+        let creator_of = |it: &ListedActor| self.0.get(&it.actor.owner);
+        let is_unwanted = move |it: &ListedActor| {
+            let is_held_here = objects.get(it.actor).is_some_and(|record| record.refs().contains(0));
+            let has_silent_creator = creator_of(it).is_none() && ctx.health(it.actor.owner) == Health::GivenUp;
+            it.standing != Standing::Living || (has_silent_creator && !is_held_here)
+        };
+        let is_owed = move |it| std::iter::successors(Some(it), |&it| creator_of(it)).any(is_unwanted);
+        self.0.iter().filter(move |(_, it)| it.has_hook && is_owed(*it)).map(|(&worker, _)| worker)
+    }
+
+    /// Whether an owed hook has yet to begin, and is not held up by a creator that has been given up on.
+    pub fn may_yet_begin(&self, ctx: &Context, worker: OwnerId) -> bool {
+        let is_held_up =
+            |it: &ListedActor| it.standing != Standing::Ended && ctx.health(it.actor.owner) >= Health::GivenUp;
+        self.0.get(&worker).is_some_and(|it| it.has_hook && !is_held_up(it))
+    }
+
+    pub fn take_if_not_begun(&mut self, worker: OwnerId) -> Option<ListedActor> {
+        self.0.get(&worker)?.has_hook.then(|| self.0.remove(&worker))?
+    }
+
+    pub fn only_called(&self) -> impl Iterator<Item = &ListedActor> {
+        self.0.values().filter(|it| it.standing == Standing::OnlyCalled)
+    }
+}
+
+impl Actors {
+    /// Tells the driver how the actor's present instance stands, if the end of the job may have to know.
+    pub(super) fn list_with_driver(&mut self, ctx: &mut Context, id: RecordId, standing: Standing) {
+        let Some(actor) = self.all.get_mut(&id) else { return };
+        let matters = actor.may_make_last_calls || actor.listed.is_some() || standing == Standing::OnlyCalled;
+        if let (Some(worker), Some((_, epoch))) = (actor.process, actor.instance.or(actor.exiting))
+            && matters
+            && actor.killed != Some(epoch)
+            && actor.listed < Some(standing)
+        {
+            actor.listed = Some(standing);
+            let listed = ListedActor { actor: id, class: actor.class.clone(), has_hook: actor.has_hook, standing };
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::Listed(worker, listed.into())));
+        }
+    }
+
+    /// The present instance has crashed, or has been killed or replaced. Its callers are told of that, so its hook is not owed.
+    pub(super) fn excuse_hook(&mut self, ctx: &mut Context, id: RecordId) {
+        if let Some(worker) = self.all.get_mut(&id).and_then(|actor| actor.listed.take().and(actor.process)) {
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::Excused(worker)));
+        }
+    }
+}

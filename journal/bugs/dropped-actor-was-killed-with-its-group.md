@@ -1,0 +1,23 @@
+# An actor without handles was halted by its group's removal, unflushed
+
+## How it showed
+
+A function dropped a writer's last handle, and its caller removed the writer's group. No hook ran, every confirmed row was lost, and the job succeeded.
+
+Found by a black-box test of the actors.
+
+## The cause
+
+The removal overtook the drop, and a node halted every actor of a removed group.
+
+## The fix
+
+A node ends those actors in good order, and halts one only if a call runs on for 5 s. To apply the drops first, which is done too, would not have been enough: the drop may be another process's, or may wait for a call.
+
+## The cost
+
+A removed group's running calls go on for up to 5 s, and its actors' resources come free only once they have wound down. An actor that still has handles now runs its hook too.
+
+## The test
+
+`tests/objects/test_dropped_actors.py`.

@@ -1,0 +1,23 @@
+# A worker that exited in a partition lost its `kill`, its `cancel` and its actors' hooks
+
+## How it showed
+
+A task with `max_calls=1` killed an actor and cancelled a task whose owner was cut off. Neither ever took effect. An actor of its own behind the partition was halted, and ran no hook.
+
+Found by a black-box test of the actors.
+
+## The cause
+
+Only its sender sends a message again, and a worker waited for no acknowledgement but the driver's.
+
+## The fix
+
+`Message::must_outlive_its_sender` lists the messages that the news of a death does not replace. A worker stays until the transport has none of them left. To wait for every message would keep each worker that had merely borrowed from a silent process.
+
+## The cost
+
+Such a worker stays for as long as the silence lasts. One on a draining node still leaves once the peer has been given up on, since a vanished machine would otherwise hold the drain up for an hour.
+
+## The test
+
+`test_a_worker_stays_until_its_kill_its_cancellation_and_the_end_of_its_actor_have_arrived`, in `tests/faults/test_endings_in_silence.py`.

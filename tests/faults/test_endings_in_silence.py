@@ -1,0 +1,84 @@
+"""A silence may put off a hook, a kill or a cancellation, but never loses one without a word."""
+
+import os
+import time
+
+import pytest
+
+import treadle
+from support import eventually
+from support.fleets import connected_fleet
+from treadle.exceptions import ActorDiedError, TaskCancelledError
+
+pytestmark = pytest.mark.treadle_only("this is Treadle's handling of silence")
+
+
+class Helper:
+    def call(self, function):
+        self.kept = function()
+        return self.kept
+
+
+def on(node, cls=Helper):
+    actor = treadle.remote(num_cpus=0, resources={node: 1})(cls).remote()
+    treadle.get(actor.call.remote(int))
+    return actor
+
+
+def hooked(name, hook=lambda: None):
+    return type(name, (Helper,), {"__ray_shutdown__": lambda _: hook()})
+
+
+def task_on(node, function, **options):
+    return treadle.remote(num_cpus=0, resources={node: 1}, **options)(function).remote
+
+
+def test_every_hook_that_a_silence_keeps_from_running_is_reported(tmp_path, monkeypatch, capsys):
+    """The cases share one silence, because each takes 15 s."""
+    monkeypatch.setenv("TREADLE_JOB_FAILURES", str(tmp_path / "failures"))
+    with connected_fleet(1, resources="near=20") as fleet:
+        [far] = fleet.start(resources="far=20")
+        parent = on("far")
+        treadle.wait([parent.call.remote(lambda: on("near", hooked("OfASilentActor")))])
+        paused = on("near", hooked("InAPausedProcess"))
+        dropped = [
+            on("far", hooked("OnASilentNode")),
+            treadle.get(task_on("near", lambda: on("far", hooked("OfATask")))()),
+            treadle.get(task_on("far", lambda: on("near", hooked("OfASilentTask")))()),
+        ]
+        _kept, killed = on("far", hooked("Kept")), on("far", hooked("Killed"))
+        fleet.members[0].freeze_worker(treadle.get(paused.call.remote(os.getpid)))
+        far.freeze()
+        treadle.kill(killed)
+        del parent, paused, dropped, killed
+        treadle.shutdown()
+    reports = [line for line in capsys.readouterr().err.splitlines() if "A last call may be lost" in line]
+    named = {line.split(" Actor ")[1].split()[0] for line in reports}
+    assert named == {"OfASilentActor", "InAPausedProcess", "OnASilentNode", "OfATask", "OfASilentTask"}
+    assert "a last call may be lost" in (tmp_path / "failures").read_text()
+
+
+def test_a_worker_stays_until_its_kill_its_cancellation_and_the_end_of_its_actor_have_arrived(gate, tmp_path):
+    def stop(server, tasks):
+        _own = on("far", hooked("Writer", (tmp_path / "hook").touch))
+        gate.hold()
+        treadle.kill(server)
+        treadle.cancel(tasks[0])
+
+    with connected_fleet(1, networked=True, resources="near=20") as fleet:
+        [far] = fleet.start(resources="far=20")
+        manager = on("far")
+        start = manager.call.remote(lambda: (on("far"), task_on("far", lambda: time.sleep(1000))()))
+        server, endless = treadle.get(start)
+        stopping = task_on("near", stop, max_calls=1)(server, [endless])
+        gate.wait_for()
+        fleet.cut_off(far)
+        gate.open()
+        # By now the links have been closed, with all that was on its way.
+        eventually(lambda: sum(node["Alive"] for node in treadle.nodes()) == 1, 60)
+        time.sleep(5)
+        fleet.heal()
+        eventually(lambda: isinstance(endless.future().exception(60), TaskCancelledError), 60)
+        eventually(lambda: isinstance(server.call.remote(int).future().exception(), ActorDiedError), 60)
+        eventually((tmp_path / "hook").exists, 60)
+        treadle.get(stopping)

@@ -1,0 +1,144 @@
+"""An actor whose last handle is dropped just before its job or its group ends still finishes its files."""
+
+import os
+import time
+
+import pytest
+
+import treadle
+from support import MIB
+from treadle.util import placement_group, remove_placement_group
+from treadle.util.scheduling_strategies import PlacementGroupSchedulingStrategy
+
+pytestmark = pytest.mark.treadle_only("Ray kills an actor with its group or its job")
+
+ROWS = 20
+
+
+class Plain:
+    def __init__(self, path):
+        self.file = open(path, "w")  # noqa: SIM115
+
+    def write(self, seconds=0):
+        time.sleep(seconds)
+        self.file.write("row\n")
+
+    def call(self, function):
+        return function()
+
+
+class Hooked(Plain):
+    def __ray_shutdown__(self):
+        self.file.close()
+
+
+both_kinds = pytest.mark.parametrize("cls", [Plain, Hooked])
+
+
+def writer_of(cls, path, **options):
+    """Returns an actor that has confirmed its rows, and has not flushed them."""
+    writer = treadle.remote(cls).options(num_cpus=0, **options).remote(path)
+    treadle.get([writer.write.remote() for _ in range(ROWS)])
+    return writer
+
+
+def in_a_task(function, *args, **options):
+    return treadle.remote(lambda *args: function(*args)).options(**options).remote(*args)
+
+
+def leave_a_call(make):
+    return make().write.remote(0.3)
+
+
+def leave_a_call_to_a_tasks_actor(make):
+    return treadle.get(in_a_task(make)).write.remote(0.3)
+
+
+def have_a_task_leave_a_call(make):
+    treadle.get(in_a_task(lambda writer: writer.write.remote(0.3) and None, make()))
+
+
+def have_the_creator_leave_a_call(make):
+    treadle.get(in_a_task(lambda: make().write.remote(0.3) and None))
+
+
+def leave_a_termination(make):
+    writer = make()
+    return writer.write.remote(0.3), writer.__ray_terminate__.remote()
+
+
+def keep_the_value_beside_the_handle(make):
+    handle, other = in_a_task(lambda: (make(), 1), num_returns=2)
+    treadle.get(treadle.get(handle).write.remote())
+    return other
+
+
+def keep_the_value_beside_a_handle_that_came_back(make):
+    handle, other = in_a_task(lambda writer: (writer, 1), make(), num_returns=2)
+    treadle.get(treadle.get(handle).write.remote(1))
+    return other
+
+
+def keep_the_result_of_a_large_argument(make):
+    result = in_a_task(lambda pair: treadle.get(pair[0].write.remote()) or bytes(MIB), (make(), os.urandom(MIB)))
+    treadle.wait([result])
+    return result
+
+
+@both_kinds
+@pytest.mark.parametrize(
+    "use",
+    [
+        leave_a_call,
+        leave_a_call_to_a_tasks_actor,
+        have_a_task_leave_a_call,
+        have_the_creator_leave_a_call,
+        leave_a_termination,
+        keep_the_value_beside_the_handle,
+        keep_the_value_beside_a_handle_that_came_back,
+        keep_the_result_of_a_large_argument,
+    ],
+)
+def test_the_end_of_the_job_waits_for_an_actor_without_handles(end_job, tmp_path, cls, use):
+    _kept = use(lambda: writer_of(cls, tmp_path / "rows"))
+    assert not end_job()
+    assert (tmp_path / "rows").read_text() == "row\n" * (ROWS + 1)
+
+
+def test_an_endless_call_does_not_keep_the_job_and_its_actor_is_named(shared_cluster, tmp_path, capfd):
+    with treadle.init(shared_cluster.address):
+        writer_of(Plain, tmp_path / "rows").write.remote(1000)
+    assert "had no handle left, but was still busy with a call" in capfd.readouterr().err
+
+
+@both_kinds
+@pytest.mark.parametrize("use", [lambda make: treadle.get(make().write.remote()), keep_the_value_beside_the_handle])
+def test_the_removal_of_its_group_does_not_cost_a_dropped_actor_its_files(end_job, tmp_path, cls, use):
+    group = placement_group([{"CPU": 1}])
+    _kept = use(lambda: writer_of(cls, tmp_path / "rows", scheduling_strategy=PlacementGroupSchedulingStrategy(group)))
+    remove_placement_group(group)
+    assert not end_job()
+    assert (tmp_path / "rows").read_text() == "row\n" * (ROWS + 1)
+
+
+@both_kinds
+def test_a_call_that_is_left_in_a_removed_group_does_not_cost_the_confirmed_rows(end_job, tmp_path, cls):
+    group = placement_group([{"CPU": 1}])
+    writer_of(cls, tmp_path / "rows", scheduling_strategy=PlacementGroupSchedulingStrategy(group)).write.remote(0.3)
+    remove_placement_group(group)
+    assert not end_job()
+    assert (tmp_path / "rows").read_text().startswith("row\n" * ROWS)
+
+
+@pytest.mark.parametrize(
+    "end",
+    [
+        treadle.kill,
+        lambda writer: treadle.kill(writer, no_restart=False),
+        lambda writer: writer.call.remote(lambda: os._exit(1)).future().exception() and None,
+        lambda writer: writer,
+    ],
+)
+def test_an_actor_that_is_killed_crashes_or_is_kept_owes_no_hook(end_job, tmp_path, end):
+    _kept = end(writer_of(Hooked, tmp_path / "rows", max_restarts=1))
+    assert not end_job()
