@@ -74,10 +74,11 @@ class _PyArrow(Library):
 def _take(column: Any, rows: NDArray[np.uint32]) -> Any:
     import pyarrow as pa
 
+    # `take` misplaces the offset of a slice of nested fixed-size lists. A copy has no offset at any depth.
+    whole = pa.concat_arrays(column.chunks)
     try:
-        return column.take(pa.Array.from_buffers(pa.uint32(), len(rows), [None, pa.py_buffer(rows)]))
+        return whole.take(pa.Array.from_buffers(pa.uint32(), len(rows), [None, pa.py_buffer(rows)]))
     except pa.ArrowNotImplementedError:  # It has no kernel for string views inside another type, for example.
-        whole = column.combine_chunks()
         return pa.concat_arrays([whole.slice(row, 1) for row in rows.tolist()])
 
 
@@ -155,7 +156,7 @@ class _Pandas(Library):
         from treadle._serialization.frames_as_tables import frame_of, table_of
 
         raw = table_of(frame := self.whole(table))
-        return frame.take(_rows(order).astype(np.intp)) if raw is None else frame_of(_PyArrow().sort(raw, order))
+        return _take_frame(frame, _rows(order)) if raw is None else frame_of(_PyArrow().sort(raw, order))
 
     def whole(self, table: Any) -> Any:
         import pandas as pd
@@ -168,6 +169,25 @@ class _Pandas(Library):
 
     def concat(self, tables: list[Any]) -> Any:
         return sys.modules["pandas"].concat(tables)
+
+
+def _take_frame(frame: Any, rows: NDArray[np.uint32]) -> Any:
+    """pandas would hand its Arrow columns to pyarrow's kernel as they are."""
+    import pandas as pd
+
+    def taken(values: Any) -> Any:
+        return pd.arrays.ArrowExtensionArray(_take(values.array.__arrow_array__(), rows))
+
+    in_arrow = [at for at, dtype in enumerate(frame.dtypes) if isinstance(dtype, pd.ArrowDtype)]
+    rest = frame.copy(deep=False)
+    for at in in_arrow:
+        rest.isetitem(at, np.zeros(len(frame), bool))
+    result = rest.take(rows.astype(np.intp))
+    for at in in_arrow:
+        result.isetitem(at, taken(frame.iloc[:, at]))
+    if isinstance(frame.index.dtype, pd.ArrowDtype):
+        result.index = pd.Index(taken(frame.index), name=frame.index.name)
+    return result
 
 
 def _pandas_key(name: Any, values: Any) -> Any:
