@@ -16,8 +16,12 @@ also lays out the buffers, writes the checksums and tracks the refs inside a val
 | `frames_as_tables` | Turns a partitioned pandas frame into an Arrow table of its raw arrays, and back. |
 | `code` | Pickles code with its file's name, and a remote function's code with its source. |
 | `classes` | Adds what cloudpickle leaves out of a class that travels by value. |
+| `enums` | Does the same for an `Enum`, and makes its members as they were. |
+| `class_hooks` | Undoes what `__init_subclass__` or a metaclass does a second time. |
 | `class_history` | Keeps a worker's history out of the classes in a result. |
 | `type_hints` | Pickles annotations, type parameters and aliases, which Python may not have evaluated yet. |
 | `instances` | Adds what the pickles of NumPy and of the standard library leave out of an instance. |
+| `attributes`, `contents` | Read and restore an instance's attributes and items, past its class's own methods. |
+| `own_modules` | Tells the program's own modules from installed ones. |
 | `errors` | Pickles a task's exception, and builds the exception that `get` raises for any failed object. |
 """

@@ -11,16 +11,19 @@ from __future__ import annotations
 import functools
 import weakref
 from collections.abc import Callable
+from types import MemberDescriptorType
 from typing import Any
 
 from cloudpickle import cloudpickle
 
 from treadle import _native
-from treadle._serialization import class_history, classes, own_members
+from treadle._serialization import class_history, class_hooks, enums, own_members
 
 # The classes that this process has made from pickles, whoever read those.
 _copies: weakref.WeakSet[type] = weakref.WeakSet()
-_look_up = cloudpickle._lookup_class_or_track
+# Those of them that have no members yet, but for what a hook that came by value has given them.
+_hooked: weakref.WeakSet[type] = weakref.WeakSet()
+_look_up, _make_class = cloudpickle._lookup_class_or_track, cloudpickle._make_skeleton_class
 
 
 @functools.wraps(_look_up)
@@ -34,19 +37,46 @@ cloudpickle._lookup_class_or_track = _note_and_look_up
 
 def _make_unless_known(make: Callable[..., type], *arguments: Any) -> type:
     """Cloudpickle makes an empty class before it looks for a known one, and `__init_subclass__` may register that."""
-    *_, class_id, _extra = arguments
+    *_, class_id, extra = arguments
     known: type | None = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(class_id)
-    return make(*arguments) if known is None else known
+    if known is not None:
+        return known
+    is_enum = make is not _make_class
+    meta, bases = (extra or type(arguments[0][-1]), arguments[0]) if is_enum else (arguments[0], arguments[2])
+    if not (hooked := class_hooks.with_hooks(meta, bases, _copies.__contains__)):
+        return make(*arguments)
+    with class_hooks.undone(hooked, _copies.__contains__):
+        made = make(*arguments)
+    if not is_enum:
+        _hooked.add(made)
+    return made
+
+
+def _remove_strays(kind: type, members: dict[str, Any]) -> None:
+    """A hook saw an empty class, and may have filled in what the original inherits or does without."""
+    _hooked.discard(kind)
+    for name, member in dict(vars(kind)).items():
+        if name not in members and not name.startswith("__") and type(member) is not MemberDescriptorType:
+            delattr(kind, name)
 
 
 def _set_state_of_copy(kind: type, state: Any) -> Any:
     is_own = kind not in _copies and not (_native.is_connected() and _native.identity()["is_worker"])
     if not is_own:
         own_members.set_aside(kind)
-        cloudpickle._class_setstate(kind, state)
-        classes.set_extras(kind, state[1])
-        class_history.note_copy(kind, state[0])
+        members, extras = state
+        if kind in _hooked:
+            _remove_strays(kind, members)
+        cloudpickle._class_setstate(kind, (class_history.without_outdated(kind, members), extras))
+        if enums.GAINED in extras:
+            enums.set_extras(kind, extras)
+            members = members | {enums.GAINED: extras[enums.GAINED]}
+        class_history.note_copy(kind, members)
     return kind
+
+
+def make_enum(*arguments: Any) -> type:
+    return _make_unless_known(enums.make_enum, *arguments)
 
 
 # What Treadle's unpickler calls in place of these functions of cloudpickle.

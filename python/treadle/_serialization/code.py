@@ -17,7 +17,7 @@ import os
 import sys
 import warnings
 from collections.abc import Callable, Iterator
-from types import CodeType, FunctionType, MemberDescriptorType
+from types import CellType, CodeType, FunctionType, MemberDescriptorType
 from typing import Any
 
 import cloudpickle
@@ -101,6 +101,29 @@ def with_readers_variables(reduced: Any) -> Any:
     names = reduced[2][1]["__globals__"]
     names.update({name: _ReadersVariables() for name, value in names.items() if value is os.environ})
     return reduced
+
+
+def with_own_cells(reduced: Any) -> Any:
+    """Keeps the closures of one variable together. Cloudpickle would give each function cells of its own."""
+    make, (code, *arguments, empty_cells), (members, slots), *rest = reduced
+    if not empty_cells:
+        return reduced
+    # The cell that `super` uses never changes, and a class's methods may have come here in different pickles.
+    pairs = [
+        (empty, cell) if name == "__class__" else (cell, empty)
+        for name, cell, empty in zip(code.co_freevars, slots["__closure__"], empty_cells, strict=True)
+    ]
+    cells, slots["__closure__"] = zip(*pairs, strict=True)
+    return make, (code, *arguments, cells), (members, slots), *rest
+
+
+def reduce_cell(cell: CellType) -> Any:
+    """The cell is filled after it has been made, since its contents may lead back to it."""
+    make = cloudpickle.cloudpickle._make_empty_cell
+    try:
+        return make, (), (None, {"cell_contents": cell.cell_contents})
+    except ValueError:
+        return make, ()
 
 
 def with_slots(definition: Any, reduced: Any) -> Any:

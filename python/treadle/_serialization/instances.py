@@ -1,83 +1,210 @@
 """Sends the state that the pickles of NumPy and of the standard library leave out without a word.
 
-That is the attributes of a subclass's instance, the hardness of a mask, an array's byte order, and the shape of a
-`memoryview`. A class that says for itself how it is pickled is obeyed.
+That is the attributes and contents of a subclass's instance, a mask's hardness, an array's byte order, and the shape of
+a `memoryview`. A class that says for itself how it is pickled is obeyed.
 """
 
 from __future__ import annotations
 
 import contextlib
 import copyreg
+import enum
 import sys
-from collections import OrderedDict, defaultdict
+import weakref
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable
-from types import MemberDescriptorType
+from functools import cached_property, partial
+from types import FunctionType
 from typing import Any
 
-from treadle._serialization.classes import without_caches
+from treadle._serialization import attributes as _attributes
+from treadle._serialization import contents, own_modules, sets
+from treadle._serialization.attributes import FORGETFUL, package_of
 from treadle.exceptions import SerializationError
 
 _PROTOCOL = 5
 _REDUCE, _REDUCE_EX, _GETSTATE = object.__reduce__, object.__reduce_ex__, object.__getstate__
-_HOOKS = frozenset({"__reduce_ex__", "__reduce__", "__getstate__", "__setstate__"})
-# The packages whose classes pickle only their own contents, even for an instance of a subclass.
-_FORGETFUL = frozenset(
-    {"collections", "datetime", "decimal", "fractions", "ipaddress", "numpy", "pathlib", "random", "uuid", "zoneinfo"}
-)
+_STATE_HOOKS = frozenset({"__getstate__", "__setstate__"})
+_HOOKS = _STATE_HOOKS | {"__reduce_ex__", "__reduce__"}
+_MAKING_HOOKS = frozenset({"__reduce_ex__", "__reduce__", "__getnewargs__", "__getnewargs_ex__"})
+# Pickle passes a container's items through these.
+_CHANNELS = frozenset({"__new__", "__setitem__", "__iter__", "items", "append", "extend"})
+_CONTAINERS = (object, set, deque, OrderedDict, defaultdict, Counter)
+_names_in_libraries: weakref.WeakKeyDictionary[type, frozenset[object]] = weakref.WeakKeyDictionary()
 
 
 def may_lose_state(kind: Any) -> bool:
-    is_plain = kind.__reduce__ is _REDUCE and kind.__reduce_ex__ is _REDUCE_EX and kind.__getstate__ is _GETSTATE
-    if is_plain or kind in copyreg.dispatch_table:
+    if kind in copyreg.dispatch_table:
         return False
-    return issubclass(kind, getattr(sys.modules.get("numpy"), "ndarray", ())) or is_forgetful_subclass(kind)
+    if _may_change_contents(kind) or _may_change_slots(kind):
+        return True
+    if _is_plain(kind):
+        return False
+    return issubclass(kind, getattr(sys.modules.get("numpy"), "ndarray", ())) or has_optional_parts(kind)
+
+
+def has_optional_parts(kind: type) -> bool:
+    return _is_forgetful_subclass(kind) or _extends_a_library(kind) or _may_change_contents(kind)
 
 
 def reduce(value: Any, may_send: Callable[[object], bool]) -> Any:
     """Takes a value whose class `may_lose_state`. Returns None if its own pickle is complete."""
     numpy: Any = sys.modules.get("numpy")
-    if issubclass(type(value), getattr(numpy, "ndarray", ())):
+    if issubclass(kind := type(value), getattr(numpy, "ndarray", ())):
         return _reduce_array(numpy, value, may_send)
-    reduced = _reduce_with_class(numpy, value) or value.__reduce_ex__(_PROTOCOL)
-    reduced = _with_attributes(reduced, _attributes_of(value), may_send)
-    return _with_stored_pairs(value, reduced) if isinstance(value, OrderedDict | defaultdict) else reduced
+    if _is_forgetful_subclass(kind):
+        reduced = _reduce_with_class(numpy, value) or value.__reduce_ex__(_PROTOCOL)
+        reduced = _with_attributes(reduced, _attributes.of(value), may_send)
+    elif _extends_a_library(kind):
+        reduced = _with_added_attributes(value, may_send)
+    elif _may_change_slots(kind):
+        reduced = _with_attributes(value.__reduce_ex__(_PROTOCOL), _attributes.of(value), lambda _: True)
+    else:
+        reduced = value.__reduce_ex__(_PROTOCOL)
+    return _with_exact_contents(value, reduced, may_send) if _may_change_contents(kind) else reduced
 
 
-def _with_stored_pairs(mapping: Any, reduced: Any) -> Any:
-    """Pickle calls a subclass's `__setitem__` before it sets the attributes, so a cache evicts by its default size."""
-    base: Any = OrderedDict if isinstance(mapping, OrderedDict) else dict
-    whole: Any = reduced[2] if len(reduced) > 5 else (reduced[2], {}, [])
-    # An attribute that could not be sent may be one that `__setitem__` fills.
-    if type(mapping).__setitem__ is base.__setitem__ or whole[2]:
-        return reduced
-    return *reduced[:2], (base, list(base.items(mapping)), whole), None, None, _set_pairs_and_state
+def _is_plain(kind: Any) -> bool:
+    return kind.__reduce__ is _REDUCE and kind.__reduce_ex__ is _REDUCE_EX and kind.__getstate__ is _GETSTATE
 
 
-def _set_pairs_and_state(mapping: Any, state: tuple[Any, list[tuple[Any, Any]], Any]) -> None:
-    base, pairs, whole = state
-    base.clear(mapping)
-    for key, item in pairs:
-        base.__setitem__(mapping, key, item)
-    _set_state(mapping, whole)
+def _author(kind: type, hooks: frozenset[str]) -> Any:
+    """Returns the first class that defines any of these methods."""
+    return next((base for base in kind.__mro__ if any(name in vars(base) for name in hooks)), object)
 
 
-def is_forgetful_subclass(kind: type) -> bool:
-    if _package_of(kind) in _FORGETFUL:
+def _is_forgetful_subclass(kind: type) -> bool:
+    return package_of(kind) not in FORGETFUL and package_of(_author(kind, _HOOKS)) in FORGETFUL
+
+
+def _may_change_slots(kind: Any) -> bool:
+    """Pickle assigns slots through the class's own `__setattr__`."""
+    return (
+        type(kind.__setattr__) is FunctionType
+        and hasattr(kind, "__slots__")
+        and _author(kind, _HOOKS) in (object, set, frozenset)
+    )
+
+
+def _may_change_contents(kind: Any) -> bool:
+    """Whether pickle would pass a builtin base's contents through methods that were not written for that."""
+    if issubclass(kind, dict | list | set | deque):
+        if (author := _author(kind, _MAKING_HOOKS)) not in _CONTAINERS:
+            return False
+        channel = _author(kind, _CHANNELS if author is object else _CHANNELS | {"__init__", "update"})
+        return package_of(channel) not in ("builtins", "collections") and not any(
+            type(vars(it).get("__new__")) is type(object.__new__) and it not in (dict, list, *_CONTAINERS)
+            for it in kind.__mro__  # An extension's class may keep more than its base shows.
+        )
+    if kind.__new__ is object.__new__ or (base := contents.immutable_base(kind)) in (None, kind):
         return False
-    for base in kind.__mro__:
-        if not _HOOKS.isdisjoint(vars(base)):
-            return _package_of(base) in _FORGETFUL
-    return False
+    author = _author(kind, _MAKING_HOOKS)
+    is_named_tuple = base is tuple and getattr(kind.__getnewargs__, "__module__", None) == "collections"
+    if author is not base and not (is_named_tuple and "_fields" in vars(author) and _is_plain(kind)):
+        return False
+    return kind.__new__ is not author.__new__
 
 
-def _package_of(kind: type) -> str:
-    return str(kind.__module__).partition(".")[0]
+def _padded(reduced: Any) -> Any:
+    return (*reduced, None, None, None, None)[:6]
+
+
+def _with_exact_contents(value: Any, reduced: Any, may_send: Callable[[object], bool]) -> Any:
+    kind = type(value)
+    make, arguments, state, items, pairs, set_state = _padded(reduced)
+    if isinstance(value, set):
+        return partial(contents.make_set, kind), (sets.Members(set.__iter__(value)),), *reduced[2:]
+    if base := contents.immutable_base(kind):
+        arguments = (sets.Members(base.__iter__(value)),) if base is frozenset else contents.arguments_of(base, value)
+        return partial(contents.make_immutable, kind, make is kind), arguments, *reduced[2:]
+    # The class may store what cannot be pickled, such as weak references, and show pickle something else.
+    if not may_send(stored := contents.items_of(value)):
+        return reduced
+    # What the class has left out of its state, or what could not be sent, may be something that its methods fill.
+    has_own_state = type(kind.__getstate__) is FunctionType
+    is_incomplete = has_own_state or (set_state is _set_state and state[2])
+    shown = (list(items or ()), list(pairs or ())) if is_incomplete else ((), ())
+    setting = value.maxlen if isinstance(value, deque) else None
+    if isinstance(value, defaultdict):
+        setting = vars(defaultdict)["default_factory"].__get__(value)
+    if make is kind:
+        make, arguments = contents.make_container, (kind, *arguments)
+    return make, arguments, (stored, setting, shown, state, set_state), None, None, _set_contents_and_state
+
+
+def _set_contents_and_state(value: Any, whole: tuple[list[Any], Any, Any, Any, Any]) -> None:
+    stored, setting, (items, pairs), state, set_state = whole
+    if items:
+        value.extend(items)
+    for key, item in pairs:
+        value[key] = item
+    if isinstance(value, deque):
+        deque.__init__(value, (), setting)
+    elif isinstance(value, defaultdict):
+        defaultdict.__init__(value, setting)
+    contents.fill(value, stored)
+    if state is not None:
+        (set_state or _set_own_state)(value, state)
+
+
+def _set_own_state(value: Any, state: Any) -> None:
+    """Does what pickle does with a state."""
+    if hasattr(type(value), "__setstate__"):
+        value.__setstate__(state)
+        return
+    for part in state if type(state) is tuple else (state,):
+        _attributes.assign(value, part or {})
+
+
+def _is_programs(kind: type) -> bool:
+    module = str(kind.__module__)
+    return module == "__main__" or module not in sys.modules or own_modules.is_own(module)
+
+
+def _extends_a_library(kind: type) -> bool:
+    """Whether this is the program's subclass of a library's class, whose pickling never looks at a subclass's dict."""
+    if not _is_programs(kind) or issubclass(kind, type | enum.Enum | BaseException):
+        return False
+    if package_of(author := _author(kind, _HOOKS)) in ("builtins", "treadle", *FORGETFUL) or _is_programs(author):
+        return False
+    hooks = [hook for name in _HOOKS if type(hook := getattr(kind, name, None)) is FunctionType]
+    return not _is_plain(kind) and all({"__dict__", "vars"}.isdisjoint(it.__code__.co_names) for it in hooks)
+
+
+def _with_added_attributes(value: Any, may_send: Callable[[object], bool]) -> Any:
+    """An attribute that the library's code names is the library's to send, to make again or to leave out."""
+    reduced, known = value.__reduce_ex__(_PROTOCOL), _names_in_library(type(value))
+    added = {name: it for name, it in _attributes.of(value).items() if name not in known}
+    if not added or isinstance(reduced, str):
+        return reduced
+    make, arguments, state, items, pairs, set_state = _padded(reduced)
+    sent = {name: it for name, it in added.items() if may_send(it)}
+    hidden = [name for name in added if name not in sent and hasattr(type(value), name)]
+    return make, arguments, (state, set_state, type(value), sent, hidden), items, pairs, _set_added_attributes
+
+
+def _set_added_attributes(value: Any, whole: tuple[Any, Any, type, dict[str, Any], list[str]]) -> None:
+    state, set_state, kind, sent, hidden = whole
+    if state is not None:
+        (set_state or _set_own_state)(value, state)
+    if type(value) is kind:  # A library may send a stand-in of another class.
+        _set_state(value, (None, sent, hidden))
+
+
+def _names_in_library(kind: type) -> frozenset[object]:
+    if kind not in _names_in_libraries:
+        members = [it for base in kind.__mro__ if not _is_programs(base) for it in vars(base).items()]
+        functions = [it.fget if type(it) is property else it for _, it in members]
+        codes = [it.__code__ for it in functions if type(it) is FunctionType]
+        used = (name for it in codes for name in (*it.co_names, *it.co_consts) if type(name) is str)
+        _names_in_libraries[kind] = frozenset({*used, *(name for name, _ in members)})
+    return _names_in_libraries[kind]
 
 
 def _reduce_with_class(numpy: Any, value: Any) -> Any:
     """NumPy's scalars and generators come back as instances of NumPy's own class."""
     kind, make = type(value), copyreg._reconstructor  # type: ignore[attr-defined]
-    base: Any = next(base for base in kind.__mro__ if _package_of(base) in _FORGETFUL)
+    base: Any = next(base for base in kind.__mro__ if package_of(base) in FORGETFUL)
     if issubclass(base, getattr(numpy, "number", ())):
         return make, (kind, base, base(value))
     if base.__module__.startswith("numpy.random") and base.__name__ in ("Generator", "RandomState"):
@@ -98,7 +225,7 @@ def _reduce_array(numpy: Any, array: Any, may_send: Callable[[object], bool]) ->
         if _has_default_fill_value(masked, array):
             own["_fill_value"] = None
         reduced = _writable_view, (numpy.ndarray.view(array, type=numpy.ndarray), kind)
-        attributes: dict[str, Any] = _attributes_of(array) | own
+        attributes: dict[str, Any] = _attributes.of(array) | own
         if issubclass(array._baseclass, numpy.memmap):  # A masked array keeps its data's attributes in three places.
             copies = {name: _without_file(attributes[name]) for name in ("_optinfo", "_basedict")}
             attributes = _without_file(attributes) | copies
@@ -107,7 +234,7 @@ def _reduce_array(numpy: Any, array: Any, may_send: Callable[[object], bool]) ->
         return _with_attributes(array.__reduce_ex__(_PROTOCOL), {"_hardmask": True}, may_send)
     if author is not numpy.ndarray:
         return None
-    attributes = {} if _package_of(kind) == "numpy" else _attributes_of(array)
+    attributes = {} if package_of(kind) == "numpy" else _attributes.of(array)
     if issubclass(kind, numpy.memmap):
         attributes = _without_file(attributes)
     if array.dtype.byteorder in "=|":
@@ -144,21 +271,6 @@ def _writable_view(array: Any, kind: type, dtype: Any = None) -> Any:
     return (array if array.flags.writeable else array.copy("K")).view(type=kind)
 
 
-def _attributes_of(value: object) -> dict[str, Any]:
-    attributes = without_caches(value)
-    for name, slot in _slots_of(type(value)).items():
-        with contextlib.suppress(AttributeError):
-            attributes[name] = slot.__get__(value)
-    return attributes
-
-
-def _slots_of(kind: type) -> dict[str, MemberDescriptorType]:
-    bases = [
-        base for base in reversed(kind.__mro__) if "__slots__" in vars(base) and _package_of(base) not in _FORGETFUL
-    ]
-    return {name: it for base in bases for name, it in vars(base).items() if type(it) is MemberDescriptorType}
-
-
 def _with_attributes(reduced: Any, attributes: dict[str, Any], may_send: Callable[[object], bool]) -> Any:
     if not attributes or isinstance(reduced, str):
         return reduced
@@ -170,15 +282,14 @@ def _with_attributes(reduced: Any, attributes: dict[str, Any], may_send: Callabl
 def _set_state(value: Any, whole: tuple[Any, dict[str, Any], list[str]]) -> None:
     state, attributes, unsent = whole
     # A class without `__setstate__` has nothing in its state but attributes.
-    if state is not None and hasattr(value, "__setstate__"):
+    if state is not None and hasattr(type(value), "__setstate__"):
         value.__setstate__(state)
-    slots = _slots_of(type(value))
-    for name, attribute in attributes.items():
-        if name in slots:
-            slots[name].__set__(value, attribute)
-        else:
-            vars(value)[name] = attribute
-    if missing := [name for name in unsent if not hasattr(value, name)]:
+    _attributes.assign(value, attributes)
+    # A default in the class must not pass for the instance's own attribute. A cached property makes its own again.
+    made = _attributes.of(value) if unsent else {}
+    if missing := [
+        it for it in unsent if it not in made and type(getattr(type(value), it, None)) is not cached_property
+    ]:
         raise SerializationError(
             f"The attribute {missing[0]!r} of a {type(value).__qualname__} cannot be pickled, and its constructor does "
             "not make it. Give the class a __reduce__, or call treadle.util.register_serializer."

@@ -18,16 +18,19 @@ import pickle
 import sys
 import weakref
 from collections.abc import Callable, Iterator
-from types import BuiltinMethodType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from functools import cached_property
+from types import BuiltinMethodType, CellType, CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any, TypeVar
 
 import cloudpickle
 
 from treadle._native import ObjectRef, Task, current_task
 from treadle._serialization import (
+    class_copies,
     class_history,
     classes,
     code,
+    enums,
     exception_state,
     file_views,
     instances,
@@ -47,7 +50,11 @@ _SETS = (set, frozenset)
 _NUMPY_MODULES = ("numpy", "numpy.rec")
 # Cloudpickle's reducers for the types that pickle refuses, such as modules and code. Other libraries add to it.
 _CLOUDPICKLE_REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle.Pickler.dispatch_table.maps[0]
-_OWN_REDUCERS: dict[type, Callable[[Any], Any]] = {memoryview: instances.reduce_view}
+_OWN_REDUCERS: dict[type, Callable[[Any], Any]] = {
+    memoryview: instances.reduce_view,
+    CellType: code.reduce_cell,
+    cached_property: classes.reduce_cached_property,
+}
 # Each of these takes any object whose class is in that module, and returns None for those that need nothing special.
 _REDUCERS_BY_MODULE = {"dataclasses": classes.reduce_marker, **dict.fromkeys(type_hints.MODULES, type_hints.reduce)}
 # What is done for one of these says nothing of the next one of its class.
@@ -94,7 +101,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         # Those of them whose instances have been found to need nothing special.
         self._plain_kinds: set[type] = set()
         # This is set only while a value that could not be pickled is tried again.
-        self._is_sendable: dict[int, bool] | None = None
+        self._is_sendable: dict[int, tuple[bool, object]] | None = None
         file = SimpleNamespace(write=self._chunks.append)
         super().__init__(file, _PROTOCOL, self._buffers.append if out_of_band else None)
 
@@ -136,8 +143,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if self._is_sendable is None:
             return True
         if id(obj) not in self._is_sendable:
-            self._is_sendable[id(obj)] = _Trial(out_of_band=True).can_pickle(obj)
-        return self._is_sendable[id(obj)]
+            self._is_sendable[id(obj)] = _Trial(out_of_band=True).can_pickle(obj), obj
+        return self._is_sendable[id(obj)][0]
 
     def _forget(self) -> None:
         self.memo: Any = {}  # `clear_memo` would keep the memo at its largest size, and wipe all of it each time.
@@ -173,12 +180,12 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         if (may_be_a_view := file_views.may_be_a_view(kind)) and (reduced := file_views.reduce(obj)) is not None:
             return reduced
-        if module.startswith(tables.LIBRARIES):
+        if module.partition(".")[0] in tables.LIBRARIES and not issubclass(kind, BaseException):
             return tables.reduce(obj)
         if getattr(getattr(kind, "__getstate__", None), "__module__", None) in tables.POLARS_MODULES:
             tables.check_subclass(obj)
             self._kinds.add(kind)
-            return NotImplemented
+            return (instances.may_lose_state(kind) and instances.reduce(obj, self._may_send)) or NotImplemented
         self._kinds.add(kind)
         if exception_state.is_needed_for(kind):
             return exception_state.reduce(obj, self._may_send)
@@ -194,14 +201,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if type_hints.is_deferred_annotator(definition):
                 return type_hints.reduce_annotator(definition)
             reduced = type_hints.reduce_function(definition, super().reducer_override)
-            return reduced if reduced is NotImplemented else code.with_readers_variables(reduced)
+            if reduced is NotImplemented:
+                return reduced
+            return code.with_own_cells(code.with_readers_variables(reduced))
         if code.is_new_class(definition):
             _name_classes_from(definition)
         if (reduced := super().reducer_override(definition)) is NotImplemented:
             return reduced
-        if issubclass(definition, enum.Enum):
+        if is_enum := issubclass(definition, enum.Enum):
             self._kinds.add(type(definition))
-        return code.with_slots(definition, classes.completed(definition, reduced, self._may_send))
+            make, *rest = enums.completed(
+                definition, reduced, self._may_send, is_in_result=isinstance(self, _ResultPickler)
+            )
+            reduced = class_copies.make_enum if make is enums.make_enum else make, *rest
+        return code.with_slots(definition, classes.completed(definition, reduced, is_enum=is_enum))
 
 
 class _Trial(_Pickler):
@@ -226,6 +239,21 @@ class Copied:
 
     def __reduce__(self) -> tuple[Any, ...]:
         return loads, (dumps(self.value),)
+
+
+class Prevailing:
+    """Wraps a call so that its classes stay as it has them, though its task reads older copies in stored values."""
+
+    def __init__(self, value: object) -> None:
+        self.value = value
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _prevail, (self.value,)
+
+
+def _prevail(value: T) -> T:
+    class_history.prefer_copies(digest_of_members)
+    return value
 
 
 class ValuePickler(_Pickler):
@@ -639,7 +667,7 @@ def _with_items_as(convert: Callable[[Any], Any], reduced: Any) -> Any:
 
 
 def _has_optional_parts(kind: type) -> bool:
-    return issubclass(kind, AttributeError | enum.EnumType) or instances.is_forgetful_subclass(kind)
+    return issubclass(kind, AttributeError | enum.EnumType) or instances.has_optional_parts(kind)
 
 
 def _is_definition(kind: type) -> bool:

@@ -17,7 +17,7 @@ from treadle._serialization.imports import import_module
 from treadle.exceptions import SerializationError
 
 LIBRARIES = ("pyarrow", "polars", "pandas")
-"""`reduce` handles only values whose class is in a module whose name starts with one of these."""
+"""`reduce` handles only values whose class is in one of these packages."""
 
 POLARS_MODULES = ("polars.series.series", "polars.dataframe.frame")
 """`check_subclass` is for values that inherit their `__getstate__` from one of these modules."""

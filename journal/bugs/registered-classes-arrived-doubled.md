@@ -1,0 +1,23 @@
+# A list of self-registering classes arrived doubled
+
+## How it showed
+
+Fees that add themselves to a list in `__init_subclass__` were each charged twice.
+
+Found by a black-box test of values.
+
+## The cause
+
+The reader derives each class again, which runs the hook on the copy of the list that the pickle also fills.
+
+## The fix
+
+What a hook or a metaclass changes in the objects that travelled with it is put back. Not running the hook was rejected, because it may register the class in a module that the reader has imported. An object that reduces itself, such as an `itertools.count`, is not put back.
+
+## The cost
+
+Making a class with such a hook walks the objects that the hook leads to, once in each process.
+
+## The test
+
+`tests/serialization/test_generated_values.py`: `test_a_class_registers_itself_once`.

@@ -1,0 +1,99 @@
+"""Undoes what `__init_subclass__` or a metaclass does a second time, when a class that travels by value is made again.
+
+A hook that came by value works on copies, such as a list of plug-ins, which already show what it did in the sender. It
+must run all the same, because it may also register the class in a module that this process has imported for itself.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import copyreg
+from collections.abc import Callable, Iterator
+from types import CellType, FunctionType, ModuleType
+from typing import Any
+
+from cloudpickle import cloudpickle
+
+from treadle._serialization import attributes, contents
+
+_LEAVES = frozenset({str, bytes, int, float, bool, type(None)})
+
+
+@contextlib.contextmanager
+def undone(hooked: list[type], is_copy: Callable[[type], bool]) -> Iterator[None]:
+    """Puts back whatever travelled with these classes, if the block changes it."""
+    saved = _states_from(hooked, is_copy)
+    try:
+        yield
+    finally:
+        for holder, read, write, before in saved:
+            if _ids(read(holder)) != _ids(before):
+                write(holder, before)
+
+
+def with_hooks(meta: type, bases: tuple[type, ...], is_copy: Callable[[type], bool]) -> list[type]:
+    """Returns the copies whose code runs when a class is derived from these bases."""
+    classes = [getattr(base, "__origin__", base) for base in bases]
+    hooked = [it for base in classes for it in getattr(base, "__mro__", ()) if "__init_subclass__" in vars(it)]
+    return [it for it in (*hooked, *meta.__mro__) if is_copy(it)]
+
+
+def _ids(state: Any) -> list[Any]:
+    items = state.items() if type(state) is dict else state
+    return [tuple(map(id, it)) if type(it) is tuple else id(it) for it in items]
+
+
+def _states_from(roots: list[type], is_copy: Callable[[type], bool]) -> list[tuple[Any, Any, Any, Any]]:
+    saved: list[tuple[Any, Any, Any, Any]] = []
+    seen: dict[int, object] = {}
+    pending: list[Any] = list(roots)
+
+    def save(holder: object, read: Callable[[Any], Any], write: Callable[[Any, Any], object]) -> Any:
+        saved.append((holder, read, write, state := read(holder)))
+        return state
+
+    while pending:
+        kind: Any = type(it := pending.pop())
+        if kind in _LEAVES or id(it) in seen:
+            continue
+        seen[id(it)] = it
+        if issubclass(kind, type):
+            if is_copy(it):
+                pending += [*save(it, lambda it: dict(vars(it)), _set_members).values(), *type.__subclasses__(it)]
+        elif kind is FunctionType:
+            if not _is_imported(names := it.__globals__):
+                save(names, contents.items_of, contents.fill)
+                pending += [*map(names.get, cloudpickle._extract_code_globals(it.__code__)), vars(it)]
+                pending += [it.__closure__, it.__defaults__, it.__kwdefaults__]
+        elif kind is CellType:
+            with contextlib.suppress(ValueError):  # It is empty.
+                pending += save(it, lambda it: [it.cell_contents], lambda it, old: setattr(it, "cell_contents", *old))
+        elif kind in (classmethod, staticmethod):
+            pending.append(it.__func__)
+        elif kind in (tuple, frozenset):
+            pending += it
+        elif issubclass(kind, set):
+            pending += save(it, list, set.__init__)
+        elif contents.container_base(kind):
+            pending += save(it, contents.items_of, contents.fill)
+        elif _is_always_copied(kind):
+            pending += [*save(it, attributes.of, attributes.assign).values(), kind]
+    return saved
+
+
+def _is_imported(namespace: dict[str, Any]) -> bool:
+    return namespace.get("__spec__") is not None
+
+
+def _is_always_copied(kind: Any) -> bool:
+    """An object that reduces itself, such as a logger, may be this process's own."""
+    is_plain = kind.__reduce__ is object.__reduce__ and kind.__reduce_ex__ is object.__reduce_ex__
+    return is_plain and kind not in copyreg.dispatch_table and not issubclass(kind, ModuleType)
+
+
+def _set_members(kind: type, members: dict[str, Any]) -> None:
+    for name in vars(kind).keys() - members.keys():
+        delattr(kind, name)
+    for name, member in members.items():
+        if name not in vars(kind) or vars(kind)[name] is not member:
+            setattr(kind, name, member)
