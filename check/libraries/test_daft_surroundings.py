@@ -14,9 +14,9 @@ daft.set_runner_ray(noop_if_initialized=True)
 """
 
 
-def run(program: str, folder: Path) -> None:
+def run(program: str, folder: Path, start: str = START) -> None:
     environment = os.environ | {"DO_NOT_TRACK": "1", "PYTHONPATH": str(Path(__file__).parents[2] / "tests")}
-    subprocess.run([sys.executable, "-c", START + program], check=True, cwd=folder, env=environment)
+    subprocess.run([sys.executable, "-c", start + program], check=True, cwd=folder, env=environment)
 
 
 RELATIVE = """
@@ -73,3 +73,31 @@ assert treadle.get([query.remote(number) for number in range(3)]) == [[number] *
 
 def test_tasks_that_query_at_once_each_get_their_own_rows(tmp_path: Path) -> None:
     run(SEVERAL_CALLERS, tmp_path)
+
+
+KEYS_ON_A_LOST_NODE = """
+import pathlib, treadle
+from concurrent.futures import ThreadPoolExecutor
+from faultkit import Fleet
+from support.signals import Gate
+treadle.install_as_ray()
+import daft
+
+gate = Gate(pathlib.Path.cwd() / "gate")
+held = daft.func(lambda key: gate.hold() or key, return_dtype=daft.DataType.int64())
+with Fleet(cpus=2) as fleet, ThreadPoolExecutor() as threads:
+    first, _, victim = fleet.start(3)
+    with treadle.init(first.address):
+        daft.set_runner_ray()
+        daft.range(100).write_parquet("done")
+        rows = daft.range(1000, partitions=6).select(held(daft.col("id")))
+        query = threads.submit(rows.skip_existing("done", "id", "parquet").to_pydict)
+        gate.wait_for()
+        fleet.kill(victim)
+        gate.open()
+        assert sorted(query.result()["id"]) == list(range(100, 1000))
+"""
+
+
+def test_skip_existing_outlives_a_node_that_held_its_keys(tmp_path: Path) -> None:
+    run(KEYS_ON_A_LOST_NODE, tmp_path, start="")

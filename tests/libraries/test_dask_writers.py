@@ -16,6 +16,7 @@ import pandas as pd
 import pyarrow.parquet as pq
 import pytest
 import xarray as xr
+import zarr
 from dask._task_spec import Task, TaskRef, convert_legacy_graph
 from dask.dataframe.io.parquet import create_metadata_file
 from fsspec.implementations.local import LocalFileSystem
@@ -262,12 +263,18 @@ def test_store_that_returns_its_target_gives_it_with_every_chunk_stored(enabled)
     assert stored.compute().tolist() == [1, 2, 3, 4] * 4 and target.tolist() == [1, 2, 3, 4]
 
 
-def test_store_refuses_a_copy_that_a_task_has_made_of_its_target(enabled, tmp_path):
+def test_store_fills_a_delayed_target_itself_and_not_a_copy(enabled, tmp_path):
     np.save(path := tmp_path / "block.npy", np.zeros(4))
-    with pytest.raises(UnsupportedError, match="only a copy"):
-        da.store(da.ones(4, chunks=2), dask.delayed(np.load)(path, mmap_mode="r+"))
+    da.store(da.full(4, 2, chunks=2), dask.delayed(np.load)(path, mmap_mode="r+"))
+    assert (np.load(path) == 2).all()
     da.store(da.ones(4, chunks=2), dask.delayed(OneBlockOnDisk)(path))
     assert (np.load(path) == 1).all()
+
+    array = (group := zarr.group()).create_array("a/x", shape=4, chunks=(2,), dtype=int)
+    da.store(da.ones(4, chunks=2), dask.delayed(group)["a"]["x"])
+    assert array[:].all()
+    stored = da.store(da.ones(4, chunks=2), made := dask.delayed(np.zeros)(4), compute=False)
+    assert dask.compute(made, stored)[0].all()
 
 
 def test_output_that_could_not_be_read_back_is_refused(enabled, tmp_path):

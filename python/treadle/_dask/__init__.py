@@ -8,6 +8,7 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 | `shuffle` | Makes Dask build a data frame's shuffle out of those nodes. |
 | `rechunk` | Does the same for an array's `rechunk`. |
 | `hashing` | Makes equal frozen sets go to the same partition of a shuffle. |
+| `filters` | Lets a filter of Parquet's rows ask for NaN. |
 | `pieces` | Cuts a partition into the pieces of a shuffle, and concatenates them again. |
 | `writers` | Finds the nodes that write files or arrays, and makes them safe to run on a cluster. |
 | `diversion` | Has the files that a writer opens staged by `treadle._output`. |

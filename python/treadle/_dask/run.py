@@ -24,7 +24,7 @@ from treadle import _native
 from treadle._dask import settings
 from treadle._dask.backlog import Backlog
 from treadle._dask.diversion import attempting
-from treadle._dask.nodes import InDriver, Key, Persisted, Write
+from treadle._dask.nodes import InDriver, Kept, Key, Persisted, Write
 from treadle._dask.plan import Stage, Transposition
 from treadle._dask.program import Program
 from treadle._dask.siblings import Siblings, unpack
@@ -62,7 +62,7 @@ class _Submitter:
 
     def __init__(self, steps: Sequence[Step], outputs: Collection[Key], tasks: _PendingTasks, staging: Staging) -> None:
         self._steps, self._outputs, self._tasks, self._staging = steps, outputs, tasks, staging
-        # A key's value is a ref, the `LazyRefs` that a split returned, or `_Exchanged`.
+        # A key's value is a ref, the `LazyRefs` that a split returned, `_Exchanged` or `_Here`.
         self._held: dict[Key, Any] = {}
         self._uses_left = Counter(itertools.chain(outputs, *map(_sources_of, steps)))
         self._ready_from_start: set[Key] = set()
@@ -88,7 +88,7 @@ class _Submitter:
             self._advance(timeout=0)
         while self._tasks:
             self._advance(timeout=None)
-        return {key: self._held[key] for key in self._outputs}
+        return {key: _sendable(self._held[key]) for key in self._outputs}
 
     def _admit(self, stage: Stage) -> None:
         """Enters the stage in the backlog. A root first waits for room there."""
@@ -134,11 +134,13 @@ class _Submitter:
             self._hold(step.key, self._use(step.inputs[0]))
         elif isinstance(step.nodes[-1], InDriver):
             inputs = list(map(self._use, step.inputs))
-            self._tasks.after(inputs, functools.partial(self._run_here, step, inputs))
+            self._tasks.after(
+                [it for it in inputs if not isinstance(it, _Here)], functools.partial(self._run_here, step, inputs)
+            )
         else:
             # A split's refs are dropped together after its last reader, which is far cheaper than one at a time.
             columns = [self._use(exchange).column(index) for exchange, index in step.columns]
-            self._start(step, [*columns, *map(self._use, step.inputs)])
+            self._start(step, [*columns, *map(_sendable, map(self._use, step.inputs))])
 
     def _start(self, stage: Stage, arguments: list[Any]) -> None:
         key = stage.nodes[-1 if stage.pieces is None or len(stage.nodes) == 1 else -2].key
@@ -191,9 +193,10 @@ class _Submitter:
 
         self._tasks.add(commit.task, finish, None)
 
-    def _run_here(self, stage: Stage, inputs: list[ObjectRef[Any]]) -> None:
+    def _run_here(self, stage: Stage, inputs: list[Any]) -> None:
         for retries_left in range(stage.retries, -1, -1):
-            values = treadle.get(inputs)
+            fetched = iter(treadle.get([it for it in inputs if not isinstance(it, _Here)]))
+            values = [it.value if isinstance(it, _Here) else next(fetched) for it in inputs]
             self._siblings.clear()  # This stage may change an object that they have pickled.
             try:
                 result = _execute(Program.of(stage.nodes, stage.inputs), values, is_write=False)
@@ -201,7 +204,18 @@ class _Submitter:
                 if not retries_left:
                     raise
             else:
-                return self._finish(stage.key, treadle.put(result))
+                is_kept = isinstance(stage.nodes[-1], Kept)
+                return self._finish(stage.key, _Here(result) if is_kept else treadle.put(result))
+
+
+class _Here(NamedTuple):
+    """The result of a `Kept` node."""
+
+    value: Any
+
+
+def _sendable(held: Any) -> Any:
+    return treadle.put(held.value) if isinstance(held, _Here) else held
 
 
 class _Exchanged:
@@ -266,6 +280,7 @@ def _execute_under(drivers_settings: settings.Captured, prefix: bytes, rest: lis
 def _execute(program: Program, inputs: Sequence[Any], *, is_write: bool) -> Any:
     if "dask.dataframe" in sys.modules:
         import_module("treadle._dask.hashing")
+        import_module("treadle._dask.filters")
     with attempting() as attempt:
         result = program.run(inputs)
     if is_write:

@@ -11,7 +11,6 @@ import copy
 import os
 import posixpath
 import re
-import sys
 import uuid
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -22,11 +21,12 @@ from fsspec import AbstractFileSystem, filesystem
 from fsspec.core import OpenFile
 
 from treadle._dask.diversion import StagingFileSystem
-from treadle._dask.nodes import InDriver, Key, Write
+from treadle._dask.nodes import InDriver, Kept, Key, Write
 from treadle._dask.zarr_chunks import Block, StagedStore, block_of
 from treadle._native import ObjectRef
 from treadle._output.folder import Folder, absolute
 from treadle._output.staging import Staging
+from treadle._serialization.folders import changed_arrays
 from treadle.exceptions import UnsupportedError
 
 # The writers are known by name, because their modules need packages that may not be installed.
@@ -45,9 +45,11 @@ _OF_PARQUET = "dask.dataframe.io.parquet.core.ToParquetFunctionWrapper"
 _OF_ARRAYS = "numpy.save"
 _OF_FILES = {*_OF_OPEN_FILES, *_OF_FOLDERS, _OF_PARQUET, _OF_ARRAYS}
 _STORE = "dask.array.core.load_store_chunk"
+_OF_HDF = "dask.dataframe.io.hdf._pd_to_hdf"
+_READER_OF_HDF = "dask.dataframe.io.hdf._read_hdf"
 _IN_PLACE = {
     _STORE,
-    "dask.dataframe.io.hdf._pd_to_hdf",
+    _OF_HDF,
     "dask.dataframe.io.sql._to_sql_chunk",
     "xarray.backends.api._finalize_store",  # This flushes and closes the file that the driver has stored into.
 }
@@ -61,6 +63,8 @@ def make_safe(graph: Mapping[Key, Any], staging: Staging) -> dict[Key, Any]:
     rewriter = _Rewriter(graph, staging)
     for key, node in graph.items():
         rewriter.add(key, node)
+    rewriter.keep_delayed_targets()
+    rewriter.read_changed_files_here()
     rewriter.stage_zarr_blocks()
     rewriter.add_finished_targets()
     return rewriter.nodes
@@ -72,6 +76,8 @@ class _Rewriter:
         self._staging = staging
         self._zarr_blocks: list[tuple[Key, Any, Block]] = []
         self._as_fused: dict[Key, Any] = {}
+        self._delayed_targets: list[Key] = []
+        self._changed_files: set[str] = set()
         # Each target that `store` is to return, by its id, with the keys that give it.
         self._returned_targets: dict[int, tuple[Any, list[Key]]] = {}
 
@@ -87,26 +93,48 @@ class _Rewriter:
             for part in parts.items():
                 self.add(*part)
             return
-        # The graph's own values are put into the node, so that a writer is given the user's target and not a copy.
-        data = {source: self._data(source) for source in node.dependencies}
-        node = node.substitute({source: value for source, value in data.items() if value is not None})
+        node = self._with_data(node)
         if _name_of(node.func) == _STORE:
             block = block_of(*map(_constant, (*node.args[1:3], node.kwargs.get("region"))))
             self._zarr_blocks += [(key, node, block)] if block else []
+            self._delayed_targets += Task(None, _identity, node.args[1]).dependencies
+        if _OF_HDF in writers:
+            self._changed_files |= {
+                os.path.realpath(_literal(task.args[2].args[1])) for task in _calls_of(_OF_HDF, node)
+            }
         if _returns_its_target(node):
             target = _literal(node.args[1])
             self._returned_targets.setdefault(id(target), (target, []))[1].append(key)
             store = Task(key, node.func, *node.args, **node.kwargs | {"return_stored": False})
             self.nodes[key] = InDriver(key, _identity, store)
         elif writers & _IN_PLACE:
-            self.nodes[key] = InDriver(key, _identity, _with_checked_target(node))
+            self.nodes[key] = InDriver(key, _identity, node)
         elif (staged := self._staged(node)) is not node:
             self.nodes[key] = Write(key, _identity, staged)
+
+    def keep_delayed_targets(self) -> None:
+        """A target may be part of what any delayed call before it gives. The chunks of collections have other keys."""
+        seen: set[Key] = set()
+        while self._delayed_targets:
+            node = self.nodes.get(key := self._delayed_targets.pop())
+            if isinstance(key, str) and key not in seen and isinstance(node, Alias | Task):
+                seen.add(key)
+                if not isinstance(node, InDriver | Write):
+                    self._delayed_targets += node.dependencies
+                    self.nodes[key] = node if isinstance(node, Alias) else Kept(key, _identity, self._with_data(node))
+
+    def read_changed_files_here(self) -> None:
+        """HDF5 lets no other process open a file that is being written."""
+        for key, node in self.nodes.items() if self._changed_files else ():
+            paths = (os.path.realpath(_constant(task.args[0])[0]) for task in _calls_of(_READER_OF_HDF, node))
+            if not isinstance(node, InDriver | Write) and not self._changed_files.isdisjoint(paths):
+                self.nodes[key] = InDriver(key, _identity, node)
 
     def stage_zarr_blocks(self) -> None:
         """Takes each store from the driver that shares no file with a store which changes only a part of one."""
         in_parts = (block for _, _, block in self._zarr_blocks if not block.covers_whole_files())
         shared = {(block.path, name) for block in in_parts for name in block.files()}
+        changed_arrays.update(map(os.path.realpath, {block.path for _, _, block in self._zarr_blocks}))
         for key, node, block in self._zarr_blocks:
             if (folder := self._staging.callers_folder(block.fs, block.path)) is None:
                 continue
@@ -126,6 +154,11 @@ class _Rewriter:
                 self.nodes[store] = self.nodes[key]
                 self.nodes[key] = Alias(key, whole)
             self.nodes[whole] = InDriver(whole, _first, DataNode(None, target), *map(TaskRef, stores))
+
+    def _with_data(self, node: Any) -> Any:
+        """Puts the graph's own values into the node, so that it is given the user's target and not a copy."""
+        data = {source: self._data(source) for source in node.dependencies}
+        return node.substitute({source: value for source, value in data.items() if value is not None})
 
     def _data(self, key: Key) -> Any:
         """Returns the node that gives the key a value which is in this process, if there is one."""
@@ -230,23 +263,6 @@ def _first(value: Any, *_awaited: Any) -> Any:
     return value
 
 
-def _with_checked_target(node: Any) -> Any:
-    """Returns the node, with a check of the target if it stores into one that another task makes."""
-    if _name_of(node.func) != _STORE or not isinstance(node.args[1], TaskRef | Alias):
-        return node
-    chunk, target, *rest = node.args
-    return Task(node.key, node.func, chunk, Task(None, _refuse_copy, target), *rest, **node.kwargs)
-
-
-def _refuse_copy(target: Any) -> Any:
-    if isinstance(target, sys.modules["numpy"].ndarray):
-        raise UnsupportedError(
-            "The target of `store` is a NumPy array that a task has returned, so it is only a copy, and what was "
-            "stored in it would be lost. Open the target in this process, and pass it without `delayed`."
-        )
-    return target
-
-
 def _identity(value: Any) -> Any:
     return value
 
@@ -273,6 +289,10 @@ def _tasks_in(node: Any) -> Iterator[Any]:
         for inner in node.args[0].values() if node.has_subgraph() else node.args:
             if isinstance(inner, Task):
                 yield from _tasks_in(inner)
+
+
+def _calls_of(name: str, node: Any) -> Iterator[Any]:
+    return (task for task in _tasks_in(node) if _name_of(task.func) == name)
 
 
 def _literals_in(task: Any) -> Iterator[Any]:

@@ -1,11 +1,17 @@
-"""Stands in for `ray.experimental.internal_kv`. Each job has a store of its own, which its keeper holds."""
+"""Stands in for `ray.experimental.internal_kv`. Each job has a store of its own, which its keeper holds.
+
+Each process remembers what it has put, and gives that to a restarted keeper before it next uses the store.
+"""
 
 from __future__ import annotations
 
+import threading
+import uuid
 from typing import Any
 
 import treadle
 from treadle._as_ray.core import keeper
+from treadle._session import lifecycle
 
 Text = str | bytes
 
@@ -37,8 +43,37 @@ def _internal_kv_list(prefix: Text, *, namespace: Text | None = None) -> list[by
     return list(_call("keys", namespace, prefix))
 
 
-def _call(method: str, namespace: Text | None, key: Text, *arguments: object) -> Any:
-    return treadle.get(getattr(keeper.find(), method).remote(_as_bytes(namespace or b""), _as_bytes(key), *arguments))
+def _call(method: str, namespace: Text | None, key: Text, *arguments: Any) -> Any:
+    return _client.call(method, _as_bytes(namespace or b""), _as_bytes(key), *arguments)
+
+
+class _Client:
+    _life: uuid.UUID | None
+
+    def __init__(self) -> None:
+        self._lock = threading.RLock()
+        self._end_session()
+
+    def call(self, method: str, namespace: bytes, key: bytes, *arguments: Any) -> Any:
+        with self._lock:
+            holder = keeper.find()
+            if self._life is None:
+                lifecycle.reset_at_shutdown(self)
+            while not (answer := treadle.get(holder.call_in.remote(self._life, method, namespace, key, *arguments))):
+                self._life = treadle.get(holder.restore.remote(self._own))
+            if method == "put" and (arguments[1] or not answer[0]):
+                self._own[namespace, key] = arguments[0]
+            elif method == "delete":
+                for own in [it for _, it in self._own if it.startswith(key)] if arguments[0] else [key]:
+                    self._own.pop((namespace, own), None)
+            return answer[0]
+
+    def _end_session(self) -> None:
+        self._life = None
+        self._own: dict[tuple[bytes, bytes], bytes] = {}
+
+
+_client = _Client()
 
 
 def _as_bytes(text: Text) -> bytes:

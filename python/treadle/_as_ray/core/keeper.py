@@ -1,13 +1,14 @@
 """Holds what Ray keeps on its head node: the key-value store, and the actors that outlive the workers that make them.
 
 The driver starts one keeper for each job that uses a library of Ray's. If only workers have imported one, the first of
-them to need a keeper starts it.
+them to need a keeper starts it. A keeper whose node fails is restarted empty, and `internal_kv` fills it again.
 """
 
 from __future__ import annotations
 
 import contextlib
 import pickle
+import uuid
 from collections.abc import Callable
 from typing import Any
 
@@ -22,6 +23,16 @@ _NAME, _NAMESPACE = "keeper", "treadle"
 class Keeper:
     def __init__(self) -> None:
         self._values: dict[bytes, dict[bytes, bytes]] = {}
+        self._life = uuid.uuid4()
+
+    def call_in(self, life: uuid.UUID | None, method: str, *arguments: Any) -> tuple[Any] | None:
+        """Returns the method's result, unless the caller knows only another life."""
+        return (getattr(self, method)(*arguments),) if life == self._life else None
+
+    def restore(self, values: dict[tuple[bytes, bytes], bytes]) -> uuid.UUID:
+        for (namespace, key), value in values.items():
+            self.put(namespace, key, value, overwrite=False)
+        return self._life
 
     def create(self, create: Callable[[], Any]) -> Any:
         return _kept(create())
@@ -44,7 +55,7 @@ class Keeper:
         return sum(self._values.get(namespace, {}).pop(each, None) is not None for each in keys)
 
 
-_KEEPER: Any = treadle.remote(Keeper)
+_KEEPER: Any = treadle.remote(max_restarts=-1, max_task_retries=-1)(Keeper)
 
 
 def start_with_each_job() -> None:

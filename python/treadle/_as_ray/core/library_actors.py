@@ -40,6 +40,8 @@ def _make_remote(target: Any, options: dict[str, Any]) -> Any:
 class _LibraryActorClass(ActorClass[Any, Any]):
     _is_detached = False
     _wants_head_node = False
+    # An adapter sets this for an actor that is of no use on another node than the one that it asks for.
+    _serves_its_node = False
 
     def options(self, **options: Any) -> _LibraryActorClass:
         is_detached, wants_head_node = self._is_detached, self._wants_head_node
@@ -51,13 +53,14 @@ class _LibraryActorClass(ActorClass[Any, Any]):
         merged = _options.merged(self._options, _options.checked("actor", options))
         variant = _LibraryActorClass(self._definition, self._methods, merged)
         variant._is_detached, variant._wants_head_node = is_detached, wants_head_node
+        variant._serves_its_node = self._serves_its_node
         return variant
 
     def _prepare(self) -> Callable[..., Any]:
         if not (self._is_detached or self._wants_head_node):
             return super()._prepare()
         plain: Any = ActorClass(self._definition, self._methods, self._options)
-        create = partial(_create_here, plain)
+        create = partial(_create if self._serves_its_node else _create_here, plain)
         return partial(self._find_or_keep, create) if self._is_detached else create
 
     def _find_or_keep(self, create: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -65,6 +68,10 @@ class _LibraryActorClass(ActorClass[Any, Any]):
             with contextlib.suppress(ValueError):
                 return treadle.get_actor(self._options["name"], self._options.get("namespace"))
         return keeper.create_for_job(partial(create, *args, **kwargs))
+
+
+def _create(actor_class: Any, /, *args: Any, **kwargs: Any) -> Any:
+    return actor_class.remote(*args, **kwargs)
 
 
 def _create_here(actor_class: Any, /, *args: Any, **kwargs: Any) -> Any:

@@ -6,18 +6,32 @@
 | `listing`, `seeds` | Do the same for the listing of files, and for what is random. |
 | `scheduling` | Tells Data's scheduling loop of freed blocks and of finished tasks. |
 | `shuffles` | Divides large maps, and sends the reducers' shared arguments once. |
+| `disk_shuffle` | Keeps that shuffle's files from other users and from the network. |
+| `local_paths` | Refuses `local://` for a driver that has no node on its machine. |
 | `strategies` | Replaces the shuffle that is not safe to retry. |
 | `writers` | Stages and commits the files that are written to a folder. |
 """
 
 from treadle._as_ray import core
 from treadle._as_ray.adapter import Adapter
-from treadle._as_ray.data import listing, retries, scheduling, seeds, shuffles, strategies, writers
+from treadle._as_ray.data import (
+    disk_shuffle,
+    listing,
+    local_paths,
+    retries,
+    scheduling,
+    seeds,
+    shuffles,
+    strategies,
+    writers,
+)
 
 ADAPTER = Adapter(
     patches=[
         {"ray.data": core.prepare_for_library},
+        disk_shuffle.PATCHES,
         listing.PATCHES,
+        local_paths.PATCHES,
         retries.PATCHES,
         scheduling.PATCHES,
         seeds.PATCHES,

@@ -3,18 +3,26 @@
 | Module | What it is for |
 |---|---|
 | `accelerators`, `addresses` | Stand in for Ray's knowledge of devices and of the network. |
+| `controllers` | Restarts a run's controller when its node fails. |
 | `housekeeping` | Gives Train a folder to work in, and leaves the clearing up after a controller to the nodes. |
 | `reports` | Keeps the last reports of a training run inside a trial. |
+| `trial_folders` | Keeps what a trial writes in its own folder. |
 """
 
 import re
 
 from treadle._as_ray import core
 from treadle._as_ray.adapter import Adapter
-from treadle._as_ray.train import accelerators, housekeeping, reports
+from treadle._as_ray.train import accelerators, controllers, housekeeping, reports, trial_folders
 
 ADAPTER = Adapter(
-    patches=[{"ray.train": core.prepare_for_library}, housekeeping.PATCHES, reports.PATCHES],
+    patches=[
+        {"ray.train": core.prepare_for_library},
+        controllers.PATCHES,
+        housekeeping.PATCHES,
+        reports.PATCHES,
+        trial_folders.PATCHES,
+    ],
     from_wheel=["ray.air", "ray.train", *core.WHEEL_HELPERS],
     stand_ins={
         **accelerators.STAND_INS,

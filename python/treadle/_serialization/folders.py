@@ -1,0 +1,91 @@
+"""Values that stand for a folder, and would take a reader's missing folder for an empty one.
+
+Zarr reads a missing chunk as fill values. partd, through which Dask shuffles, reads a missing file as no rows.
+"""
+
+from __future__ import annotations
+
+import copy
+import os
+from pathlib import Path
+from typing import Any, NoReturn
+
+from treadle import _native
+from treadle._serialization.imports import import_module
+from treadle.exceptions import UnsupportedError
+
+# The folders of the arrays that this process has had written. A copy that was sent with the job's files is out of date.
+changed_arrays: set[str] = set()
+
+
+def _reduce_array(array: Any) -> Any:
+    if type(array).__name__ != "AsyncArray" or not _is_array_here(array.store_path):
+        return None
+    places = [place := array.store_path]
+    if isinstance(root := getattr(place.store, "root", None), Path) and not root.is_absolute():
+        (store := copy.copy(place.store)).root = root.absolute()
+        is_changed = os.path.realpath(root / place.path) in changed_arrays
+        places = [type(place)(store, place.path), *([] if is_changed else places)]
+    return _restore_array, (type(array), vars(array), places)
+
+
+def _restore_array(kind: Any, state: dict[str, Any], places: list[Any]) -> Any:
+    array = object.__new__(kind)
+    vars(array).update(state, store_path=next(filter(_is_array_here, places), None) or _Unseen(places[0]))
+    return array
+
+
+def _is_array_here(place: Any) -> bool:
+    """Whether the place is in this machine's files or this process's memory, and has an array."""
+    fs = getattr(getattr(place.store, "fs", None), "sync_fs", None)
+    if type(place.store) is import_module("zarr.storage").LocalStore:
+        exists, root = os.path.exists, place.store.root
+    elif fs is not None and type(fs).__name__ in ("LocalFileSystem", "MemoryFileSystem"):
+        exists, root = fs.exists, place.store.path
+    else:
+        return False
+    return any(exists(os.path.join(root, place.path, name)) for name in ("zarr.json", ".zarray"))
+
+
+class _Unseen:
+    """Stands for an array's place. The array can be described and passed on, but none of its chunks can be named."""
+
+    def __init__(self, place: Any) -> None:
+        self._place = place
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._place, name)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _restore_place, (self._place,)
+
+    def __truediv__(self, _name: str) -> NoReturn:
+        raise UnsupportedError(
+            f"This process does not see the Zarr array at {self._place}, as the one that sent it does. Keep the array "
+            "on a file system that all the nodes share, or in an object store."
+        )
+
+
+def _restore_place(place: Any) -> Any:
+    return place if _is_array_here(place) else _Unseen(place)
+
+
+def _reduce_shuffle(files: Any) -> Any:
+    return _restore_shuffle, (type(files), files.path)
+
+
+def _restore_shuffle(kind: Any, path: str) -> Any:
+    if os.path.isdir(path):
+        return kind(path)
+    if _native.is_connected() and _native.identity()["is_worker"]:
+        raise UnsupportedError(
+            f"This shuffle goes through the folder {path} of another machine. Call enable_dask_on_treadle() from "
+            "treadle.util.dask before you build the graph, and compute it with that scheduler."
+        )
+    # A driver only passes it on. The constructor would make the folder, and its machine's workers would then use that.
+    files = object.__new__(kind)
+    vars(files).update(path=path, _explicitly_given_path=True)
+    return files
+
+
+REDUCERS = {"partd.file": _reduce_shuffle, "zarr.core.array": _reduce_array}

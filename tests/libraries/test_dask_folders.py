@@ -1,0 +1,52 @@
+"""A folder means the same to a task of Dask's as to its driver, or the task raises."""
+
+import os
+import shutil
+
+import dask.array as da
+import partd
+import pytest
+import xarray as xr
+import zarr
+
+import treadle
+from treadle.exceptions import UnsupportedError
+from treadle.util.dask import enable_dask_on_treadle
+
+pytestmark = pytest.mark.treadle_only("tests Treadle's own scheduler for Dask")
+
+
+@pytest.fixture(params=["folder", "memory"])
+def only_the_drivers(request, tmp_path):
+    descriptor = os.dup2(opened := os.open(tmp_path, os.O_RDONLY), 999, inheritable=False)
+    yield f"/proc/self/fd/{descriptor}" if request.param == "folder" else f"memory:/{tmp_path}"
+    os.close(opened)
+    os.close(descriptor)
+
+
+def test_a_zarr_array_that_a_task_does_not_see_is_not_read_as_fill_values(only_the_drivers):
+    with treadle.init(num_cpus=2), enable_dask_on_treadle():
+        da.ones(8, chunks=4).to_zarr(array := f"{only_the_drivers}/array")
+        xr.Dataset({"t": ("x", da.ones(8, chunks=4))}).to_zarr(group := f"{only_the_drivers}/group", consolidated=False)
+        for total in (da.from_zarr(array).sum(), xr.open_zarr(group, consolidated=False).t.sum()):
+            with pytest.raises(UnsupportedError, match="does not see the Zarr array"):
+                total.compute()
+        shape, returned = treadle.get(treadle.remote(lambda it: (it.shape, it)).remote(zarr.open_array(array)))
+        assert shape == (8,) and returned[:].all()
+
+
+def test_a_zarr_array_with_a_relative_path_is_not_read_from_the_jobs_old_copy(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (array := zarr.create_array("prices", shape=8, chunks=(4,), dtype=int))[:] = 1
+    with treadle.init(num_cpus=2, runtime_env={"working_dir": "."}), enable_dask_on_treadle():
+        da.full(8, 7, chunks=4).store(array)
+        assert da.from_zarr(array).sum().compute() == 56
+
+
+def test_a_shuffles_folder_that_a_task_does_not_see_is_not_read_as_empty(job, tmp_path):
+    (files := partd.File(str(tmp_path / "shuffle"))).append({"x": b"rows"})
+    with treadle.Executor() as executor:
+        assert executor.submit(files.get, "x").result() == b"rows"
+        shutil.rmtree(files.path)
+        with pytest.raises(UnsupportedError, match="another machine"):
+            executor.submit(files.get, "x").result()
