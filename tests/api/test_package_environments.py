@@ -283,3 +283,16 @@ def test_a_folder_that_an_environments_pth_file_names_comes_before_the_nodes_pac
     """
     with driver(program) as worker:
         assert worker.hear() == "True"
+
+
+def test_a_full_cache_gives_up_only_what_was_built_in_it(cache, tmp_path, monkeypatch):
+    digest = "0123456789abcdef" * 2
+    own = [cache / name / "notes.txt" for name in ("py3.11", "py311", digest, f"{digest}.bak", f"a.{digest[:16]}")]
+    interrupted = cache / f"{digest}.{digest[:16]}" / "half"
+    for file in (*own, interrupted):
+        file.parent.mkdir(parents=True)
+        file.write_text("text")
+    monkeypatch.setenv("TREADLE_ENVIRONMENT_CACHE_GIB", "0")
+    treadle.init(num_cpus=1, runtime_env=needing(wheels.wheel(tmp_path, "weft", "1.0")))
+    assert treadle.get(version.remote("weft")) == "1.0"
+    assert [file for file in (*own, interrupted) if file.exists()] == own

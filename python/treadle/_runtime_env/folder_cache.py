@@ -15,6 +15,7 @@ import contextlib
 import fcntl
 import math
 import os
+import re
 import struct
 import time
 import zlib
@@ -115,23 +116,24 @@ class FolderCache:
         _remove_tree(unfinished)
 
     def _unfinished_path(self, name: str) -> str:
-        return os.path.join(self.path, f"{_digest_of(name)}.{os.urandom(8).hex()}")
+        return os.path.join(self.path, f"{digest_of(name)}.{os.urandom(8).hex()}")
 
     def _open_locks(self) -> int:
         return os.open(os.path.join(self.path, _LOCKS), os.O_RDWR | os.O_CREAT, 0o600)
 
 
 def is_unfinished(name: str) -> bool:
-    return name != _digest_of(name)
+    return name != digest_of(name)
 
 
-def _digest_of(name: str) -> str:
-    return name.partition(".")[0]
+def digest_of(name: str) -> str:
+    """Returns a folder's name without the ending that it has while it is being created or removed."""
+    return re.sub(r"\.[0-9a-f]{16}(\+\d+)?$", "", name)
 
 
 def _byte_of(name: str) -> int:
     """Returns the folder's first lock byte. A collision only makes two folders wait for, and keep, each other."""
-    return 2 * zlib.crc32(_digest_of(name).encode())
+    return 2 * zlib.crc32(digest_of(name).encode())
 
 
 def _lock(locks: int, mode: int, byte: int, deadline: float) -> None:

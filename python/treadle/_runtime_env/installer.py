@@ -15,6 +15,7 @@ import hashlib
 import json
 import math
 import os
+import re
 import shutil
 import site
 import subprocess
@@ -27,7 +28,7 @@ from pathlib import Path
 
 from treadle import _libc
 from treadle._runtime_env import git_logins, local_files, package_versions
-from treadle._runtime_env.folder_cache import FolderCache, is_unfinished
+from treadle._runtime_env.folder_cache import FolderCache, digest_of, is_unfinished
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 from treadle._runtime_env.uv_inputs import UvInputs
@@ -139,9 +140,14 @@ class Installer:
         fallbacks = "".join(f"import site; site.addsitedir({each!r})\n" for each in self._node_site_folders)
         Path(_site_folder(str(folder)), "zz-node-packages.pth").write_text(fallbacks)
 
+    def _was_built_here(self, name: str) -> bool:
+        """`TREADLE_HOME` may be a folder in which the user keeps environments too, even under digests."""
+        is_marked = is_unfinished(name) or os.path.isfile(os.path.join(self._cache.path, name, _FURTHER_SOURCES))
+        return is_marked and re.fullmatch("[0-9a-f]{32}", digest_of(name)) is not None
+
     def _evict_least_recently_used(self) -> None:
         sizes, last_used = {}, {}
-        for name in self._cache.names():
+        for name in filter(self._was_built_here, self._cache.names()):
             path = os.path.join(self._cache.path, name)
             with contextlib.suppress(OSError):  # Another worker has just finished or removed the folder.
                 last_used[name], sizes[name] = os.stat(path).st_mtime, _bytes_under(path)
