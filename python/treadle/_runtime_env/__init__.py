@@ -6,6 +6,7 @@ A worker either gets all that the `runtime_env` of its job and its task ask for,
 | Module | What it is for |
 |---|---|
 | `job_setup` | The settings that a driver sends to its workers, and how a worker applies them. |
+| `variables` | Merges, expands and sets `env_vars`, for workers and submitted commands. |
 | `places` | Which of a job's paths may be used on this machine, whose other users could have made them. |
 | `task_environment` | The `runtime_env` of a task or an actor, and how its children inherit it. |
 | `packages` | Stores `working_dir` and `py_modules` as objects, and fetches them on each node. |

@@ -9,12 +9,11 @@ import json
 import os
 import re
 import sys
-import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
-from treadle._runtime_env import package_versions
+from treadle._runtime_env import package_versions, variables
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 from treadle.exceptions import RuntimeEnvSetupError
@@ -27,12 +26,9 @@ if TYPE_CHECKING:
 # that its node was started with.
 _READ_AT_START = ("LD_LIBRARY_PATH", "LD_PRELOAD", "PYTHONHASHSEED", "PYTHONOPTIMIZE", "PYTHONUTF8")
 # These fields of a `JobSetup` are the ones that a task's own `runtime_env` can change.
-_ENVIRONMENT = ("env_vars", "code_packages", "requirements")
-# These variables say where programs and modules are looked for.
-_SEARCH_PATHS = ("PATH", "PYTHONPATH")
+_ENVIRONMENT = ("env_entries", "code_packages", "requirements")
 # The standard library's first entry in a module path. Its name is enough, as the driver's may be on another machine.
 _STANDARD_LIBRARY = re.compile(r"/python\d[\d.]*t?(\.zip)?$")
-_REFERENCE = re.compile(r"\$(?:(\w+)|\{(\w+)\})")
 # A driver shows a line with this label only if no earlier such line began with the same word.
 PATHS_LABEL = "treadle: paths"
 # This worker's copy of its `working_dir`.
@@ -84,7 +80,7 @@ class JobSetup(NamedTuple):
     python: str
     folder: str
     module_path: list[str]
-    env_vars: dict[str, str]
+    env_entries: variables.Entries
     namespace: str
     log_to_driver: bool
     as_ray: bool  # Whether the driver has called `install_as_ray`.
@@ -99,14 +95,18 @@ class JobSetup(NamedTuple):
 
     @staticmethod
     def of_this_process(
-        env_vars: dict[str, str], namespace: str | None, log_to_driver: bool, as_ray: bool, search_first: list[str]
+        env_entries: variables.Entries,
+        namespace: str | None,
+        log_to_driver: bool,
+        as_ray: bool,
+        search_first: list[str],
     ) -> JobSetup:
         folder, module_path = os.getcwd(), [os.path.abspath(entry) for entry in (*search_first, *sys.path)]
         namespace = namespace or os.urandom(16).hex()
         python, listing = _python_version(), package_versions.listing()
         places = Places.of_this_process([folder, *module_path])
         return JobSetup(
-            python, folder, module_path, env_vars, namespace, log_to_driver, as_ray, [], None, listing, places
+            python, folder, module_path, env_entries, namespace, log_to_driver, as_ray, [], None, listing, places
         )
 
     @staticmethod
@@ -121,10 +121,15 @@ class JobSetup(NamedTuple):
 
     def _with_tuples_restored(self) -> JobSetup:
         return self._replace(
+            env_entries=[(name, text) for name, text in self.env_entries],
             code_packages=list(map(CodePackage.of, self.code_packages)),
             requirements=None if self.requirements is None else Requirements(*self.requirements),
             places=Places(*self.places),
         )
+
+    @property
+    def env_vars(self) -> dict[str, str]:
+        return variables.in_force(self.env_entries)
 
     def encode(self) -> bytes:
         return json.dumps(self).encode()
@@ -160,7 +165,7 @@ class JobSetup(NamedTuple):
 
     def start_up_variables(self) -> dict[str, str]:
         """Returns the variables that a node must have been started with to serve this job."""
-        return {name: value for name, value in expanded(self.env_vars).items() if name in _READ_AT_START}
+        return {name: value for name, value in variables.expanded(self.env_entries).items() if name in _READ_AT_START}
 
     def apply(self, code_cache: CodeCache) -> None:
         """Makes this worker import and open the same files as its driver would.
@@ -178,9 +183,8 @@ class JobSetup(NamedTuple):
         _working_copy = copies[working_dir] if working_dir else ""
         self._warn_of_unsafe_paths(working_dir)
         self.enter_folder(code_cache)
-        self._warn_of_unsafe_entries()
         if self.requirements is None:
-            self.set_environment(copies)
+            self.set_environment(copies, _warn_of_unused)
         else:
             self._install(self.requirements, copies, working_dir, code_cache)
         package_versions.warn_of_differences(self.drivers_packages)
@@ -197,12 +201,18 @@ class JobSetup(NamedTuple):
 
         own_copy = functools.partial(code_cache.copy_for_this_job, "packages")
         installer = Installer(self.places, _native.identity()["address"], own_copy)
-        self.set_environment(copies)
-        if working_dir is None:
-            return installer.activate(requirements, None)
-        # Other jobs get what is built, so it must come from the files as they were sent, and not as tasks left them.
-        with contextlib.chdir(packages.receive(working_dir, code_cache, "build")):
-            installer.activate(requirements, working_dir.digest)
+        of_node = dict(os.environ)
+        self.set_environment(copies, _warn_of_unused)
+        try:
+            if working_dir is None:
+                return installer.activate(requirements, None)
+            # Other jobs get what is built, so it must come from the files as they were sent, not as tasks left them.
+            with contextlib.chdir(packages.receive(working_dir, code_cache, "build")):
+                installer.activate(requirements, working_dir.digest)
+        except Exception:  # The next try must not take the job's variables for the node's.
+            os.environ.clear()
+            os.environ.update(of_node)
+            raise
 
     def enter_folder(self, code_cache: CodeCache) -> None:
         """Enters this machine's counterpart of `folder`. A worker stays in a named `working_dir`."""
@@ -248,10 +258,12 @@ class JobSetup(NamedTuple):
                 return _working_copy + part
         return folder
 
-    def set_environment(self, copies: Mapping[CodePackage, str]) -> None:
+    def set_environment(
+        self, copies: Mapping[CodePackage, str], warn: Callable[[str, str], None] | None = None
+    ) -> None:
         """Sets this process's variables and its module path. `copies` has the folder of each shipped package."""
-        variables = expanded(self.env_vars)
-        self._set_variables(variables)
+        variables.set_safely(variables.expanded(self.env_entries), self.places, warn)
+        named = variables.entries_of(os.environ["PYTHONPATH"]) if "PYTHONPATH" in self.env_vars else []
         own, installed = split_at_standard_library(self.module_path)
         shipped = []
         for package, copy in copies.items():
@@ -259,13 +271,13 @@ class JobSetup(NamedTuple):
             shipped += [*self._searched_before(copy, package, own), copy]
         if shipped:  # Python programs that a task starts must find the shipped code too.
             os.environ["PYTHONPATH"] = os.pathsep.join(
-                dict.fromkeys([*shipped, *_entries(os.environ.get("PYTHONPATH"))])
+                dict.fromkeys([*shipped, *variables.entries_of(os.environ.get("PYTHONPATH"))])
             )
         # A folder that the driver searches only after the standard library keeps that place.
         later = self._with_copies(installed, copies)
         if not any(map(os.path.isdir, package_versions.site_folders(later))):
             later[:0] = sys.path  # The driver's installation is not on this machine, so the node's takes its place.
-        extra = map(os.path.abspath, _entries(variables.get("PYTHONPATH")))
+        extra = map(os.path.abspath, named)
         sys.path[:] = dict.fromkeys([*shipped, *extra, *self._safe(own), *later, *sys.path])
 
     def _searched_before(self, copy: str, package: CodePackage, entries: list[str]) -> list[str]:
@@ -286,25 +298,13 @@ class JobSetup(NamedTuple):
             paths += self._safe([entry])
         return paths
 
-    def follow(self, variables: Mapping[str, str | None]) -> None:
+    def follow(self, changes: Mapping[str, str | None]) -> None:
         """Makes the changes that another process has made to its variables since it started."""
-        changed = {name: value for name, value in variables.items() if name not in _READ_AT_START}
+        changed = {name: value for name, value in changes.items() if name not in _READ_AT_START}
         for name in changed:
             if changed[name] is None:
                 os.environ.pop(name, None)
-        self._set_variables({name: value for name, value in changed.items() if value is not None})
-
-    def _set_variables(self, variables: dict[str, str]) -> None:
-        """Sets the variables, after taking the unsafe entries out of the search paths among them."""
-        for name in variables.keys() & _SEARCH_PATHS:
-            entries = variables[name].split(os.pathsep)
-            variables[name] = os.pathsep.join(each for each in entries if not self._weak_spot_in(name, each))
-        os.environ.update(variables)
-        time.tzset()
-
-    def _weak_spot_in(self, variable: str, entry: str) -> str | None:
-        """Judges an entry that `env_vars` puts in a search path. The node has judged those that it has itself."""
-        return None if entry in _entries(os.environ.get(variable)) else self.places.weak_spot_of_named(entry or ".")
+        variables.set_safely({name: value for name, value in changed.items() if value is not None}, self.places)
 
     def _safe(self, paths: Iterable[str]) -> list[str]:
         return [path for path in paths if self.places.weak_spot(path) is None]
@@ -327,13 +327,6 @@ class JobSetup(NamedTuple):
             if not is_shipped and os.path.exists(path) and (spot := self.places.weak_spot(path)) is not None:
                 _warn_of_unused(path, spot)
 
-    def _warn_of_unsafe_entries(self) -> None:
-        variables = expanded(self.env_vars)
-        for name in _SEARCH_PATHS:
-            for entry in filter(os.path.exists, _entries(variables.get(name))):
-                if (spot := self._weak_spot_in(name, entry)) is not None:
-                    _warn_of_unused(entry, spot)
-
     def _receive(self, code_cache: CodeCache) -> dict[CodePackage, str]:
         """Fetches the job's packages, and returns their folders in the order in which they are searched."""
         if not self.code_packages:
@@ -346,7 +339,9 @@ class JobSetup(NamedTuple):
     def _check_start_up(self) -> None:
         for name, value in self.start_up_variables().items():
             # The node has made the relative entries of its search paths absolute, from this same current folder.
-            wanted, given = (set(map(os.path.abspath, _entries(each))) for each in (value, os.environ.get(name)))
+            wanted, given = (
+                set(map(os.path.abspath, variables.entries_of(each))) for each in (value, os.environ.get(name))
+            )
             if not wanted <= given:
                 raise RuntimeEnvSetupError(
                     f"{name} is read only as a process starts, and the node at {_native.identity()['address']} was "
@@ -395,42 +390,6 @@ def split_at_standard_library(module_path: list[str]) -> tuple[list[str], list[s
 def _copies_of(entries: Iterable[str], package: CodePackage, copy: str) -> list[str]:
     """Returns where those of the driver's folders that lie in a `working_dir` are in its copy."""
     return [copy + part for part in map(package.part_at, entries) if part is not None and os.path.exists(copy + part)]
-
-
-def merged_variables(inherited: Mapping[str, str], own: Mapping[str, str]) -> dict[str, str]:
-    """Lays `own` over `inherited`. Each entry still comes after the earlier entries that it names."""
-    written = [*(name for name in inherited if name not in own), *own]
-    unplaced, merged = {**inherited, **own}, {}
-
-    def place(name: str) -> None:
-        value, order = unplaced.pop(name), written if name in own else list(inherited)
-        for named in map("".join, _REFERENCE.findall(value)):
-            if named in unplaced and named in order[: order.index(name)]:
-                place(named)
-        merged[name] = value
-
-    while unplaced:
-        place(next(iter(unplaced)))
-    return merged
-
-
-def expanded(variables: Mapping[str, str]) -> dict[str, str]:
-    """Replaces `$NAME` and `${NAME}` with the value of an earlier variable, or else with this process's value."""
-    known = dict(os.environ)
-
-    def value_of(reference: re.Match[str]) -> str:
-        plain, braced = reference.groups("")
-        # An unset `${UPPER_CASE}` expands to nothing. Any other text that names no variable is kept, because it is more
-        # likely to be a template or a password.
-        return known.get(plain or braced, "" if braced.isupper() else reference[0])
-
-    for name, value in variables.items():
-        known[name] = _REFERENCE.sub(value_of, value)
-    return {name: known[name] for name in variables}
-
-
-def _entries(search_path: str | None) -> list[str]:
-    return [entry for entry in (search_path or "").split(os.pathsep) if entry]
 
 
 def _python_version() -> str:

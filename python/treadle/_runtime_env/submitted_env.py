@@ -8,10 +8,11 @@ from __future__ import annotations
 
 import json
 import os
+import sys
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from treadle._runtime_env.job_setup import expanded, merged_variables
+from treadle._runtime_env import variables
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 
@@ -56,9 +57,12 @@ def apply(encoded: str, scratch: str, places: Places) -> None:
         create(packages_folder(scratch))
         return packages_folder(scratch)
 
+    def warn(path: str, spot: str) -> None:
+        print(f"treadle: {path} is not used, as another user can change {spot}", file=sys.stderr)
+
     fields = json.loads(encoded)
     installer = Installer(places, os.environ["TREADLE_ADDRESS"], own_copy)
-    os.environ.update(expanded(fields["env_vars"]) | {_VARIABLE: encoded})
+    variables.set_safely(variables.expanded([*fields["env_vars"].items()]) | {_VARIABLE: encoded}, places, warn)
     if requirements := Requirements.of(fields):
         # No other job has this folder, so what is built from its files is not used again.
         installer.activate(requirements, os.path.basename(scratch) if os.getcwd() == scratch else None)
@@ -67,11 +71,17 @@ def apply(encoded: str, scratch: str, places: Places) -> None:
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, module_path))
 
 
+def inherited_variables() -> variables.Entries:
+    """Returns the `env_vars` of the submitted job, if there is one."""
+    return list(_fields().get("env_vars", {}).items())
+
+
 def laid_under(runtime_env: Mapping[str, Any]) -> Mapping[str, Any]:
-    """Adds the submitted job's fields, if there is one, to a checked `runtime_env` that overrides them."""
-    if _VARIABLE not in os.environ:
-        return runtime_env
-    fields = json.loads(os.environ[_VARIABLE])
-    variables = merged_variables(fields["env_vars"], runtime_env.get("env_vars") or {})
-    inherited = {} if runtime_env.get("pip") or runtime_env.get("uv") else fields
-    return {**inherited, **runtime_env, "env_vars": variables}
+    """Adds the submitted job's packages, if there is one, to a checked `runtime_env` that overrides them."""
+    own = {name: value for name, value in runtime_env.items() if value not in (None, [], (), {})}
+    return own if own.keys() & {"pip", "uv"} else {**_fields(), "env_vars": {}, **own}
+
+
+def _fields() -> dict[str, Any]:
+    fields: dict[str, Any] = json.loads(os.environ.get(_VARIABLE, "{}"))
+    return fields

@@ -12,7 +12,8 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
-from treadle._runtime_env.job_setup import JobSetup, merged_variables
+from treadle._runtime_env import variables
+from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.requirements import Requirements
 
 if TYPE_CHECKING:
@@ -49,7 +50,7 @@ class PackedRuntimeEnv(NamedTuple):
         replaced = {archive.is_working_dir for archive in self.archives}
         kept = [package for package in setup.code_packages if package.is_working_dir not in replaced]
         return setup._replace(
-            env_vars=merged_variables(setup.env_vars, self.env_vars),
+            env_entries=variables.merged(setup.env_entries, self.env_vars),
             code_packages=[*kept, *(archive.ship(setup.code_packages, refs, is_for_job) for archive in self.archives)],
             requirements=self.requirements or setup.requirements,
         )

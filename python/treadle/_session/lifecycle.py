@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 from treadle import _native, _options, _resuming
 from treadle._options import checks
 from treadle._options.labels import check_node_labels
-from treadle._runtime_env import drift, submitted_env, task_folder
+from treadle._runtime_env import drift, submitted_env, task_folder, variables
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.task_environment import PackedRuntimeEnv
 from treadle._session import job_ending
@@ -180,7 +180,8 @@ def init(
             if is_new := not _native.is_connected():
                 packed = PackedRuntimeEnv.of(runtime_env)
                 search_first = list(job_config.code_search_path)
-                setup = JobSetup.of_this_process(packed.env_vars, namespace, bool(log_to_driver), _as_ray, search_first)
+                entries = variables.merged(submitted_env.inherited_variables(), packed.env_vars)
+                setup = JobSetup.of_this_process(entries, namespace, bool(log_to_driver), _as_ray, search_first)
                 setup = setup._replace(
                     is_submitted="TREADLE_SUBMISSION" in os.environ,
                     submitted_folder=submitted_folder,

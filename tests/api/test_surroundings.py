@@ -1,0 +1,65 @@
+"""Tasks have the files, the modules, the variables and the cluster that their driver has."""
+
+import os
+import shlex
+
+import pytest
+
+import treadle
+from support import ON_RAY, eventually
+
+pytestmark = pytest.mark.treadle_only("these are rules of Treadle's own")
+
+if not ON_RAY:
+    from treadle.job_submission import JobSubmissionClient
+
+
+def write(folder, files):
+    for name, content in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(content)
+    return folder
+
+
+def output_of(cluster, entrypoint, **runtime_env):
+    client = JobSubmissionClient(cluster.address)
+    job = client.submit_job(entrypoint=entrypoint, runtime_env=runtime_env, discard_files=True)
+    eventually(lambda: client.get_job_status(job).is_terminal())
+    assert client.get_job_status(job) == "SUCCEEDED", client.get_job_logs(job)
+    return client.get_job_logs(job).splitlines()
+
+
+@pytest.mark.parametrize(
+    ("of_job", "of_task", "expected"),
+    [
+        ({"B": "b", "A": "${PATH}"}, {"PATH": "/bin", "B": "${PATH}"}, os.environ["PATH"]),
+        ({"A": "${PATH}"}, {"PATH": "/bin", "A": "${PATH}"}, "/bin"),
+        ({"A": "base"}, {"A": "extra:${A}:$A"}, "extra:base:base"),
+        ({"A": "a", "B": "${A}b"}, {"A": "${B}c"}, "abc"),
+    ],
+    ids=["untouched", "repeated", "extended", "extended through another"],
+)
+def test_a_tasks_variables_are_laid_over_its_jobs_once(shared_cluster, of_job, of_task, expected):
+    treadle.init(shared_cluster.address, runtime_env={"env_vars": of_job})
+    look = treadle.remote(lambda: os.environ["A"])
+
+    @treadle.remote(runtime_env={"env_vars": of_task})
+    def parent():
+        passed_on = look.options(runtime_env=treadle.get_runtime_context().runtime_env)
+        return [os.environ["A"], *treadle.get([look.remote(), passed_on.remote()])]
+
+    assert treadle.get(parent.remote()) == [expected] * 3
+
+
+def test_init_extends_a_variable_of_its_submitted_job(shared_cluster):
+    program = "import os, treadle; treadle.init(runtime_env={'env_vars': {'A': 'extra:${A}'}})\n"
+    program += "print(treadle.get(treadle.remote(lambda: os.environ['A']).remote()))"
+    assert "extra:base" in output_of(shared_cluster, shlex.join(["python", "-c", program]), env_vars={"A": "base"})
+
+
+def test_a_submitted_command_loads_no_code_from_where_others_can_write(shared_cluster):
+    names = ["PYTHONPATH", "PYTHONPYCACHEPREFIX", "LD_LIBRARY_PATH", "LD_PRELOAD"]
+    anyones = f"/tmp/{os.urandom(8).hex()}"
+    env_vars = dict.fromkeys([*names, "HOME"], anyones) | {"PATH": f"{anyones}:/usr/bin"}
+    entrypoint = "echo " + ",".join(f"${name}" for name in (*names, "PATH", "PYTHONNOUSERSITE"))
+    assert ",,,,/usr/bin,1" in output_of(shared_cluster, entrypoint, env_vars=env_vars)
