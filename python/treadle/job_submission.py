@@ -10,7 +10,6 @@ import codecs
 import contextlib
 import enum
 import json
-import os
 import secrets
 import shlex
 import subprocess
@@ -22,6 +21,7 @@ from typing import Any
 from treadle import _daemon
 from treadle._options import checks
 from treadle._runtime_env import submitted_env
+from treadle._session.lifecycle import chosen_address
 from treadle.exceptions import UnsupportedError
 
 __all__ = ["JobDetails", "JobInfo", "JobStatus", "JobSubmissionClient", "JobType"]
@@ -102,7 +102,7 @@ class JobSubmissionClient:
         if create_cluster_if_needed:
             raise UnsupportedError("Treadle does not support create_cluster_if_needed. Run `treadle up` first.")
         self._metadata = dict(metadata or {})
-        self._address = address or os.environ.get("TREADLE_ADDRESS") or "auto"
+        self._address = chosen_address(address) or "auto"
         self._options = [f"--address={self._address.rpartition('://')[2].rstrip('/')}"]
         self._options += [f"--key-file={key_file}"] if key_file else []
         try:

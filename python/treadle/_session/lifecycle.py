@@ -131,8 +131,8 @@ def init(
 ) -> Context:
     """Makes this process the driver of a new job. The first call that needs a cluster does so by itself.
 
-    `address` is any node's, or "auto" for a cluster on this machine, or "local" for a new node that ends with this
-    process. The default is `$TREADLE_ADDRESS`, then a cluster on this machine, then a new node. `num_cpus`,
+    `address` is any node's, or "auto" for `$TREADLE_ADDRESS` or else a cluster on this machine, or "local" for a new
+    node that ends with this process. The default is "auto", or a new node if there is no such cluster. `num_cpus`,
     `num_gpus`, `resources`, `object_store_memory` and `_memory` size a new node. `_memory` is the number of bytes that
     the node's workers may use together. `labels` are the new node's labels.
 
@@ -188,7 +188,7 @@ def init(
                     life_began=None if resume is None else _resuming.start_of_script(),
                 )
                 key_path = None if key_file is None else os.fspath(key_file)
-                _connect(address or os.environ.get("TREADLE_ADDRESS") or None, key_path, size, setup, settings)
+                _connect(chosen_address(address), key_path, size, setup, settings)
                 _begin_job(setup, packed, resume)
             elif not ignore_reinit_error:
                 raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
@@ -269,6 +269,11 @@ def _checked_size(
         checks.amount("object_store_memory", store_bytes)
         size["object_store_memory"] = int(store_bytes)
     return _options.merged({}, size)
+
+
+def chosen_address(given: str | None) -> str | None:
+    """`$TREADLE_ADDRESS` decides what "auto" means too, which keeps a submitted job on its own cluster."""
+    return (given if given != "auto" else None) or os.environ.get("TREADLE_ADDRESS") or given or None
 
 
 def _connect(
