@@ -239,7 +239,7 @@ class JobSetup(NamedTuple):
             kept = os.path.join(_node_folder, "treadle-{job_id}-{node_id}".format_map(_native.identity()))
             with contextlib.suppress(OSError):
                 for folder in (kept, os.path.join(kept, name)):
-                    os.makedirs(folder, 0o755, exist_ok=True)
+                    os.makedirs(folder, 0o700, exist_ok=True)  # The folder that it stands for may be private.
                 return folder
         mode = 0o777 if self.is_submitted else 0o555
         return code_cache.copy_for_this_job("files", name, lambda path: os.mkdir(path, mode))
