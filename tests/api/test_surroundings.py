@@ -63,3 +63,16 @@ def test_a_submitted_command_loads_no_code_from_where_others_can_write(shared_cl
     env_vars = dict.fromkeys([*names, "HOME"], anyones) | {"PATH": f"{anyones}:/usr/bin"}
     entrypoint = "echo " + ",".join(f"${name}" for name in (*names, "PATH", "PYTHONNOUSERSITE"))
     assert ",,,,/usr/bin,1" in output_of(shared_cluster, entrypoint, env_vars=env_vars)
+
+
+@pytest.mark.parametrize(("of_node", "expected"), [("", ["0", "1"]), ("2,3", ["2", "3"]), ("1", ["1", "2"])])
+def test_a_jobs_list_of_gpus_gives_no_gpu_two_holders(monkeypatch, of_node, expected):
+    @treadle.remote(num_gpus=1)
+    class Trainer:
+        def gpu(self):
+            return os.environ["CUDA_VISIBLE_DEVICES"]
+
+    monkeypatch.setenv("CUDA_VISIBLE_DEVICES", of_node)
+    with treadle.init(num_cpus=2, num_gpus=2, runtime_env={"env_vars": {"CUDA_VISIBLE_DEVICES": "1"}}):
+        trainers = [Trainer.remote() for _ in range(2)]
+        assert sorted(treadle.get([trainer.gpu.remote() for trainer in trainers])) == expected

@@ -33,11 +33,10 @@ _THREAD_COUNTS = ("OMP_NUM_THREADS", "POLARS_MAX_THREADS")
 class _ResourceVariables:
     """Tells native libraries, through the environment, which GPUs and how many cores the running task holds."""
 
-    def __init__(self, setup: JobSetup) -> None:
-        visible = os.environ.get("CUDA_VISIBLE_DEVICES", "")
+    def __init__(self, setup: JobSetup, node_gpus: str) -> None:
         # If the job sets CUDA_VISIBLE_DEVICES itself, the tasks that ask for no GPU keep the job's value.
-        self._gpus_by_default = visible if "CUDA_VISIBLE_DEVICES" in setup.env_vars else ""
-        self._node_gpus = visible.split(",") if visible else []
+        self._gpus_by_default = os.environ["CUDA_VISIBLE_DEVICES"] if "CUDA_VISIBLE_DEVICES" in setup.env_vars else ""
+        self._node_gpus = [name.strip() for name in node_gpus.split(",")] if node_gpus else []
         self._thread_counts = [name for name in _THREAD_COUNTS if name not in os.environ]
         self._last_set: tuple[list[int], int] | None = None
 
@@ -46,9 +45,15 @@ class _ResourceVariables:
         if (gpus, threads) == self._last_set:
             return
         self._last_set = gpus, threads
-        current.gpu_ids = [self._node_gpus[gpu] if gpu < len(self._node_gpus) else gpu for gpu in gpus]
+        current.gpu_ids = [self._name_of(gpu) for gpu in gpus]
         os.environ["CUDA_VISIBLE_DEVICES"] = ",".join(map(str, current.gpu_ids)) or self._gpus_by_default
         os.environ.update(dict.fromkeys(self._thread_counts, str(threads)))
+
+    def _name_of(self, gpu: int) -> int | str:
+        """A node that was told of more GPUs than its list has gives the rest numbers that are not in the list."""
+        if gpu < (listed := len(self._node_gpus)):
+            return self._node_gpus[gpu]
+        return [each for each in range(listed, listed + gpu + 1) if str(each) not in self._node_gpus][gpu - listed]
 
 
 class _Worker:
@@ -56,6 +61,7 @@ class _Worker:
         self._code_cache = code_cache
         self._unrelayed: tuple[int, int, int] | None = output
         self._label = f"pid={os.getpid()}, node={_native.identity()['address']}"
+        self._node_gpus = os.environ.get("CUDA_VISIBLE_DEVICES", "")  # A job's variables may replace this one.
         self._resource_variables: _ResourceVariables | None = None
         self._host: ActorHost | None = None
 
@@ -121,7 +127,7 @@ class _Worker:
             _native.note_start_of_life(setup.life_began, self._code_cache.path)
             lookups.prepare()
             known_modules.note_start(self._code_cache.path)
-        self._resource_variables = _ResourceVariables(setup)
+        self._resource_variables = _ResourceVariables(setup, self._node_gpus)
         return self._resource_variables
 
     def _label_output(self, task_name: str) -> None:
