@@ -101,7 +101,7 @@ def _describe_setup(setup: JobSetup) -> str:
         requirements = requirements.with_local_digest(working_dir, setup.env_vars, has_every_node=lambda: True)
     versions = [_native.VERSION, setup.python, sorted(setup.drivers_packages.split()), requirements]
     shipped = [(package.is_working_dir, _describe_package(package)) for package in setup.code_packages]
-    return json.dumps([versions, shipped, _describe_folder(setup), setup.env_vars, setup.hash_seed, setup.as_ray])
+    return json.dumps([versions, shipped, _describe_folder(setup), setup.env_entries, setup.hash_seed, setup.as_ray])
 
 
 def _describe_folder(setup: JobSetup) -> str | None:
