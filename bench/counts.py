@@ -19,6 +19,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -39,7 +40,10 @@ COPYING = "read,readv,pread64,preadv,recvfrom,recvmsg,write,writev,pwrite64,pwri
 OTHERS = "openat,close,statx,fstat,unlink,mmap,munmap,memfd_create"
 WAITING = "futex,ppoll,epoll_wait,epoll_pwait,timerfd_settime,sched_yield,restart_syscall,read,write"
 
-Calls = list[tuple[str, str]]  # The name and the result of each.
+# A node samples its machine and exchanges heartbeats by the clock, so these calls grow with a run's time and not its pieces.
+BY_THE_CLOCK = re.compile(r'[<"](/proc/|/sys/|UDP)')
+
+Calls = list[tuple[str, str, str]]  # The name, the arguments and the result of each.
 
 
 @dataclass(frozen=True)
@@ -115,7 +119,7 @@ def tracing(pids: list[int], *options: str) -> Iterator[list[Calls]]:
     """Yields a list that has each thread's calls at the end of the block."""
     threads: list[Calls] = []
     with tempfile.TemporaryDirectory() as folder:
-        command = ["strace", "--output-separately", "-s0", "-e", "raw=all", *options, "-o", f"{folder}/thread"]
+        command = ["strace", "--output-separately", "-s0", *options, "-o", f"{folder}/thread"]
         with subprocess.Popen([*command, *(f"-p{pid}" for pid in pids)], stderr=subprocess.PIPE, text=True) as strace:
             for _ in pids:
                 if "attached" not in (line := strace.stderr.readline()):
@@ -124,7 +128,7 @@ def tracing(pids: list[int], *options: str) -> Iterator[list[Calls]]:
             strace.send_signal(signal.SIGINT)
             strace.communicate()
         for thread in Path(folder).iterdir():
-            threads.append(re.findall(r"^(\w+)\(.* = (0x\w+|0)$", thread.read_text(), re.MULTILINE))
+            threads.append(re.findall(r"^(\w+)\((.*) = (\d\w*)", thread.read_text(), re.MULTILINE))
     if not any(threads):
         sys.exit("strace saw no call")
 
@@ -135,13 +139,17 @@ def measure(case: Case) -> dict[str, float]:
         status = json.loads("".join(local.output_of(local.TREADLE, "status", "--json")))
         nodes = [psutil.Process(node["pid"]) for node in status["nodes"]]
         pids = [it.pid for node in nodes for it in (node, *node.children(recursive=True))]
-        with tracing(pids, "--follow-forks", f"--trace={COPYING},{OTHERS}") as threads:
+        began = time.monotonic()
+        with tracing(pids, "--follow-forks", "--decode-fds=path,socket", f"--trace={COPYING},{OTHERS}") as threads:
             size, calls = run(case)
-    copied = sum(int(result, 0) for thread in threads for call, result in thread if call in COPYING.split(","))
+        seconds = time.monotonic() - began
+    for_pieces = [it for thread in threads for it in thread if not BY_THE_CLOCK.search(it[1])]
+    copied = sum(int(result, 0) for call, _, result in for_pieces if call in COPYING.split(","))
     pieces = case.maps * case.reduces
     assert size == sum(sum(map(len, case.make(case.reduces, index))) for index in range(case.maps))
     return {
-        "system_calls": round(sum(map(len, threads)) / pieces, 3),
+        "system_calls": round(len(for_pieces) / pieces, 3),
+        "clock_calls_per_s": round((sum(map(len, threads)) - len(for_pieces)) / seconds),
         "bytes_copied": round(copied / pieces),
         "python_calls": round((Counter(calls) - Counter(calls_before)).total() / pieces, 2),
     }
@@ -171,11 +179,11 @@ def measure_round_trip(trips: int = 1000) -> dict[str, int]:
 def usual_calls(thread: Calls) -> Counter[str]:
     """Counts as if every two messages took the median number of each call. That leaves out what timers add."""
     windows, sent = [Counter[str]()], 0
-    for call, _ in thread:
+    for call, *_ in thread:
         windows[-1][call] += 1
         if call == "sendmsg" and (sent := sent + 1) % 2 == 0:
             windows.append(Counter())
-    return Counter({call: statistics.median_low(it[call] for it in windows) * len(windows) for call in dict(thread)})
+    return Counter({call: statistics.median_low(it[call] for it in windows) * len(windows) for call in set().union(*windows)})
 
 
 def main() -> None:

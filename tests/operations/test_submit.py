@@ -49,7 +49,8 @@ time.sleep(600)
 
 @contextlib.contextmanager
 def following(*arguments):
-    with running(COMMAND, "submit", *arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as client:
+    # The tests may have been started with signals ignored, as under nohup.
+    with running("env", "--default-signal", COMMAND, "submit", *arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as client:
         yield client
 
 

@@ -16,13 +16,15 @@ pytestmark = pytest.mark.treadle_only("counts the calls of Treadle's own process
 SCRIPT = Path(__file__).parents[2] / "bench" / "counts.py"
 # Lower a limit when a change lowers its count. System calls get more slack, since batches form from what piles up.
 LIMITS = {
-    "bytes": {"system_calls": 0.4, "bytes_copied": 6_200, "python_calls": 0.7},
-    "spilled": {"system_calls": 0.6, "bytes_copied": 12_800, "python_calls": 0.7},
-    "large_outputs": {"system_calls": 2.6, "bytes_copied": 92_000, "python_calls": 3.3},
-    "arrow": {"system_calls": 0.7, "bytes_copied": 4_000, "python_calls": 1.0},
-    "polars": {"system_calls": 0.7, "bytes_copied": 4_000, "python_calls": 16},
-    "pandas": {"system_calls": 1.0, "bytes_copied": 7_200, "python_calls": 65},
+    "bytes": {"system_calls": 0.33, "bytes_copied": 6_200, "python_calls": 0.7},
+    "spilled": {"system_calls": 0.49, "bytes_copied": 12_800, "python_calls": 0.7},
+    "large_outputs": {"system_calls": 2.24, "bytes_copied": 92_000, "python_calls": 3.3},
+    "arrow": {"system_calls": 0.62, "bytes_copied": 4_000, "python_calls": 1.0},
+    "polars": {"system_calls": 0.63, "bytes_copied": 4_000, "python_calls": 16},
+    "pandas": {"system_calls": 0.95, "bytes_copied": 7_200, "python_calls": 65},
 }
+# A busy machine stretches a run, so the calls that a node makes by the clock are limited by the second and not by the piece.
+MOST_CLOCK_CALLS_PER_S = 5_000
 
 
 def counts_of(case):
@@ -40,5 +42,5 @@ def test_a_small_task_makes_no_more_system_calls_than_it_did():
 
 @pytest.mark.parametrize("case", LIMITS)
 def test_a_piece_costs_no_more_than_it_did(case):
-    counts = counts_of(case)
-    assert {name: counts[name] for name, limit in LIMITS[case].items() if not 0 < counts[name] <= limit} == {}
+    counts, limits = counts_of(case), LIMITS[case] | {"clock_calls_per_s": MOST_CLOCK_CALLS_PER_S}
+    assert {name: counts[name] for name, limit in limits.items() if not 0 < counts[name] <= limit} == {}
