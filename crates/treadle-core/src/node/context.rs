@@ -52,6 +52,14 @@ impl Context {
         }
     }
 
+    /// Yields the owner of each result that has been sent and not acknowledged.
+    pub fn owners_of_undelivered_results(&self) -> impl Iterator<Item = OwnerId> {
+        self.transport.undelivered_messages().filter_map(|message| match message {
+            Message::NodeToOwner(NodeToOwner::AttemptEnded(report)) => Some(report.attempt_id.record.owner),
+            _ => None,
+        })
+    }
+
     pub fn me(&self) -> NodeId {
         self.member.id
     }

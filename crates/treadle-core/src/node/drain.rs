@@ -23,7 +23,7 @@ use crate::node::replicator::Replicator;
 use crate::node::runs::Runs;
 use crate::protocol::ids::{NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberState, MemberStatus};
-use crate::protocol::message::{GossipUpdate, Message, NodeToNode, NodeToOwner};
+use crate::protocol::message::{GossipUpdate, NodeToNode};
 use crate::protocol::report::DrainReport;
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
@@ -104,6 +104,14 @@ impl Deadline {
         let after = |share: Duration| now + share.min(stay);
         Self { stop_work_at: after(notice / 2), hand_over_at: after(notice * 3 / 4), leave_at: after(stay) }
     }
+
+    fn earliest_steps(self, other: Self) -> Self {
+        Self {
+            stop_work_at: self.stop_work_at.min(other.stop_work_at),
+            hand_over_at: self.hand_over_at.min(other.hand_over_at),
+            leave_at: self.leave_at.min(other.leave_at),
+        }
+    }
 }
 
 impl Drain {
@@ -158,7 +166,7 @@ impl Drain {
     pub fn set_deadline(&mut self, ctx: &Context, notice: Duration) {
         if let Phase::Draining(draining) = &mut self.phase {
             let deadlines = draining.deadline.into_iter().chain([Deadline::new(ctx.real_now(), notice)]);
-            draining.deadline = deadlines.min_by_key(|it| it.leave_at);
+            draining.deadline = deadlines.reduce(Deadline::earliest_steps);
         }
     }
 
@@ -311,7 +319,7 @@ impl Drain {
             is_moving_job_records: ready_since
                 .is_some_and(|since| !replicator.are_job_records_copied(ctx, peers, since)),
             needed_workers: if is_stopped { executor.attached_worker_count() } else { executor.idle_worker_count() },
-            undelivered_results: owners_of_undelivered_results(ctx).count(),
+            undelivered_results: ctx.owners_of_undelivered_results().count(),
             bytes_to_move: replicator.shortfall().to_move,
             last_copy_bytes: replicator.shortfall().last_copies,
             longest_copy: replicator.longest_promising_push(ctx.now()),
@@ -353,20 +361,11 @@ impl Draining {
     }
 }
 
-/// Yields the owner of each result that has been sent and not acknowledged.
-fn owners_of_undelivered_results(ctx: &Context) -> impl Iterator<Item = OwnerId> {
-    ctx.transport.undelivered_messages().filter_map(|message| match message {
-        Message::NodeToOwner(NodeToOwner::AttemptEnded(report)) => Some(report.attempt_id.record.owner),
-        _ => None,
-    })
-}
-
-/// Returns whether a result is on its way to an owner that has not been given up on. A drain does not wait for the
-/// other owners.
+/// A silent owner may come back, and its finished task would then be run again, or fail.
 fn is_delivering_results(ctx: &Context, peers: &mut Peers) -> bool {
-    let owners: Set<OwnerId> = owners_of_undelivered_results(ctx).collect();
+    let owners: Set<OwnerId> = ctx.owners_of_undelivered_results().collect();
     owners.iter().for_each(|&owner| peers.watch(ctx, owner));
-    owners.into_iter().any(|owner| peers.health(ctx, owner) < Health::GivenUp)
+    owners.into_iter().any(|owner| peers.health(ctx, owner) < Health::Dead)
 }
 
 #[cfg(test)]

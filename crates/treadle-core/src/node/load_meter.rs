@@ -24,7 +24,8 @@ impl LoadMeter {
     pub fn load(&self, ctx: &Context, peers: &Peers, store: &Store, executor: &Executor) -> Load {
         let mut queued = Map::default();
         for template in executor.queued_templates() {
-            if template.kind != Kind::Method && !matches!(template.strategy, Strategy::OnNode { .. }) {
+            let stays_here = matches!(template.strategy, Strategy::OnNode { node, .. } if node == ctx.me());
+            if template.kind != Kind::Method && !stays_here {
                 *queued.entry((&template.resources, &template.label_selector)).or_default() += 1;
             }
         }
@@ -49,6 +50,7 @@ impl LoadMeter {
         let has_driver = processes.last_attached_here().any(|it| it.is_driver() && processes.is_attached(it));
         Load {
             waiting,
+            tasks: executor.task_templates().count() + ctx.owners_of_undelivered_results().count(),
             replica_bytes: store.parts().memory_bytes() + store.parts().spilled_bytes(),
             has_residents: has_driver
                 || executor.has_actors()

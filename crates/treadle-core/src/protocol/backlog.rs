@@ -21,6 +21,8 @@ pub struct Waiting {
 pub struct Load {
     /// The work that is queued on the node, or in the processes that are attached to it.
     pub waiting: Vec<Waiting>,
+    /// The tasks that are queued or running, or whose owners have yet to acknowledge their results.
+    pub tasks: usize,
     /// The bytes of the node's replicas, in memory and on disk. Its cache does not count.
     pub replica_bytes: u64,
     /// The node has an actor, a bundle, a driver, or a worker that owns unfinished tasks or actors.

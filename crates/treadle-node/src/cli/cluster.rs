@@ -179,8 +179,8 @@ impl Admin {
     }
 
     /// Begins a drain, and hangs up without waiting for it.
-    pub fn begin_drain(mut self, timeout: Duration) -> Result<(), Error> {
-        let Reply::Accepted = self.ask(Request::Drain(timeout))? else { return Err(self.wrong_reply()) };
+    pub fn drain_if_spare(mut self, may_be_busy: bool) -> Result<(), Error> {
+        let Reply::Accepted = self.ask(Request::DrainIfSpare { may_be_busy })? else { return Err(self.wrong_reply()) };
         Ok(())
     }
 

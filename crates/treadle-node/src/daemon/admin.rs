@@ -36,6 +36,10 @@ pub enum Request {
     StopJob(JobId),
     /// Makes the node give its running work this long to finish, move its replicas to other nodes, and then leave.
     Drain(Duration),
+    /// From a scaler, whose look may be out of date: begins a drain with no timeout, unless the node has been given work since.
+    DrainIfSpare {
+        may_be_busy: bool,
+    },
     /// Gives the drain that is under way a deadline.
     LeaveWithin(Duration),
     /// Declares these nodes dead. The node that receives this request tells the others.

@@ -222,6 +222,12 @@ impl CoreLoop {
             }
             Request::StopJob(job) => (Reply::Accepted, Some(Event::StopJob(job))),
             Request::Drain(timeout) => (Reply::Accepted, Some(Event::DrainWithin(timeout))),
+            Request::DrainIfSpare { may_be_busy } => {
+                let load = self.node.report().load;
+                let must_stay = load.has_residents || !self.context.jobs.running_commands().is_empty();
+                let is_spare = !must_stay && (may_be_busy || load.tasks == 0);
+                (Reply::Accepted, is_spare.then_some(Event::DrainWithin(Duration::from_secs(u32::MAX.into()))))
+            }
             Request::LeaveWithin(notice) => (Reply::Accepted, Some(Event::LeaveWithin(notice))),
             Request::Forget(nodes) => (Reply::Accepted, Some(Event::Forget(nodes))),
             Request::Jobs(_) | Request::Dial(_) | Request::AwaitJoin => {

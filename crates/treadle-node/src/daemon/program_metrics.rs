@@ -1,12 +1,11 @@
 //! Adds up the metrics that this node's processes record, job by job, and writes them in the OpenMetrics format.
 
 use std::collections::BTreeMap;
-use std::fmt::{self, Display, Formatter};
-use std::mem::discriminant;
+use std::ops::Bound;
 use std::time::{Duration, Instant};
 
+use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
 use treadle_core::Map;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::metrics::{Measurement, MetricValue, Series};
@@ -15,15 +14,21 @@ use treadle_core::protocol::metrics::{Measurement, MetricValue, Series};
 const MOST_SERIES_PER_JOB: usize = 10_000;
 /// An ended job's last values stay for this long, so that Prometheus sees them.
 const KEEP_AFTER_END: Duration = Duration::from_secs(120);
+const SERIES_PER_BATCH: usize = 8;
+
+type Key = (Series, JobId);
+type Entry = (Key, Measurement);
 
 /// A task of its own keeps the totals, so that the core loop never waits for a scrape.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ProgramMetrics(mpsc::UnboundedSender<Request>);
 
 enum Request {
     Apply(JobId, Vec<(Series, Measurement)>),
     JobEnded(JobId),
-    Render(oneshot::Sender<String>),
+    Entries(Bound<Key>, oneshot::Sender<Vec<Entry>>),
+    /// Answered by `None` if no program has metrics.
+    SeriesDropped(oneshot::Sender<Option<u64>>),
 }
 
 impl ProgramMetrics {
@@ -36,11 +41,9 @@ impl ProgramMetrics {
                 match request {
                     Request::Apply(job, changes) => totals.apply(job, changes),
                     Request::JobEnded(job) => totals.on_job_ended(job, Instant::now()),
-                    Request::Render(answer) if totals.values.is_empty() => _ = answer.send(String::new()),
-                    Request::Render(answer) => {
-                        let rendering = spawn_blocking(move || (answer.send(totals.to_string()), totals));
-                        let Ok((_, returned)) = rendering.await else { return };
-                        totals = returned;
+                    Request::Entries(after, answer) => _ = answer.send(totals.entries(after)),
+                    Request::SeriesDropped(answer) => {
+                        _ = answer.send((!totals.values.is_empty()).then_some(totals.series_dropped))
                     }
                 }
             }
@@ -56,17 +59,28 @@ impl ProgramMetrics {
         _ = self.0.send(Request::JobEnded(job));
     }
 
-    pub async fn render(&self) -> String {
-        let (answer, text) = oneshot::channel();
-        _ = self.0.send(Request::Render(answer));
-        text.await.unwrap_or_default()
+    pub fn render(&self) -> impl Stream<Item = String> + use<> {
+        let batches = stream::unfold((self.clone(), Bound::Unbounded), async |(this, after)| {
+            let entries = this.ask(|answer| Request::Entries(after, answer)).await;
+            let last = entries.last()?.0.clone();
+            Some((stream::iter(entries), (this, Bound::Excluded(last))))
+        });
+        let (mut page, this) = (Page::default(), self.clone());
+        let footer = async move { this.ask(Request::SeriesDropped).await.map(Page::footer).unwrap_or_default() };
+        batches.flatten().flat_map(move |entry| stream::iter(page.lines(entry))).chain(stream::once(footer))
+    }
+
+    async fn ask<T: Default>(&self, request: impl FnOnce(oneshot::Sender<T>) -> Request) -> T {
+        let (answer, answered) = oneshot::channel();
+        _ = self.0.send(request(answer));
+        answered.await.unwrap_or_default()
     }
 }
 
 #[derive(Debug, Default)]
 struct Totals {
     /// Each has the number of its last change.
-    values: BTreeMap<(Series, JobId), (Measurement, u64)>,
+    values: BTreeMap<Key, (Measurement, u64)>,
     jobs: Map<JobId, JobUsage>,
     changes: u64,
     series_dropped: u64,
@@ -91,6 +105,11 @@ impl Totals {
                 self.values.insert(key, (change, self.changes));
             }
         }
+    }
+
+    fn entries(&self, after: Bound<Key>) -> Vec<Entry> {
+        let batch = self.values.range((after, Bound::Unbounded)).take(SERIES_PER_BATCH);
+        batch.map(|(key, (measurement, _))| (key.clone(), measurement.clone())).collect()
     }
 
     fn make_room_for_series(&mut self, job: JobId) {
@@ -120,44 +139,53 @@ impl Totals {
     }
 }
 
+/// Writes a page line by line, so that a client which does not read it costs next to no memory.
+///
 /// The Prometheus client that writes the node's own metrics does not escape labels' values, and these are users' text.
-impl Display for Totals {
-    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let mut family = None;
-        for ((Series { name, tags }, job), (Measurement { description, value }, _)) in &self.values {
-            if family.is_none_or(|(last, _)| last != name) {
-                family = Some((name, discriminant(value)));
-                let kind = match value {
-                    MetricValue::Counter(_) => "counter",
-                    MetricValue::Gauge(_) => "gauge",
-                    MetricValue::Histogram { .. } => "histogram",
-                };
-                writeln!(out, "# HELP ray_{name} {}\n# TYPE ray_{name} {kind}", escaped(description))?;
-            } else if family != Some((name, discriminant(value))) {
-                // One name with two types would make Prometheus refuse the whole page.
-                continue;
+#[derive(Default)]
+struct Page {
+    family: Option<(String, &'static str)>,
+}
+
+impl Page {
+    fn lines(&mut self, ((series, job), measurement): Entry) -> impl Iterator<Item = String> + use<> {
+        let (Series { name, tags }, Measurement { description, value }) = (series, measurement);
+        // Each sample has the end of its name, a further label and a value.
+        let plain = |suffix, value: f64| (suffix, String::new(), value.to_string());
+        let (kind, mut samples) = match value {
+            MetricValue::Counter(total) => ("counter", vec![plain("_total", total)]),
+            MetricValue::Gauge(value) => ("gauge", vec![plain("", value)]),
+            MetricValue::Histogram { buckets, sum } => {
+                let count = buckets.last().map_or(0, |it| it.1);
+                let buckets = buckets.into_iter().map(|(bound, count)| {
+                    let bound = if bound.is_finite() { format!("{bound:?}") } else { "+Inf".to_owned() };
+                    ("_bucket", format!(",le=\"{bound}\""), count.to_string())
+                });
+                ("histogram", buckets.chain([plain("_count", count as f64), plain("_sum", sum)]).collect())
             }
-            let tags: String = tags.iter().map(|(key, value)| format!(",{key}=\"{}\"", escaped(value))).collect();
-            let labels = format!("treadle_job=\"{job}\"{tags}");
-            match value {
-                MetricValue::Counter(total) => writeln!(out, "ray_{name}_total{{{labels}}} {total}")?,
-                MetricValue::Gauge(value) => writeln!(out, "ray_{name}{{{labels}}} {value}")?,
-                MetricValue::Histogram { buckets, sum } => {
-                    for (bound, count) in buckets {
-                        if bound.is_finite() {
-                            writeln!(out, "ray_{name}_bucket{{{labels},le=\"{bound:?}\"}} {count}")?;
-                        } else {
-                            writeln!(out, "ray_{name}_bucket{{{labels},le=\"+Inf\"}} {count}")?;
-                            writeln!(out, "ray_{name}_count{{{labels}}} {count}")?;
-                        }
-                    }
-                    writeln!(out, "ray_{name}_sum{{{labels}}} {sum}")?;
-                }
+        };
+        let mut heading = None;
+        match &self.family {
+            Some((last, last_kind)) if *last == name && *last_kind == kind => {}
+            // One name with two types would make Prometheus refuse the whole page.
+            Some((last, _)) if *last == name => samples.clear(),
+            _ => {
+                self.family = Some((name.clone(), kind));
+                heading = Some(format!("# HELP ray_{name} {}\n# TYPE ray_{name} {kind}\n", escaped(&description)));
             }
         }
+        let tags: String = tags.iter().map(|(key, value)| format!(",{key}=\"{}\"", escaped(value))).collect();
+        let line =
+            move |(suffix, label, value)| format!("ray_{name}{suffix}{{treadle_job=\"{job}\"{tags}{label}}} {value}\n");
+        heading.into_iter().chain(samples.into_iter().map(line))
+    }
+
+    fn footer(series_dropped: u64) -> String {
         let name = "treadle_metric_series_dropped";
-        writeln!(out, "# HELP {name} Series that were dropped because their job had too many.")?;
-        writeln!(out, "# TYPE {name} counter\n{name}_total {}", self.series_dropped)
+        format!(
+            "# HELP {name} Series that were dropped because their job had too many.\n\
+             # TYPE {name} counter\n{name}_total {series_dropped}\n"
+        )
     }
 }
 

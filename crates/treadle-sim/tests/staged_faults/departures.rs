@@ -36,3 +36,31 @@ fn a_node_that_can_move_nothing_stays_until_just_before_its_earliest_deadline() 
     cluster.run_for(seconds(2));
     assert!(cluster.node(1).is_none(), "the node is still up");
 }
+
+#[test]
+fn an_earlier_deadline_puts_off_no_step_of_the_first() {
+    let mut cluster = Cluster::start(2);
+    let node = cluster.start_task(cluster.driver, 1).1.home;
+    cluster.tell(node, Event::DrainWithin(seconds(600)));
+    cluster.tell(node, Event::LeaveWithin(seconds(40)));
+    cluster.run_for(seconds(17));
+    cluster.tell(node, Event::LeaveWithin(seconds(20)));
+    let report = cluster.node(1).and_then(|node| node.report().drain).expect("the node is still draining");
+    assert!(report.time_left <= seconds(3) && report.deadline_in.is_some_and(|it| it <= seconds(18)));
+}
+
+#[test]
+fn a_drain_that_has_time_left_keeps_a_finished_result_for_its_silent_owner() {
+    let mut cluster = Cluster::start(2);
+    let (task, worker) = cluster.start_task(cluster.driver, 1);
+    cluster.paused.insert(cluster.driver.into());
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[])));
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.node(1).map(|node| node.report().load.tasks), Some(1));
+    cluster.tell(worker.home, Event::DrainWithin(seconds(600)));
+    cluster.run_for(seconds(60));
+    assert!(cluster.node(1).is_some(), "the node has left with the result");
+    cluster.paused.clear();
+    assert_eq!(cluster.get(cluster.driver, task.object(0)), Ok(()));
+    cluster.run_until(|cluster| cluster.node(1).is_none().then_some(()));
+}

@@ -10,7 +10,9 @@ impl Placement {
         self.classes.iter().filter(|(_, class)| class.queued() > 0).filter_map(|(key, class)| {
             let usable = self.slots_worth_using(class).map(|slots| (slots as usize).saturating_sub(class.placed()));
             let count = class.queued().min(usable.unwrap_or(usize::MAX)) as u64;
-            let is_movable = !matches!(key.strategy, Strategy::OnNode { .. }) && key.resources.bundle.is_none();
+            let takes_them = |node| class.nodes.get(&node).is_some_and(|it| it.slots > 0);
+            let is_tied = matches!(key.strategy, Strategy::OnNode { node, soft } if !soft || takes_them(node));
+            let is_movable = !is_tied && key.resources.bundle.is_none();
             (is_movable && count > 0).then(|| Waiting {
                 resources: key.resources.clone(),
                 label_selector: key.label_selector.clone(),

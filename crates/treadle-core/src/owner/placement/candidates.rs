@@ -97,11 +97,12 @@ enum InfeasibleAction {
     Fail(String),
 }
 
-/// A node that joins has a new id, so it cannot match a selector that names only dead or unknown nodes.
+/// A node that joins has a new id, so it cannot match a selector that names only dead, leaving or unknown nodes.
 fn selects_only_absent_nodes(ctx: &Context, selector: &LabelSelector) -> bool {
     let is_absent = |id: &str| {
         u64::from_str_radix(id, 16).ok().map(NodeId::from_bits).is_none_or(|node| {
-            matches!(ctx.cluster().status(node), None | Some(MemberStatus::Dead)) || ctx.health(node) == Health::Dead
+            matches!(ctx.cluster().status(node), None | Some(MemberStatus::Dead | MemberStatus::Draining))
+                || ctx.health(node) == Health::Dead
         })
     };
     ctx.cluster().has_membership() && selector.named_nodes().is_some_and(|ids| ids.into_iter().all(is_absent))
@@ -131,7 +132,7 @@ fn judge_stuck_class(ctx: &Context, key: &ClassKey, class: &SchedulingClass, wai
             _ => InfeasibleAction::Wait,
         },
         _ if waited >= MEMBERSHIP_LAG && selects_only_absent_nodes(ctx, &key.label_selector) => InfeasibleAction::Fail(
-            format!("every node that {} names is dead, or is not in this cluster", key.label_selector),
+            format!("every node that {} names is dead, is leaving, or is not in this cluster", key.label_selector),
         ),
         _ if class.has_warned || class.is_feasible() || waited < WARN_AFTER => InfeasibleAction::Wait,
         _ => InfeasibleAction::Warn(format!(

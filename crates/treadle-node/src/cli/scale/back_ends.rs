@@ -1,12 +1,14 @@
 //! The commands with which machines are started, stopped and listed.
 
 use std::io::{Seek, Write};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
-use std::{fs, io};
+use std::{env, fs, io};
 
 use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use serde_json::{Value, json};
 
 use super::planner::{Listed, Listing};
@@ -35,7 +37,7 @@ impl BackEnd {
     pub fn kubernetes(path: &Path) -> Result<Self, Error> {
         let invalid = |cause: String| Error::PodManifest { path: path.to_owned(), cause };
         let text = fs::read_to_string(path).map_err(Error::file(path))?;
-        let pod: Value = serde_norway::from_str(&text).map_err(|error| invalid(error.to_string()))?;
+        let pod: Value = read_as_kubectl_does(&text).map_err(|error| invalid(error.to_string()))?;
         let is_map = |value: &Value| value.is_null() || value.is_object();
         let is_container = |it: &Value| it.is_object() && (it["env"].is_null() || it["env"].is_array());
         if pod["kind"] != "Pod" {
@@ -73,11 +75,14 @@ impl BackEnd {
 
     pub fn stop(&self, machine: &str) -> Command {
         let mut stop = match self {
-            Self::Slurm(_) => command(&["scancel", "--me", "--name", machine]),
+            Self::Slurm(_) => unfiltered("SCANCEL_", &["scancel", "--me", "--name", machine]),
             Self::Kubernetes(pod) => kubectl(pod, &["delete", "pod", machine, "--wait=false", "--ignore-not-found"]),
             Self::Commands { stop, .. } => command(&["sh", "-c", stop]),
         };
         stop.env(MACHINE_VARIABLE, machine);
+        // The next scaler would not know of this command, and might give the name to a new machine while it was running.
+        // SAFETY: between the fork and the exec, this makes one system call.
+        unsafe { stop.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         stop
     }
 
@@ -85,8 +90,10 @@ impl BackEnd {
     pub fn list(&self) -> Result<Option<Listing>, Error> {
         Ok(match self {
             Self::Slurm(_) => {
-                let jobs =
-                    output_of(command(&["squeue", "--me", "--all", "--noheader", "--format=%T %j"]), LISTING_LIMIT)?;
+                let jobs = output_of(
+                    unfiltered("SQUEUE_", &["squeue", "--me", "--all", "--noheader", "--format=%T %j"]),
+                    LISTING_LIMIT,
+                )?;
                 let state_of = |state| match state {
                     "PENDING" | "CONFIGURING" => Listed::Queued,
                     "COMPLETING" => Listed::Stopping,
@@ -107,6 +114,11 @@ impl BackEnd {
             Self::Commands { .. } => None,
         })
     }
+}
+
+/// kubectl reads YAML 1.1, in which a file's mode such as 0440 is a number.
+fn read_as_kubectl_does(text: &str) -> Result<Value, serde_saphyr::Error> {
+    serde_saphyr::from_str_with_options(text, serde_saphyr::options! { legacy_octal_numbers: true })
 }
 
 fn pod(template: &Value, machine: &str, variables: &[(&str, &str)]) -> Value {
@@ -139,6 +151,15 @@ fn kubectl(pod: &Value, arguments: &[&str]) -> Command {
     kubectl
 }
 
+/// Slurm's commands take filters from the variables with this prefix, which would hide some of the scaler's jobs.
+fn unfiltered(prefix: &str, words: &[&str]) -> Command {
+    let mut command = command(words);
+    for (name, _) in env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(prefix.as_bytes())) {
+        command.env_remove(name);
+    }
+    command
+}
+
 fn command(words: &[&str]) -> Command {
     let mut command = Command::new(words[0]);
     command.args(&words[1..]).stdin(Stdio::null());
@@ -162,6 +183,17 @@ async fn output_of(command: Command, limit: Duration) -> Result<String, Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_manifest_means_what_it_does_to_kubectl() {
+        let read =
+            read_as_kubectl_does("a: &a {mode: 0440, text: '0440', flag: yes}\nb: {<<: *a, flag: 'no', cpu: 0.5}");
+        let (a, b) = (
+            json!({"mode": 288, "text": "0440", "flag": true}),
+            json!({"mode": 288, "text": "0440", "flag": "no", "cpu": 0.5}),
+        );
+        assert_eq!(read.unwrap(), json!({"a": a, "b": b}));
+    }
 
     #[test]
     fn a_listing_that_hangs_is_given_up_on() {

@@ -21,9 +21,9 @@ use treadle_core::protocol::resources::{CPU, GPU, MEMORY, Resources};
 use treadle_net::now;
 
 use self::back_ends::BackEnd;
-use self::planner::{Action, Listed, Planner, Policy, Pool};
+use self::planner::{Action, Listed, Look, Planner, Policy, Pool};
 use self::sizing::{Limits, Offer};
-use self::survey::Survey;
+use self::survey::{Depth, Survey};
 use super::cluster::{ClusterOptions, in_parallel};
 use super::options::{Amounts, amount, amounts};
 use super::{Error, labels, say_meanwhile};
@@ -109,7 +109,7 @@ impl Scale {
         say_meanwhile(format_args!("Keeping {} to {} nodes, with machines called {}N.", self.min, self.max, pool.0));
         let planner = Planner::new(self.policy(pool.clone()), self.offer());
         let key_file = self.cluster.key_file.and_then(|file| path::absolute(file).ok());
-        Scaler { pool, planner, survey, back_end, key_file, commands: Vec::new() }.run()
+        Scaler { pool, planner, survey, back_end, key_file, commands: Vec::new(), was_partial: false }.run()
     }
 
     fn policy(&self, pool: Pool) -> Policy {
@@ -143,6 +143,7 @@ struct Scaler {
     key_file: Option<PathBuf>,
     /// The starts and stops whose commands are still running.
     commands: Vec<(Action, Child)>,
+    was_partial: bool,
 }
 
 impl Scaler {
@@ -167,16 +168,13 @@ impl Scaler {
                 Err(error) => self.on_failed(&action, error),
             }
         }
-        let mut look = self.survey.look(&self.pool).ok_or("no node that is staying answers")?;
-        look.listing = self.back_end.list().map_err(|error| error.to_string())?;
-        if let Some(listing) = &mut look.listing {
-            listing.retain(|machine, _| self.pool.contains(machine));
-            // The back end lists a machine only once the command that starts it has got through.
-            for (action, _) in &self.commands {
-                if let Action::Start(machine) = action {
-                    listing.entry(machine.clone()).or_insert(Listed::Queued);
-                }
-            }
+        let mut look = self.look(Depth::OneNode)?;
+        // One node's word is enough to start or drain by. What would destroy a machine is planned afresh, on the word of all.
+        if self.planner.clone().plan(now(), &look).iter().any(Action::can_destroy_data) {
+            look = self.look(Depth::EveryNode)?;
+        }
+        if !std::mem::replace(&mut self.was_partial, look.is_partial) && look.is_partial {
+            tell!("warning: some nodes do not answer, so no machine is stopped that may have joined through them");
         }
         let mut drains = Vec::new();
         for action in self.planner.plan(now(), &look) {
@@ -191,7 +189,7 @@ impl Scaler {
                 }
                 Action::Drain(node) => {
                     say_meanwhile(format_args!("Draining node {node}."));
-                    drains.push(*node);
+                    drains.extend(look.usage.nodes.iter().find(|it| it.id == *node));
                 }
                 Action::Forget(node) => {
                     say_meanwhile(format_args!("Forgetting node {node}, which is silent and whose machine has ended."));
@@ -200,9 +198,29 @@ impl Scaler {
                 Action::ReportFailure(machine) => tell!("warning: {machine} has ended without joining. See its log."),
             }
         }
-        // Nodes that begin to drain together move nothing to each other. One that does not answer is chosen again later.
+        // Nodes that begin to drain together move nothing to each other. One that declines, or does not answer, may be chosen again later.
         in_parallel(&drains, |&node| self.survey.drain(node));
         Ok(())
+    }
+
+    fn look(&mut self, depth: Depth) -> Result<Look, String> {
+        let mut look = self.survey.look(&self.pool, depth).ok_or("no node that is staying answers")?;
+        look.listing = self.back_end.list().map_err(|error| error.to_string())?;
+        if let Some(listing) = &mut look.listing {
+            listing.retain(|machine, _| self.pool.contains(machine));
+            // The back end lists a machine only once the command that starts it has got through.
+            for (action, _) in &self.commands {
+                if let Action::Start(machine) = action {
+                    listing.entry(machine.clone()).or_insert(Listed::Queued);
+                }
+            }
+        }
+        for (action, _) in &self.commands {
+            if let Action::Stop(machine, _) = action {
+                look.being_stopped.insert(machine.clone());
+            }
+        }
+        Ok(look)
     }
 
     fn launch(&mut self, action: &Action, command: io::Result<Command>) {

@@ -4,7 +4,7 @@
 //! planner can take over at any moment. That rests on the names: a new machine gets the lowest number that neither the cluster nor
 //! the back end lists, so a planner that does not know of a start asks for the same machine again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use treadle_core::protocol::ids::NodeId;
@@ -16,6 +16,7 @@ use super::sizing::{self, Limits, Offer, Usage};
 /// The pause before a start or a stop that has failed is tried again.
 pub const RETRY_AFTER: Duration = Duration::from_secs(15);
 const NEVER: Time = Time(u64::MAX);
+const NOT_JOINED: &str = "it has not joined within --start-timeout";
 
 #[derive(Clone, Debug)]
 pub struct Policy {
@@ -53,6 +54,14 @@ pub struct Look {
     pub usage: Usage,
     /// The nodes that the cluster lists for each of the pool's machines, dead ones included.
     pub members: BTreeMap<String, Vec<(NodeId, MemberStatus)>>,
+    /// Those of them that have left at the end of a drain.
+    pub drained: BTreeSet<NodeId>,
+    /// How many nodes that no scaler has started are draining, or do not answer.
+    pub absent_unmanaged: usize,
+    /// Some node has not said which members it knows, so a machine may have joined through it unseen.
+    pub is_partial: bool,
+    /// The machines whose stop commands are still running.
+    pub being_stopped: BTreeSet<String>,
     /// What one of the pool's working nodes offers in all.
     pub offer: Option<Offer>,
     /// The pool's machines, if the back end can list them. It must have been asked after the cluster.
@@ -70,7 +79,13 @@ pub enum Action {
     ReportFailure(String),
 }
 
-#[derive(Debug)]
+impl Action {
+    pub fn can_destroy_data(&self) -> bool {
+        matches!(self, Self::Stop(..) | Self::Forget(_))
+    }
+}
+
+#[derive(Clone, Debug)]
 pub struct Planner {
     policy: Policy,
     offer: Offer,
@@ -81,12 +96,16 @@ pub struct Planner {
     starting: BTreeMap<String, Time>,
     /// The machines that have been told to stop, and when to tell each again.
     stopping: BTreeMap<String, Time>,
+    /// The machines that a failed start may have made, which their back end cannot tell, each with when that start failed.
+    half_started: BTreeMap<String, Time>,
+    /// The machines that the back end has listed, and has not denied while their nodes were working.
+    vouched_for: BTreeSet<String>,
     /// When a start last failed, unless a machine has joined since.
     failed_at: Option<Time>,
 }
 
 /// The recent values of a count.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Sustained(VecDeque<(Time, usize)>);
 
 impl Sustained {
@@ -122,13 +141,19 @@ impl Look {
     fn has_node(&self, machine: &str) -> bool {
         self.members.get(machine).is_some_and(|nodes| nodes.iter().any(|&(_, status)| status != MemberStatus::Dead))
     }
+
+    fn may_have_unseen_node(&self, machine: &str) -> bool {
+        let has_drained =
+            self.members.get(machine).is_some_and(|all| all.iter().any(|it| self.drained.contains(&it.0)));
+        self.is_partial && !has_drained && !matches!(self.listed(machine), Some(Listed::Queued | Listed::Ended))
+    }
 }
 
 impl Planner {
     /// `offer` stands for a new node until one of the pool's has been seen.
     pub fn new(policy: Policy, offer: Offer) -> Self {
-        let (lacking, spare, unwanted, starting, stopping) = Default::default();
-        Self { policy, offer, lacking, spare, unwanted, starting, stopping, failed_at: None }
+        let (lacking, spare, unwanted, starting, stopping, half_started, vouched_for) = Default::default();
+        Self { policy, offer, lacking, spare, unwanted, starting, stopping, half_started, vouched_for, failed_at: None }
     }
 
     pub fn plan(&mut self, now: Time, look: &Look) -> Vec<Action> {
@@ -136,6 +161,7 @@ impl Planner {
             self.offer = offer.clone();
         }
         let mut actions = self.review_machines(now, look);
+        actions.extend(self.nodes_to_forget(look).map(Action::Forget));
         let sizing = sizing::size(self.policy.limits, &self.offer, &look.usage);
 
         let lacking = self.lacking.least(now, sizing.lacking, self.policy.grow_after);
@@ -157,7 +183,9 @@ impl Planner {
     pub fn on_failed(&mut self, now: Time, action: &Action) {
         match action {
             Action::Start(machine) => {
-                self.starting.remove(machine);
+                if self.starting.remove(machine).is_some() {
+                    self.half_started.insert(machine.clone(), now);
+                }
                 self.failed_at = Some(now);
             }
             Action::Stop(machine, _) => _ = self.stopping.insert(machine.clone(), now + RETRY_AFTER),
@@ -184,34 +212,55 @@ impl Planner {
                 Listed::Ended => stops.push((machine.clone(), "it has ended")),
             }
         }
+        let timeout = self.policy.start_timeout;
+        let is_overdue = |machine: &str, since| now - since >= timeout && !look.may_have_unseen_node(machine);
+        self.half_started.retain(|it, _| {
+            look.listing.is_none() && !look.members.contains_key(it) && !self.starting.contains_key(it)
+        });
+        stops.extend(self.half_started.extract_if(.., |it, since| is_overdue(it, *since)).map(|it| (it.0, NOT_JOINED)));
         for (machine, since) in std::mem::take(&mut self.starting) {
             if look.members.contains_key(&machine) {
                 self.failed_at = None;
             } else if look.has_ended(&machine) {
                 self.failed_at = Some(now);
                 actions.push(Action::ReportFailure(machine));
-            } else if now - since >= self.policy.start_timeout {
+            } else if is_overdue(&machine, since) {
                 self.failed_at = Some(now);
-                stops.push((machine, "it has not joined within --start-timeout"));
+                stops.push((machine, NOT_JOINED));
             } else {
                 self.starting.insert(machine, since);
             }
         }
         actions.extend(stops.iter().filter_map(|(machine, why)| self.stop(now, look, machine, why)));
-        // Neither witness is enough. A silent node may be cut off, and the back end may be that of another cluster.
-        let of_ended = look.members.iter().filter(|(machine, _)| look.has_ended(machine)).flat_map(|(_, nodes)| nodes);
-        // A back end that denies the machine of a working node is no witness. Slurm lists only this user's jobs, for one.
-        if !of_ended.clone().any(|it| look.is_working(it.0)) {
-            actions.extend(of_ended.filter(|it| it.1 == MemberStatus::Silent).map(|it| Action::Forget(it.0)));
-        }
         actions
+    }
+
+    /// Neither witness is enough. A silent node may be cut off, and the back end may be that of another cluster.
+    fn nodes_to_forget(&mut self, look: &Look) -> impl Iterator<Item = NodeId> {
+        let works = |machine: &str| look.members.get(machine).into_iter().flatten().any(|it| look.is_working(it.0));
+        self.vouched_for.retain(|machine| look.has_node(machine) && !works(machine));
+        self.vouched_for.extend(look.listing.iter().flat_map(|it| it.keys().cloned()));
+        // Slurm lists only this user's jobs, for one. So a missing name proves something only if the back end knows our machines.
+        let (denied, confirmed): (Vec<_>, Vec<_>) =
+            look.members.keys().filter(|it| works(it)).partition(|it| look.has_ended(it));
+        let is_proved = move |machine: &str| {
+            look.has_ended(machine)
+                && denied.is_empty()
+                && (!confirmed.is_empty() || self.vouched_for.contains(machine))
+        };
+        let of_ended = look.members.iter().filter(move |(machine, _)| is_proved(machine)).flat_map(|(_, nodes)| nodes);
+        of_ended.filter(|it| it.1 == MemberStatus::Silent).map(|it| it.0)
     }
 
     fn start(&mut self, now: Time, look: &Look, wanted: usize) -> Vec<Action> {
         // Machines whose nodes are draining or silent do no work, but may still cost money.
         let absent =
             look.members.values().flatten().filter(|it| it.1 != MemberStatus::Dead && !look.is_working(it.0)).count();
-        let room = self.policy.limits.max.saturating_sub(look.usage.size() + absent + self.starting.len());
+        let room = self
+            .policy
+            .limits
+            .max
+            .saturating_sub(look.usage.size() + absent + look.absent_unmanaged + self.starting.len());
         // After a failure, single machines test whether starting works again.
         let may_test = |failed_at| usize::from(now - failed_at >= RETRY_AFTER && self.starting.is_empty());
         let count = wanted.min(room).min(self.failed_at.map_or(usize::MAX, may_test));
@@ -220,6 +269,7 @@ impl Planner {
                 || look.listed(it).is_some()
                 || self.starting.contains_key(it)
                 || self.stopping.contains_key(it)
+                || look.being_stopped.contains(it)
         };
         let names = (1u32..).map(|number| format!("{}{number}", self.policy.pool.0));
         let machines = Vec::from_iter(names.filter(|it| !is_taken(it)).take(count));
@@ -227,11 +277,12 @@ impl Planner {
         machines.into_iter().map(Action::Start).collect()
     }
 
-    /// Every stop passes through here, and no machine is stopped while the cluster lists a node of it that may be alive.
+    /// Every stop passes through here, and no machine is stopped while it may have a living node.
     fn stop(&mut self, now: Time, look: &Look, machine: &str, why: &'static str) -> Option<Action> {
         let is_there = look.listing.is_none() || !matches!(look.listed(machine), None | Some(Listed::Stopping));
-        let is_due = self.stopping.get(machine).is_none_or(|&again_at| now >= again_at);
-        (is_there && is_due && !look.has_node(machine)).then(|| {
+        let is_due =
+            self.stopping.get(machine).is_none_or(|&again_at| now >= again_at) && !look.being_stopped.contains(machine);
+        (is_there && is_due && !look.has_node(machine) && !look.may_have_unseen_node(machine)).then(|| {
             self.starting.remove(machine);
             self.stopping.insert(machine.to_owned(), if look.listing.is_some() { now + RETRY_AFTER } else { NEVER });
             Action::Stop(machine.to_owned(), why)

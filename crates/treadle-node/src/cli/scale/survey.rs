@@ -1,11 +1,10 @@
 //! Asks every node of a cluster for its load, over links that are kept from one look to the next.
 
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
-use treadle_core::Map;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
+use treadle_core::{Map, Set};
 use treadle_node::daemon::admin::NodeStatus;
 
 use super::MACHINE_LABEL;
@@ -14,17 +13,42 @@ use super::sizing::{Offer, Origin, WorkingNode};
 use crate::cli::Error;
 use crate::cli::cluster::{Admin, ClusterOptions, Directory, in_parallel};
 
-/// Work that reaches a node just as it is drained runs to its end, however long that takes.
-const TIME_FOR_WORK: Duration = Duration::from_secs(u32::MAX as u64);
 const ADDRESSES_TO_JOIN: usize = 3;
+
+/// Whom to ask for the membership. Asking every node costs the square of the cluster's size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Depth {
+    /// Every node is still asked if that one has lost touch with a node that was working at the last look.
+    OneNode,
+    EveryNode,
+}
+
+/// The members that any of the asked nodes knows.
+#[derive(Debug, Default)]
+struct View {
+    members: Map<NodeId, MemberState>,
+    is_partial: bool,
+}
 
 #[derive(Debug)]
 pub struct Survey {
     address: String,
+    /// How the node at `address` spells its own address, unless `address` stands for any local node.
+    advertised_address: Option<String>,
     directory: Directory,
     /// The nodes that were working at the last look, those that are likeliest to stay first.
     contacts: Vec<Arc<Member>>,
     links: Mutex<Map<NodeId, Admin>>,
+}
+
+impl View {
+    fn merge(&mut self, states: Vec<MemberState>) {
+        for state in states {
+            if self.members.get(&state.member.id).is_none_or(|known| state.supersedes(known)) {
+                self.members.insert(state.member.id, state);
+            }
+        }
+    }
 }
 
 impl Survey {
@@ -32,6 +56,7 @@ impl Survey {
         let first = cluster.connect_to_cluster()?;
         Ok(Self {
             address: cluster.address.clone(),
+            advertised_address: (cluster.address != treadle_net::discovery::AUTO).then(|| first.member().address()),
             directory: cluster.directory()?,
             contacts: vec![Arc::new(first.member().clone())],
             links: Mutex::new(Map::from_iter([(first.member().id, first)])),
@@ -39,17 +64,22 @@ impl Survey {
     }
 
     /// Returns `None` if no node answers.
-    pub fn look(&mut self, pool: &Pool) -> Option<Look> {
-        let membership = self.membership()?;
-        let running = Vec::from_iter(membership.iter().filter(|it| it.status.is_running()).map(|it| &it.member));
+    pub fn look(&mut self, pool: &Pool, depth: Depth) -> Option<Look> {
+        let View { members, is_partial } = self.view(depth)?;
+        let running = Vec::from_iter(members.values().filter(|it| it.status.is_running()).map(|it| &it.member));
         let links = self.links.get_mut().expect("asking a node does not panic");
         links.retain(|&id, _| running.iter().any(|member| member.id == id));
         let statuses = in_parallel(&running, |member| self.ask(member, Admin::node_status));
 
-        let (mut look, mut contacts) = (Look::default(), Vec::new());
-        for MemberState { member, status, .. } in &membership {
-            if let Some(machine) = member.labels.get(MACHINE_LABEL).filter(|machine| pool.contains(machine)) {
-                look.members.entry(machine.clone()).or_default().push((member.id, *status));
+        let (mut look, mut contacts) = (Look { is_partial, ..Look::default() }, Vec::new());
+        for state @ MemberState { member, status, .. } in members.values() {
+            match member.labels.get(MACHINE_LABEL) {
+                Some(machine) if pool.contains(machine) => {
+                    look.members.entry(machine.clone()).or_default().push((member.id, *status));
+                    look.drained.extend(state.has_drained().then_some(member.id));
+                }
+                None if *status < MemberStatus::Expired => look.absent_unmanaged += 1,
+                _ => {}
             }
         }
         for NodeStatus { report, commands, .. } in statuses.into_iter().flatten() {
@@ -70,9 +100,11 @@ impl Survey {
                 look.offer =
                     Some(Offer { resources: member.resources.clone(), labels: member.labels.clone(), ..offer });
             }
+            look.absent_unmanaged -= usize::from(origin == Origin::Unmanaged);
             // The scaler's next start needs the node that it was pointed at.
-            let has_residents = report.load.has_residents || !commands.is_empty() || member.address() == self.address;
-            let (tasks, stored_bytes) = (report.tasks_running + report.tasks_queued, report.load.replica_bytes);
+            let has_residents =
+                report.load.has_residents || !commands.is_empty() || Some(member.address()) == self.advertised_address;
+            let (tasks, stored_bytes) = (report.load.tasks, report.load.replica_bytes);
             look.usage.nodes.push(WorkingNode { id: member.id, origin, offer, tasks, stored_bytes, has_residents });
             contacts.push(((origin != Origin::Unmanaged, !has_residents, member.id), member));
         }
@@ -80,6 +112,41 @@ impl Survey {
         contacts.first()?;
         self.contacts = contacts.into_iter().map(|(_, member)| member).collect();
         Some(look)
+    }
+
+    fn view(&self, depth: Depth) -> Option<View> {
+        let mut view = View::default();
+        view.merge(self.membership()?);
+        let is_in_touch =
+            |it: &Arc<Member>| view.members.get(&it.id).is_some_and(|it| it.status != MemberStatus::Silent);
+        if depth == Depth::EveryNode || !self.contacts.iter().all(is_in_touch) {
+            self.ask_every_node(&mut view);
+        }
+        Some(view)
+    }
+
+    fn ask_every_node(&self, view: &mut View) {
+        let (mut asked, mut own_states) = (Set::default(), Map::default());
+        loop {
+            let known = self.contacts.iter().chain(view.members.values().map(|it| &it.member));
+            let may_live = |id| view.members.get(id).is_none_or(|it| it.status != MemberStatus::Dead);
+            let next = Vec::from_iter(known.filter(|it| may_live(&it.id) && asked.insert(it.id)).cloned());
+            if next.is_empty() {
+                break;
+            }
+            for (member, answer) in next.iter().zip(in_parallel(&next, |it| self.ask(it, Admin::membership))) {
+                let answer = answer.unwrap_or_default();
+                own_states.extend(answer.iter().find(|it| it.member.id == member.id).map(|it| (member.id, it.clone())));
+                view.merge(answer);
+            }
+        }
+        // A node that answers is not silent, whatever the far side of a partition says.
+        for (id, state) in view.members.iter_mut().filter(|(_, it)| it.status != MemberStatus::Dead) {
+            match own_states.remove(id) {
+                Some(own) => *state = own,
+                None => view.is_partial |= state.status != MemberStatus::Expired,
+            }
+        }
     }
 
     /// The known nodes come before `--address`, where a node may have been restarted as a cluster of its own.
@@ -95,9 +162,9 @@ impl Survey {
         Vec::from_iter(self.contacts.iter().take(ADDRESSES_TO_JOIN).map(|member| member.address())).join(",")
     }
 
-    pub fn drain(&self, node: NodeId) -> Option<()> {
-        let member = self.contacts.iter().find(|member| member.id == node)?;
-        self.directory.connect_to(member)?.begin_drain(TIME_FOR_WORK).ok()
+    pub fn drain(&self, node: &WorkingNode) -> Option<()> {
+        let member = self.contacts.iter().find(|member| member.id == node.id)?;
+        self.directory.connect_to(member)?.drain_if_spare(node.tasks > 0).ok()
     }
 
     pub fn forget(&self, node: NodeId) -> Option<()> {

@@ -120,8 +120,8 @@ fn look(statuses: &[MemberStatus], nodes_of_work: u64, listing: Option<&[(&str, 
             arriving_bytes: 0,
         },
         members: members().map(|(number, status)| (format!("m{number}"), vec![(id(number), status)])).collect(),
-        offer: None,
         listing: listing.map(|all| all.iter().map(|&(name, listed)| (name.to_owned(), listed)).collect()),
+        ..Look::default()
     }
 }
 
@@ -167,10 +167,48 @@ fn silent_and_draining_machines_are_never_stopped_and_count_towards_the_greatest
 
 #[test]
 fn a_node_is_forgotten_only_if_it_is_silent_and_its_machine_has_ended() {
-    let first = |status, listing| plan(&mut planner(0), 0, &look(&[status], 0, listing));
-    assert_eq!(first(Silent, Some(&[])), "forget");
-    assert_eq!(first(Alive, Some(&[])), "");
-    assert_eq!(first(Silent, Some(&[("m1", Listed::Running)])), "");
+    let running: &[_] = &[("m1", Listed::Running)];
+    let last = |steps: &[(MemberStatus, &[(&str, Listed)])]| {
+        let mut planner = planner(0);
+        steps
+            .iter()
+            .fold(String::new(), |_, &(status, listing)| plan(&mut planner, 0, &look(&[status], 0, Some(listing))))
+    };
+    assert_eq!(last(&[(Alive, running), (Silent, &[])]), "forget");
+    assert_eq!(last(&[(Alive, running), (Alive, &[])]), "");
+    assert_eq!(last(&[(Alive, running), (Silent, running)]), "");
+    assert_eq!(last(&[(Silent, &[])]), "", "the back end may never have known the machine");
+    assert_eq!(last(&[(Alive, running), (Alive, &[]), (Silent, &[])]), "", "it has denied a working machine");
+}
+
+#[test]
+fn a_machine_that_may_have_joined_unseen_is_stopped_only_once_every_node_has_answered() {
+    let (mut planner, whole) = (planner(0), || look(&[Dead, Dead], 2, None));
+    let partial = Look { is_partial: true, drained: [id(2)].into(), ..whole() };
+    assert_eq!([0, 600].map(|it| plan(&mut planner, it, &partial)), ["stop m2, start m3", ""]);
+    assert_eq!(plan(&mut planner, 601, &whole()), "stop m1, stop m3");
+}
+
+#[test]
+fn a_name_is_not_given_out_again_while_its_stop_is_running() {
+    let (mut planner, wanting) = (planner(0), look(&[], 2, None));
+    assert_eq!([0, 600].map(|it| plan(&mut planner, it, &wanting)), ["start m1", "stop m1"]);
+    assert_eq!(plan(&mut planner, 700, &Look { being_stopped: ["m1".to_owned()].into(), ..wanting }), "start m2");
+}
+
+#[test]
+fn a_machine_whose_start_failed_is_stopped_unless_it_joins_after_all() {
+    for (statuses, expected) in [(&[][..], "stop m1"), (&[Silent], "")] {
+        let mut planner = planner(0);
+        let start = planner.plan(at(0), &look(&[], 2, None)).remove(0);
+        planner.on_failed(at(0), &start);
+        assert_eq!([599, 600, 601].map(|it| plan(&mut planner, it, &look(statuses, 0, None))), ["", expected, ""]);
+    }
+}
+
+#[test]
+fn the_operators_own_nodes_count_towards_the_greatest_size_while_they_do_not_answer() {
+    assert_eq!(plan(&mut planner(0), 0, &Look { absent_unmanaged: 3, ..look(&[], 99, None) }), "start m1");
 }
 
 #[test]

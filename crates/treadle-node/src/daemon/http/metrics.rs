@@ -1,12 +1,15 @@
 //! Serves `/metrics` in Prometheus's text format. The endpoint needs no key, so it reveals only amounts and ids, and no
 //! names but those that a program gives to its own metrics and their tags.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Extension;
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use futures_util::{StreamExt, stream};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
@@ -28,7 +31,8 @@ pub async fn scrape(
 ) -> Result<impl IntoResponse, Denial> {
     let node_status = status.get().await.ok_or(Denial::Leaving)?;
     let own = render(context.heartbeats.clone(), &node_status.report, &node_status.job_stats);
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], context.program_metrics.render().await + &own))
+    let page = context.program_metrics.render().chain(stream::iter([own]));
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], Body::from_stream(page.map(Ok::<_, Infallible>))))
 }
 
 fn render(heartbeats: heartbeat::Metrics, report: &NodeReport, job_stats: &[JobStats]) -> String {

@@ -33,6 +33,8 @@ use super::connection_limiter::ConnectionLimiter;
 
 const MOST_CONNECTIONS: usize = 128;
 const LONGEST_REQUEST: usize = 16 << 10;
+/// The kernel would otherwise keep megabytes of each unread response, which count against the node's memory.
+const SEND_BUFFER_BYTES: usize = 64 << 10;
 const TIME_FOR_A_REQUEST: Duration = Duration::from_secs(10);
 
 pub async fn serve(listener: TcpListener, context: Arc<Context>) {
@@ -52,6 +54,7 @@ pub async fn serve(listener: TcpListener, context: Arc<Context>) {
             sleep(PAUSE_AFTER_FAILURE).await;
             continue;
         };
+        let _ = rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES);
         let connection = http.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes.clone()));
         connections.add(from.ip(), tokio::spawn(connection).abort_handle());
     }
