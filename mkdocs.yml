@@ -4,22 +4,43 @@ site_description: Runs Python tasks and actors on a cluster, and hands back futu
 
 nav:
   - Quick start: index.md
-  - Working on a cluster: working.md
-  - Data frames: dataframes.md
-  - Shuffling tables: shuffles.md
-  - Placement groups: placement-groups.md
-  - Running a cluster: cluster.md
-  - Spot machines: spot-machines.md
-  - Growing and shrinking: scaling.md
-  - Large shuffles: large-shuffles.md
-  - Resuming a job: resume.md
-  - Sharing a cluster: sharing.md
-  - What Treadle promises: promises.md
-  - Known issues: known-issues.md
-  - Performance: performance.md
-  - Coming from Ray: ray.md
-  - API reference: api.md
-  - Glossary: glossary.md
+  - Writing programs:
+      - Coming from Ray: ray.md
+      - Code and packages: environments.md
+      - Working on a cluster: working.md
+      - Tasks: tasks.md
+      - Actors: actors.md
+      - Values: values.md
+      - Pools and queues: pools.md
+      - Placement groups: placement-groups.md
+  - Data:
+      - Data frames: dataframes.md
+      - Shuffling tables: shuffles.md
+      - Large shuffles: large-shuffles.md
+      - Ray Data, Tune and Train: ray-libraries.md
+  - Beyond one driver:
+      - Submitting jobs: jobs.md
+      - Resuming a job: resume.md
+      - Publishing results: publishing.md
+      - Detached actors: detached.md
+      - Shared names: shared.md
+  - Clusters:
+      - Running a cluster: cluster.md
+      - Security: security.md
+      - Sharing a cluster: sharing.md
+      - Monitoring: monitoring.md
+      - Stores and disks: storage.md
+      - Running out of memory: memory.md
+      - Draining and restarting nodes: restarts.md
+      - Spot machines: spot-machines.md
+      - Growing and shrinking: scaling.md
+      - Slow machines and bad links: faulty-machines.md
+  - Reference:
+      - What Treadle promises: promises.md
+      - Known issues: known-issues.md
+      - Performance: performance.md
+      - API reference: api.md
+      - Glossary: glossary.md
 
 theme:
   name: material

@@ -14,6 +14,7 @@ from check.hog import run_hog
 from check.nemesis import Nemesis
 from check.probe import probe
 from check.report import report
+from check.shared_names import race
 from check.short_jobs import run_short_jobs
 from check.submitted_jobs import live
 from faultkit.disk import can_make_disks
@@ -82,6 +83,10 @@ def main() -> None:
     jobs.add_argument("address")
     jobs.add_argument("count", type=int)
     commands.add_parser("live", help="be one life of a submitted job").add_argument("name")
+    racer = commands.add_parser("race", help="race other jobs for the name of a detached actor")
+    racer.add_argument("address")
+    racer.add_argument("seconds", type=float)
+    racer.add_argument("--kills-per-round", type=float, default=0.03)
     hog = commands.add_parser("hog", help="run a task on this host that grows until it is killed")
     hog.add_argument("address")
     prober = commands.add_parser("probe", help="record when this host cannot reach each of the others")
@@ -94,6 +99,8 @@ def main() -> None:
         run_short_jobs(options.address, options.count)
     elif options.command == "live":
         live(options.name)
+    elif options.command == "race":
+        race(options.address, options.seconds, options.kills_per_round)
     elif options.command == "hog":
         run_hog(options.address)
     elif options.command == "probe":

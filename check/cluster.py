@@ -39,6 +39,8 @@ _DISK_BYTES = 2 << 30
 _MOST_PROBED = 16
 # The job history must hold more records than one message carries, and fewer than its limit of 2,000.
 _EARLY_JOBS = 1000
+# A job races for a shared name for long enough to meet the next fault, and the next such job.
+_RACE_S = 45
 _JOBS_S = 120
 # No two hosts agree on the time since they booted, and the first has only just done so.
 _UPTIMES_S = (0, 400 * 86400, 1800, 2 * 86400, 30, 50 * 86400, 7200)
@@ -202,6 +204,7 @@ class Cluster(contextlib.ExitStack):
             signal_all(psutil.wait_procs([jobs], timeout=_JOBS_S)[1], "kill")
             for name in take_turn(self.history, next(self._turns)):
                 self._submit(machine, name)
+            self.launch(machine, [sys.executable, "-m", "check", "race", machine.address, str(_RACE_S)])
         if listing := self._ask(machine, "jobs", "--all"):
             outcomes = {job["name"]: job["outcome"] for job in listing["jobs"]}
             repeats = {job["name"]: job["tasks"]["repeated"] for job in listing["jobs"] if job["tasks"]["repeated"]}

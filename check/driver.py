@@ -17,6 +17,7 @@ from check import (
     groups,
     observing,
     ownership,
+    publishing,
     queues,
     recorder,
     results,
@@ -110,6 +111,7 @@ def _rows(via: str | None, basic: bool) -> Sequence[Sequence[_Workload]]:
         rows += [[results.varying_stream], [results.files]]
         rows += [[results.ended_stream, settings.environments, settings.placement]]
         rows += [[queues.shared_queue], [sizes.broadcast], [groups.gang], [observing.listed_actor]]
+        rows += [[publishing.shared_table]]
     # These fill the disks and the history, so only one driver runs them.
     if not basic and recorder.host() == min(hosts):
         rows += [[ownership.cut_lineage], [sizes.wide_task], [sizes.spilled_shuffle], [sizes.bulk_inputs]]

@@ -30,6 +30,8 @@ SLOW_TO_WAKE_S = 2
 # A value under this size stays in its owner's memory. The documents do not give the real threshold, so no workload
 # makes a value between this size and 64 KiB.
 _SMALL_BYTES = 1024
+# No real pid is this large.
+_PID_LIMIT = 10_000_000
 
 Event = dict[str, Any]
 Process = tuple[str, int]
@@ -157,7 +159,7 @@ class Request:
 class History:
     def __init__(self, events: Iterable[Event]) -> None:
         self.events: dict[str, list[Event]] = defaultdict(list)
-        for event in sorted(events, key=lambda event: event["time"]):
+        for event in _with_distinct_pids(sorted(events, key=lambda event: event["time"])):
             self.events[event["event"]].append(event)
         # A host is listed once for each of its nodes.
         self.node_counts = Counter(host for event in self.events["cluster"] for host in event["nodes"])
@@ -461,6 +463,33 @@ def _indexed(events: Iterable[Event], keys_of: Callable[[Event], Iterable[_Key]]
         for key in keys_of(event):
             index[key].append(event)
     return index
+
+
+def _with_distinct_pids(events: list[Event]) -> Iterator[Event]:
+    """Tells a driver from a worker that had the same pid, by adding `_PID_LIMIT` each time that the role changes.
+
+    Faults of a node spare only its drivers, so the two must never count as one process.
+    """
+    was_driver: dict[Process, bool] = {}
+    reuses: dict[Process, list[float]] = defaultdict(list)
+    for event in events:
+        if event["event"] in ("hello", "started", "born"):
+            process, is_driver = process_of(event), event["event"] == "hello"
+            if was_driver.get(process, is_driver) != is_driver:
+                reuses[process].append(event["time"])
+            was_driver[process] = is_driver
+
+    def pid_at(time: float, host: str, pid: int) -> int:
+        return pid + _PID_LIMIT * sum(reuse <= time for reuse in reuses.get((host, pid), []))
+
+    for event in events:
+        if event["event"] == "fault":
+            hit = [(host, pid_at(event["start"], host, pid)) for host, pid in event.get("processes", [])]
+            yield event | {"processes": hit}
+        elif reuses and process_of(event) in reuses:
+            yield event | {"pid": pid_at(event["time"], *process_of(event))}
+        else:
+            yield event
 
 
 def _fault(event: Event) -> Fault:

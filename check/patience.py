@@ -35,19 +35,23 @@ def deadline_with_patience(history: History, request: Request) -> float:
         is_lasting = fault.crashes and is_unseen and history.hits(fault, driver)
         healed = math.inf if is_lasting else fault.end + HEAL_S
         again = min(healed, max(fault.start, request.start) + BOUND_S + patience, request.end)
-        if request.start < again and fault.start < due and _may_be_sitting_out(history, request, again):
-            due = max(due, deadline(history, Request(request.ask | {"time": again}, request.answer, request.end)))
+        if request.start < again and fault.start < due and (last := _last_sat_out(history, request, again)):
+            due = max(due, deadline(history, Request(request.ask | {"time": last}, request.answer, request.end)))
     return due
 
 
-def _may_be_sitting_out(history: History, request: Request, time: float) -> bool:
-    """Whether a transient error was allowed then, to this request or to one that its task was making."""
+def _last_sat_out(history: History, request: Request, time: float) -> float | None:
+    """Returns `time` if a transient error was allowed then, to this request or to one that its task was making.
+
+    A request of the task that had just ended counts only until its end.
+    """
     attempts = [
         each for name in request.ask["names"] if history.saved_at(name) > time for each in history.attempts(name)
     ]
     inner = (each for each in history.requests if each.start < time <= each.end + HEAL_S)
-    asks = [request.ask, *(each.ask for each in inner if any(_is_made_by(history, each, it) for it in attempts))]
-    return any(justify_error(history, Request(ask, _TRANSIENT, time)) for ask in asks)
+    waits = [request, *(each for each in inner if any(_is_made_by(history, each, it) for it in attempts))]
+    errors = (Request(each.ask, _TRANSIENT, min(time, each.end)) for each in waits if request.start < each.end)
+    return max((each.end for each in errors if justify_error(history, each) not in (None, DYING_READER)), default=None)
 
 
 def _is_made_by(history: History, request: Request, attempt: Event) -> bool:

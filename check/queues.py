@@ -17,8 +17,8 @@ _WAIT_S = 60
 def shared_queue(name: str, _rng: Random) -> None:
     """Every item is in the result of exactly one reader, however often the readers ran."""
     items = list(range(_READERS * _ITEMS_EACH))
-    # The items die with the queue's actor. Only the other workloads record enough for an error to be judged.
-    with contextlib.suppress(treadle.exceptions.RayError):
+    # The items die with the queue's actor.
+    with client.attempting(name):
         queue = Queue(actor_options={"num_cpus": 0})
         queue.put_nowait_batch(items)
         taken = treadle.get([_take.remote(queue) for _ in range(_READERS)], timeout=_WAIT_S)

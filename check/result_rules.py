@@ -5,6 +5,7 @@ from collections.abc import Callable
 from itertools import pairwise
 
 from check.history import HEAL_S, Event, Fault, Findings, History, process_of
+from check.shared_names import names_are_linearizable, one_detached_instance
 from check.submitted_jobs import earlier_lives_end, ids_run_once, lost_jobs_start_again
 
 # A task that writes a file takes about a second, and this is far longer.
@@ -102,4 +103,6 @@ RESULT_RULES: list[Callable[[History], Findings]] = [
     ids_run_once,
     earlier_lives_end,
     lost_jobs_start_again,
+    names_are_linearizable,
+    one_detached_instance,
 ]

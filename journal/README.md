@@ -6,8 +6,10 @@ again. An entry describes the system as it was at the commits that it names, and
 replaced it. [Logs of runs](#logs-of-runs) keep the measurements and failures that belong to no single decision.
 
 The folder `bugs` has one short file for each bug: how it showed, its cause, its fix, what that cost, and its test.
+[Its index](bugs/README.md) lists them by subject.
 
-To add an entry, copy those headings, keep to 150 lines, and add a row below. Say so if only one design was built, if a
+To add an entry, copy those headings, keep to 150 lines, and add a row below. An entry on speed states its roofline.
+Say so if only one design was built, if a
 losing design has no commit, or if a comparison had fewer than three alternating runs.
 
 Start with [the main job](main-job.md), [a record for each task](record-per-task.md),
@@ -39,9 +41,11 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [lineage-budgets](lineage-budgets.md) | Lineage has budgets, and a result gets a further copy before its task is cut. | Dropped batches filled a disk, and a job was refused at 1.6 million tasks. |
 | [owner-death](owner-death.md) | One process owns each record, and pending records die with it. Partly replaced. | No rival was built. |
 | [resume](resume.md) | A later life of a named run adopts a result only if its call and its inputs are the same. | Adopting 10,000 maps of 10,000 returns takes 0.3 s. |
+| [publishing](publishing.md) | A published result has no owner. Its holders pin it, and each reading job gives it new ids. | Four million pieces are published in 0.1 s, and looked up in 0.3 s. |
 | [inheritance](inheritance.md) | The driver inherits the saved objects of a dead worker. | One kill failed 14 of 17 runs before. |
 | [repair-by-holders](repair-by-holders.md) | Nodes replace lost replicas without the owner. | With the driver paused, two kills lost 185 of 500 objects before, and none after. |
 | [waves](waves.md) | Repair begins at suspicion, and a rerun stores only the stripes that were lost. | With a machine replaced every 10 s, a job of 40 s takes 45 s, and never used to end. |
+| [stormy-night](stormy-night.md) | After a wave a driver does no work for each input, and new machines take the lost ones' places in the grid. | The driver of 10,000 x 10,000 spends 4.8 s on a wave, against 11.9. |
 | [zones](zones.md) | A node's id has its zone, and two replicas go to two zones. | With three zones a shuffle sends 1.29 times its data, and outlives a zone with no rerun. |
 | [catching-up](catching-up.md) | A joining node is not ready until repairs have finished. | A rolling restart lost 436 of 500 objects before, and none after. |
 | [draining](draining.md) | A draining node copies its own replicas away. | Two drains beside a paused driver take 1.1 s, and used to hang. |
@@ -50,9 +54,11 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [scaling](scaling.md) | The scaler is a client that remembers nothing that matters. | From 2 nodes to 30 within 5 s of their start-up time. |
 | [scrubbing](scrubbing.md) | Replicas are verified before a planned departure, and in the background. | A drain or a rolling restart could take the last intact replica. |
 | [borrow-barrier](borrow-barrier.md) | A dead process's references are released after a job-wide barrier. | 14 of 20,000 simulated runs failed before, and none after. |
+| [registry](registry.md) | Up to five nodes agree on shared names by Raft, from the first use of a name. | No rival was built. raft-rs runs under the simulator, which openraft could not. |
 | [job-history](job-history.md) | Three nodes keep the history of jobs, and any node that has a record offers it to them. | No rival was built. It adds 0.2 cores to 400 idle nodes, and listing takes 0.1 s. |
 | [job-profiles](job-profiles.md) | Reports carry what an attempt used, and the driver keeps a bounded summary in the history. | No rival was built. A hot key, a slow machine, a straggler and spilling in one job are each named. |
 | [submit-once](submit-once.md) | A node notes that it will start a job, and then asks every other. Three standbys start a lost job again. | No rival was built. Nine submissions of one id through four nodes at once run one command. |
+| [detached-actors](detached-actors.md) | A submitted job owns each detached actor, and its leases run from its last confirmation by the registry. | No rival was built. Forty racing jobs saw no second instance, and `get_actor` takes 1.5 ms. |
 | [job-endings](job-endings.md) | A submitted job ends with its last process, and fails if a file that it wrote is deleted. | Four rounds of guessing from `/proc` left two silent losses. |
 | [actor-endings](actor-endings.md) | Siblings run their hooks in turn and stay, and a last call that may be lost fails its job. | Five rounds of guessing who calls whom left three silent losses. |
 
@@ -91,7 +97,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [extra-replica](extra-replica.md) | Behind a partial partition, an owner moves the task or adds a replica. Replaced. | A simulated job that failed after 18 s ends in 8.5 s. |
 | [proxy-fetch](proxy-fetch.md) | A reader that reaches no holder fetches through the owner's node. Replaced. | Reads that failed now take 10.3 to 11.0 s. |
 | [routing-around-partitions](routing-around-partitions.md) | One router carries all traffic round a partial partition. | None of 2,000 simulated partitions gives an error, against 313. A first read takes 3 s, and not 10 s. |
-| [packets-for-each-stripe](packets-for-each-stripe.md) | A push's reply carries its acknowledgement, and one node of a pair pings. | 15% fewer TCP packets, and 31% fewer heartbeats. |
+| [packets-for-each-stripe](packets-for-each-stripe.md) | A push's reply carries its acknowledgement, and one node of a pair pings. | 15% fewer TCP packets, and 31% fewer heartbeats. Delayed acknowledgements then make a wide stage 17% faster. |
 | [bulk-connection](bulk-connection.md) | Large payloads have their own connection and thread. | Small tasks' p99 fell from 139 to 78 ms. |
 | [byte-credit](byte-credit.md) | Reads are served under a budget of bytes. | A node that serves 2.7 GB peaks at 58 MiB, against 2,604 MiB. |
 | [link-payload-cache](link-payload-cache.md) | A function or an input list crosses each link once. | The driver's node sends 21 to 23 MB, against 268 MB. |
@@ -176,6 +182,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [partitioned-tables](partitioned-tables.md) | `treadle.tables` hashes keys by value, and cuts and merges tables with no Python object for each piece. | A shuffle of TPC-H rows costs 1.0 to 1.2 times its floor on four cores. |
 | [tables](tables.md) | Tables are stored in a canonical columnar form. | The job with pandas takes 27.4 s, against 97 s. |
 | [tables-in-groups](tables-in-groups.md) | A task exports its small tables in groups. Importing them so was undone. | A worker spends 23 µs on an Arrow piece, against 30. |
+| [table-shapes](table-shapes.md) | A shuffle's pieces are packed up to 8 MiB, a small table is unpacked into one allocation, and shared categories are hashed once. | Pieces of 2 MB cost a third less on four nodes, and pandas' categories a fifth as much. |
 | [packed-tables](packed-tables.md) | A table under 1 MiB stores only the bytes that vary. | It halves TPC-H's rows, as LZ4 does, at no measurable cost. |
 | [small-task-cost](small-task-cost.md) | A small task's path is trimmed, and its system calls are counted. | Ready gets are as quick as in 0.1.0, and tasks about a tenth slower. |
 | [workers-allocator](workers-allocator.md) | Small C++ objects come from mimalloc. | An Arrow job's workers take a tenth less time. |
@@ -230,8 +237,10 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [check-of-the-rules](runs/check-of-the-rules.md) | Both checkers and the simulator on the rules of 0.2.0, what the documents now promise, and what each flag came from. |
 | [check-of-the-shuffles](runs/check-of-the-shuffles.md) | The same after stage maps, streams and trimmed runs, with chains of shuffles under faults. |
 | [check-of-waves-and-resuming](runs/check-of-waves-and-resuming.md) | The same after zones, patience, resuming and placement groups, with a review of the checkers' new rules. |
+| [fixing-what-the-check-found](runs/fixing-what-the-check-found.md) | What became of each of those findings, and why paused processes made tests flaky. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job is no slower after the fixes in `bugs`, but a shuffle of pandas frames is. |
 | [test-reviews](runs/test-reviews.md) | Independent reviews of the tests and rules that were changed after they failed. |
+| [exits-grids-and-acknowledgements](runs/exits-grids-and-acknowledgements.md) | A tester's trials of quick exits, `init`, waiting generators, the grid and delayed acknowledgements. |
 | [simulator-searches](runs/simulator-searches.md) | The searches of the simulator, and the bugs that they found. |
 | [soaks](runs/soaks.md) | Runs of up to an hour that look for leaks. |
 | [attacks](runs/attacks.md) | 22 attacks by someone who does not have the key. |
@@ -241,6 +250,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [carried-values](runs/carried-values.md) | Attacks on captured refs, large exceptions, the state that values keep and Dask's settings, and the time to pickle a result. |
 | [memory-disk-and-lineage-limits](runs/memory-disk-and-lineage-limits.md) | Attacks on the brake, the quarantine, kept arguments, the disk's reserve, shared spill files and runs. |
 | [spilled-runs-and-streamed-inputs](runs/spilled-runs-and-streamed-inputs.md) | Faults under spilled shuffles and long lists of inputs, and what upkeep reads from runs. |
+| [interfaces](runs/interfaces.md) | Each interface on small and large inputs, against 0.1.0 and Ray, with the gaps that remain. |
 | [jobs-and-endings](runs/jobs-and-endings.md) | A tester's attempts to break submitted jobs, relative paths and the endings of actors. |
 | [tables-and-shuffles](runs/tables-and-shuffles.md) | Small tables, `treadle.tables` and Dask's exchanges, on three sets of library releases. |
 | [writers-and-streams](runs/writers-and-streams.md) | A tester's attempts to break the libraries' writers, streams, list readers and the generator's window. |
@@ -254,9 +264,14 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [shuffles-on-32-cores](runs/shuffles-on-32-cores.md) | The main job, tables and everyday operations against 0.1.0 and Ray, after stage maps and packed tables. |
 | [quarter-night](runs/quarter-night.md) | The quarter night, the equal night and single jobs on 100 real machines, with profiles. |
 | [check-of-the-groups](runs/check-of-the-groups.md) | An independent check of exclusive resources, placement groups, Tune and Train. |
-| [heavy-night](runs/heavy-night.md) | The heavy night and the equal night on 400 real machines, and waves of lost machines. |
+| [heavy-night](runs/heavy-night.md) | The nights and the storms on 100 to 500 real machines, and waves of lost machines. |
 | [ray-data](runs/ray-data.md) | Ray Data under kills, its writers and strategies, and Modin and Daft beside each release of Ray. |
 | [waves-and-patience](runs/waves-and-patience.md) | Restored stripes, early repair, kept stages, zones and patient waiters under faults. |
+| [published-results](runs/published-results.md) | Published results under races, faults and a lost registry, and their cost to other jobs. |
+| [registry-and-tables](runs/registry-and-tables.md) | A tester's pass over the registry of names, Dask's shuffles and huge pages. |
+| [last-losses](runs/last-losses.md) | Ordinary scripts that are resumed, GPUs that are kept, and six cures of lost data and early repeats. |
+| [detached-actors-tested](runs/detached-actors-tested.md) | Detached actors and groups, and jobs that only name a namespace, as a tester found them. |
+| [final-check](runs/final-check.md) | The promises on the frozen product: both checkers, the races for names, the storms, the soak and the simulator. |
 
 ## Words that the entries use
 

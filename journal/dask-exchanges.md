@@ -64,7 +64,41 @@ an exchange, and cutting only the last of 129 chunks took 1.0 s instead of 0.2. 
 | Workers forked with pandas imported | The same: 42.0 and 41.2 s to 39.0 and 41.1, which is within the noise |
 | No garbage collection while the graph is built | The driver's collections in Q3 at 1,000 partitions: 0.8 to 0.3 s |
 
-## Results
+## Later: no concatenation, and no new labels
+
+**The concatenation is back,** since leaving it out [changed values](bugs/dask-shuffle-cast-unlike-partitions-differently.md). The figures
+here for shuffles into fewer partitions are those of c92ef50e, and no longer hold.
+
+These ran in turn with 9677b56d, in release builds, on four cores of a machine at a load of 100 to 160.
+
+Half of the repartition's samples were the kernel supplying and freeing pages. To shuffle 1,000 partitions into 200, Dask first
+concatenates them five at a time, so every row was stored once more, and each split was too large for the heap that a worker keeps.
+Our earlier runs had shuffled 100 into 200, and so never saw it. The splits now read the partitions from before that concatenation. It
+stays if pieces will be frames, which are dear, or if categories are unknown, since it decides which unused ones arrive. Fusing five
+reads with their concatenation was not built: it would keep the large splits, and leave a fifth as many tasks to spread.
+
+Choosing each row's partition took 11% of TPC-H's samples, and selecting columns 5%, mostly in pandas' labels. `_dask/columns.py` calls
+pandas' own hash on the arrays, and keeps the labels' strings. Those shares are now 2% and 3%.
+
+| Change | Measured by | Before | After |
+|---|---|---|---|
+| No concatenation (with the next, which is under 3% of this job) | CPU seconds for three shuffles of 12 million rows, 100 partitions into 20, with the start | 48.6 | 25.0 |
+| The same two changes | CPU seconds to shuffle 1,000 partitions of 200 rows into 100 | 8.5, 8.6 | 6.9, 7.2 |
+| **Their cost:** ten times as many splits of tiny partial sums | The same for `groupby().sum(split_out=100)` | 7.2, 9.7 | 8.5, 10.3 |
+| Columns by position | CPU seconds for Q3 at 1,000 partitions, with the start | 52.5 | 46.5 |
+| Putting off older garbage collections while a graph runs (dropped) | The driver's collections in that query, of its 4 CPU seconds | 0.41 | 0.11 |
+
+The last was lost in the noise of the driver's whole time, and would have kept a program's garbage for longer.
+
+The repartition's own reading, converting and summing are now half of its samples, so its roofline is twice as fast. With
+[packed pieces](table-shapes.md) it took 22.0 and 21.2 CPU seconds, and Daft's Flight shuffle 43.8 and 45.0.
+
+In TPC-H at 1,000
+partitions, Dask's own reader and pandas' joins and groups are 35% of all samples, our splits and gathers 9%, and unpickling 5%. The driver
+is 8%. So beyond about twelve cores the driver bounds that query: of its 3.5 s, Dask's optimiser and graph take 0.8, the plan 0.3, and
+5,000 submissions 2.3, in which no function has over a tenth. Only submitting a layer without making its nodes would change that.
+
+## Results of the first design
 
 TPC-H is at scale 1. The exchange, the flat calls and the shared pickles were not timed apart.
 

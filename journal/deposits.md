@@ -10,6 +10,13 @@ An [arena](shared-memory-arena.md) held 24 MiB. Reading the path of a map of 64 
 3. Inputs arrived in fresh buffers, and were [then copied](inputs-held-once.md) to values on other fresh pages.
 4. glibc gave the values' pages back after each task.
 
+### The roofline, derived afterwards from recorded figures
+
+A byte is copied at least four times: into the arena, to the store, back into the arena, and to its value. At
+[0.11 CPU seconds a GiB](warm-store.md), that is about 1 s for these 2.3 GB. The faults below stood for about 4.7 GiB of fresh pages
+before, or 2.4 s, and for 0.8 GiB or 0.4 s after. So little is left to gain from pages for maps. The totals also have the job's own
+Python and the links between nodes, which were not measured apart.
+
 ## The options
 
 | For outputs | Outcome |

@@ -14,6 +14,11 @@ the function's call showed five places that each kept a whole copy, and curing a
 5. The node kept the pieces that it had in memory until the last piece had come, or, if it had them all, until the worker had
    received them all. A piece is a slice of its stripe, so spilling that stripe freed nothing.
 
+### The roofline, derived afterwards from recorded figures
+
+The least memory is the inputs' own 381 MiB, and the new peaks are 1.04 to 1.15 times that. One copy of them to fresh pages takes 0.23
+s, at [0.62 s a GiB](warm-store.md). Arrays in memory are at that bound, and `bytes` take three times as long.
+
 ## The options
 
 | Option | Outcome |

@@ -50,9 +50,14 @@ With the GIL as the only guard it took 12.8 and 13.9 s.
 
 Calls with over 3,000 returns give the lazy sequence. Up to there a list is small, and it is what Ray gives within its own published limit.
 
-A piece still costs 110 ns, against the 40 of the roofline. In a profile, a quarter is the mutex of PyO3's pool of deferred references, which
-it takes at every call and every free, and a seventh is making and dropping the ref, with its two atomic counts. A type that is written against the C API would
-remove the first, for a page of unsafe code. Turning that pool off would make any drop of a Python object without the GIL a panic, so we left it on.
+A piece then still cost 110 ns, against the 40 of the roofline for a new object. In a profile, a quarter was the mutex of PyO3's pool of deferred references, which
+it takes at every call and every free, and a seventh was making and dropping the ref, with its two atomic counts. Turning that pool off would make any drop of a
+Python object without the GIL a panic, so we left it on.
+
+That hid behind the maps of a calm night. But a resumed driver on a small machine was still submitting readers 40 s after its maps had ended.
+So **an iterator reuses a ref that nothing else holds,** as `zip` does with its tuple. Submitting readers of 10,000 inputs fell from 77, 87 and 88 ns a piece to 36, 36 and 33,
+in turn on a busy machine. On real machines of two different sets, that job's driver used 10.7 s of CPU against 26.8.
+We considered making refs in batches, which leaves the cost of freeing them, and prefetching, which leaves the atomics. We built neither. `row[index]` still makes a new ref.
 
 ## Wrong guesses
 

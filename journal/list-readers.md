@@ -11,6 +11,11 @@ plain arguments took 9 s. A node of one CPU had 70 workers.
 4. Each `get` asked the driver where 16 results were, and gave up its slot if the answer took 10 ms.
 5. Each `get` was a round trip to the node, with a job for its disk threads.
 
+### The roofline, derived afterwards from recorded figures
+
+The job has 3.8 GiB. Writing that twice and reading it once takes this disk 6 to 8 s, at the
+[1.4 to 1.9 GiB/s](runs/store-baselines.md) that it has on a quiet machine. Plain arguments take 8 to 11 s, and lists 14 to 15.
+
 ## The options
 
 | Option | Verdict |

@@ -5,6 +5,12 @@
 On the night's machines, a GiB that is sent and stored costs 8 to 9 core-seconds. Most bytes of a table's numbers and offsets are
 the same in every row, and a piece of 40 rows also spent 6% on counts and padding.
 
+### The roofline, derived afterwards from recorded figures
+
+Cutting and merging copy each byte at least twice, which is 0.22 s a GiB at [0.11 CPU seconds a GiB](warm-store.md). With the codec
+they take 0.42 s for pieces of 600 rows, and 0.99 s for those of 40. For size, the best that we measured is zstd's, and the codec has
+0.72 to 0.88 of its ratio on the three tables.
+
 ## The options
 
 Each cell is the ratio to the [plain form](tables.md), and the core-seconds for each GiB of that form, there and back. Pieces were

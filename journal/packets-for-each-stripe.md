@@ -7,6 +7,12 @@ node sent 3,000 packets a second, of which half were small. A stripe of 160 KB f
 main connection, by its acknowledgement at the next tick, and by the reply's, and TCP acknowledged each of those. Two nodes that watch
 each other also exchanged eight heartbeat datagrams a second, which is more than their data where a map pushes to hundreds of nodes.
 
+### The roofline, derived afterwards from recorded figures
+
+A stripe of 160 KB needs three packets and one reply, so four, apart from TCP's acknowledgements. It had six, and now has four while
+stripes keep coming. Forty nodes are 780 pairs, and one ping and its answer twice a second would be 3,120 datagrams. The 4,300 below
+are 1.4 times that.
+
 ## The options
 
 Forty nodes shared four cores in a network namespace with an MTU of 60,000, so that each pair exchanged one or two stripes a second.
@@ -44,7 +50,29 @@ datagrams are lost, it notices up to half a second later than it did.
   acknowledgement pushes the held bytes out. A cork holds them.
 - We expected a lost reply to show in the answer to the pusher's probe. On the bulk lane such an answer has no sequence number, as a test found.
 
-Half of the packets that remain are TCP's own acknowledgements, and we found no option that removes many.
+- We first turned `TCP_QUICKACK` off at the sender, saw no gain, and concluded that no option would remove TCP's own acknowledgements.
+
+## TCP's own acknowledgements
+
+On 100 real machines a node sent 94 MiB/s to 10 sinks, but only 64 to 99, with 17 small packets for each stripe. The roofline is plain TCP's 136.
+`ss` showed one acknowledgement for each segment. A link that has been idle for 200 ms acknowledges its next 16 packets at once, and a stripe has about ten.
+
+These are means over 12 s of the maps of one job of 256 GB, in single runs on the same 100 machines, whose default is BBR. af7deda8 has the switch.
+
+| With 99 sinks | MiB/s | Packets a second |
+|---|---|---|
+| As it was | 56, 57 | 2,700 |
+| Cubic | 64 | 3,030 |
+| Reno | 65, 62 | 2,990 |
+| **`TCP_QUICKACK` off at the reader** | 66 | 2,640 |
+| That with Reno | 68 | 2,700 |
+| That with Reno, set only between frames | 66 | 2,680 |
+| That with Reno, and the core's thread under `SCHED_BATCH` | 61 | 2,470 |
+
+Through the grid, whose links are never idle, Reno and the option together gave 87 against 89. Reno adds too little to be worth overriding a machine's choice.
+
+The option is now set only after a read of 32 KiB, which we did not time against setting it at every read. Set at every read, it may have slowed 20 KB transfers on a lossy link from 8 ms to 10,
+and the test of a full link of 8 Mbit/s failed once. That test then passed 40 times on the same code, so its cause is not known.
 
 ## Measuring it again
 

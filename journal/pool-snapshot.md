@@ -64,7 +64,7 @@ Three runs of each in turn, with four processes, on a machine that was loaded to
 
 - A process that replaces another gets the first snapshot. The standard pool forks again, at a moment that the program cannot know.
 - Of the driver's other changes to an imported module, [only the script's assignments](bugs/pool-missed-what-no-function-names.md) are sent.
-- A NumPy view is a copy, as in any pickle, so it does not see an initializer fill its base.
+- A NumPy view [stays a view](bugs/pool-missed-a-modules-own-change.md) only of a plain array of under 1 MiB that holds no objects.
 - An array of 1 MiB or more is shared, and so is read-only.
 - Binding a name to the very object that it has, as `count = 0` may, is no change.
 

@@ -32,7 +32,7 @@ This entry was written afterwards. Only the last option was built (b981f54), and
 - A local cluster makes its own key, in a file that only its user can read, and listens on loopback.
 
 Holders of the key trust each other completely, a key cannot be revoked, and the HTTP port is not encrypted.
-[The guide to clusters](../docs/cluster.md#what-holders-of-the-key-can-do) tells operators so.
+[The guide to clusters](../docs/security.md#what-holders-of-the-key-can-do) tells operators so.
 
 With both ends on one thread, a TLS handshake and the proofs take 0.24 to 0.30 ms. Encrypting and decrypting take 0.18 s
 of a node's CPU time in a main job on ten nodes, and the copies around them take 0.23 s

@@ -8,6 +8,11 @@ go, but the shifting did new harm. On 100 real machines (c0ec7bfd), some nodes t
 and four jobs of ten ran past 26 s. In the quarter night, large jobs' maps moved onto the nodes that small jobs were waiting for, and
 those took 35 to 72 s, where the limit is 30.
 
+### The roofline, derived afterwards from recorded figures
+
+No sharing can end a night sooner than its mean machine's busy time, which is [100 s](stage-maps.md) for the model's quarter night. The
+124.6 s below are 1.25 times that. So the order of jobs could gain the night a fifth at most, and mostly decides who waits.
+
 ## The options
 
 The figures are seconds in the model of 100 machines that [stage-maps.md](stage-maps.md) describes, one run each.

@@ -49,9 +49,46 @@ from 0.45 to 1.05 for d72fe1cf in four such trials, so that figure says little.
 | Learning of a change of folder from Python's audit hook (not built) | It would miss `chdir` in C code, and a task would silently start in the wrong folder. |
 | Boxing `AttemptReport`, so that a message of 208 bytes is not copied ten times (not built) | `memmove` is 7% of a flood, so this is the next thing to try. |
 
+## A second attempt: the driver's two threads
+
+One driver's tasks were still 15% slower at 9677b56d. Timing each thread showed that the loop which submits took 3.9 µs a task, and ran for only 2.1 of them. Every 1,024 tasks it waited for the owner's lock to renew
+[its permit](submission-queue.md), and then took in the queue itself while the link's thread waited. The roofline is the owner's own work, about 2.7 µs a task here, since the loop needs only 1.7 and can run beside it.
+
+These are thousands of tasks a second from `bench/micro.py`, on eight cores at a load of about 90. Each cell is a median, with the range, of rounds in turn. Each row adds to the one above.
+
+| | 17 rounds | 7 rounds |
+|---|---|---|
+| 9677b56d | 182 (130-242) | 182 (148-190) |
+| Neighbouring records hash to neighbouring buckets, and an empty queue is not locked | 176 (109-314) | 183 (137-217) |
+| Whoever takes in a burst extends the permit, also between the frames of a flood of results | 183 (152-274) | 194 (156-243) |
+| Short arguments share an allocation, so that one thread does not free each of another's | 194 (172-316) | 209 (159-259) |
+| 0.1.0 | 225 (160-306) | 225 (186-299) |
+
+Together they gain 6 to 15%, **and do not reach 0.1.0.** The rates cannot tell the rows apart. By the profile, the first took inserting and removing records from about 2,960 samples to 1,200, of the driver's 55,000.
+In a run in which the kernel did not delay it, the loop took 1.9 µs a task and ran for 1.7. The third alone gained 5% in one trial and lost 7% in another.
+
+What remains is mostly `getcwd`, about 0.6 µs in the loop. Comparing the folder's inode instead would miss a rename, and a number that is used again, so we did not build that.
+A round trip takes 5 to 7% more CPU time than in 0.1.0, in each of its three processes. No new function has more than 1% of that profile, and it was left.
+
+The cost is that the backlog may be 2,048 tasks over its bound, and not 1,024. The bound in bytes is the same.
+
+## Cold starts
+
+The 45 ms that a cold start had lost were mostly Python compiling the package, in the driver and again in the zygote. The machine sets `PYTHONDONTWRITEBYTECODE`, so a checkout never has bytecode, whereas pip compiles a wheel.
+
+| | 0.1.0 | 9677b56d |
+|---|---|---|
+| Millions of instructions to start Python and import the package: from source; from bytecode | 617; 262 | 748; 278 |
+| Milliseconds to the first result from source: the best of 15; the median | 229; 293 | 304; 363 |
+| The same from bytecode | 121; 165 | 141; 190 |
+
+So an installed package imports with 6% more instructions, for twenty more small modules, and on this busy machine its start was still 15% slower. That was not won back.
+Starting an embedded node's zygote before its first task would save about 5 ms here, and make a `shutdown` that follows at once wait for it, so we did not build that.
+
 ## Measuring it again
 
 ```sh
+python -m compileall -q python
 python bench/micro.py
 python bench/counts.py round_trip
 ```

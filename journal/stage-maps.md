@@ -10,6 +10,12 @@ machine, and a job that was alone spent its last quarter on a few hot reducers.
 From those machines' timelines we worked out the bytes that each moved in a busy second. The slowest two had 0.6 of the median, the
 tenth percentile 0.8, and the ninetieth 1.2. Speeds a minute apart correlated by only about 0.6, so they must be measured in the stage.
 
+### The roofline, derived afterwards from recorded figures
+
+Each byte must cross the network once, and the quarter night's [floor](runs/quarter-night.md) on the last hosts below was 48 s. The
+result sends 1.02 times its data, so nothing is left in bytes. It takes 2.4 times the floor, so what is left is the cost of each byte,
+and idle time.
+
 ## The options
 
 **The model.** `treadle-sim night` runs real owners and nodes on modelled cores with that spread of speeds. It gave ce3a812a 191 s

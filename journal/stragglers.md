@@ -14,6 +14,12 @@ showed three losses.
 The model showed a fourth. A slow node kept all its readers. It kept them if they were brief, and otherwise for as long as sending their
 inputs would take. After that the thieves fetched from it, which was slower still.
 
+### The roofline, derived afterwards from recorded figures
+
+If work could move for free, ten machines of which one has the speed *s* would take 10 / (9 + *s*) times as long from the moment that
+it slows. From a healthy 18.5 s, that is 19.9 s at 0.3, 20.3 s at 0.1, and 19.4 s at 0.1 from the ninth second. The chosen rules take
+1.20, 1.00 and 1.21 times those.
+
 ## The options
 
 These are seconds for `night equal 10`, one run each. "0.1 at 9" is one machine at a tenth of its speed from the ninth second. The maps
@@ -58,7 +64,7 @@ A to E. F would bring a machine of a third of the speed within a quarter of the 
 merely shared: one mixed night's mean rose from 7.0 to 7.7 s, and its bytes from 1.06 to 1.12 times the data.
 
 - Readers move only when most nodes have finished theirs, from a node that needs twice the median's time both for each reader and for all.
-  It keeps as many as let it end with its helpers. Only unstarted readers move, so no task runs twice.
+  Late nodes are relieved worst first, for as long as that halves their time. Only unstarted readers move, so no task runs twice.
 - At most two sinks, and one more for each 32, are left out for 30 s, and never over a fifth. That bounds what a wrong verdict costs.
 
 **What is left.** A stage that goes through the grid gets only E. A slow driver's machine still slows its job. The model has no disk, and
@@ -66,6 +72,8 @@ first replicas are the first to be spilled, so B costs real machines small reads
 
 ## Wrong guesses
 
+- Each late node at first counted on having all the helpers to itself. Real machines differ so much that dozens can be late, and a quarter night then moved 55 to 57 GB.
+  Its last readers took 18 to 20 s, against about 11 with no sharing at all. With shared helpers it moved 31 GB and took 10 s, on other hosts.
 - We first asked the makers for every piece that was elsewhere. After an early remap a reader then fetched a few pieces from each of
   up to a hundred makers, and a healthy night's mean rose from 18.4 to 19.4 s. The makers must now have 16 KiB each, on average.
 - We expected the slowest machine to be the worst. One at a tenth is passed over at once. The worst is one that slows down in mid-stage.

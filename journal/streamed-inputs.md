@@ -6,6 +6,11 @@ A worker had to hold all of a task's inputs. One hot key can give a reducer more
 split a key. A list of refs with `get` inside did fit, but it starts before its inputs exist, and costs the driver a borrow for
 each ref.
 
+### The roofline, derived afterwards from recorded figures
+
+This disk moves [1.4 to 1.9 GiB/s](runs/store-baselines.md) on a quiet machine, so a spilled GiB takes at least 0.5 to 0.7 s. A stream
+takes 0.9 to 1.2 s. From memory, the two copies take 0.22 s at [0.11 CPU seconds a GiB](warm-store.md), and a stream takes 0.48 s.
+
 ## The options
 
 Only the last was built. The others lose by construction.

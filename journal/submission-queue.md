@@ -1,5 +1,7 @@
 # Submitting a task does not take the owner's lock
 
+> [small-task-cost.md](small-task-cost.md) later had the permit extended before it runs out.
+
 ## The problem
 
 One driver made 97,000 tasks a second in `bench/micro.py`, although it had once made 171,000. Our target was 30 times

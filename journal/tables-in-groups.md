@@ -6,6 +6,12 @@ With Arrow pieces of 2 KiB, a worker spent 30 µs on each piece, of which the jo
 pyarrow to export each result and import each input, and freeing what those made. For Polars it was 40 against 12, and for
 pandas [214 against 87](bugs/pandas-shuffle-had-nearly-doubled.md).
 
+### The roofline, derived afterwards from recorded figures
+
+The bound is the job's own Python, since copying a piece of 2 KiB twice takes only 0.4 µs at [0.11 CPU seconds a GiB](warm-store.md).
+Without the slicing of inputs, a worker takes 2.7 times that bound for Arrow (23.2 against 8.6 µs), and 2.8 times for Polars (33.4
+against 12). It had taken 3.5 and 3.3 times.
+
 ## The choice
 
 The slicing of inputs [was later removed](bugs/small-tables-arrived-as-slices.md), since a program could see it.

@@ -9,6 +9,11 @@ Three shuffles in a chain took 3.88 times one stage's data on the disks, where o
 - **A node could free part of a file only by rewriting the rest.** On 100 machines, the end of one job had every machine write 45 MiB a second
   for 25 s with no new data. We infer that those were the other jobs' shares of mixed runs.
 
+### The roofline, derived afterwards from recorded figures
+
+One stage with its backups takes twice its data, and no chain with two copies can hold less. The chosen rule peaks at 2.12 times on the
+disks.
+
 ## The choice
 
 1. **A run is trimmed in place.** The store asks for a new file that has only the live pieces. The I/O threads make a new layout over the

@@ -8,6 +8,11 @@ each task of a small graph waited for a turn of every other job. Beside twenty s
 
 All figures are single runs on four cores of a machine that was busy with other work (load 40 to 140), unless they say otherwise.
 
+### The roofline, derived afterwards from recorded figures
+
+That graph is 0.31 CPU seconds, so it needs at least 0.08 s of four idle cores. Among 24 users its share is a sixth of a CPU, at which
+it would take 1.9 s. Anything between those is a choice of how much to take from the others, and not a cost of the runtime.
+
 ## The options
 
 | Option | Result |

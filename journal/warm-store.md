@@ -6,6 +6,11 @@ On one-core virtual machines, supplying fresh pages was 13% of the busy time whe
 (`post_alloc_hook` in `perf`). [Freed pages were kept for 7 s](fresh-pages.md), which is shorter than a job, and a first job had
 none. Whenever memory was a little short, all the kept pages were dropped.
 
+### The roofline, derived afterwards from recorded figures
+
+A node's 260,000 faults in the first job below are 1 GiB of fresh pages, which cost 0.51 CPU seconds. That is all that a warm store can
+save. The median saving was 0.56 s, so within the noise it saves all of it.
+
 ## The options
 
 These are CPU seconds for each GiB in a small C program, once, on a busy Firecracker guest.

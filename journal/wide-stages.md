@@ -8,6 +8,12 @@ with full cores a machine sent 16 MiB/s, nodes suspected each other 262,000 time
 A busy core sent 2,000 to 3,000 packets a second whatever was in them. With 400 peers, heartbeats alone were 30% of the packets, and probes and acknowledgements more.
 Every commit also waited for the slowest of 400 machines, and a slow machine could not even pay the fixed cost of its peers.
 
+### The roofline, derived afterwards from recorded figures
+
+In the [heavy night's floor](runs/heavy-night.md), the median machine exchanged its 5.75 GB over bare TCP in 49.5 s, or 110 MiB/s. The
+grid's 85 MiB/s is about three quarters of that, perhaps on other hosts. But it sends each byte twice, so a stage on the grid cannot
+come under twice its floor in bytes.
+
 ## The options
 
 All figures are single runs on one-core machines. Sets of machines differ by 30%, so only those in one row compare.
@@ -40,6 +46,30 @@ Each of the following was found by logging the homes, or from the busiest machin
 | A stage on the grid that had twelve makers put its stripes on those twelve. All 10,000 readers then waited for them, for over 75 s. | It uses the grid's rows, however few make it. |
 | The largest job's driver shared its core with other jobs' stripes, and held up their last maps for 48 s. | No job uses that node. |
 | Two hot readers ran one after the other on a node, for 15 s after the rest. | Each gets a node of its own in its column. |
+
+### Later changes
+
+A, B and C below ran on one set of 400 machines, with a floor of 49 s. Each figure is one heavy night.
+
+**Readers by speed.** The night had ended with 17 s in which a few hot readers ran on the slowest machines. A node's time for the stage's maps now weighs
+its share of a column's readers, and a hot reader goes to the fastest node that has none. The tail was then about 6 s, on other hosts. By itself, on a grid of 100, it gave 58.3 s against 59.8.
+
+| | Commit | Seconds | What happened |
+|---|---|---|---|
+| **A. The largest job yields, and then takes the grid** | 1a9e55a9, with B switched off | **141.5** | 17 to 39% idle while the middle jobs read |
+| B. It takes 230 sinks in one hop, beside middle jobs on 22 each | 1a9e55a9 | Over 175 | Its driver spent 38 s on reports of replicas and on examining stripes |
+| B, with that driver's work cut, on 220 sinks | 9b007b2a | Over 150 | It sent 1.07 times its data, and its maps ended at 110 s. There were 1,684 suspicions and 7 give-ups |
+| C. As A, but a job that reads a spilled stage lends its nodes | 20b6ed54 | 142.9 | The idle time moved to the last tenth of the maps, and the middle jobs ended 25 s later |
+
+B is the only way that we found to send each byte once. It loses because all nine jobs then read at the same time, each waiting 25 to 50 s for its slowest sink with
+nothing else to run, and because a slow machine cannot keep 220 links alive. It also helps only where one user owns those jobs.
+
+Two cures from those runs were kept, although their separate gains are not known:
+
+- An owner hears of at most about 256,000 replicas in a round of reports, and a record whose maker is healthy is not examined stripe by stripe.
+  The first fell from 11.5% of the driver's machine to under 2%. An orphan of a very wide stage can now stay for minutes.
+- The median size, by which large jobs yield, was taken among the jobs that still wanted nodes. So the slowest small jobs lost half of theirs once the rest had settled.
+  The slowest took 54, 78 and 88 s before the cure, and 54 and 55 s after it.
 
 ## Wrong guesses
 

@@ -5,6 +5,10 @@
 After [tables were grouped](tables-in-groups.md), glibc's `malloc` and `free` were 21% of the Arrow job's profile. pyarrow makes six
 small objects for each column of each slice, and a task frees 70,000 of them at once.
 
+### The roofline, derived afterwards from recorded figures
+
+An allocator that cost nothing would save those 21%. The five pairs of medians below save 5 to 15%, so about half of it.
+
 ## The options
 
 The first three were timed on the job's own Python, in µs for each piece, twice each on a busy machine.

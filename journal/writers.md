@@ -8,6 +8,11 @@ writes that end a nightly job. Dask's `to_parquet` of 384 small files to a mock 
 `dask.distributed`, with 3,469 requests against 804 and every CPU idle. Daft's and xarray's writes took three times as long
 as on their own runtimes, and Daft made one file where Ray makes 16.
 
+### The roofline, derived afterwards from recorded figures
+
+384 files need at least 384 requests. A multipart upload takes three, so this design's bound is 1,152, and it makes 1,226. No bound on
+the time was recorded, such as the mock's own rate, so the yardstick is each library's own runtime.
+
 ## The options
 
 Only the last was built. The others were refused by reasoning, and have no timings.

@@ -9,13 +9,13 @@ import json
 import os
 import shutil
 import subprocess
-import sysconfig
 import tempfile
 from pathlib import Path
 from runpy import run_path
 from typing import Any
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
+from packaging.tags import platform_tags
 
 ROOT = Path(__file__).parent.parent
 # The files that Cargo makes, and where each goes inside the package.
@@ -28,7 +28,9 @@ DESTINATIONS = {
 
 class CargoBuildHook(BuildHookInterface):  # type: ignore[misc]
     def initialize(self, version: str, build_data: dict[str, Any]) -> None:
-        platform = sysconfig.get_platform().replace("-", "_")
+        # The binaries link only the C runtime, so they run wherever that is as new as this machine's. A manylinux tag
+        # says so, whereas a bare `linux` tag promises nothing, and package indexes refuse it.
+        platform = next(tag for tag in platform_tags() if not tag.startswith("linux_"))
         build_data |= {"pure_python": False, "tag": f"cp311-abi3-{platform}"}
         if version == "editable":
             for destination, built in _compile().items():
@@ -40,8 +42,7 @@ class CargoBuildHook(BuildHookInterface):  # type: ignore[misc]
         for destination, built in _compile().items():
             subprocess.run(["strip", "-o", package / destination, built], check=True)
         notices = run_path(str(ROOT / "packaging/notices.py"))
-        text = "\n\n".join(map(notices["notice"], notices["shipped_crates"]()))
-        (package / "bin/THIRD-PARTY-NOTICES").write_text(text, "utf-8")
+        (package / "bin/THIRD-PARTY-NOTICES").write_text(notices["all_notices"](), "utf-8")
         build_data["force_include"][str(package)] = "treadle"
 
 

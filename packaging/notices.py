@@ -19,10 +19,21 @@ def shipped_crates() -> list[dict[str, Any]]:
     return [crate for crate in known if crate["source"] and (crate["name"], f"v{crate['version']}") in linked]
 
 
-def notice(crate: dict[str, Any]) -> str:
-    files = sorted(Path(crate["manifest_path"]).parent.rglob("*"))
-    texts = [file.read_text("utf-8") for file in files if file.name.upper().startswith(NOTICE_FILES) and file.is_file()]
-    return "\n\n".join([f"==== {crate['name']} {crate['version']}: {crate['license']} ====", *texts])
+def all_notices() -> str:
+    printed: dict[str, str] = {}
+    return "\n\n".join(notice(crate, printed) for crate in shipped_crates())
+
+
+def notice(crate: dict[str, Any], printed: dict[str, str]) -> str:
+    """Most crates have the same long texts, so one that is in `printed` is only referred to, and a new one is added."""
+    name, folder = f"{crate['name']} {crate['version']}", Path(crate["manifest_path"]).parent
+    parts = [f"==== {name}: {crate['license']} ===="]
+    for file in sorted(folder.rglob("*")):
+        if file.name.upper().startswith(NOTICE_FILES) and file.is_file():
+            path, text = file.relative_to(folder), file.read_text("utf-8")
+            parts.append(f"---- {path} ----\n{printed.get(text, text)}")
+            printed.setdefault(text, f"The same as {path} of {name}, above.")
+    return "\n\n".join(parts)
 
 
 def _cargo(*arguments: str) -> str:

@@ -1,5 +1,6 @@
 """Ray Data gives the rows that pandas gives, and what its scheduler is told of blocks and actors is true."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -14,6 +15,7 @@ import pytest
 import ray
 import ray.data
 from ray.core.generated.gcs_pb2 import ActorTableData
+from ray.data._internal.datasource.parquet_datasink import ParquetDatasink
 from ray.data._internal.execution.block_ref_counter import BlockRefCounter
 from ray.data._internal.stats import get_or_create_stats_actor
 from ray.util.metrics import Gauge
@@ -22,6 +24,7 @@ from support import eventually
 from support.metrics import metrics_urls, scrape, spilled_bytes
 from support.signals import Gate
 from support.tasks import Keeper, after
+from treadle import _registry
 from treadle._output.folder import StagingFolder
 from treadle.cluster_utils import Cluster
 
@@ -132,15 +135,17 @@ def test_an_actors_state_follows_its_life(gate: Gate, tmp_path: Path) -> None:
 
 
 @pytest.mark.usefixtures("job")
-def test_a_librarys_detached_actor_outlives_the_worker_that_asked_for_it_but_a_programs_is_refused() -> None:
+def test_a_librarys_detached_actor_outlives_the_worker_that_asked_for_it_but_stays_in_its_job() -> None:
     creator = cast(Any, Keeper).remote()
     actor_id = ray.get(creator.call.remote(lambda _: get_or_create_stats_actor()._actor_id))
     ray.kill(creator)
     eventually(lambda: creator._get_local_state() == ActorTableData.DEAD)
     actor = get_or_create_stats_actor()
     assert actor._actor_id == actor_id and ray.get(actor.__ray_ready__.remote())
-    with pytest.raises(NotImplementedError, match="detached"):
-        ray.remote(lifetime="detached")(Gate)
+    assert not _registry.list_entries("actor/")
+    own = ray.remote(lifetime="detached")(type("Own", (), {})).remote()
+    assert len(_registry.list_entries("actor/")) == 1
+    ray.kill(own)
 
 
 @pytest.mark.usefixtures("job")
@@ -169,6 +174,20 @@ def test_files_appear_only_when_the_whole_write_has_succeeded(tmp_path: Path) ->
         rows.write_parquet(str(tmp_path / "output"), partition_cols=["odd"], mode=mode)
         assert len(pd.read_parquet(tmp_path / "output")) == count
         assert sorted(os.listdir(tmp_path / "output")) == ["odd=0", "odd=1"]
+
+
+@pytest.mark.usefixtures("job")
+def test_an_unstaged_write_that_is_retried_has_each_row_once_however_it_is_partitioned(tmp_path: Path) -> None:
+    class DiesOnce(ParquetDatasink):  # type: ignore[misc]
+        def write(self, *arguments: Any) -> None:
+            super().write(*arguments)
+            with contextlib.suppress(FileExistsError):
+                (tmp_path / "died").touch(exist_ok=False)
+                os._exit(1)
+
+    rows = ray.data.range(100, override_num_blocks=4).map(lambda row: row | {"loader": os.getpid()})
+    rows.write_datasink(DiesOnce(str(tmp_path / "output"), partition_cols=["loader"]))
+    assert sorted(pd.read_parquet(tmp_path / "output")["id"]) == list(range(100))
 
 
 @pytest.mark.usefixtures("job")

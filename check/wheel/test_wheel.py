@@ -1,6 +1,7 @@
 """The wheel is small, and works in a clean environment. `make check-wheel` runs these tests."""
 
 import os
+import re
 import subprocess
 import sys
 import zipfile
@@ -12,6 +13,7 @@ from support.documents import program_of, promised_by
 
 ROOT = Path(__file__).parents[2]
 MOST_INSTALLED_BYTES = 32 << 20
+BINARIES = ("treadle/bin/treadle", "treadle/bin/libtreadle_alloc.so", "treadle/_native.abi3.so")
 FAILING_SCRIPT = "import treadle\ntreadle.get(treadle.remote(lambda: 1 / 0).remote())\n"
 
 pytestmark = pytest.mark.timeout(1800)
@@ -45,8 +47,17 @@ def run(program: str, folder: Path, variables: dict[str, str]) -> subprocess.Com
 def test_the_wheel_is_stripped(wheel: Path) -> None:
     with zipfile.ZipFile(wheel) as archive:
         assert sum(entry.file_size for entry in archive.infolist()) < MOST_INSTALLED_BYTES
-        for name in ("treadle/bin/treadle", "treadle/bin/libtreadle_alloc.so", "treadle/_native.abi3.so"):
+        for name in BINARIES:
             assert b".symtab\0" not in archive.read(name)[-4096:], f"{name} still has a table of symbols"
+
+
+def test_the_wheel_has_a_manylinux_tag_and_links_only_the_c_runtime(wheel: Path, tmp_path: Path) -> None:
+    assert "-abi3-manylinux_" in wheel.name
+    with zipfile.ZipFile(wheel) as archive:
+        binaries = [archive.extract(name, tmp_path) for name in BINARIES]
+    sections = subprocess.check_output(["readelf", "--dynamic", *binaries], text=True)
+    needed = set(re.findall(r"\(NEEDED\).*\[(\w+)", sections))
+    assert {"libc"} <= needed <= {"ld", "libc", "libdl", "libgcc_s", "libm", "libpthread", "librt", "libutil"}
 
 
 def test_the_quick_start_prints_what_it_says(installed: dict[str, str], tmp_path: Path) -> None:

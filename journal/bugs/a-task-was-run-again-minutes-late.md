@@ -47,7 +47,7 @@ A task that needs over seven eighths of the limit may be killed once more than b
 
 `test_a_small_task_that_never_ends_does_not_hold_up_the_retry_of_one_of_a_crowd` in `tests/scheduling/test_out_of_memory.py`, and
 `a_task_does_not_wait_for_the_last_of_its_competitors_if_that_uses_little` in the executor's tests. What is open is shown by
-`tests/known_issues/hang/killed_task_waits_although_another_node_has_room.py`.
+`a_task_that_was_killed_for_its_memory_beside_an_endless_one_goes_to_an_idle_node`, a staged fault that is expected to fail. A script on real processes passed by chance in 1 of 23 runs.
 
 The check was run again with the fix (`--seed 1837 --seconds 300 --nodes 2 --only lose-large freeze-node suspend`), and had no violation.
 No task was killed for its memory in that run, and no disk became full, so it says nothing of the fix itself.

@@ -20,7 +20,7 @@ The rule: a generator waits while its caller has yet to receive about 8,000 repo
 With it, six runs under random stops peaked at 91 to 103 MiB.
 
 Waiting for the caller at every half window would have held a generator of large items to one item for each round trip. A caller that has been silent for 15 s holds nobody back, since its
-generator may occupy an actor that others call. The reports for such a caller still pile up.
+generator may occupy an actor that others call. The reports for such a caller piled up [until later](generator-ran-on-for-a-silent-caller.md).
 
 ## The cost
 

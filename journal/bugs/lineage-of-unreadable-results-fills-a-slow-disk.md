@@ -18,8 +18,8 @@ spilled to the same disks, and so had no copy that could be read in time. An own
 **This bug is open.** Forgetting those tasks would cure the error at the risk of the results, just when their disks look about to fail.
 
 Since lineage has [budgets](../lineage-budgets.md), it shows less often. With arguments that were passed by value it showed in none of 2 runs, probably because
-their owner then serves its own copy. With puts that are within the budget it showed in 4 of 6, so the script uses those, and tries up to six times.
-All six once passed in CI, so the script now declares that it depends on a race.
+their owner then serves its own copy. With puts that are within the budget it showed in 4 of 6, since the small results may be computed again just in time.
+A script that tried six times once passed in CI, so a staged fault has replaced it.
 
 ## The cost
 
@@ -27,4 +27,4 @@ None.
 
 ## The test
 
-`tests/known_issues/promise/lineage_of_unreadable_results_fills_a_slow_disk.py`, which is expected to fail.
+`lineage_gives_way_on_a_full_disk_whose_reads_are_very_slow`, a staged fault that is expected to fail. It first checks that the put is freed if reads work.

@@ -16,6 +16,9 @@ The handler of `SIGCONT` holds only the main thread. Other threads, child proces
 **Still open, and no fix was built.** The handler could keep the GIL while it asks, but a thread whose wait has ended can take the GIL
 before the handler does, and a child process needs none. No process can act before all of those wake.
 
+Only the kernel could: a timer that sends `SIGKILL`, and that a running worker keeps putting off, would end it during the pause. But the kernel cannot know whether the attempt was replaced.
+A pause of the whole cluster would then kill every running task, with what its worker owns. And a frozen virtual machine's timers are frozen too.
+
 ## The cost
 
 None.

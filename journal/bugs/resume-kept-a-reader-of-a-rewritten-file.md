@@ -24,7 +24,7 @@ attempt that ends in that worker from then on is recorded. Reads by tasks that a
 | Go by the time at which the inode changed | Shipped files are unpacked after the start, and a new hard link to a package's file changes that time too. |
 
 The C library opens files under `/proc` and `/sys` while it holds its allocator's lock. So the listener allocates nothing for a read, and installs the
-filter itself once its own thread has started. Listings and `stat` are not watched, since every import makes those. [Known issues](../../docs/known-issues.md) has what is left.
+filter itself once its own thread has started. Listings and `stat` were not watched, since every import makes those. [A later fix](resume-missed-a-listing.md) watches them too.
 
 ## The cost
 

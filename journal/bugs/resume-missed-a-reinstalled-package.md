@@ -13,7 +13,7 @@ A key had only the names and versions of installed packages.
 ## The fix
 
 It also has the hashes in each package's `RECORD`, without those of commands and metadata, which differ from one machine to the next.
-An edit by hand leaves `RECORD` as it is, and is still missed. Seeing it would take reading every installed file at each start.
+An edit by hand leaves `RECORD` as it is, and needed [a later fix](resume-missed-a-hand-edit.md).
 The job's `pip` list gets the digest of its local files, as a task's list already had.
 
 ## The cost

@@ -1,4 +1,4 @@
-# A stand-in waits for a piece that its silent creator had dropped
+# A stand-in waited for a piece that its silent creator had dropped
 
 ## How it showed
 
@@ -9,16 +9,18 @@ Found by a tester.
 
 ## The cause
 
-It was not traced. Probably the driver takes the whole of that result to be stored, since it holds a piece of it, and so does not make the dropped piece again.
+An heir is not told which pieces their creator frees. So the driver, which held one piece, took the whole result to be stored. The stand-in's read missed, and each holder said that it lacked
+the piece. The driver ignored that while the creator lived, because its only way to record it was to strike the holder from the whole stripe, whose other pieces were still there.
 
 ## The fix
 
-There is none yet. Only the creator knows which pieces it has freed, and it may come back.
+While it judges for a silent creator, the driver records that the holder lacks just that piece, as it would a damaged one. A piece that no holder within reach has is made again by a stand-in, if anything wants it.
+Nothing is deleted, and the driver need not know whether the piece was freed or lost. That it had to know was the wrong guess which kept this open.
 
 ## The cost
 
-Reads get an error that is not final until the machine is back, or is forgotten.
+None without a fault. The other pieces of that result wait for the stand-in, for up to 20 s.
 
 ## The test
 
-`tests/known_issues/promise/stand_in_waits_for_a_dropped_piece.py`.
+`an_input_that_its_silent_creator_had_trimmed_is_computed_again`, among the staged faults. The script that showed it on real processes passed too.

@@ -11,7 +11,7 @@ This began at the commit that had just gained Tune and Train. It used a `quick` 
 | Reading a parent folder counted a killed write's staged files. | [Fixed](../bugs/ray-data-read-staged-files.md). |
 | Retries diverged in `uuid()`, `random()` and the disk shuffle. | [Fixed](../bugs/ray-datas-own-operators-diverged.md). |
 | A program's own column of `uuid4` diverged in one of two kills, when each task gave many blocks. | A known issue. The same page has the options. |
-| On a mock of S3, a write was partitioned by a column of the current time, and one task died after it had written. 1,000 rows became 1,250. | A known issue, with no test. In a folder it is right. Staging on S3 would copy every file, since Data writes through pyarrow, which completes its own uploads. |
+| On a mock of S3, a write was partitioned by a column of the current time, and one task died after it had written. 1,000 rows became 1,250. | [Fixed later](../bugs/ray-data-doubled-rows-on-s3.md). In a folder it is right. Staging on S3 would copy every file, since Data writes through pyarrow, which completes its own uploads. |
 
 ## What held
 

@@ -66,3 +66,21 @@ Three runs in turn with d757a03a, on a quiet machine. Small tables are no longer
 | Cold starts a second | 3.8, 3.9, 3.8 | **3.2, 3.0, 3.3** |
 
 A cold start has become 45 ms slower, which we have not profiled.
+
+## With shared names (8d23cb92)
+
+Three runs in turn with d757a03a, on a quiet machine, both from bytecode. Every answer was right.
+
+| | d757a03a | 8d23cb92 |
+|---|---|---|
+| The main job on one node, seconds (floor 0.8) | 4.59, 2.07, 2.08 | 2.04, 1.99, 1.95 |
+| On 32 nodes: their first job | 5.06, 3.17, 3.08 | 3.15, 3.02, 2.92 |
+| The second | 3.28, 2.76, 2.62 | 2.61, 2.56, 2.48 |
+| The third, which only the new build runs as a named run | 2.98, 2.55, 2.52 | 2.68, 2.64, 2.57 |
+| Arrow pieces (floor 2.0) | 10.4, 8.4, 8.7 | 7.0, 6.8, 6.2 |
+| Tasks from one driver, thousands a second | 267, 261, 259 | 237, 280, 309 |
+| From many owners | 458, 466, 420 | 413, 464, 466 |
+| Round trips | 5.1, 5.7, 6.1 | **5.0, 5.9, 5.0** |
+| Hops of a chain | 7.2, 8.6, 7.6 | **7.3, 7.2, 7.1** |
+| Actor calls | 260, 389, 375 | 295, 385, 364 |
+| Cold starts a second | 6.3, 6.9, 5.9 | **4.9, 5.8, 5.8** |

@@ -338,3 +338,40 @@ These were only read. No way was found to lose data, hang or answer wrongly.
 | 92f1e00a, 2108403d | A set that sparing or sharing leaves empty, or in one zone, is filled up again. |
 | b06343d2, 2efb88e7 | The early eviction needs a frozen worker that owns nothing, and a queued successor for each of its attempts. |
 | e62be72b | No request becomes zero. Options and bundles refuse less than 0.0001, and every multiple of that below 1,000 converts exactly. |
+
+## Tests that changed between 9677b56d and 2def8275
+
+Those of published results, of detached actors and of the last cures of lost data are in their own logs.
+What was tried on real processes is in [exits-grids-and-acknowledgements](exits-grids-and-acknowledgements.md).
+
+| Change | Verdict |
+|---|---|
+| The oracle lets a lost attempt be told that a streamed input was freed | Rightly replaced. The condition is the one that already allowed the freeing: another attempt has returned, and this one still runs. |
+| The oracle counts an attempt with no retry as dispatched once its owner has queued it | Weaker, and tightened. A user cannot tell a stalled channel from a lost frame. But the rule took the owner's word, even for a node that had ended. That node must now have been alive. |
+| The oracle allows an error that names a silent creator of the task's group | Rightly added. The error is not final, and the task used to wait with none. |
+| The simulator's operator forgets one of two voters | Weaker, and tightened. It believed the registry's count, so one that failed to grow was excused. The cluster must now have had room for only two. |
+| It recovers the names after the loss of one of two zones | Weaker, and tightened in the same way. Four voters were taken as proof of two zones, which are now counted at the fault. What is recovered must still be linearizable. |
+| It forgets vanished nodes that deny a founding its majority | Right, since they might be founding another registry. `docs/shared.md` did not name that step, and now does. |
+| It recovers the names after a wave | Right. Most voters must really be gone. |
+| The check tells a driver from a worker that had its pid | Rightly replaced. Three written histories had a driver start a task. A worker does now, and each is still flagged. |
+| A patient waiter's inner request, and a queue's errors, in the check | Stricter. |
+| `freeze` waits until SIGSTOP has taken effect | As strict. No limit changed, and the fault is now certain to have begun. |
+| The repetition of an item logs before it yields (b0cb9b2e) | As strict. The reader must still get all three items after the repetition has read the queue. |
+| The script of the very slow link swallows `ObjectLostError` | Weaker, and tightened. A final loss, or any loss in the control, fails it again. |
+| The scripts of starved tasks and of a stand-in's dropped piece became staged tests | Rightly replaced. Each old script passed three times of three. |
+| Two scripts that raced became staged tests that must fail | Stricter about when the bug shows, but they no longer use real processes. Each has a control. |
+| A get beside a slow task | Stricter. The old case must now pass, and a larger one stays a known issue. |
+| A silent creator's records are counted after the heal (601a3166) | Rightly replaced. It must now keep its puts until then. No attempt may start, before or after. |
+| The copy of an invalid Arrow slice may be valid | Rightly replaced. It must still be equal, and a valid value must stay valid. |
+| `slog` may also be had under the MPL | As strict. The exact expression is pinned, and offers Apache 2.0. |
+| `raft-proto` and `fxhash` have no licence file | Weaker, and tightened. The test now checks what its comment claimed: both offer Apache 2.0, and that text ships. |
+| The layers of the Python package, and the index of the bugs | As strict. |
+
+Under the tighter rules the seeds that once failed still pass, and so do 1,260 seeds with shared names.
+
+| Promise | Verdict |
+|---|---|
+| An idempotent task's lost result waits 15 s if a task with effects would be repeated for it | Narrower. The old rule broke that other task's promise. |
+| `init` fails after 15 s of silence, and not 2.5 | Needed for the promise about short partitions. |
+| A generator waits for a silent reader, and a silent creator's group gives an error that is not final | Each cures a known issue. |
+| A joining node may be catching up for 20 s more, and not 5, while a voter is replaced | Slower, and needed to keep the names. |

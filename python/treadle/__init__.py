@@ -15,8 +15,9 @@ tests/project/test_python_layers.py holds the package to that.
 | `_remote` | The `@remote` decorator. |
 | `actor`, `remote_function`, `runtime_context` | The public modules that Ray has under the same names. |
 | `tables` | Shuffles of the tables of pyarrow, Polars and pandas. |
+| `_detached` | Actors and placement groups that outlive their job. |
 | `_submission` | Turns `.remote(...)` into a call of the extension. |
-| `_objects` | `get`, `put` and `wait`, and refs as futures, awaitables and generators. |
+| `_objects` | `get`, `put`, `wait` and `publish`, and refs as futures, awaitables and generators. |
 | `_session` | `init` and `shutdown`, and facts about this process and its cluster. |
 | `_options`, `_runtime_env`, `_serialization`, `_daemon` | Option checks, job set-up, pickling, node processes. |
 | `job_config`, `runtime_env` | A job's settings as objects. |
@@ -35,6 +36,7 @@ from treadle._objects.as_completed import AsCompleted, as_completed
 from treadle._objects.generator import DynamicObjectRefGenerator, ObjectRefGenerator
 from treadle._objects.input_streams import stream
 from treadle._objects.operations import cancel, get, put, wait
+from treadle._objects.publishing import lookup, publish, unpublish
 from treadle._remote import remote
 from treadle._session.cluster_info import available_resources, cluster_resources, nodes
 from treadle._session.lifecycle import Context, init, install_as_ray, is_initialized, shutdown
@@ -101,14 +103,17 @@ __all__ = [
     "is_initialized",
     "job_config",
     "kill",
+    "lookup",
     "method",
     "nodes",
     "progress",
+    "publish",
     "put",
     "remote",
     "shutdown",
     "stream",
     "timeline",
+    "unpublish",
     "util",
     "wait",
     "why",

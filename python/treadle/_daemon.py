@@ -21,12 +21,12 @@ def main() -> NoReturn:
     os.execve(PROGRAM, ["treadle", *sys.argv[1:]], os.environ | {"TREADLE_PYTHON": sys.executable})
 
 
-def run(*arguments: str) -> str:
+def run(*arguments: str, given: bytes = b"", variables: Mapping[str, str] = {}) -> str:
     """Runs a `treadle` command and returns what it printed."""
-    done = subprocess.run([PROGRAM, *arguments], stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    done = subprocess.run([PROGRAM, *arguments], input=given, capture_output=True, env={**os.environ, **variables})
     if done.returncode != 0:
-        raise RaySystemError(done.stderr.removeprefix("error: ").strip())
-    return done.stdout
+        raise RaySystemError(done.stderr.decode(errors="replace").removeprefix("error: ").strip())
+    return done.stdout.decode()
 
 
 def capacity(

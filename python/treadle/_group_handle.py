@@ -47,6 +47,9 @@ class PlacementGroup:
     def bundle_count(self) -> int:
         return len(self.bundle_specs)
 
+    def _remove(self) -> None:
+        _native.remove_group(self.id.hex())
+
     def _treadle_describe(self) -> object:
         """What stands for this in a named run, in each life of which it has another id."""
         return self.bundle_specs

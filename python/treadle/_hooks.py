@@ -52,6 +52,7 @@ __all__ = [
     "ref_future",
     "ref_list",
     "refs_inside",
+    "registry_error",
     "take_class_copies",
 ]
 
@@ -73,6 +74,10 @@ _PROBLEMS: dict[_Problem, type[exceptions.RayError]] = {
 
 def problem_error(problem: _Problem, message: str) -> exceptions.RayError:
     return _PROBLEMS[problem](message)
+
+
+def registry_error(message: str, is_outcome_unknown: bool) -> exceptions.RayError:
+    return exceptions.RegistryError(message, is_outcome_unknown)
 
 
 def ref_future(ref: ObjectRef[T]) -> concurrent.futures.Future[T]:

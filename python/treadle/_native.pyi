@@ -90,6 +90,7 @@ class Hooks(Protocol):
     def polars_survives_arrow(self, names: list[str], dtypes: list[Any], /) -> bool:
         """Whether Polars columns of these names and types may be encoded through Arrow's C data interface."""
 
+    def registry_error(self, message: str, is_outcome_unknown: bool, /) -> BaseException: ...
     def problem_error(self, problem: _Problem, message: str, /) -> BaseException:
         """Returns the exception for a problem that the extension found. The message tells the user what to do."""
 
@@ -322,6 +323,9 @@ def is_ready(ref: ObjectRef[Any]) -> bool:
 def open_run(name: str) -> tuple[int, int]:
     """Makes this driver a run's latest life. Returns how many lives came before, and how many tasks those recorded."""
 
+def hash_installed_code(folder: str, hash_file: Callable[[Any], str]) -> int:
+    """Hashes the files in a `site-packages` folder. `hash_file` is given those that no `RECORD` can speak for."""
+
 def adoption_of(ref: ObjectRef[Any]) -> tuple[bool, str] | None:
     """In the driver of a named run, whether the ref's task was adopted, and a sentence that explains that."""
 
@@ -521,6 +525,9 @@ class Template:
         With `get_if_exists`, it first waits for that actor's owner, even a paused one, to say that the actor lives.
         """
 
+    def construct(self, actor: ObjectRef[Any], args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+        """Submits the constructor of an actor that `announce_actor` has returned."""
+
 def create_group(
     bundles: Sequence[tuple[dict[str, float], Sequence[Sequence[tuple[str, Sequence[str], bool]]]]],
     strategy: str,
@@ -550,6 +557,45 @@ def actor_names() -> list[str]:
 
 def mark_actor(actor: ObjectRef[Any]) -> None: ...
 def kill_actor(actor: ObjectRef[Any], restart: bool) -> None: ...
+
+# ---- Detached actors
+
+def note_name(name: str, is_shared: bool) -> bool:
+    """Returns whether this job shares a name that begins with `name`, after noting that if it `is_shared`."""
+
+def proxied_calls_at_risk() -> int:
+    """Counts this process's calls to detached actors that have not been sent, or that need its objects."""
+
+def variables_of_job() -> dict[str, str]:
+    """Returns the variables with which a submitted command gets this job's user, priority and patience."""
+
+def ask_owner_about(actor: str) -> Literal["has it", "lacks it", "dead", "silent"]:
+    """Asks the process that owns this id whether it is a living actor, and waits up to three seconds."""
+
+def create_proxy() -> ObjectRef[Any]:
+    """Returns a ref that is called as an actor is. Its calls keep their order when it is pointed at another actor."""
+
+def point_proxy(proxy: ObjectRef[Any], actor: str) -> None: ...
+def end_proxy(proxy: ObjectRef[Any], reason: str) -> None: ...
+def doubt_about_proxy(proxy: ObjectRef[Any]) -> Literal["ended", "silent"] | None:
+    """Says why the proxy's actor may have been succeeded, if it may."""
+
+def announce_actor() -> ObjectRef[Any]:
+    """Returns an actor that callers can wait for, although its constructor has not been submitted."""
+
+def share_groups() -> None:
+    """Lets every job use the placement groups of this process."""
+
+def restarts_left(actor: ObjectRef[Any]) -> int | None: ...
+def lease_clock() -> int: ...
+def lease_seconds() -> float:
+    """Returns the time after which a lease has surely run out."""
+
+def set_mandate(confirmed_at: int) -> None:
+    """Makes this process's leases run from this reading of `lease_clock` at the latest."""
+
+def has_stopped_everywhere(actor: ObjectRef[Any]) -> bool:
+    """Whether no node can still start a call to this process's only actor, which must be dead."""
 
 # ---- Partitioned tables
 
@@ -601,8 +647,14 @@ class TableBatches:
 
 # ---- Running tasks
 
-def note_start_of_life(time: float) -> None:
-    """Says when the script of this worker's run was started. Reading a newer file keeps tasks from being adopted."""
+def note_start_of_life(began: float, code_cache: str) -> None:
+    """Says when the script of this worker's run was started. Looking at a newer file keeps tasks from being adopted."""
+
+def search_for_modules(search: Callable[[], Any]) -> Any:
+    """Makes a call whose lookups of paths count against no task."""
+
+def without_signals(call: Callable[[], Any]) -> Any:
+    """Makes a call with this thread's signals blocked."""
 
 def note_own_descriptor(descriptor: int) -> None:
     """Says that Treadle keeps this file open for writing until the process ends, so that it counts against no task."""
@@ -890,6 +942,34 @@ def record_metric(
     bounds: Sequence[float],
 ) -> None:
     """Sends a change to this process's node. The caller sorts the tags. With no session it does nothing."""
+
+@final
+class PackedRefs:
+    """Is unpickled as the list of refs that it was made from. It does not keep their objects alive."""
+
+    @staticmethod
+    def of(refs: list[Any] | LazyRefs) -> PackedRefs | None:
+        """Returns `None` for a list that is empty, or has anything but refs in it."""
+
+def _restore_refs(state: bytes) -> list[ObjectRef[Any]]: ...
+def publish(
+    name: str,
+    pickle: Callable[[], tuple[bytes, list[memoryview], list[PackedRefs]]],
+    ttl: float | None,
+    clock: Callable[[], float],
+) -> int:
+    """Returns the version's number. `pickle` gives the value's pickle, its buffers, and the lists that it packed."""
+
+def lookup(name: str) -> tuple[Any] | None: ...
+def unpublish(name: str) -> bool: ...
+def registry_probe() -> None:
+    """Raises `RegistryError` at once if this process's node already knows that the registry cannot answer."""
+
+def registry_read(key: str, is_prefix: bool) -> list[tuple[str, int, bytes]]:
+    """Returns the key, the version and the value of each entry of the registry that matches."""
+
+def registry_write(key: str, expected: int, value: bytes | None) -> tuple[int | None, tuple[str, int, bytes] | None]:
+    """Sets or deletes a key that has the expected version. Returns the write's version, or else the key's entry."""
 
 def census() -> dict[str, int]:
     """Returns the sizes of this owner's tables and its counters, after applying the drops of refs so far."""

@@ -5,6 +5,7 @@ from __future__ import annotations
 import inspect
 import json
 from collections.abc import Callable
+from functools import partial
 from typing import Any, Literal, NoReturn, TypeVar, Unpack, overload
 
 from treadle import _native, _options, _resuming
@@ -12,7 +13,7 @@ from treadle._options import ActorOptions, MethodOptions, Options
 from treadle._runtime_env import task_environment
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._serialization.pickling import dumps
-from treadle._session import current, lifecycle
+from treadle._session import current, lifecycle, shared_names
 from treadle._submission import templates
 from treadle._submission.actor_handle import ActorHandle, ActorMethod
 from treadle._submission.actor_interface import OPTIONS_ATTRIBUTE, Interface, Method, group_number
@@ -80,27 +81,48 @@ class ActorClass(Submitter[Target_co, Out_co]):
         inherited[_OUT_OF_ORDER] = options.get(_OUT_OF_ORDER, self._is_async or self._concurrency > 1)
         inherited["max_concurrency"] = self._concurrency
         interface = Interface(self._name, self._definition.id, self._methods, inherited).encode()
-        template = self._template(interface)
         name = options.get("name")
-        key = name and _qualified(name, options.get("namespace"))
+        key = name and shared_names.qualified(name, options.get("namespace"))
+        lifecycle.reset_at_shutdown(self)
+        if options.get("lifetime") == "detached":
+            return partial(self._create_detached, key, interface)
+        template = self._template(interface)
 
         def create(*args: Any, **kwargs: Any) -> ActorHandle[Any]:
+            if key and shared_names.is_shared("actor", key) and (detached := _find_detached(key)):
+                return _if_wanted(detached, options)
             actor, existing = template.create_actor(args, kwargs, key, interface, bool(options.get("get_if_exists")))
             if existing is not None and not options.get("get_if_exists"):
                 del actor  # The error's traceback would keep the actor alive.
-                raise ActorAlreadyExistsError(
-                    f"The actor name '{name}' is already taken. Choose another, or pass get_if_exists=True."
-                )
+                raise _name_is_taken(options)
             return ActorHandle(actor, existing or interface)
 
-        lifecycle.reset_at_shutdown(self)
         return create
+
+    def _create_detached(self, key: str | None, interface: bytes, /, *args: Any, **kwargs: Any) -> ActorHandle[Any]:
+        from treadle._detached import actors
+
+        self._signature().check(args, kwargs)
+        if own := key and _native.find_actor(key):
+            return _if_wanted(ActorHandle(*own), self._options)
+        cls, details = self._definition.target, self._details(interface)
+        actor, is_new = actors.create(key, cls, self._options, details, self._placement, args, kwargs)
+        return actor if is_new else _if_wanted(actor, self._options)
+
+    def _signature(self) -> Signature:
+        return self._methods["__init__"].signature if "__init__" in self._methods else _ANY_ARGUMENTS
+
+    def _details(self, interface: bytes) -> ActorDetails:
+        groups = self._options.get("concurrency_groups") or {}
+        return ActorDetails(self._options.get("name"), interface, self._is_async, (self._concurrency, *groups.values()))
+
+    def _placement(self) -> dict[str, Any]:
+        # As in Ray, an actor holds no CPU by default, unless it asks for something else.
+        default_cpus = 1 if self._options.get("num_gpus") or self._options.get("resources") else 0
+        return templates.placement_keywords(self._options, default_cpus)
 
     def _template(self, interface: bytes) -> _native.Template:
         options = self._options
-        constructor, groups = self._methods.get("__init__"), options.get("concurrency_groups") or {}
-        # As in Ray, an actor holds no CPU by default, unless it asks for something else.
-        default_cpus = 1 if options.get("num_gpus") or options.get("resources") else 0
         class_id, pickled = self._definition.pickled()
         worker_keywords = self._definition.worker_keywords(options)
         return _native.Template(
@@ -109,13 +131,11 @@ class ActorClass(Submitter[Target_co, Out_co]):
             f"{self._name}.__init__",
             function=pickled,
             retries=options.get("max_restarts", 0),
-            details=dumps(
-                ActorDetails(options.get("name"), interface, self._is_async, (self._concurrency, *groups.values()))
-            ),
-            check=(constructor.signature if constructor else _ANY_ARGUMENTS).check,
+            details=dumps(self._details(interface)),
+            check=self._signature().check,
             resume=_resuming.describe_call(self._definition.description, options, worker_keywords["environment"]),
             **worker_keywords,
-            **templates.placement_keywords(options, default_cpus),
+            **self._placement(),
         )
 
     def __getstate__(self) -> dict[str, Any]:
@@ -134,6 +154,18 @@ class ActorClass(Submitter[Target_co, Out_co]):
 
     def __repr__(self) -> str:
         return f"ActorClass({self._name})"
+
+
+def _if_wanted(existing: ActorHandle[Any], options: Options) -> ActorHandle[Any]:
+    if not options.get("get_if_exists"):
+        raise _name_is_taken(options)
+    return existing
+
+
+def _name_is_taken(options: Options) -> ActorAlreadyExistsError:
+    return ActorAlreadyExistsError(
+        f"The actor name '{options['name']}' is already taken. Choose another, or pass get_if_exists=True."
+    )
 
 
 @overload
@@ -155,47 +187,76 @@ def method(function: Any = None, /, *, num_returns: Any = None, **options: Any) 
 
 
 def get_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
-    """Returns a handle to this job's living actor of that name. Raises `ValueError` if there is none.
+    """Returns a handle to this job's living actor of that name, or else to a detached one. Raises `ValueError` if none.
 
     As in Ray, the handle does not keep the actor alive. Only the handle that created the actor does, and its copies.
     """
+    if own := _find_own(name, namespace):
+        return own
+    key = shared_names.qualified(name, namespace)
+    may_be_shared = shared_names.is_namespace_chosen(namespace) or shared_names.is_shared("actor", key)
+    if may_be_shared and (detached := shared_names.look_up(name, lambda: _find_detached(key))):
+        return detached
+    raise _no_such_actor(name)
+
+
+def get_own_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
+    """Does what `get_actor` does, but looks only in this job."""
+    if own := _find_own(name, namespace):
+        return own
+    raise _no_such_actor(name)
+
+
+def _find_own(name: str, namespace: str | None) -> ActorHandle[Any] | None:
     if not name:
         raise ValueError("The actor's name must not be empty.")
     _options.checked("actor", {"name": name, "namespace": namespace})
-    found = _native.find_actor(_qualified(name, namespace))
-    if found is None:
-        raise ValueError(
-            f"Failed to look up an actor with the name '{name}'. It may not have been created yet, may have ended, "
-            "or may be in another namespace or job."
-        )
-    return ActorHandle(*found)
+    found = _native.find_actor(shared_names.qualified(name, namespace))
+    return None if found is None else ActorHandle(*found)
+
+
+def _find_detached(key: str) -> ActorHandle[Any] | None:
+    from treadle._detached import actors
+
+    return actors.find(key)
+
+
+def _no_such_actor(name: str) -> ValueError:
+    return ValueError(
+        f"Failed to look up an actor with the name '{name}'. It may not have been created yet, may have ended, "
+        "may be in another namespace, or may belong to another job and not be detached."
+    )
 
 
 def list_named_actors(all_namespaces: bool = False) -> list[Any]:
-    """Returns the names of this job's living actors that are in the job's own namespace.
+    """Returns the names of this job's living actors, and of the detached ones, that are in the job's own namespace.
 
-    With `all_namespaces`, it returns a dict of "name" and "namespace" for each of the job's named actors.
+    With `all_namespaces`, it returns a dict of "name" and "namespace" for each such actor in any namespace.
     """
-    named = sorted(map(json.loads, _native.actor_names()))
+    named, own = set(own_names()), JobSetup.of_this_job().namespace
+    if all_namespaces or shared_names.is_namespace_chosen(None) or shared_names.is_shared("actor", ""):
+        from treadle._detached import actors
+
+        named.update(shared_names.list_shared(partial(actors.list_names, None if all_namespaces else own)))
     if all_namespaces:
-        return [{"name": name, "namespace": namespace} for namespace, name in named]
-    own = JobSetup.of_this_job().namespace
-    return [name for namespace, name in named if namespace == own]
+        return [{"name": name, "namespace": namespace} for namespace, name in sorted(named)]
+    return [name for namespace, name in sorted(named) if namespace == own]
 
 
-def _qualified(name: str, namespace: str | None) -> str:
-    lifecycle.ensure_connected()
-    return json.dumps([namespace or JobSetup.of_this_job().namespace, name])
+def own_names() -> list[tuple[str, str]]:
+    """Returns the namespace and the name of each of this job's named actors."""
+    return [(namespace, name) for namespace, name in map(json.loads, _native.actor_names())]
 
 
 def kill(actor: ActorHandle[Any], *, no_restart: bool = True) -> None:
     """Ends an actor's process at once. Its unfinished calls fail, unless it restarts and they may be retried.
 
     An actor that is exiting already is stopped only if a call is still running five seconds after it began to exit.
+    For a detached actor, this returns once its name is free.
     """
     if not isinstance(actor, ActorHandle):
         raise ValueError(f"kill() takes an actor's handle, not {type(actor).__name__}. For a task, use cancel().")
-    _native.kill_actor(actor._treadle_ref, not no_restart)
+    actor._treadle_kill(not no_restart)
 
 
 def exit_actor() -> NoReturn:

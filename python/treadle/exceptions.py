@@ -327,6 +327,28 @@ class AuthenticationError(RayError, ConnectionError):
     """The cluster's key is missing, or is not the one that the node has, or the node runs another version."""
 
 
+class RegistryError(RayError):
+    """A shared name cannot be used, because no majority of the registry's voters answers, or the registry is full.
+
+    If `is_outcome_unknown` is true, the change that was asked for may have been made, or may still be made.
+    """
+
+    def __init__(self, message: str, is_outcome_unknown: bool = False):
+        super().__init__(message)
+        self.is_outcome_unknown = is_outcome_unknown
+
+
+class NotPublishedError(RayError, LookupError):
+    """`lookup` was given a name that was never published, or has been removed, or whose `ttl` has run out."""
+
+
+class NameLookupError(RegistryError, ValueError):
+    """The job has nothing of that name, and the registry cannot say whether something detached has.
+
+    It is a `ValueError`, as a miss is, so that a program which then creates an actor of its own goes on working.
+    """
+
+
 class UnsupportedError(RayError, NotImplementedError, ValueError):
     """The program used a feature of Ray that Treadle does not have."""
 

@@ -46,9 +46,9 @@ class JobConfig:
         self.ray_namespace = ray_namespace
 
     def set_default_actor_lifetime(self, default_actor_lifetime: str) -> None:
-        """Accepts only "non_detached", which is the lifetime of every actor."""
+        """Accepts only "non_detached". An actor is detached only if its own options say so."""
         if default_actor_lifetime == "detached":
-            raise UnsupportedError("Treadle does not support detached actors. Leave default_actor_lifetime out.")
+            raise UnsupportedError("Treadle does not support a detached default. Give each actor lifetime='detached'.")
         if default_actor_lifetime != "non_detached":
             raise ValueError(f"default_actor_lifetime must be 'non_detached', not {default_actor_lifetime!r}.")
 

@@ -12,7 +12,7 @@ from treadle._options import Options, TaskOptions
 from treadle._runtime_env import task_environment
 from treadle._session import lifecycle
 from treadle._submission import templates
-from treadle._submission.signature import Signature, is_async, yields
+from treadle._submission.signature import Signature, is_async
 from treadle._submission.submitter import Out_co, Submitter, Target_co
 from treadle._submission.templates import Definition
 
@@ -27,12 +27,12 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
         function = definition.target
         self._name = self.__name__ = getattr(function, "__name__", type(function).__name__)
         self.__doc__ = function.__doc__
-        if is_async(function):
+        if signature is None and is_async(function):
             raise ValueError(f"'async def' is for actors' methods. In a task, call asyncio.run({self._name}(...)).")
-        templates.check_returns(self._name, options, yields(function))
         self._definition = definition
         self._options = options
         self._signature = signature or Signature(self._name, function)
+        templates.check_returns(self._name, options, self._signature.yields)
         self._variants: dict[Hashable, RemoteFunction[Any, Any]] = {}
 
     @overload
@@ -68,7 +68,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
         return variant
 
     def _prepare(self) -> Callable[..., Any]:
-        options, function = self._options, self._definition.target
+        options, yields = self._options, self._signature.yields
         function_id, pickled = self._definition.pickled()
         retries = options.get("max_retries", _DEFAULT_RETRIES)
         worker_keywords = self._definition.worker_keywords(options)
@@ -87,10 +87,10 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             resume=resume,
             **worker_keywords,
             **templates.placement_keywords(options, default_cpus=1),
-            **templates.call_keywords(options, yields(function), retries, modules=modules),
+            **templates.call_keywords(options, yields, retries, modules=modules),
         )
         lifecycle.reset_at_shutdown(self)
-        return templates.submitter(template, templates.streams(options, yields(function)))
+        return templates.submitter(template, templates.streams(options, yields))
 
     def __getstate__(self) -> dict[str, Any]:
         return super().__getstate__() | {"_variants": {}, "_options": task_environment.portable(self._options)}

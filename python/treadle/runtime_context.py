@@ -149,6 +149,11 @@ class RuntimeContext:
     def current_actor(self) -> ActorHandle[Any]:
         """A handle to the current actor. As in Ray, this handle does not keep the actor alive."""
         actor = _this_actor()
+        if actor.detached:
+            from treadle._detached import handles
+
+            proxy = handles.proxy_for(handles.Identity(*actor.detached), actor.constructor.id)
+            return handles.DetachedHandle(proxy, actor.interface)
         return ActorHandle(actor.constructor.actor(), actor.interface)
 
 

@@ -9,7 +9,7 @@ import pytest
 
 import treadle
 from support import eventually
-from support.processes import driver
+from support.processes import driver, freeze
 from support.tasks import Keeper, on
 from treadle.exceptions import ActorAlreadyExistsError, ActorDiedError
 
@@ -77,7 +77,7 @@ def test_get_if_exists_does_not_give_an_actor_whose_end_the_driver_has_yet_to_he
         shared = Keeper.options(name=name, get_if_exists=True)
         first = treadle.get(creator.call.remote(lambda _: shared.remote("first")))
         owner, process = treadle.get([creator.pid.remote(), first.pid.remote()])
-        os.kill(owner, signal.SIGSTOP)
+        freeze(owner)
         os.kill(process, signal.SIGKILL)
         resume = threading.Timer(0.7, os.kill, (owner, signal.SIGCONT))
         resume.start()

@@ -10,6 +10,7 @@ import pytest
 
 import treadle
 from support import MIB, eventually
+from support.processes import freeze
 from support.signals import Gate
 from support.tasks import Keeper, echo, stays_pending
 from treadle.exceptions import ObjectLostError
@@ -159,7 +160,7 @@ def test_a_silent_reader_does_not_block_an_actor_and_later_has_all_its_items(gat
     dataset, reader = Dataset.options(**of_actor).remote(), Reader.remote()
     read = reader.read.remote(lambda: dataset.batches.options(**of_call).remote())
     [pid] = gate.wait_for()
-    os.kill(pid, signal.SIGSTOP)
+    freeze(pid)
     try:
         other = dataset.batches.remote()
         assert treadle.wait([other], timeout=30)[0]
@@ -180,7 +181,7 @@ def test_an_actor_that_only_dead_or_silent_processes_refer_to_lends_its_cpu(clus
     silent = unused.pid if is_borrower_dead else treadle.get(borrower.pid.remote())
     # The borrower registers its handle at its next tick.
     time.sleep(1)
-    os.kill(silent, signal.SIGSTOP)
+    freeze(silent)
     try:
         if is_borrower_dead:
             treadle.kill(borrower)

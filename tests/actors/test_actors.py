@@ -8,6 +8,7 @@ import threading
 import pytest
 
 import treadle
+from support.processes import freeze
 from support.tasks import Boom, Keeper, after, echo, on, stays_pending
 
 pytestmark = pytest.mark.usefixtures("job")
@@ -209,7 +210,7 @@ def test_calls_do_not_pass_through_the_creator():
     keeper = treadle.get(creator.call.remote(lambda _: on("b", Keeper).remote()))
     pid = treadle.get(creator.pid.remote())
     treadle.get(keeper.add.remote(0))
-    os.kill(pid, signal.SIGSTOP)
+    freeze(pid)
     try:
         assert treadle.get([keeper.add.remote(number) for number in range(10)]) == list(range(2, 12))
     finally:

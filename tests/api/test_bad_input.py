@@ -57,7 +57,7 @@ def test_a_wrong_option_is_refused_by_name(remote, option, value, error):
 @pytest.mark.parametrize(
     ("use", "name"),
     [
-        (lambda: Keeper.options(name="kept", lifetime="detached").remote(), "detached"),
+        (lambda: treadle.job_config.JobConfig(default_actor_lifetime="detached"), "detached"),
         (lambda: echo.options(runtime_env={"conda": "base"}).remote(1), "conda"),
     ],
     ids=["detached", "pip"],

@@ -8,7 +8,7 @@ import pytest
 import treadle
 from support import eventually, leaks, living_node_ids
 from support.ports import free_ports
-from support.processes import driver, is_gone
+from support.processes import driver, freeze, is_gone
 from treadle.cluster_utils import Cluster
 
 
@@ -40,7 +40,7 @@ def test_shutdown_clears_up_after_killed_and_paused_nodes_and_spares_other_clust
     with Cluster() as doomed:
         nodes = [doomed.add_node() for _ in range(3)]
         os.kill(nodes[0].pid, signal.SIGKILL)
-        os.kill(nodes[1].pid, signal.SIGSTOP)
+        freeze(nodes[1].pid)
     assert all(is_gone(node.pid) and not node.folder.exists() for node in nodes)
     assert spared.is_running()
 

@@ -283,3 +283,13 @@ def test_a_folder_that_an_environments_pth_file_names_comes_before_the_nodes_pac
     """
     with driver(program) as worker:
         assert worker.hear() == "True"
+
+
+def test_a_detached_actor_is_restarted_with_the_packages_of_a_job_that_has_gone(shared_cluster, tmp_path):
+    wanted = needing(str(wheels.wheel(tmp_path, "warp", "3.0")))
+    with treadle.init(address=shared_cluster.address, namespace="looms", runtime_env=wanted):
+        treadle.get(Keeper.options(name="loom", lifetime="detached", max_restarts=1).remote().__ray_ready__.remote())
+    with treadle.init(address=shared_cluster.address, namespace="looms"):
+        treadle.kill(loom := treadle.get_actor("loom"), no_restart=False)
+        assert treadle.get(loom.call.remote(lambda _: version_of("warp"))) == "3.0"
+        treadle.kill(loom)

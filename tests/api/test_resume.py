@@ -1,5 +1,8 @@
 """What a later life of a named run adopts, and what it runs again. faults/test_resume_faults.py loses machines too."""
 
+import base64
+import hashlib
+import os
 import signal
 
 import pytest
@@ -8,6 +11,7 @@ import treadle
 from support import command, eventually
 from support.processes import paused
 from support.runs import named_run
+from treadle._resuming import installed_code
 
 pytestmark = pytest.mark.treadle_only("Ray cannot resume a job")
 KILLED = -signal.SIGKILL
@@ -245,6 +249,21 @@ def test_a_change_to_a_module_outside_the_drivers_own_is_noticed(run, place, pre
     assert run.live(script).stdout == "22\n"
 
 
+def test_installed_code_is_described_by_its_content_whoever_has_written_it(tmp_path, monkeypatch):
+    (metadata := tmp_path / "site-packages/settings-1.0.dist-info").mkdir(parents=True)
+    (module := metadata.with_name("settings.py")).write_text("VALUE = 1")
+    recorded = base64.urlsafe_b64encode(hashlib.sha256(b"VALUE = 1").digest()).decode().rstrip("=")
+    (metadata / "RECORD").write_text(f"settings.py,sha256={recorded},9\n")
+    for path in (module, metadata / "RECORD"):
+        os.utime(path, (1000, 1000))
+    monkeypatch.setattr("sys.path", [str(metadata.parent)])
+    digests = [installed_code.digest()]
+    for path, text in [(module, "VALUE = 1"), (module, "VALUE = 2"), (module.with_name("unlisted.py"), "")]:
+        path.write_text(text)
+        digests.append(installed_code.digest())
+    assert [digests.index(it) for it in digests] == [0, 0, 2, 3]
+
+
 def test_a_life_that_begins_in_another_folder_reads_that_folders_files(run):
     script = """
         os.chdir(str(LIFE))
@@ -280,6 +299,87 @@ def test_a_task_runs_again_if_its_worker_has_read_a_file_that_the_run_wrote(run,
     run.live(script, KILLED)
     life = run.live(script)
     assert life.ran == {"drawn": 20} and "newer than the start of the script" in life.stdout
+
+
+def test_a_task_runs_again_however_it_has_learned_of_what_the_run_changed(run):
+    script = """
+        import glob, importlib.metadata, pathlib, shutil
+        def natively(path):
+            import pyarrow.fs
+            return pyarrow.fs.LocalFileSystem().get_file_info(path).size
+
+        def load():
+            return vars(sys).setdefault("loaded", read("sized")) if "loaded" not in vars(sys) else sys.loaded
+
+        def untouched():
+            import numpy, pandas, polars
+            importlib.metadata.entry_points()
+            return os.listdir(os.path.realpath("v1")), read("v1/value"), os.path.exists("v1/absent")
+
+        read = lambda path: pathlib.Path(path).read_text()
+        pathlib.Path(f"listed/{LIFE}").touch()
+        pathlib.Path("sized").write_text("x" * LIFE)
+        os.remove(f"emptied/{LIFE}")
+        shutil.copy2(f"v{LIFE}/value", "copied")
+        os.symlink(f"v{LIFE}", "next"), os.replace("next", "link")
+        shutil.rmtree("moved", ignore_errors=True), os.rename(f"spare{LIFE}", "moved")
+        looks = {
+            "listed": lambda: len(glob.glob("listed/*")),
+            "sized": lambda: natively("sized"),
+            "missed": lambda: os.path.exists("emptied/1"),
+            "copied": lambda: read("copied"),
+            "linked": lambda: read("link/value"),
+            "moved": lambda: read("moved/value"),
+            "cached": load,
+            "untouched": untouched,
+        }
+        refs = []
+        for name, look in looks.items():
+            in_its_own_worker = treadle.remote(runtime_env={"env_vars": {"CASE": name}})
+            if name == "cached":
+                treadle.get(in_its_own_worker(load).options(resume=False).remote())
+            refs.append(in_its_own_worker(lambda: ran(name) or (look(), bytes(LARGE))).remote())
+        assert [found for found, _ in treadle.get(refs)] == [look() for look in looks.values()]
+        crash_in(1)
+    """
+    for name in ("listed/0", "emptied/1", "emptied/2", "v1/value", "v2/value", "spare1/value", "spare2/value"):
+        (run.folder / name).parent.mkdir(exist_ok=True)
+        (run.folder / name).write_text(name)
+    first = run.live(script, KILLED).ran
+    assert run.live(script).ran == dict.fromkeys(first.keys() - {"untouched"}, 1)
+
+
+def test_a_task_that_writes_output_costs_no_later_task_of_its_worker_its_adoption(run):
+    script = """
+        import tempfile
+        def write():
+            os.makedirs("out", exist_ok=True)
+            with tempfile.TemporaryDirectory(dir="out"), open("out/part", "w"):
+                ran("write")
+
+        os.makedirs("out", exist_ok=True)
+        for _ in range(3):
+            finish([treadle.remote(write).remote()])
+            finish([treadle.remote(lambda: ran("compute") or bytes(LARGE)).remote()])
+        crash_in(1)
+    """
+    run.live(script, KILLED)
+    assert run.live(script).ran == {"write": 3}
+
+
+def test_a_signal_hides_no_file_from_a_watched_task(run):
+    run.live("""
+        import glob
+        @treadle.remote(max_calls=1)
+        def look():
+            signal.signal(signal.SIGALRM, lambda *_: None)
+            signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+            found = all(os.path.exists(".") and os.access(".", os.R_OK) and glob.glob("*") for _ in range(500))
+            signal.setitimer(signal.ITIMER_REAL, 0)
+            return found
+
+        assert treadle.get(look.remote())
+    """)
 
 
 @pytest.mark.parametrize("failure", ["raise OSError", "os._exit(1)"])

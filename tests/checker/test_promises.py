@@ -96,6 +96,10 @@ BROKEN = {
             *request("get", "job/lent", 7, 43.5, OTHER),
         ],
     ),
+    "a patient task hangs after it has sat out a fault": (
+        "thirty_seconds",
+        [*SITTING_OUT, *pending("job/slow", 6, 76), *request("get", "job/lent", 7, 43.5, OTHER)],
+    ),
     "a patient task sits out a death that its driver's node saw": (
         "thirty_seconds",
         [
@@ -117,9 +121,12 @@ BROKEN = {
     "bytes that nobody made": ("exact_bytes", request("get", "job/pure", 5, 6, digests={"job/pure": "x"})),
     "a task reads another run's result": (
         "readers_agree",
-        [event("made", 5, digests={"job/put": "c"}), event("started", 6, names=["job/slow"], digests={"job/put": "c"})],
+        [
+            event("made", 5, digests={"job/put": "c"}),
+            event("started", 6, WORKER, names=["job/slow"], digests={"job/put": "c"}),
+        ],
     ),
-    "a task starts early": ("inputs_first", [event("started", 5, names=["job/next"], digests={})]),
+    "a task starts early": ("inputs_first", [event("started", 5, WORKER, names=["job/next"], digests={})]),
     "ready early": ("ready_means_saved", request("wait", "job/slow", 5, 6, ready=["job/slow"])),
     "wait returns too few": ("ready_means_saved", request("wait", "job/slow", 5, 6, ready=[])),
     "pending again": ("ready_stays_ready", request("poll", "job/put", 5, 6, ready=[])),
@@ -174,7 +181,7 @@ BROKEN = {
     "given up in a pause": ("healthy_nodes_stay", [fault("freeze", 5, 15, "n0"), event("given_up", 14, node="n0")]),
     "refused, and run": (
         "refused_never_runs",
-        [refusal(5, 15), event("started", 16, names=["job/slow"], digests={})],
+        [refusal(5, 15), event("started", 16, WORKER, names=["job/slow"], digests={})],
     ),
     "refused too soon": ("backlog_is_bounded", [flooded(100), refusal(5, 15)]),
     "never refused": ("backlog_is_bounded", [flooded(960)]),
@@ -202,6 +209,12 @@ BROKEN = {
 }
 
 ALLOWED = {
+    "a driver gets the pid of an actor that died with its node": [
+        fault("kill", 10, 12, "n0"),
+        RESTART[1],
+        event("hello", 100, WORKER, job="later"),
+        BYE | {"host": WORKER[0], "pid": WORKER[1]},
+    ],
     "nothing happens": [],
     "a patient job sits out a partition": [PATIENT, fault("cut", 5, 50, "n0"), *pending("job/lent", 6, 52)],
     "a patient task outlives its driver": [

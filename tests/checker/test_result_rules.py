@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from check import result_rules, submitted_jobs
+from check import result_rules, shared_names, submitted_jobs
 from check.history import Event, History
 from support.histories import event, fault
 
@@ -125,6 +125,30 @@ LOSSES: Cases = {
     )
 }
 
+
+def used(verb: str, began: float, holder: str, **fields: object) -> Event:
+    return event(
+        "name_used", began + 2, verb=verb, began=began, outcome="done" if holder else "free", holder=holder, **fields
+    )
+
+
+def called(began: float, instance: str, count: int) -> Event:
+    return used("call", began, "a", instance=instance, count=count)
+
+
+HELD = [used("create", 1, "a"), used("find", 10, "a")]
+NAMES: Cases = {
+    "two holders": ([*HELD, used("create", 9, "b")], [*HELD, used("create", 5, "b")]),
+    "a stale miss": ([*HELD, used("find", 2, "")], [*HELD, used("find", 5, "")]),
+    "two creators": ([*HELD, used("find or create", 1, "a")], [*HELD, used("create", 1, "a")]),
+    "found after a kill": ([*HELD, used("kill", 9, "a")], [*HELD, used("kill", 5, "a")]),
+}
+CALLS = [called(1, "x", 1), called(10, "x", 2)]
+INSTANCES: Cases = {
+    "two instances answer": ([*CALLS, called(9, "y", 1)], [*CALLS, called(5, "y", 1)]),
+    "an instance counts backwards": ([*CALLS, called(9, "x", 3)], [*CALLS, called(5, "x", 3)]),
+}
+
 CASES = {
     name: (rule, *histories)
     for rule, cases in [
@@ -138,6 +162,8 @@ CASES = {
         (submitted_jobs.ids_run_once, STARTS),
         (submitted_jobs.earlier_lives_end, OVERLAPS),
         (submitted_jobs.lost_jobs_start_again, LOSSES),
+        (shared_names.names_are_linearizable, NAMES),
+        (shared_names.one_detached_instance, INSTANCES),
     ]
     for name, histories in cases.items()
 }

@@ -21,6 +21,7 @@ from faultkit.network import Host, Network
 from faultkit.processes import workers_of
 from support.metrics import scrape
 from support.ports import PORTS_IN_A_RUN, free_ports
+from support.processes import await_stop
 from treadle import _daemon
 
 _JOIN_S = 60
@@ -53,6 +54,8 @@ class Member(_daemon.Node):
                 process.suspend()
                 self._frozen.append(process)
                 pending += process.children() if workers else []
+        for process in self._frozen:
+            await_stop(process.pid)
 
     def workers(self) -> list[psutil.Process]:
         return workers_of(self.pid)
@@ -66,6 +69,7 @@ class Member(_daemon.Node):
                     if worker.pid == pid or (pid is None and worker.status() == psutil.STATUS_RUNNING):
                         worker.suspend()
                         self._frozen_workers.append(worker)
+                        await_stop(worker.pid)
                         return worker.pid
             time.sleep(0.001)
         raise TimeoutError(f"After {_BUSY_S} s, {self} still has no such worker to freeze")

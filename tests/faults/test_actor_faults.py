@@ -12,6 +12,7 @@ import pytest
 
 import treadle
 from support import MIB, ON_RAY, eventually
+from support.processes import freeze
 from support.signals import Gate
 from support.tasks import Keeper, after, echo
 
@@ -41,7 +42,7 @@ def test_a_call_that_a_transient_loss_interrupts_is_not_overtaken(gate):
     source, register = Keeper.remote(), Keeper.options(max_task_retries=1).remote()
     box, owner = treadle.get(source.call.remote(lambda _: ([after.remote(gate, "old")], os.getpid())))
     gate.wait_for()
-    os.kill(owner, signal.SIGSTOP)
+    freeze(owner)
     try:
         first = register.call.remote(lambda items: items.append(treadle.get(box[0])))
         register.add.remote("sent before")
@@ -70,7 +71,7 @@ def test_an_interrupted_call_is_not_overtaken_although_calls_in_another_group_ha
     aside, side_gate = register.call.options(concurrency_group="side"), Gate(tmp_path / "side")
     box, owner = treadle.get(source.call.remote(lambda _: ([after.remote(gate, "old")], os.getpid())))
     gate.wait_for()
-    os.kill(owner, signal.SIGSTOP)
+    freeze(owner)
     try:
         # One of the other group's calls is running, one is queued before the interrupted call, and one after it.
         sides = [aside.remote(lambda _: (log.add("running"), side_gate.hold())), aside.remote(lambda _: log.add("a"))]
@@ -363,7 +364,7 @@ def test_the_calls_to_an_actor_that_exits_as_its_constructor_ends_fail():
 class Brief:
     def __init__(self, node=None, log=None):
         if node and log.add() == 1:
-            os.kill(node, signal.SIGSTOP)
+            freeze(node)
             threading.Timer(0.1, os._exit, [1]).start()
 
     def ping(self):

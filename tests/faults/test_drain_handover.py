@@ -19,7 +19,7 @@ import treadle
 from support import KIB, MIB, ON_RAY, eventually
 from support.command import COMMAND, submit
 from support.needs import need
-from support.processes import driver, is_gone, paused
+from support.processes import driver, freeze, is_gone, paused
 from support.tasks import Keeper, after, stays_pending
 from support.tools import running
 from treadle.exceptions import NodeDiedError, ObjectStoreFullError, RayActorError, RayError
@@ -474,7 +474,7 @@ def test_an_actor_that_has_been_given_up_on_as_frozen_frees_its_resources_when_i
         parent, busy_class = Keeper.options(num_cpus=0).remote(), Keeper.options(num_cpus=1)
         child = treadle.get(parent.call.remote(lambda _: busy_class.remote()))
         pid = treadle.get(child.pid.remote())
-        os.kill(pid, signal.SIGSTOP)
+        freeze(pid)
         try:
             with pytest.raises(RayError):
                 treadle.get(child.pid.remote())

@@ -9,7 +9,7 @@ import pytest
 import treadle
 from support import MIB, ON_RAY, eventually
 from support.needs import need
-from support.processes import driver, paused
+from support.processes import driver, freeze, paused
 
 if ON_RAY:
     pytest.skip("treadle_only: Ray's driver does not outlive its node", allow_module_level=True)
@@ -138,7 +138,7 @@ def test_a_silent_drivers_actor_gives_up_its_cpu_and_keeps_its_state():
             treadle.init(address=address)
             try:
                 assert treadle.available_resources().get("CPU", 0) == 0
-                sleeper.process.send_signal(signal.SIGSTOP)
+                freeze(sleeper.process.pid)
                 eventually(lambda: treadle.available_resources().get("CPU") == 1, within_s=30)
                 sleeper.process.send_signal(signal.SIGCONT)
                 eventually(lambda: treadle.available_resources().get("CPU", 0) == 0)
@@ -162,7 +162,7 @@ def test_a_silent_drivers_objects_are_the_first_to_spill():
             refs = [treadle.put(b"active" * 700_000) for _ in range(4)]
             with driver(program.format(address=node.address)) as sleeper:
                 sleeper.hear()
-                sleeper.process.send_signal(signal.SIGSTOP)
+                freeze(sleeper.process.pid)
                 eventually(lambda: "(silent)" in _daemon.run("jobs", f"--address={node.address}"), within_s=30)
                 refs += [treadle.put(b"active" * 700_000) for _ in range(3)]
                 eventually(lambda: node.metrics()["store_spilled_bytes"] > 7 * MIB)

@@ -8,6 +8,7 @@ import pytest
 
 import treadle
 from support import KIB, eventually
+from support.processes import freeze
 from support.tasks import echo
 
 pytestmark = pytest.mark.treadle_only("Ray's driver does not outlive its node")
@@ -22,7 +23,7 @@ def attach_to_first_of(cluster, count):
 
 @contextlib.contextmanager
 def frozen(node):
-    os.kill(node.pid, signal.SIGSTOP)
+    freeze(node.pid)
     try:
         yield
     finally:

@@ -14,7 +14,7 @@ import pytest
 from support import MIB, ON_RAY, eventually
 from support.command import ask, attempt, past_job, run, submit
 from support.needs import need
-from support.processes import driver, paused
+from support.processes import driver, freeze, paused
 
 pytestmark = pytest.mark.treadle_only("Treadle's own job history")
 
@@ -170,7 +170,7 @@ def test_a_job_whose_drivers_own_machine_is_silent_is_lost_until_the_driver_is_h
         with driver(program, fleet.remote_environment() | {"TREADLE_JOB_NAME": "laptop"}) as laptop:
             laptop.hear()
             eventually(lambda: history_at(other) == {"laptop": "running"})
-            laptop.process.send_signal(signal.SIGSTOP)
+            freeze(laptop.process.pid)
             eventually(lambda: outcome("laptop", other) == "lost", WITHIN_S)
             laptop.process.send_signal(signal.SIGCONT)
             eventually(lambda: outcome("laptop", other) == "running")
@@ -384,7 +384,7 @@ def test_a_submitted_job_is_stopped_although_its_driver_hears_of_that_before_its
         )
         eventually((tmp_path / "started").exists)
         time.sleep(5)
-        os.kill(home.pid, signal.SIGSTOP) if is_paused else fleet.cut_off(home)
+        freeze(home.pid) if is_paused else fleet.cut_off(home)
         heal_at = time.monotonic() + seconds
         run("stop", job, "--address", other.address)
         time.sleep(max(0, heal_at - time.monotonic()))

@@ -139,3 +139,19 @@ def test_init_raises_rather_than_return_with_a_node_that_has_just_left():
         eventually(lambda: ask("jobs", "--all")["jobs"])
         run("drain", leaving)
         assert job.process.wait() == 0
+
+
+def test_init_sits_out_a_short_partition():
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        [node], outside = fleet.start(), fleet.network.add_host()
+        program = f"""
+            say("dialling")
+            say(treadle.init({node.address!r})["node_id"])
+        """
+        fleet.cut_off(node)
+        with outside.entered(), driver(program, fleet.remote_environment()) as job:
+            job.hear()
+            time.sleep(4)
+            fleet.heal()
+            assert job.hear() == node.node_id

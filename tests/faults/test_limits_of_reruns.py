@@ -39,7 +39,8 @@ def test_a_result_whose_lineage_gave_way_on_full_disks():
             fleet.start(dir=disks[1].path / "n", resources="work=1"),
         )
         with treadle.init(home.address):
-            result = treadle.remote(**AT_WORK)(lambda data: data[: 200 * KIB]).remote(bytes(MIB))
+            # An argument with a ref inside cannot move to the driver.
+            result = treadle.remote(**AT_WORK)(lambda pair: pair[0][: 200 * KIB]).remote((bytes(MIB), treadle.put(0)))
             treadle.wait([result], fetch_local=False)
             for disk in disks:
                 disk.fill()

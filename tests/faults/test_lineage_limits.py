@@ -67,23 +67,43 @@ def stored_away_from_home(fleet, task, *arguments):
     raise AssertionError("Every result had a copy on the first node.")
 
 
-def test_a_result_with_one_copy_outlasts_its_node_after_every_disk_has_been_full():
+def test_a_result_with_one_copy_outlasts_its_node_after_every_disk_has_been_full(capfd):
     need(disk=True)
     with Fleet(object_store_memory="8MiB") as fleet:
         disks = [fleet.add_disk(100 * MIB) for _ in range(3)]
         *others, doomed = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
         with treadle.init(others[0].address):
-            result = preferring(doomed, shorten).remote(bytes(MIB))
+            # An argument with a ref inside cannot move to the driver, so this lineage is cut.
+            task = treadle.remote(copies=1)(lambda pair: pair[0][: 200 * KIB])
+            result = preferring(doomed, task).remote((bytes(MIB), treadle.put(0)))
             treadle.wait([result], fetch_local=False)
             for disk in disks:
                 disk.fill()
             put_until_refused(2 * MIB)
             for disk in disks:
                 (disk.path / "filler").unlink()
+            eventually(lambda: "With copies=1" in capfd.readouterr().err)
             # The argument and the puts have gone, and the other nodes have something smaller.
             eventually(lambda: 0 < stored_bytes(fleet, others) < MIB)
             fleet.kill(doomed)
             assert treadle.get(result, timeout=60) == bytes(200 * KIB)
+
+
+@pytest.mark.parametrize("passed", [bytes, treadle.put])
+def test_a_result_with_one_copy_outlasts_a_node_that_fails_before_there_is_room_for_a_spare(capfd, passed):
+    with connected_fleet(2, object_store_memory="8MiB", spill_limit="16MiB") as fleet:
+        _, doomed = fleet.members
+        result = preferring(doomed, treadle.remote(copies=1)(lambda data: data * 20)).remote(passed(bytes(300 * KIB)))
+        treadle.wait([result], fetch_local=False)
+        fillers = []
+        with contextlib.suppress(OutOfDiskError):
+            while True:
+                fillers.append(treadle.put(bytes(2 * MIB), copies=1))
+                treadle.get(fillers[-1])
+        fleet.kill(doomed)
+        del fillers
+        assert get_eventually(result) == bytes(6000 * KIB)
+    assert "With copies=1" not in capfd.readouterr().err
 
 
 def test_spare_copies_give_way_to_new_results():

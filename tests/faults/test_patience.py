@@ -9,6 +9,7 @@ import pytest
 
 import treadle
 from support import ON_RAY, eventually
+from support.processes import freeze
 
 if ON_RAY:
     pytest.skip("treadle_only: Ray has no errors that pass", allow_module_level=True)
@@ -57,7 +58,7 @@ def test_every_kind_of_waiter_sits_out_a_frozen_actor(capfd):
     with ThreadPoolExecutor(16) as threads, treadle.init("local", num_cpus=1, patience=float("inf")):
         source = Source.remote()
         pid = treadle.get(source.pid.remote())
-        os.kill(pid, signal.SIGSTOP)
+        freeze(pid)
         try:
             ref, many = source.one.remote(), [source.one.remote() for _ in range(33_000)]
             waiters = [
@@ -93,7 +94,7 @@ def test_a_queues_timeout_holds_in_a_patient_job(monkeypatch):
         queue = Queue()
         queue.put("kept")
         pid = treadle.get(queue.actor.__ray_call__.remote(lambda _: os.getpid()))
-        os.kill(pid, signal.SIGSTOP)
+        freeze(pid)
         try:
             for call in [
                 lambda: asyncio.run(queue.get_async(timeout=0.1)),

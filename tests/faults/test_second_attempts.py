@@ -265,9 +265,11 @@ def test_the_repetition_of_an_item_takes_nothing_from_a_queue_that_its_generator
         if is_first:
             gate.hold()
         try:
-            yield from queue.get_nowait_batch(3)
+            taken = queue.get_nowait_batch(3)
         finally:
+            # This must come before the next item, at which the repetition is halted.
             log.add()
+        yield from taken
 
     with connected_fleet(3, cpus=2) as fleet:
         (queue := Queue(actor_options=on(fleet.members[0]))).put_nowait_batch(range(3))

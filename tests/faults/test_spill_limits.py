@@ -18,6 +18,7 @@ if ON_RAY:
     pytest.skip("treadle_only: the options are those of Treadle's own nodes", allow_module_level=True)
 
 from faultkit import Fleet
+from support.fleets import connected_fleet
 
 
 def put_until_refused():
@@ -183,3 +184,17 @@ def test_a_node_spills_to_each_of_its_folders_and_leaves_the_users_files_there(t
             assert treadle.get(refs) == [bytes([number]) * (2 * MIB) for number in range(12)]
             eventually(lambda: all(map(disk_bytes, folders)))
     assert [[file.name for file in folder.iterdir()] for folder in folders[1:]] == [["node.log"], []]
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_task_is_not_repeated_because_the_disks_are_full_for_a_few_seconds(log, nodes):
+    with connected_fleet(nodes, object_store_memory="8MiB", spill_limit="16MiB"):
+        fillers = []
+        with pytest.raises(OutOfDiskError):
+            while True:
+                fillers.append(treadle.put(bytes(2 * MIB)))
+                treadle.get(fillers[-1])
+        result = treadle.remote(lambda: log.add("ran") and bytes(6 * MIB)).remote()
+        assert not treadle.wait([result], timeout=2)[0]
+        del fillers
+        assert len(treadle.get(result)) == 6 * MIB and log.lines() == ["ran"]

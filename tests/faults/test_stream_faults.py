@@ -12,7 +12,7 @@ import pytest
 
 import treadle
 from support import MIB, ON_RAY, eventually
-from support.processes import is_gone
+from support.processes import freeze, is_gone
 from support.tasks import Keeper, echo
 
 if ON_RAY:
@@ -70,7 +70,7 @@ def test_a_paused_generator_keeps_its_stream(gate):
     treadle.init(num_cpus=2, object_store_memory=100 * MIB)
     generator = shuffled.remote(gate)
     numbers, worker = read_ten(generator, gate)
-    os.kill(worker, signal.SIGSTOP)
+    freeze(worker)
     gate.open()
     time.sleep(6)
     os.kill(worker, signal.SIGCONT)
@@ -82,7 +82,7 @@ def brief(node=None, log=None):
     if node:
         log.add(os.getpid())
         time.sleep(0.1)
-        os.kill(node, signal.SIGSTOP)
+        freeze(node)
     yield "first"
     if node:
         yield [treadle.put(1), treadle.put(2)]

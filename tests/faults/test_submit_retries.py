@@ -7,6 +7,7 @@ from typing import NamedTuple
 import psutil
 import pytest
 
+import treadle
 from support import ON_RAY, eventually
 from support.command import COMMAND, ask, attempt, past_job, run
 from support.needs import need
@@ -76,6 +77,22 @@ def test_a_job_outlives_a_killed_node_and_a_drained_one_with_no_client_and_is_li
         [row] = ask("jobs", "--all", "--address", third.address)["jobs"]
         assert (row["job_id"], row["lives"], row["retries_left"]) == (job_id, 3, 0)
         assert [start.run for start in job.starts()] == ["sales"] * 3
+
+
+def test_a_job_is_started_again_while_the_drain_that_has_ended_it_still_goes_on(tmp_path):
+    job = Job(tmp_path, "--retries=1")
+    with Fleet() as fleet, treadle.init(address=fleet.start(3)[0].address):
+        [leaving] = fleet.start(resources="leaving=1")
+        job.submit(leaving, "--no-wait")
+        job.await_life(1, fleet)
+        # A frozen worker holds the drain up.
+        actor = treadle.remote(resources={"leaving": 1})(type("Idle", (), {})).remote()
+        leaving.freeze_worker(treadle.get(actor.__ray_call__.remote(lambda _: psutil.Process().pid)))
+        with subprocess.Popen([COMMAND, "drain", leaving.address, "--timeout=0", "--address", leaving.address]):
+            try:
+                job.finish(job.await_life(2, fleet))
+            finally:
+                leaving.thaw()
 
 
 def test_submit_follows_the_next_life_which_has_the_folder_and_gives_up_after_the_last(tmp_path):

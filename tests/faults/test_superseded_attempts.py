@@ -8,7 +8,7 @@ import pytest
 
 import treadle
 from support import MIB, ON_RAY, eventually
-from support.processes import is_gone
+from support.processes import freeze, is_gone
 from support.tasks import Keeper, after, echo
 
 if ON_RAY:
@@ -109,6 +109,42 @@ def test_the_child_of_an_attempt_that_has_lost_is_stopped_too(tmp_path, gate):
         eventually(lambda: is_gone(child))
 
 
+@pytest.mark.parametrize("depth", [1, 2])
+def test_what_the_finished_children_of_a_loser_have_left_is_stopped_unless_it_is_wanted(log, gate, depth):
+    @treadle.remote(num_cpus=0)
+    def leaf(name):
+        try:
+            gate.hold()
+        finally:
+            log.add(name)
+        return name
+
+    @treadle.remote(num_cpus=0)
+    def child(depth, keeper):
+        if depth > 1:
+            return treadle.get(child.remote(depth - 1, keeper))
+        leaf.remote("dropped")
+        return treadle.get(keeper.add.remote([leaf.remote("kept")]))
+
+    @treadle.remote(idempotent=True)
+    def parent(keeper):
+        if not gate.arrivals():
+            treadle.get(child.remote(depth, keeper))
+            log.add(os.getpid())
+            gate.hold()
+
+    with connected_fleet(1) as fleet:
+        keeper = Keeper.options(num_cpus=0).remote()
+        ref = parent.remote(keeper)
+        gate.wait_for(3)
+        fleet.members[0].freeze_worker(int(log.lines()[0]))
+        treadle.get(ref, timeout=60)
+        fleet.members[0].thaw()
+        eventually(lambda: "dropped" in log.lines())
+        gate.open()
+        assert treadle.get(keeper.call.remote(lambda items: treadle.get(items[0][0]))) == "kept"
+
+
 @pytest.mark.usefixtures("idempotent_job")
 def test_a_job_is_idempotent_for_its_nested_tasks_too_and_counts_their_repeats(gate):
     with connected_fleet(1, cpus=2) as fleet:
@@ -158,7 +194,7 @@ def test_what_an_attempt_submits_as_a_transient_loss_ends_it_still_runs(log, gat
     source, lock = Keeper.remote(), Keeper.remote()
     box, owner = treadle.get(source.call.remote(lambda _: ([after.remote(gate, "value")], os.getpid())))
     gate.wait_for()
-    os.kill(owner, signal.SIGSTOP)
+    freeze(owner)
     try:
         with pytest.raises(ObjectLostError):
             treadle.get(read.remote(box, lock), timeout=30)

@@ -10,7 +10,7 @@ import pytest
 
 import treadle
 from support import MIB, ON_RAY, eventually
-from support.processes import driver
+from support.processes import driver, freeze
 from support.signals import Gate, Log
 from support.tasks import Keeper, after, echo
 
@@ -111,7 +111,7 @@ def test_tasks_that_read_from_a_paused_driver_are_told_and_then_run_again_withou
         first, _ = fleet.start(2)
         with driver(PAUSED_DRIVER.format(address=first.address, folder=str(tmp_path))) as paused:
             logs = {name: Log(tmp_path / name) for name in paused.hear().split()}
-            paused.process.send_signal(signal.SIGSTOP)
+            freeze(paused.process.pid)
             paused_at = time.monotonic()
             Gate(tmp_path / "paused").open()
             eventually(lambda: all(log.lines() for log in logs.values()), PROMISE_S)
@@ -154,7 +154,7 @@ def test_the_waiters_of_blocked_tasks_get_a_non_final_error_and_later_the_outcom
         [source] = treadle.get(lender.call.remote(lambda _: [after.options(num_cpus=0).remote(gate, 7)]))
         pid = treadle.get(lender.pid.remote())
         gate.wait_for()
-        os.kill(pid, signal.SIGSTOP)
+        freeze(pid)
         paused_at = time.monotonic()
 
         chain = task = echo.options(max_retries=0).remote(source)
@@ -272,7 +272,7 @@ def test_the_waiters_of_a_frozen_actor_are_told_and_its_calls_go_on_with_its_sta
         in_flight = actor.hold.remote(in_call)
         frozen = in_call.wait_for() + in_constructor.wait_for()
         for pid in frozen:
-            os.kill(pid, signal.SIGSTOP)
+            freeze(pid)
         frozen_at = time.monotonic()
         queued = actor.add.remote("queued")
         refs = {
@@ -364,7 +364,7 @@ def test_work_without_retries_waits_for_the_working_dir_of_a_paused_driver(tmp_p
         [first], _ = fleet.start(resources="first=1"), fleet.start(resources="fresh=2")
         with driver(PAUSED_SENDER.format(address=first.address, folder=str(tmp_path))) as paused:
             (gate := Gate(tmp_path / "paused")).wait_for()
-            paused.process.send_signal(signal.SIGSTOP)
+            freeze(paused.process.pid)
             gate.open()
             eventually(lambda: len(Log(tmp_path / "told").lines()) == 2, PROMISE_S)
             paused.process.send_signal(signal.SIGCONT)
@@ -391,7 +391,7 @@ def test_a_timeout_does_not_run_while_the_working_dir_is_fetched(tmp_path):
         [first], _ = fleet.start(resources="first=1"), fleet.start(resources="fresh=1")
         with driver(program.format(address=first.address, folder=str(tmp_path))) as paused:
             (gate := Gate(tmp_path / "paused")).wait_for()
-            paused.process.send_signal(signal.SIGSTOP)
+            freeze(paused.process.pid)
             gate.open()
             time.sleep(7)
             paused.process.send_signal(signal.SIGCONT)

@@ -18,6 +18,7 @@ from faultkit import Fleet, out_of_descriptors
 from support import MIB, eventually
 from support.fleets import connected_fleet
 from support.needs import cannot_run, need
+from support.processes import freeze
 from treadle.exceptions import RuntimeEnvSetupError, WorkerCrashedError
 
 pytestmark = pytest.mark.treadle_only("injects faults into Treadle's own nodes")
@@ -97,7 +98,7 @@ def test_an_actor_that_has_fallen_behind_its_node_gets_the_right_large_values_af
             pid, large = treadle.get(hoarder.pid.remote()), [treadle.put(value) for value in values]
             if not has_descriptors:
                 treadle.get(hoarder.use_up_descriptors.remote())
-            os.kill(pid, signal.SIGSTOP)
+            freeze(pid)
             small = [hoarder.last.remote(bytes([nth]) * 30_000) for nth in range(6)]
             time.sleep(0.3)
             first = hoarder.last.remote(large[0])

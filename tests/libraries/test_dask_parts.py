@@ -252,3 +252,34 @@ def test_columns_are_selected_and_hashed_as_by_their_names(seed):
         assign = AssignPartitioningIndex.operation, frame, names, "_partitions", 1000, meta, False
         for function, *arguments in (assign, (operator.getitem, frame, names)):
             assert outcome(faster(function), *arguments) == outcome(function, *arguments)
+
+
+@pytest.mark.filterwarnings("ignore:Casting complex")
+@generated_frames.generated
+@given(generated_frames.pandas_values(), st.sampled_from(["str", "string", object]), st.data())
+def test_generated_columns_are_selected_and_hashed_as_by_dask(value, labels, data):
+    frame = pd.DataFrame(value)
+    frame.columns = pd.Index([*"abcd"][: frame.shape[1]], labels, name=data.draw(st.sampled_from([None, "label"])))
+    names = data.draw(st.permutations([*frame.columns]))[: data.draw(st.integers(1, 4))]
+    meta = frame.iloc[:0]
+    if expected := data.draw(st.sampled_from([None, None, "int64", "str"])):
+        meta = pd.DataFrame(columns=frame.columns, dtype=expected)
+    count = data.draw(st.sampled_from([1, 127, 128, 40_000]))
+    assign = AssignPartitioningIndex.operation, frame, names, "_partitions", count, meta, False
+    for function, *arguments in (assign, (operator.getitem, frame, names)):
+        found = outcome(faster(function), *arguments)
+        assert found == outcome(function, *arguments)
+        if isinstance(found, str):
+            generated_frames.assert_same(faster(function)(*arguments), function(*arguments))
+
+
+def test_changing_a_selected_or_hashed_frame_changes_no_other():
+    frame = pd.DataFrame({"a": [1, 2], "b": [3, 4]})
+    before = frame.copy()
+    assign = AssignPartitioningIndex.operation, frame, ["a"], "_partitions", 9, frame.iloc[:0], False
+    for function, *arguments in (assign, (operator.getitem, frame, ["a"])):
+        changed = faster(function)(*arguments)
+        changed.iloc[0, 0] = 7
+        changed.index.name = changed.columns.name = "changed"
+        assert_frame_equal(frame, before)
+        assert_frame_equal(faster(function)(*arguments), function(*arguments))

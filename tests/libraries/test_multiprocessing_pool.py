@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import copy
 import itertools
 import multiprocessing.util
 import os
@@ -430,3 +431,11 @@ def test_a_lambda_has_the_present_value_of_an_object_that_the_initializer_uses(j
     with Pool(1, script["start"]) as pool:
         script["RATES"].append(2)
         assert pool.apply(script["read"]) == [1, 2]
+
+
+@pytest.mark.treadle_only("it counts Treadle's own calls")
+def test_plain_items_for_a_named_function_are_not_stored_and_come_back_as_they_were(pool, monkeypatch):
+    items = [b"", b"\x80\x05N.", None, (1, "a"), {"rows": [{1.5}, bytearray(3)]}]
+    assert pool.map(copy.copy, [*items, range(3)], 4) == [*items, range(3)]
+    monkeypatch.delattr(treadle, "put")
+    assert list(pool.imap(copy.copy, items)) == pool.map(copy.copy, items) == pool.apply(copy.copy, [items]) == items

@@ -40,6 +40,16 @@ for start in [(MODEL.load,), (MODEL,), (load, [MODEL]), (functools.partial(load,
     with Pool(1, *start) as pool:
         print(pool.map(read, range(2), 1))
 """,
+    "views": """
+import numpy as np
+WHOLE, DAYS = np.zeros(6).reshape(2, 3), np.zeros((2, 2), "M8[D]", order="F")
+PARTS, DAY = {"row": WHOLE[1], "back": WHOLE.T[::-1], "bits": WHOLE.view("u8"), "none": WHOLE[:0]}, DAYS[1]
+CORNER = np.zeros(1 << 18)[:2]
+def fill(): WHOLE[:] = np.arange(6).reshape(2, 3); DAYS[1, 0] = 9; CORNER[0] = 1
+def read(): return PARTS, DAY, CORNER
+with Pool(1, fill) as pool:
+    print(pool.apply(read))
+""",
     "state of functions": """
 MISSING, TEXT, PAIR, TOTAL = object(), "no" * int(os.getpid() > 0) + " value", tuple([1, []]), 0
 @dataclasses.dataclass
@@ -310,3 +320,23 @@ def test_a_program_prints_what_it_does_with_the_standard_pool(shared_cluster, tm
 @pytest.mark.parametrize("program", LAMBDAS)
 def test_a_later_function_sees_the_drivers_changes_and_what_the_initializer_loaded(shared_cluster, tmp_path, program):
     output_of(LAMBDAS[program], tmp_path, shared_cluster.address)
+
+
+def test_a_process_says_which_of_a_modules_own_changes_it_lacks(shared_cluster, tmp_path, capfd):
+    (tmp_path / "settings.py").write_text("""
+RATE, TABLE, LAZY, STARTED, SAME = 1, {}, None, 0, 0
+def load(): global RATE; RATE = 2; TABLE["a"] = 1
+def start(): global STARTED; STARTED = 1
+def unused(): global SAME; SAME = 1
+def read(): global LAZY; LAZY = LAZY or object(); return RATE
+""")
+    program = """
+import settings
+settings.load(), settings.read()
+for _ in range(2):
+    with Pool(1, settings.start) as pool:
+        pool.apply(settings.read), pool.apply(settings.read)
+"""
+    output_of(program, tmp_path, shared_cluster.address)
+    warned = [line.split()[2] for line in capfd.readouterr().err.splitlines() if "another value" in line]
+    assert sorted(warned) == ["settings.RATE", "settings.TABLE"]

@@ -11,6 +11,7 @@ import pytest
 import treadle
 from support import eventually
 from support.fleets import connected_fleet
+from support.processes import freeze
 from support.tasks import Keeper
 from treadle.util.queue import Queue
 
@@ -111,7 +112,7 @@ def test_a_put_that_has_returned_is_not_lost_or_overtaken_although_its_producer_
 def test_a_silent_producer_holds_readers_up_only_until_it_is_given_up_on_and_may_still_withdraw(fleet):
     queue, producer = Queue(), Keeper.remote()
     raised, returned = stage_only(producer, queue, "raised"), stage_only(producer, queue, "returned")
-    os.kill(pid := treadle.get(producer.pid.remote()), signal.SIGSTOP)
+    freeze(pid := treadle.get(producer.pid.remote()))
     try:
         queue.put("another's")
         assert drained(queue) == ["another's"]

@@ -12,6 +12,7 @@ import pytest
 
 import treadle
 from support import KIB, MIB, ON_RAY, eventually
+from support.processes import freeze
 
 if ON_RAY:
     pytest.skip("treadle_only: starts Treadle's own nodes", allow_module_level=True)
@@ -62,7 +63,7 @@ def test_a_long_output_waits_for_a_paused_node():
     @treadle.remote(num_returns=COUNT, max_retries=0)
     def pause_and_make(node):
         values = ragged(0)
-        os.kill(node, signal.SIGSTOP)
+        freeze(node)
         threading.Timer(0.5, os.kill, [node, signal.SIGCONT]).start()
         return values
 
@@ -76,7 +77,7 @@ def test_a_worker_that_dies_partway_through_its_output_leaves_nothing_of_it(tmp_
         values = ragged(int((tmp_path / "tried").exists()))
         if not (tmp_path / "tried").exists():
             (tmp_path / "tried").write_text(str(os.getpid()))
-            os.kill(node, signal.SIGSTOP)
+            freeze(node)
             threading.Timer(0.5, os._exit, [1]).start()
         return values
 

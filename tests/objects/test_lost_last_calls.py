@@ -32,6 +32,9 @@ class Ender:
     def keep(self, hook=None, peer=None):
         self.hook, self.peer = hook, peer
 
+    def call_peer(self):
+        treadle.get(self.peer.add.remote(1))
+
     def write(self, path):
         path.write_text("data")
 
@@ -63,6 +66,13 @@ def test_a_last_call_that_fails_fails_the_job(end_job, hook, words):
     treadle.get(Ender.remote().keep.remote(hook, Keeper.remote()))
     reason = end_job()
     assert reason.startswith("error: a last call may be lost. Actor Ender") and words in reason if words else not reason
+
+
+def test_a_last_call_that_fails_fails_the_job_although_its_actor_has_made_calls_before(end_job):
+    ender = Ender.remote()
+    treadle.get([ender.keep.remote(lambda _: fail.remote("unread"), Keeper.remote()), ender.call_peer.remote()])
+    del ender
+    assert "made a call as it ended, which failed" in end_job()
 
 
 @pytest.mark.parametrize("younger", ["the writer", "the producer"])

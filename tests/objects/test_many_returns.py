@@ -131,3 +131,15 @@ def test_each_object_is_freed_with_its_own_last_ref(let_go):
     assert treadle.get(kept) == (1234).to_bytes(size)
     del kept
     eventually(lambda: stored_bytes() == 0)
+
+
+def test_the_refs_that_a_loop_keeps_stay_themselves_and_outlive_the_others():
+    size = 8 << 10
+    eventually(lambda: stored_bytes() == 0)
+    pieces = treadle.remote(num_returns=COUNT)(lambda: [nth.to_bytes(size) for nth in range(COUNT)])
+    rows, wanted = [pieces.remote(), pieces.remote()], set(random.Random(1).sample(range(COUNT), 60))
+    treadle.wait([row[0] for row in rows], num_returns=2)
+    kept = {nth: column for nth, column in enumerate(zip(*rows, strict=True)) if nth in wanted}
+    del rows
+    eventually(lambda: stored_bytes() < COUNT * size / 2)
+    assert all(treadle.get(list(kept[nth])) == [nth.to_bytes(size)] * 2 for nth in wanted)

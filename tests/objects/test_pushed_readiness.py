@@ -7,6 +7,7 @@ import pytest
 
 import treadle
 from support import KIB, ON_RAY
+from support.processes import freeze
 from support.tasks import Keeper, echo
 
 if ON_RAY:
@@ -40,7 +41,7 @@ def test_a_ref_that_was_passed_on_when_it_was_saved_is_ready_at_once_while_its_o
         borrower = pinned(Keeper, fleet.members[0]).remote()
         owner = pinned(Keeper, fleet.members[1]).remote(borrower)
         pid = treadle.get(owner.call.remote(pass_on_saved))
-        os.kill(pid, signal.SIGSTOP)
+        freeze(pid)
         ready = treadle.get(borrower.call.remote(lambda kept: count_ready(kept[0])))
         os.kill(pid, signal.SIGCONT)
         assert ready == 3

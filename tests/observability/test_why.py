@@ -9,6 +9,7 @@ import pytest
 
 import treadle
 from support import eventually
+from support.processes import freeze
 from support.tasks import Keeper, after, echo, fail, on
 
 pytestmark = [pytest.mark.treadle_only("why"), pytest.mark.usefixtures("job")]
@@ -109,7 +110,7 @@ def test_a_wait_that_can_end_in_another_way_is_no_deadlock(gate, way_out):
 def test_a_frozen_worker_is_named_rather_than_waited_for(gate):
     ref = after.remote(gate)
     [pid] = gate.wait_for()
-    os.kill(pid, signal.SIGSTOP)
+    freeze(pid)
     says(ref, r"after\(\) is held up because its worker on node .* does not answer\.")
     os.kill(pid, signal.SIGCONT)
     gate.open()

@@ -15,7 +15,7 @@ import treadle
 from support import MIB, eventually, leaks
 from support.command import COMMAND, alive, foreground, refusal, run, up
 from support.ports import free_ports
-from support.processes import is_gone
+from support.processes import freeze, is_gone
 from support.tools import running
 
 pytestmark = [pytest.mark.treadle_only("Treadle's own command line"), pytest.mark.usefixtures("down")]
@@ -200,7 +200,7 @@ def test_a_caller_that_was_paused_while_its_node_left_still_learns_that_the_drai
     run("submit", "--no-wait", "--", "sleep", "600")
     with running(COMMAND, "drain", address, "--timeout=3", stdout=subprocess.PIPE, text=True) as drain:
         assert "Waiting" in drain.stdout.readline()
-        drain.send_signal(signal.SIGSTOP)
+        freeze(drain.pid)
         time.sleep(4)  # The drain's last two seconds, and longer than the node waits for its peers.
         drain.send_signal(signal.SIGCONT)
         assert "has left" in drain.stdout.read()
@@ -228,6 +228,6 @@ def test_nodes_that_joined_each_other_also_find_the_running_cluster_on_their_lis
 
 def test_status_says_which_node_does_not_answer():
     asked, frozen = alive(up("--nodes=2"))
-    os.kill(frozen["pid"], signal.SIGSTOP)
+    freeze(frozen["pid"])
     assert f"{frozen['address']}  no answer" in run("status", "--address", asked["address"])
     os.kill(frozen["pid"], signal.SIGCONT)

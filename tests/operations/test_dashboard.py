@@ -8,6 +8,7 @@ import pytest
 
 import treadle
 from support.command import alive, run, up
+from support.processes import freeze
 from support.tools import tool
 
 playwright = pytest.importorskip("playwright.sync_api")
@@ -67,7 +68,7 @@ def test_the_page_names_a_frozen_node_and_outlives_the_one_that_served_it(page):
     page.locator(f"[data-address='{frozen['address']}']").hover()
     expect(page.locator("#detail")).to_contain_text(frozen["node_id"])
 
-    os.kill(frozen["pid"], signal.SIGSTOP)
+    freeze(frozen["pid"])
     expect(page.locator("#unhealthy")).to_have_text(f"{frozen['address']} not answering")
     os.kill(frozen["pid"], signal.SIGCONT)
     expect(page.locator(".tile.alive")).to_have_count(30)

@@ -10,6 +10,7 @@ import pytest
 from support import eventually
 from support.command import alive, up
 from support.metrics import scrape
+from support.processes import freeze
 
 pytestmark = [pytest.mark.treadle_only("Treadle's own metrics"), pytest.mark.usefixtures("down")]
 
@@ -25,7 +26,7 @@ def test_heartbeats_that_wait_in_the_socket_are_late_and_those_that_overflow_it_
     assert before[DROPPED] == 0
 
     host, port = node["address"].rsplit(":", 1)
-    os.kill(node["pid"], signal.SIGSTOP)
+    freeze(node["pid"])
     try:
         time.sleep(1.3)  # Two heartbeats arrive meanwhile.
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as flood:

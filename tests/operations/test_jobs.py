@@ -9,7 +9,7 @@ import pytest
 import treadle
 from support import MIB, eventually, metrics
 from support.command import alive, ask, attempt, refusal, run
-from support.processes import driver, is_gone
+from support.processes import driver, freeze, is_gone
 
 pytestmark = pytest.mark.treadle_only("Treadle's own command line")
 
@@ -104,7 +104,7 @@ def test_stop_ends_one_job_frees_all_that_it_held_and_tells_its_driver(nodes, fr
         job, actor_pid = other.hear().split()
         assert metrics.stored_bytes() > 32 * MIB
         if frozen:
-            other.process.send_signal(signal.SIGSTOP)
+            freeze(other.process.pid)
         assert ask("stop", job, "--address", nodes[0].address)["stopped"]["job_id"] == job
         assert job not in run("jobs")
         eventually(lambda: is_gone(int(actor_pid)) and metrics.workers() == 0 and metrics.stored_bytes() < MIB)
@@ -163,7 +163,7 @@ def test_a_job_stops_though_its_drivers_node_is_frozen_and_stays_stopped_when_th
         job = other.hear()
         eventually(lambda: [job["tasks_running"] for job in jobs()] == [4])
         for pid in (other.process.pid, nodes[0].pid):
-            os.kill(pid, signal.SIGSTOP)
+            freeze(pid)
         assert "1 node did not answer" in attempt("stop", job, "--address", nodes[1].address).stderr
         other.process.send_signal(signal.SIGCONT)
         assert "This job was stopped" in other.hear()

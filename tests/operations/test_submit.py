@@ -14,6 +14,7 @@ import treadle
 from faultkit import Fleet
 from support import eventually
 from support.command import COMMAND, alive, ask, attempt, past_job, refusal, run, submit, up
+from support.fleets import connected_fleet
 from support.needs import need
 from support.processes import is_gone
 from support.tools import running
@@ -280,6 +281,34 @@ def test_a_job_does_not_succeed_if_a_file_that_a_task_wrote_has_gone_with_a_drai
     (project := tmp_path / "project").mkdir()
     done = attempt("submit", "--address", address, "--", "python", "-c", program, drained, project)
     assert done.returncode == 75 and f'{drained}, such as "result"' in done.stderr
+
+
+@pytest.mark.parametrize(("steps", "status"), [(1, 75), (2, 0)])
+def test_a_job_fails_if_a_crashed_node_had_a_file_that_its_task_had_left(tmp_path, steps, status):
+    program = """if True:
+        import os, pathlib, sys, time, treadle
+        project, pid, log, steps = sys.argv[1:]
+        treadle.init(runtime_env={"working_dir": project})
+        for command, news in [("echo 1 > result", "has written files"), ("rm result", "has no files")][: int(steps)]:
+            treadle.get(treadle.remote(resources={"far": 1})(lambda: os.system(command)).remote())
+            while news not in pathlib.Path(log).read_text():
+                time.sleep(0.05)
+        os.kill(int(pid), 9)
+    """
+    (project := tmp_path / "project").mkdir()
+    with connected_fleet(1) as fleet:
+        [near], [far] = list(fleet.members), fleet.start(resources="far=1")
+        arguments = [project, str(far.pid), far.folder / "node.log", str(steps)]
+        done = attempt("submit", "--address", near.address, "--", "python", "-c", program, *arguments)
+    assert (done.returncode, 'such as "result"' in done.stderr) == (status, bool(status))
+
+
+def test_a_job_is_told_of_a_node_that_could_not_say_what_its_tasks_had_written():
+    program = "import os, sys, treadle; treadle.init(); os.kill(int(sys.argv[1]), 9)"
+    with connected_fleet(2) as fleet:
+        near, far = fleet.members
+        done = attempt("submit", "--address", near.address, "--", "python", "-c", program, str(far.pid))
+    assert done.returncode == 0 and f"{far.address}, did not answer" in done.stderr
 
 
 def test_a_job_that_is_stopped_while_its_losses_are_collected_does_not_succeed(tmp_path):

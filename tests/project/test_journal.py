@@ -11,7 +11,7 @@ ROOT = Path(__file__).parents[2]
 JOURNAL = ROOT / "journal"
 INDEX = JOURNAL / "README.md"
 PAGES = sorted(JOURNAL.rglob("*.md"))
-BUGS = sorted(JOURNAL.glob("bugs/*.md"))
+BUGS = sorted(set(JOURNAL.glob("bugs/*.md")) - {JOURNAL / "bugs/README.md"})
 HEADINGS_OF_A_BUG = ["How it showed", "The cause", "The fix", "The cost", "The test"]
 LONGEST_ENTRY_LINES = 150
 # A command may run a script from the repository's root, or after changing to one of the other folders.

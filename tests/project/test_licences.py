@@ -40,9 +40,23 @@ def test_every_crate_that_is_built_in_is_permissive_and_has_its_notice():
     notices = run_path(str(ROOT / "packaging/notices.py"))
     crates = {crate["name"]: crate for crate in notices["shipped_crates"]()}
     assert {"rustls", "pyo3"} <= crates.keys()
-    assert [name for name, crate in crates.items() if named_in(crate["license"]) - PERMISSIVE] == []
+    others = {name: crate["license"] for name, crate in crates.items() if named_in(crate["license"]) - PERMISSIVE}
+    assert others == {"slog": "MPL-2.0 OR MIT OR Apache-2.0"}  # Treadle takes it under the last of these.
     # mimalloc is published without a licence file. That of libmimalloc-sys, from the same repository, covers it.
-    assert {name for name, crate in crates.items() if "\n" not in notices["notice"](crate)} <= {"mimalloc"}
+    # So are raft-proto and fxhash. Both are under Apache 2.0, whose text ships with raft's notice.
+    without_text = {name for name, crate in crates.items() if "\n" not in notices["notice"](crate, {})}
+    assert without_text <= {"mimalloc", "raft-proto", "fxhash"}
+    assert all("Apache-2.0" in named_in(crates[name]["license"]) for name in without_text - {"mimalloc"})
+    assert "END OF TERMS AND CONDITIONS" in notices["notice"](crates["raft"], {})
+
+
+def test_a_text_that_crates_share_is_shipped_whole_and_once(tmp_path):
+    (tmp_path / "LICENSE").write_text("Use it freely.")
+    notice, printed = run_path(str(ROOT / "packaging/notices.py"))["notice"], {}
+    crate = {"version": "1.0", "license": "MIT", "manifest_path": tmp_path / "Cargo.toml"}
+    first, second = (notice(crate | {"name": name}, printed) for name in ("first", "second"))
+    assert first.endswith("\nUse it freely.")
+    assert second.endswith("\nThe same as LICENSE of first 1.0, above.")
 
 
 def test_every_package_that_pip_adds_may_stand_beside_ours():

@@ -187,6 +187,30 @@ def test_a_task_gets_a_gpu_only_when_the_last_tasks_process_has_exited(tmp_path)
     assert treadle.get(treadle.get(on_the_gpu(lambda: on_the_gpu(lambda: 1).remote()).remote())) == 1
 
 
+def test_a_process_that_stays_for_its_tasks_call_keeps_the_gpu(gate, tmp_path):
+    def train(logger):
+        logger.call.remote(lambda _: gate.hold())
+
+    treadle.init(num_cpus=2, num_gpus=1, object_store_memory=100 * MIB)
+    on_the_gpu, logger = treadle.remote(num_gpus=1), Keeper.remote()
+    treadle.get(logger.pid.remote())
+    treadle.get(on_the_gpu(train).remote(logger))
+    second = on_the_gpu(os.path.exists).remote(tmp_path / "opened")
+    eventually(lambda: "GPU" in treadle.why(second))
+    (tmp_path / "opened").touch()
+    gate.open()
+    assert treadle.get(second)
+
+
+def test_a_gpu_that_a_grandchild_waits_for_is_given_out_in_the_end_with_a_warning(capfd):
+    def child():
+        return treadle.get(echo.options(num_gpus=1).remote(1))
+
+    treadle.init(num_cpus=2, num_gpus=1, object_store_memory=100 * MIB)
+    assert treadle.get(treadle.get(treadle.remote(num_gpus=1)(lambda: treadle.remote(child).remote()).remote())) == 1
+    eventually(lambda: "may still have its memory" in capfd.readouterr().err)
+
+
 def test_a_worker_that_was_cancelled_by_force_and_stays_for_its_children_is_killed_for_its_gpu(tmp_path):
     def train():
         take(tmp_path / "gpu")

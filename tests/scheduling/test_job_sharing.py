@@ -1,13 +1,12 @@
 """Busy jobs that start together divide a cluster between them, and a job that is left alone gets all of it back."""
 
 import contextlib
-import signal
 
 import pytest
 
 import treadle
 from support import MIB, eventually
-from support.processes import Driver, driver
+from support.processes import Driver, driver, freeze
 from support.tasks import echo
 
 pytestmark = pytest.mark.treadle_only("Ray spreads every job over every node")
@@ -65,7 +64,7 @@ def test_node_sets_are_equal_and_grow_as_other_jobs_end_or_fall_silent(cluster):
             jobs.pop().process.kill()
         eventually(lambda: have_equal_sets(jobs))
         while len(jobs) > 1:
-            jobs.pop().process.send_signal(signal.SIGSTOP)
+            freeze(jobs.pop().process.pid)
         eventually(lambda: have_equal_sets(jobs))
 
 
@@ -83,7 +82,7 @@ def test_the_cpus_that_a_silent_job_gives_up_go_only_to_other_jobs(cluster, gate
     cluster.connect()
     with driver(program.format(address=cluster.address)) as job:
         gate.wait_for()
-        job.process.send_signal(signal.SIGSTOP)
+        freeze(job.process.pid)
         eventually(lambda: treadle.available_resources().get("CPU") or len(gate.arrivals()) > 1, 60)
         assert treadle.get(echo.remote(1), timeout=30) == 1
         assert len(gate.arrivals()) == 1

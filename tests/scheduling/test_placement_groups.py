@@ -12,7 +12,7 @@ from support import MIB, eventually
 from support.fleets import connected_fleet
 from support.processes import driver
 from support.tasks import Keeper, echo
-from treadle.exceptions import ActorPlacementGroupRemoved, RayActorError, TaskPlacementGroupRemoved, UnsupportedError
+from treadle.exceptions import ActorPlacementGroupRemoved, RayActorError, TaskPlacementGroupRemoved
 from treadle.util import (
     get_current_placement_group,
     get_placement_group,
@@ -236,8 +236,8 @@ class TestOnThreeNodes:
                 placement_group(bundles)
         with pytest.raises(ValueError, match="Invalid placement group strategy"):
             placement_group([CPU], "TIGHT")
-        with pytest.raises(UnsupportedError, match="detached"):
-            placement_group([CPU], lifetime="detached")
+        with pytest.raises(ValueError, match="must be None or 'detached'"):
+            placement_group([CPU], lifetime="long")
         group = placement_group([CPU, NODE])
         with pytest.raises(ValueError, match="index 2 is invalid"):
             inside(echo, group, 2).remote(1)

@@ -1,6 +1,8 @@
 """Small tables are packed, and are encoded and decoded in groups. Each must come back as its library would cut it."""
 
+import datetime
 import pickle
+from decimal import Decimal
 from itertools import pairwise
 
 import numpy as np
@@ -182,6 +184,37 @@ def test_changing_one_polars_series_changes_no_other():
 
 def test_frames_that_were_read_together_can_be_joined():
     assert_same(pd.concat(returned([FRAME] * PIECES)), pd.concat([FRAME] * PIECES))
+
+
+def test_categories_that_were_read_together_are_hashed_once(monkeypatch):
+    kinds = [pd.CategoricalDtype(list(labels)) for labels in ("abc", "cba", "abd")]
+    pieces = [pd.DataFrame({"kind": pd.Series(list("abba"), dtype=kind)}) for kind in kinds for _ in range(PIECES)]
+    copies, hashed, original = returned(pieces), [], pd.core.util.hashing.combine_hash_arrays
+    expected = [pd.concat(pieces[:end]) for end in (2 * PIECES, None)]
+
+    def counted(*arguments, **options):
+        hashed.append(1)
+        return original(*arguments, **options)
+
+    monkeypatch.setattr(pd.core.util.hashing, "combine_hash_arrays", counted)
+    found = [pd.concat(copies[:end]) for end in (2 * PIECES, None)]
+    assert len(hashed) < PIECES
+    assert_all_same(found, expected)
+
+
+def test_the_dates_decimals_and_arrays_in_a_frames_cells_keep_their_values_and_identities():
+    @treadle.remote
+    def cells():
+        numbers = np.arange(12).reshape(3, 4)
+        moment = datetime.datetime(2020, 1, 2, fold=1, tzinfo=datetime.UTC)
+        arrays = [numbers, numbers.T, numbers[:, 1], numbers.astype(">f2"), numbers > 3, numbers.astype(object)]
+        values = [*arrays, moment, moment.replace(day=3), datetime.date.min, moment.date(), Decimal(1), Decimal("-0.0")]
+        return pd.DataFrame({"cell": np.fromiter(values * 2, object)}), repr(values * 2)
+
+    frame, text = treadle.get(cells.remote())
+    found = frame["cell"].tolist()
+    assert repr(found) == text
+    assert list(map(id, found[:12])) == list(map(id, found[12:]))
 
 
 def test_changing_one_pandas_frame_changes_no_other():

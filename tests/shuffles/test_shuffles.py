@@ -18,7 +18,7 @@ from support.tasks import echo
 if ON_RAY:
     pytest.skip("treadle_only: Ray has no such module", allow_module_level=True)
 
-from treadle import tables
+from treadle import _native, tables
 
 pytestmark = pytest.mark.usefixtures("job")
 
@@ -288,3 +288,25 @@ def test_refs_and_reducers_outlive_their_shuffle():
     refs = [shuffle[0][0], echo.remote(tables.merged(shuffle[1])), *treadle.get(echo.remote(shuffle[2]))]
     del shuffle
     assert list(map(len, treadle.get(refs))) == [10_000, 20_000, 30_000]
+
+
+@LIBRARIES
+def test_pieces_on_both_sides_of_every_limit_of_size_are_merged(make):
+    numbers = np.arange(700_000)
+    table = make({"row": numbers, "text": pa.array(numbers << 30, mask=numbers % 7 == 0).cast("string").to_pandas()})
+    for bounds in ([0, 10, 60_000, 280_000, 500_000, len(numbers)], [0, 10, 60_000, 280_000, 280_000, len(numbers)]):
+        pieces = by_bounds.options(num_returns=5).remote(table, bounds)
+        assert_same(treadle.get(echo.remote(tables.merged(pieces))), table)
+        assert_same(concat(treadle.get(pieces)), table)
+
+
+def test_pieces_of_a_few_mib_are_packed_unless_their_rows_share_their_strings():
+    @treadle.remote(num_returns=2)
+    def halves(shares):
+        rows = np.zeros(1000, int) if shares else np.arange(1_000_000) % 256
+        table = pl.DataFrame({"text": ["x" * 8000]})[rows] if shares else pl.DataFrame({"row": rows})
+        return tables.by_bounds(table, [0, len(rows) // 2, len(rows)])
+
+    pieces = [*halves.remote(False), *halves.remote(True)]
+    assert [len(piece) for piece in treadle.get(pieces)] == [500_000, 500_000, 500, 500]
+    assert max(_native.size_with_contents(piece)[0] for piece in pieces) < 1_000_000

@@ -278,7 +278,7 @@ def assert_same(copy, value):
         compare = pl.testing.assert_frame_equal if isinstance(value, pl.DataFrame) else pl.testing.assert_series_equal
         compare(copy, value, check_exact=True)
     else:
-        assert is_valid(copy) == is_valid(value)
+        assert is_valid(copy) or not is_valid(value)  # A copy lacks the invalid rows outside a slice.
         assert copy.equals(value)
         schema = "schema" if isinstance(value, pa.Table | pa.RecordBatch) else "type"
         assert getattr(copy, schema).equals(getattr(value, schema), check_metadata=True)

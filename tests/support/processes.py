@@ -1,11 +1,14 @@
 """Helpers for other processes: checking that one has ended, pausing one, and running a driver that a test talks to."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import sys
 import textwrap
+import time
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
 import psutil
@@ -20,10 +23,27 @@ def is_gone(pid: int) -> bool:
         return True
 
 
+def freeze(pid: int) -> None:
+    """Stops a process with SIGSTOP, and returns once that has taken effect."""
+    os.kill(pid, signal.SIGSTOP)
+    await_stop(pid)
+
+
+def await_stop(pid: int) -> None:
+    """The kernel gives SIGSTOP to one thread. Until that thread has had a CPU, the others go on answering."""
+    # A thread that waits for a stalled disk takes no signal.
+    deadline = time.monotonic() + 5
+    while time.monotonic() < deadline and not is_gone(pid):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if any("(stopped)" in each.read_text() for each in Path(f"/proc/{pid}/task").glob("*/status")):
+                return
+        time.sleep(0.001)
+
+
 @contextlib.contextmanager
 def paused(process: "subprocess.Popen[Any]") -> Iterator[None]:
     """Stops the process with SIGSTOP during the block."""
-    process.send_signal(signal.SIGSTOP)
+    freeze(process.pid)
     try:
         yield
     finally:

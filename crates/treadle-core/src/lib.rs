@@ -16,7 +16,7 @@ pub mod job_history;
 pub mod node;
 pub mod owner;
 pub mod protocol;
-mod ref_counts;
+pub mod ref_counts;
 mod serial_map;
 mod steps;
 mod transport;

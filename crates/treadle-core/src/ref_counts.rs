@@ -16,7 +16,7 @@ struct Run {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct RefCounts(Runs);
+pub struct RefCounts(Runs);
 
 /// The runs are in ascending order and do not overlap. No run has a zero count, and runs that touch have different
 /// counts.

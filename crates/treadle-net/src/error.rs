@@ -50,6 +50,11 @@ impl Error {
         matches!(self, Self::Unreachable { cause, .. } if cause.kind() == io::ErrorKind::ConnectionRefused)
     }
 
+    /// Whether a pause or a partition could have caused this.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::TimedOut | Self::Closed | Self::Io(_)) && !self.is_refused()
+    }
+
     /// Whether the other side answered, but will never accept this process.
     pub fn is_mismatch(&self) -> bool {
         matches!(self, Self::WrongKey | Self::WrongVersion { .. } | Self::NotTreadle | Self::WrongUser { .. })

@@ -44,16 +44,24 @@ mod _native {
         actors::{actor_names, await_ended_actors, find_actor, kill_actor, mark_actor},
         cluster::{census, check_label, membership, reports},
         completion_queue::CompletionQueue,
+        detached::{
+            announce_actor, ask_owner_about, create_proxy, doubt_about_proxy, end_proxy, has_stopped_everywhere,
+            lease_clock, lease_seconds, note_name, point_proxy, proxied_calls_at_risk, restarts_left, set_mandate,
+            share_groups, variables_of_job,
+        },
         failure::Failure,
         get::get,
         groups::{create_group, describe_groups, find_group, id_of_current_group, remove_group, when_group_is_ready},
         input_stream::InputStream,
+        installed_code::hash_installed_code,
         introspection::{FreedObjects, nodes_of_own_actors, phase_of, place_of},
         objects::{
             cancel, failure_of, group_by_record, is_ready, lineage_store_budget, put, put_in_memory, size_with_contents,
         },
         observability::{explain, history, listing, record_metric},
         printed_lines::PrintedLinesReceiver,
+        publishing::{lookup::lookup, publish::publish, publish::unpublish},
+        registry::{registry_probe, registry_read, registry_write},
         resuming::{adoption_of, open_run},
         stream::Stream,
         table_batches::TableBatches,
@@ -67,8 +75,8 @@ mod _native {
     use crate::refs::pieces::Merged;
     #[pymodule_export]
     use crate::refs::{
-        ObjectRef, lazy::LazyRefs, name_of_ref, own_ref_if_alive, ref_named, restore_items, restore_ref,
-        streamed::Streamed,
+        ObjectRef, lazy::LazyRefs, name_of_ref, own_ref_if_alive, packed::PackedRefs, packed::restore_refs, ref_named,
+        restore_items, restore_ref, streamed::Streamed,
     };
     #[pymodule_export]
     use crate::session::connect::{
@@ -83,7 +91,8 @@ mod _native {
     };
     #[pymodule_export]
     use crate::worker::{
-        effects::{EffectWatch, new_files::note_start_of_life, note_own_descriptor},
+        effects::new_files::{note_start_of_life, search_for_modules},
+        effects::{EffectWatch, note_own_descriptor, without_signals},
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},
         serve::{report_failed_ending, serves_last_call},

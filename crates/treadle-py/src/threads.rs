@@ -1,7 +1,7 @@
 //! Facts about this process's threads, which both the session and the worker need.
 
 use std::path::Path;
-use std::{fs, mem, ptr};
+use std::{fs, mem};
 
 thread_local! {
     static IS_MAIN: bool = rustix::thread::gettid() == rustix::process::getpid();
@@ -28,12 +28,13 @@ pub fn is_runnable(stat: &[u8]) -> bool {
 }
 
 /// Blocks all signals on one of the extension's own threads. The kernel then delivers each signal to a Python thread,
-/// which can act on it.
-pub fn block_signals() {
+/// which can act on it. Returns the signals that were blocked before.
+pub fn block_signals() -> libc::sigset_t {
     // SAFETY: a set of signals is plain data, which `sigfillset` fills before it is read.
     unsafe {
-        let mut all = mem::zeroed();
+        let (mut all, mut before) = mem::zeroed();
         libc::sigfillset(&mut all);
-        libc::pthread_sigmask(libc::SIG_BLOCK, &all, ptr::null_mut());
+        libc::pthread_sigmask(libc::SIG_BLOCK, &all, &mut before);
+        before
     }
 }

@@ -75,6 +75,16 @@ fn the_first_seeds_with_placement_groups_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_shared_names_have_linearizable_histories() {
+    for kind in [0, 2_000, 3_000, 5_000, 12_000] {
+        let first = 200_000_000_000_u64 + kind * 1_000_000;
+        assert_all_pass(first..first + 15);
+    }
+    assert_all_pass([208_000_000_339_u64, 209_500_000_035]);
+    assert!(treadle_sim::run(205_000_000_000, true) == treadle_sim::run(205_000_000_000, true), "Raft did not replay");
+}
+
+#[test]
 fn seeds_that_once_failed_keep_every_promise() {
     let lines = include_str!("once-failed.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));

@@ -239,8 +239,12 @@ def _to_frame(table: Any, layout: Layout, load: _LoadDtype) -> Any:
     arrays = list(map(functools.partial(_from_arrow, load), table.schema, table.columns, layout.dtypes))
     # The dtype is given explicitly, because pandas would infer a different one for an array of objects.
     levels = [pd.Index(array, dtype=array.dtype, copy=False) for array in arrays[len(meta.columns) :]]
-    columns = [pd.Series(array, dtype=array.dtype, copy=False) for array in arrays[: len(meta.columns)]]
-    frame = pd.DataFrame(dict(enumerate(columns)), copy=False)
+    rows = pd.RangeIndex(len(table))
+    columns = [
+        pd.Series(array, rows, object, copy=False) if array.dtype == object else array
+        for array in arrays[: len(meta.columns)]
+    ]
+    frame = pd.DataFrame(dict(enumerate(columns)), rows, copy=False)
     frame.columns = meta.columns.view()
     if levels:
         frame.index = (pd.MultiIndex.from_arrays(levels) if levels[1:] else levels[0]).set_names(meta.index.names)

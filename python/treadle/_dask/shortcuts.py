@@ -1,49 +1,40 @@
-"""Selects a frame's columns by their positions, where that is sure to give what selecting by their names does.
-
-pandas takes longer to look up a list of names than a small partition's own work takes, and Dask selects columns before
-and after nearly every step.
-"""
+"""Replaces the calls that Dask makes before and after nearly every step with faster ones that give the same results."""
 
 from __future__ import annotations
 
+import functools
 import operator
 import sys
 from typing import Any
 
+from treadle._serialization.imports import import_module
+
 
 def faster(function: Any) -> Any:
-    """Returns a function that gives the same results."""
     if function is operator.getitem:
         return _getitem
     shuffles = sys.modules.get("dask.dataframe.dask_expr._shuffle")
     if shuffles and function is shuffles.AssignPartitioningIndex.operation:
-        return lambda *arguments, **keywords: function(*_with_keys_selected(*arguments), **keywords)
+        return functools.partial(_assign_partitions, function)
     return function
 
 
 def _getitem(container: Any, key: Any, /) -> Any:
-    positions = _positions(container, key)
-    return container[key] if positions is None else container.take(positions, axis=1)
+    selected = _columns().select(container, key) if type(key) is list and _is_frame(container) else None
+    return container[key] if selected is None else selected
 
 
-def _with_keys_selected(*arguments: Any) -> tuple[Any, ...]:
-    """Given names, Dask casts the keys by the dtypes that it expects. Given the keys, it goes by their own dtypes."""
+def _assign_partitions(original: Any, /, *arguments: Any, **keywords: Any) -> Any:
     match arguments:
-        case frame, keys, _, _, meta, False | None if (own := _positions(frame, keys)) and (
-            due := _positions(meta, keys)
-        ):
-            if list(frame.dtypes.to_numpy()[own]) == list(meta.dtypes.to_numpy()[due]):
-                return frame, frame.take(own, axis=1).set_axis(range(len(own)), axis=1), *arguments[2:]
-    return arguments
+        case frame, list(keys), str(name), count, meta, False | None if _is_frame(frame) and not keywords:
+            if (assigned := _columns().with_partitions(frame, keys, name, count, meta)) is not None:
+                return assigned
+    return original(*arguments, **keywords)
 
 
-def _positions(frame: Any, names: Any) -> list[int] | None:
-    """Returns `None` unless this is a plain frame, and these are distinct strings that each name one of its columns."""
-    if type(names) is not list or not names or (pandas := sys.modules.get("pandas")) is None:
-        return None
-    if type(frame) is not pandas.DataFrame or not isinstance(frame.columns.dtype, pandas.StringDtype):
-        return None
-    places = {label: position for position, label in enumerate(frame.columns.tolist())}
-    if len(places) < len(frame.columns) or set(map(type, names)) != {str} or len(places.keys() & names) < len(names):
-        return None
-    return [places[name] for name in names]
+def _is_frame(value: object) -> bool:
+    return "dask.dataframe" in sys.modules and type(value) is getattr(sys.modules.get("pandas"), "DataFrame", None)
+
+
+def _columns() -> Any:
+    return import_module("treadle._dask.columns")

@@ -78,7 +78,7 @@ class ActorOptions(_Placement, total=False):
     name: str | None
     namespace: str | None
     get_if_exists: bool | None
-    lifetime: Literal["non_detached"] | None
+    lifetime: Literal["detached", "non_detached"] | None
     # This lets an actor outlast its process or its node. The gain was not measured. It is off by default because a
     # restart resets the actor's state, even if its node was only paused. Turn it on for an actor whose constructor can
     # rebuild its state. See journal/actor-leases.md.

@@ -111,12 +111,8 @@ def strategy(name: str, value: Any) -> None:
 
 def lifetime(name: str, value: Any) -> None:
     _expect(name, value, str)
-    if value == "detached":
-        raise UnsupportedError(
-            "Treadle does not support lifetime='detached'. Keep a handle to the actor in a process that stays alive."
-        )
-    if value != "non_detached":
-        raise ValueError(f"The option '{name}' must be None or 'non_detached', not {value!r}.")
+    if value not in ("detached", "non_detached"):
+        raise ValueError(f"The option '{name}' must be None, 'detached' or 'non_detached', not {value!r}.")
 
 
 def not_empty(name: str, value: Any) -> None:

@@ -64,10 +64,8 @@ def strategy_and_domain(strategy: str | None, topology: Any, preferred_node: str
 
 
 def check_lifetime(lifetime: Any) -> None:
-    if lifetime == "detached":
-        raise UnsupportedError("Treadle does not support lifetime='detached'. Create the group in the driver.")
-    if lifetime is not None:
-        raise ValueError(f"A placement group's `lifetime` must be None, not {lifetime!r}.")
+    if lifetime not in (None, "detached"):
+        raise ValueError(f"A placement group's `lifetime` must be None or 'detached', not {lifetime!r}.")
 
 
 def check_group(name: str, value: Any) -> None:

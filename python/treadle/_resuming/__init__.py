@@ -44,9 +44,10 @@ def begin_life(name: str, *, is_embedded: bool) -> None:
 
     if is_embedded:
         return _say(f"The run {name!r} cannot be resumed, since its node ends with this process. Use `treadle up`.")
+    describer = Describer()
     earlier_lives, finished_tasks = _native.open_run(name)
     code.name_classes_after(name)
-    _describer = Describer()
+    _describer = describer
     os.environ[_HELD] = f"{os.getpid()} {name}"
     if earlier_lives:
         _say(f"This is life {earlier_lives + 1} of the run {name!r}, with {finished_tasks} finished tasks on record.")

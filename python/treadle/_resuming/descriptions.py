@@ -6,7 +6,6 @@ the ids of refs, whose contents the extension compares. Any other difference cos
 
 from __future__ import annotations
 
-import contextlib
 import hashlib
 import io
 import json
@@ -14,14 +13,15 @@ import os
 import sys
 import zipfile
 from collections.abc import Mapping
-from pathlib import Path
+from concurrent.futures import ThreadPoolExecutor
 from types import CodeType, FunctionType
 from typing import Any
 
 from treadle import _native
 from treadle._native import ObjectRef
+from treadle._resuming import installed_code
 from treadle._resuming.modules import OwnModules, names_in_code, script_path
-from treadle._runtime_env import package_versions, packages
+from treadle._runtime_env import packages
 from treadle._runtime_env.job_setup import CodePackage, JobSetup
 from treadle._serialization import code, pickling
 
@@ -56,8 +56,10 @@ class _Pickler(pickling._ResultPickler):
 
 class Describer:
     def __init__(self) -> None:
+        # Only the first call needs this, and a cold disk makes it slow.
+        self._installed_code = (scanner := ThreadPoolExecutor(1)).submit(installed_code.digest)
+        scanner.shutdown(wait=False)
         self._modules = OwnModules()
-        self._installed_code = _describe_installed_code()
         self._named_modules: set[str] = set()
         self._environments: dict[bytes, tuple[str, OwnModules | None]] = {}
 
@@ -84,7 +86,7 @@ class Describer:
         of_modules = modules and modules.digest(self._named_modules.copy())
         names = sorted(options.keys() - _IGNORED_OPTIONS - {"runtime_env"})
         chosen = [(name, options[name]) for name in names]
-        return self.of_value((function, chosen, settings, self._installed_code, of_modules), [])
+        return self.of_value((function, chosen, settings, self._installed_code.result(), of_modules), [])
 
     def known_modules(self, environment: bytes) -> tuple[bytes, ...]:
         """Call `of_call` first."""
@@ -110,18 +112,6 @@ def _describe_folder(setup: JobSetup) -> str | None:
         if (part := package.part_at(setup.folder)) is not None:
             return part
     return setup.folder
-
-
-def _describe_installed_code() -> bytes:
-    """A package of one's own is often built and installed again under the same version."""
-    digest = hashlib.blake2b()
-    for _, (_, metadata) in sorted(package_versions.installed().items()):
-        with contextlib.suppress(OSError):  # A system's package manager may keep no such list.
-            files = Path(metadata, "RECORD").read_bytes().splitlines()
-            # Commands and metadata differ from one installation to the next.
-            not_code = b"../", os.fsencode(os.path.basename(metadata))
-            digest.update(b"".join([line for line in files if not line.startswith(not_code)]))
-    return digest.digest()
 
 
 def _describe_package(package: CodePackage) -> str:

@@ -60,6 +60,8 @@ def unpack(archive: bytes, folder: str) -> None:
                     shutil.copyfileobj(source, copy)
                 target.chmod(_mode(entry.external_attr >> 16))
                 os.utime(target, (_unpacked_time(entry.file_size),) * 2)
+    for parent, _, _ in os.walk(folder):
+        os.utime(parent, (_unpacked_time(0),) * 2)
 
 
 def _unpacked_time(size: int) -> int:

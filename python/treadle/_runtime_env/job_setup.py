@@ -96,6 +96,7 @@ class JobSetup(NamedTuple):
     is_submitted: bool = False  # Whether the driver is part of a submitted command.
     submitted_folder: str | None = None  # The command's own copy of its `--working-dir`, if that is the `working_dir`.
     life_began: float | None = None  # When the script was started, if the job is a life of a named run.
+    is_namespace_chosen: bool = False  # Otherwise the namespace is random.
 
     @staticmethod
     def of_this_process(

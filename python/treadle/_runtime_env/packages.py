@@ -109,7 +109,7 @@ def pack(runtime_env: Mapping[str, Any], setups: Sequence[JobSetup]) -> list[Pac
     def pack_one(given: Any, is_working_dir: bool) -> PackedArchive:
         for sent in inherited if isinstance(given, ShippedPath) else ():
             if (sent.source, sent.digest, sent.is_working_dir) == (given, given.digest, is_working_dir):
-                return PackedArchive(Path(given), is_working_dir, archive_of(sent), sent.aliases, sent.excludes)
+                return repack(sent)
         if is_working_dir:
             path = _locate("working_dir", given)
             archive = archives.pack(path, under="", excludes=[*_VIRTUAL_ENVS, *excludes])
@@ -120,6 +120,10 @@ def pack(runtime_env: Mapping[str, Any], setups: Sequence[JobSetup]) -> list[Pac
     working_dir = runtime_env.get("working_dir")
     packed = [] if working_dir is None else [pack_one(working_dir, True)]
     return packed + [pack_one(module, False) for module in runtime_env.get("py_modules") or ()]
+
+
+def repack(sent: CodePackage) -> PackedArchive:
+    return PackedArchive(Path(sent.source), sent.is_working_dir, archive_of(sent), sent.aliases, sent.excludes)
 
 
 def archive_of(package: CodePackage) -> bytes:

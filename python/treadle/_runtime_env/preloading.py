@@ -54,8 +54,10 @@ def imports_libraries(modules: Iterable[str]) -> bool:
 
 def encode_request(cpus: float) -> bytes:
     """Returns the preload request for a task that uses the libraries. It is empty if the worker must import them."""
+    # Without Ray's wheel, Modin is given a stand-in of this name, which has no file.
+    uses_ray_data = "__file__" in getattr(sys.modules.get(_RAY_DATA), "__dict__", ())
     # A task with more CPUs needs more threads in OpenBLAS, and a zygote can have none.
-    return _request_of(_native.identity()["job_id"], _RAY_DATA in sys.modules) if cpus < 2 else b""
+    return _request_of(_native.identity()["job_id"], uses_ray_data) if cpus < 2 else b""
 
 
 @functools.lru_cache(maxsize=1)

@@ -10,7 +10,7 @@ import os
 from typing import TYPE_CHECKING
 
 from treadle._runtime_env import task_environment
-from treadle._runtime_env.job_setup import current_folder
+from treadle._runtime_env.job_setup import JobSetup, current_folder
 from treadle._runtime_env.places import Places
 
 if TYPE_CHECKING:
@@ -35,6 +35,14 @@ def scratch_folder() -> str | None:
 def describe_folder(path: str) -> bytes:
     """Implements `Hooks.describe_folder`."""
     return _entered if path in (_path, "") else json.dumps([path, Places.of_this_process([path])]).encode()
+
+
+def moved_here(setup: JobSetup) -> JobSetup:
+    """Returns the settings of a job whose workers start where a task from this process would."""
+    if not (folder := describe_folder(current_folder())):
+        return setup
+    path, (user, identities) = json.loads(folder)
+    return setup._replace(folder=path, places=Places(user, {**setup.places[1], **identities}))
 
 
 def enter(folder: bytes) -> None:

@@ -17,6 +17,7 @@ also lays out the buffers, writes the checksums and tracks the refs inside a val
 | `code` | Pickles code with its file's name, and a remote function's code with its source. |
 | `classes` | Adds what cloudpickle leaves out of a class that travels by value. |
 | `class_history` | Keeps a worker's history out of the classes in a result. |
+| `twins` | Writes a worker's copies of one of the script's objects as one. |
 | `type_hints` | Pickles annotations, type parameters and aliases, which Python may not have evaluated yet. |
 | `instances` | Adds what the pickles of NumPy and of the standard library leave out of an instance. |
 | `errors` | Pickles a task's exception, and builds the exception that `get` raises for any failed object. |

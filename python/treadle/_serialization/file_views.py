@@ -35,7 +35,7 @@ def any_in(managers: list[Any]) -> bool:
         values.base if type(values := block.values) is plain else values for each in managers for block in each.blocks
     ]
     may_be = {id(base): base for base in bases if hasattr(base, "base")}
-    return any(map(_leads_to_a_file, may_be.values()))
+    return any(map(leads_to_a_file, may_be.values()))
 
 
 def _columns_in(frame: Any) -> list[int]:
@@ -45,10 +45,10 @@ def _columns_in(frame: Any) -> list[int]:
 
 
 def _is_view_of_a_file(array: Any) -> bool:
-    return isinstance(array, sys.modules["numpy"].ndarray) and _leads_to_a_file(array)
+    return isinstance(array, sys.modules["numpy"].ndarray) and leads_to_a_file(array)
 
 
-def _leads_to_a_file(array: Any) -> bool:
+def leads_to_a_file(array: Any) -> bool:
     numpy = sys.modules["numpy"]
     # The base of a view from `as_strided` is not an array, but has the array as its own base.
     while array is not None and not isinstance(array, numpy.memmap):

@@ -237,9 +237,11 @@ def _own_categories(dtype: Any) -> Any:
     """Categories can be named, and those in a NumPy array can be written to. Arrow's strings need no copy."""
     categories = dtype.categories.copy(deep=True)
     categories._cache = {}
+    own = pd.CategoricalDtype._from_fastpath(categories, dtype.ordered)
     if type(categories) is pd.Index and type(categories._data) is pd.arrays.ArrowStringArray:
         categories._id = dtype.categories._id
-    return pd.CategoricalDtype._from_fastpath(categories, dtype.ordered)
+        own._cache = vars(dtype).setdefault("_cache", {})  # `concat` would hash all the strings again for each piece.
+    return own
 
 
 def _read_indexes(layout: _Layout, items: Iterator[list[Any]], count: int) -> list[Any]:

@@ -20,6 +20,7 @@ class Actor(NamedTuple):
     restarted: bool
     class_name: str  # The name begins with the class's module.
     is_async: bool
+    detached: tuple[str, str, bool] | None  # See `ActorDetails`.
 
 
 class ActorExit(BaseException):
@@ -29,6 +30,8 @@ class ActorExit(BaseException):
 actor: Actor | None = None
 # Whether the actor has asked to end, after which none of its calls may start.
 actor_is_exiting = False
+# The file of the cluster's key, if this process was given one.
+key_file: str | None = None
 gpu_ids: list[int | str] = []
 task_of_coroutine: ContextVar[Task | None] = ContextVar("treadle_task", default=None)
 

@@ -10,9 +10,12 @@ import atexit
 import contextlib
 import os
 import pickle
+import sys
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping
+from contextvars import ContextVar
 from functools import partial
 from typing import TYPE_CHECKING, Any, Protocol
 
@@ -22,7 +25,7 @@ from treadle._options.labels import check_node_labels
 from treadle._runtime_env import drift, submitted_env, task_folder
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.task_environment import PackedRuntimeEnv
-from treadle._session import job_ending
+from treadle._session import current, job_ending
 from treadle.exceptions import ClusterUnreachableError, RayError, RaySystemError, UnsupportedError
 from treadle.job_config import JobConfig
 
@@ -81,6 +84,7 @@ _driver = _Driver()
 _as_ray = False
 # These are called in the driver whenever it has started a job.
 after_init: list[Callable[[], object]] = []
+_may_start_job = ContextVar("treadle_may_start_job", default=True)
 _caches: weakref.WeakSet[SessionCache] = weakref.WeakSet()
 
 
@@ -184,6 +188,7 @@ def init(
                 setup = setup._replace(
                     is_submitted="TREADLE_SUBMISSION" in os.environ,
                     submitted_folder=submitted_folder,
+                    is_namespace_chosen=namespace is not None,
                     life_began=None if resume is None else _resuming.start_of_script(),
                 )
                 key_path = None if key_file is None else os.fspath(key_file)
@@ -194,6 +199,13 @@ def init(
         for hook in after_init if is_new else ():
             hook()
         return Context()
+
+
+def init_with(setup: JobSetup, packed: PackedRuntimeEnv) -> None:
+    """Starts the job of a submitted command with settings that another job has made."""
+    with _driver.lock, _driver.changing():
+        _connect(os.environ["TREADLE_ADDRESS"], None, {}, setup, {})
+        _begin_job(setup, packed, None)
 
 
 # This lets libraries that import Ray run on Treadle. It is off by default because it
@@ -273,6 +285,7 @@ def _checked_size(
 def _connect(
     address: str | None, key_file: str | None, size: dict[str, Any], setup: JobSetup, settings: dict[str, str]
 ) -> None:
+    current.key_file = key_file and os.path.abspath(key_file)
     if address == "local" or (address is None and size):
         _start_embedded_node(size, setup, settings)
     elif size:
@@ -311,7 +324,14 @@ def ensure_connected() -> None:
         ensure_job()
 
 
+def never_start_a_job() -> None:
+    """Call this in a background thread, which would otherwise start a new job if it outlasted a `shutdown`."""
+    _may_start_job.set(False)
+
+
 def ensure_job() -> None:
+    if not _may_start_job.get():
+        raise RaySystemError("The job that this thread served has ended.")
     if _driver.exiting:
         raise RaySystemError("This process is exiting, and has already left its cluster.")
     init(ignore_reinit_error=True)
@@ -326,7 +346,8 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
 
     `init` may be called again afterwards. Inside a task or an actor, this does nothing. It always waits for the
     node that it stops, whatever `wait_for_processes` says. It first waits for the actors that have just ended
-    to finish their files, until 25 s pass in which no further one begins to end.
+    to finish their files, until 25 s pass in which no further one begins to end. It waits in the same way for calls
+    to detached actors that could not run without it.
     """
     with _driver.lock, _driver.changing():
         if _native.is_connected() and _native.identity()["is_worker"]:
@@ -335,10 +356,25 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
             if awaited := [*_driver.awaited.copy()]:
                 with contextlib.suppress(RayError):  # An actor that is out of reach is passed over.
                     _native.wait(awaited, len(awaited), _WIND_DOWN_SECONDS)
+            _deliver_calls_to_detached_actors()
             if failure := _native.await_ended_actors():
                 job_ending.fail_if_submitted(f"a last call may be lost. {failure.splitlines()[0]}")
         finally:
             _end_job()
+
+
+def _deliver_calls_to_detached_actors() -> None:
+    """Such an actor outlives the job, and so would the lack of a call's effects."""
+    fewest, changed_at = sys.maxsize, 0.0
+    while _driver.embedded is None and (count := _native.proxied_calls_at_risk()):
+        if count < fewest:  # A thread that goes on making calls must not keep the job.
+            fewest, changed_at = count, time.monotonic()
+        elif time.monotonic() - changed_at > _WIND_DOWN_SECONDS:
+            failure = f"The job has ended, and {count} of its calls to detached actors still needed it. Wait for them."
+            print(f"A last call may be lost. {failure}", file=sys.stderr)
+            job_ending.fail_if_submitted(f"a last call may be lost. {failure}")
+            return
+        time.sleep(0.005)
 
 
 def await_at_shutdown(ref: _native.ObjectRef[Any]) -> Callable[[], None]:

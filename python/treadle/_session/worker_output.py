@@ -12,8 +12,11 @@ from treadle._terminal import escape_for_terminal
 from treadle._threads import DaemonThread
 
 _FINISH_SECONDS = 2.0
+# Of the lines with these labels, only the first that begins with a given word is shown.
+SAID_ONCE_LABEL = "treadle: warning"
+_SAID_ONCE = (SAID_ONCE_LABEL, package_versions.WARNING_LABEL, job_setup.PATHS_LABEL)
 # Treadle's own warnings are shown whatever `log_to_driver` says.
-_OWN_LABELS = ("treadle", package_versions.WARNING_LABEL, job_setup.PATHS_LABEL)
+_OWN_LABELS = ("treadle", *_SAID_ONCE)
 
 
 class OutputPrinter:
@@ -32,7 +35,7 @@ def _run(receiver: _native.PrintedLinesReceiver, shows_task_output: bool) -> Non
     warned_of: set[str] = set()
     while batch := receiver.take():
         for label, is_stderr, lines, omitted in batch:
-            if label in (package_versions.WARNING_LABEL, job_setup.PATHS_LABEL) and lines:
+            if label in _SAID_ONCE and lines:
                 subject = lines[0].partition(" ")[0]
                 if subject in warned_of:
                     continue

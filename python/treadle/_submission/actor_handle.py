@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any, Generic, Literal, TypeVar, Unpack
 
 from treadle import _options
-from treadle._native import ObjectRef, mark_actor
+from treadle._native import ObjectRef, kill_actor, mark_actor
 from treadle._options import MethodOptions, Options
 from treadle._submission import templates
 from treadle._submission.actor_interface import Interface
@@ -31,7 +31,10 @@ class ActorMethod(Submitter[Callable[..., Any], Any]):
         given = _options.checked("method", options if num_returns is None else {"num_returns": num_returns, **options})
         if num_returns is not None:
             templates.check_returns(self._name, given, Interface.decode(self._interface).methods[self._name].yields)
-        return ActorMethod(self._actor, self._interface, self._name, _options.merged(self._options, given))
+        return self._with_options(_options.merged(self._options, given))
+
+    def _with_options(self, options: Options) -> ActorMethod:
+        return ActorMethod(self._actor, self._interface, self._name, options)
 
     def __getstate__(self) -> dict[str, Any]:
         mark_actor(self._actor)
@@ -46,6 +49,7 @@ class ActorHandle(Generic[T_co]):
 
     A handle can be passed to any task or actor. The actor ends when its last handle is gone and its calls have
     finished. A handle from `get_actor` or `current_actor` does not count for that, and nor do its copies.
+    A detached actor needs no handle.
     """
 
     def __init__(self, actor: ObjectRef[Any], interface: bytes) -> None:
@@ -58,8 +62,14 @@ class ActorHandle(Generic[T_co]):
         if name not in interface.methods:
             raise AttributeError(f"The actor class {interface.class_name} has no method '{name}'.")
         # The method holds the actor's ref and not this handle. With no cycle, the actor ends when the handle goes.
-        method = vars(self)[name] = ActorMethod(self._treadle_ref, self._treadle_interface, name, {})
+        method = vars(self)[name] = self._treadle_method(name)
         return method
+
+    def _treadle_method(self, name: str) -> ActorMethod:
+        return ActorMethod(self._treadle_ref, self._treadle_interface, name, {})
+
+    def _treadle_kill(self, may_restart: bool) -> None:
+        kill_actor(self._treadle_ref, may_restart)
 
     def __dir__(self) -> list[str]:
         return list(Interface.decode(self._treadle_interface).methods)

@@ -28,6 +28,7 @@ class Signature:
         if skip_self and parameters and parameters[0].kind != Parameter.VAR_POSITIONAL:
             del parameters[0]
         self._name = name
+        self.yields = yields(function)
         self._parameters = [(each.name, int(each.kind), each.default is not Parameter.empty) for each in parameters]
         self._accepted: set[tuple[object, ...]] = set()
 

@@ -125,6 +125,8 @@ class ActorDetails(NamedTuple):
     interface: bytes
     is_async: bool
     concurrency: tuple[int, ...]  # The limit of each concurrency group. The first group is the default one.
+    detached: tuple[str, str, bool] | None = None  # The `Identity` of a detached actor.
+    is_restart: bool = False  # Whether the actor has had another keeper before.
 
 
 def details_of(task: _native.Task) -> Any:

@@ -16,7 +16,7 @@ from treadle._serialization import errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
-from treadle._worker import generators, known_modules, waking, zeroed_arrays
+from treadle._worker import generators, known_modules, lookups, waking, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack
 from treadle._worker.wind_down import wind_down
@@ -83,13 +83,14 @@ class _Worker:
         details: ActorDetails = details_of(task)
         current.actor = current.Actor(
             task,
-            task.id,
+            details.detached[1] if details.detached else task.id,
             details.name,
             details.interface,
             task.resources,
-            task.restarted,
+            task.restarted or details.is_restart,
             f"{target.__module__}.{target.__name__}",
             details.is_async,
+            details.detached,
         )
         self._host = _host_for(details, target)
         _native.set_concurrency(details.concurrency)
@@ -118,7 +119,8 @@ class _Worker:
         if setup.as_ray:
             install_as_ray()
         if setup.life_began is not None:
-            _native.note_start_of_life(setup.life_began)
+            _native.note_start_of_life(setup.life_began, self._code_cache.path)
+            lookups.prepare()
             known_modules.note_start(self._code_cache.path)
         self._resource_variables = _ResourceVariables(setup)
         return self._resource_variables
@@ -199,6 +201,7 @@ def main(
     """Runs a worker in a new child of the zygote. Python has already reseeded `random`, as it does after any fork."""
     zeroed_arrays.install()
     _native.connect_worker(socket, key_file, node_id, number)
+    current.key_file = key_file
     worker = _Worker(code_cache, output)
     waking.hold_functions_that_wake()
     try:

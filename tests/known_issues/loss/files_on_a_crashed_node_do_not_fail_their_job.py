@@ -1,4 +1,4 @@
-"""A submitted job's task writes a file in its copy of the job's folder, and its node is killed before the job ends. The
+"""A submitted job's task writes a file in its copy of the job's folder, and its node is killed just afterwards. The
 file is gone, so the job must fail. With `--control` the node lives.
 """
 
@@ -16,11 +16,15 @@ if sys.argv[2:]:
     os.kill(int(sys.argv[2]), 9)
 """
 
-with Fleet() as fleet, tempfile.TemporaryDirectory() as project:
-    [home] = fleet.start()
-    [far] = fleet.start(resources="far=1")
-    victim = [] if "--control" in sys.argv else [str(far.pid)]
-    done = attempt("submit", "--address", home.address, "--", "python", "-c", PROGRAM, project, *victim)
-assert done.returncode in (0, 75), done
+# On a slow machine the node may have had the time to tell of the file.
+for _ in range(5):
+    with Fleet() as fleet, tempfile.TemporaryDirectory() as project:
+        [home] = fleet.start()
+        [far] = fleet.start(resources="far=1")
+        victim = [] if "--control" in sys.argv else [str(far.pid)]
+        done = attempt("submit", "--address", home.address, "--", "python", "-c", PROGRAM, project, *victim)
+    assert done.returncode in (0, 75), done
+    if not done.returncode:
+        break
 print("ok: the job has failed" if done.returncode else "BUG: the job succeeded, and its task's file is gone")
 sys.exit(int(not done.returncode))

@@ -3,7 +3,6 @@
 With `--control` its link is not slowed.
 """
 
-import contextlib
 import sys
 
 import treadle
@@ -11,14 +10,21 @@ from drills.packet_loss import make
 from drills.waiters import pinned
 from support import MIB
 from support.fleets import connected_fleet
+from treadle.exceptions import GetTimeoutError, NodeDiedError, ObjectLostError
 
 with connected_fleet(3, networked=True) as fleet:
     *others, slow = fleet.members
     if "--control" not in sys.argv:
         fleet.network.throttle(slow.host, mbit_s=0.25)
     refs = [pinned(make, node).options(max_retries=0).remote(MIB) for node in [slow] * 2 + others * 19]
-    with contextlib.suppress(treadle.exceptions.GetTimeoutError, treadle.exceptions.NodeDiedError):
+    # Which of these ends the get is a race. The nodes' own count is what shows the bug.
+    try:
         treadle.get(refs, timeout=35)
+    except (GetTimeoutError, NodeDiedError):
+        pass
+    except ObjectLostError as error:
+        if error.is_final or "--control" in sys.argv:
+            raise
     given_up = fleet.total("peers_given_up_total")
 print("BUG: a node was given up on" if given_up else "ok: no node was given up on")
 sys.exit(int(given_up > 0))

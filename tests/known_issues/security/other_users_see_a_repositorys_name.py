@@ -1,4 +1,4 @@
-"""docs/cluster.md says that another user of a node's machine can do only what anyone who reaches its ports can do. But
+"""docs/security.md says another user of a node's machine can do only what anyone who reaches its ports can do. But
 the URL of a git requirement, without its login, is on git's command line. `--control` installs a wheel.
 """
 

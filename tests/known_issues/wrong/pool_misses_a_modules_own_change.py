@@ -1,7 +1,4 @@
-# also: --view
-"""A pool's process lacks what a module's function had set in the driver. With `--view`, a NumPy view does not see the
-initializer fill its base. With `--control`, the initializer does the setting.
-"""
+"""A pool's process lacks what a module's function had set in the driver. With `--control`, the initializer sets it."""
 
 import importlib
 import os
@@ -9,25 +6,19 @@ import sys
 import tempfile
 from pathlib import Path
 
-import numpy as np
-
 import treadle
 from treadle.util.multiprocessing import Pool
 
-IS_CONTROL, READS_VIEW = "--control" in sys.argv, "--view" in sys.argv
-WHOLE = np.ones(2)
-PART = WHOLE[:1]
+IS_CONTROL = "--control" in sys.argv
 
 
 def start():
-    WHOLE[:] = 2
     if IS_CONTROL:
-        PART[:] = 2
         settings.load()
 
 
 def read():
-    return PART[0] if READS_VIEW else settings.RATE
+    return settings.RATE
 
 
 with tempfile.TemporaryDirectory() as folder:

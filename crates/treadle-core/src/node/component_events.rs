@@ -5,12 +5,16 @@ use std::time::Duration;
 
 use super::Node;
 use super::cluster::ClusterEvent;
+use super::event::Effect;
 use super::executor::ExecutorEvent;
 use super::reader::ReaderEvent;
+use super::registry::Caller;
 use super::replicator::ReplicatorEvent;
 use super::router::RouterEvent;
 use super::store::{LoadFor, StoreEvent};
 use crate::protocol::ids::{JobId, OwnerId};
+use crate::protocol::message::NodeToOwner;
+use crate::protocol::registry::RegistryAnswer;
 
 impl Node {
     /// Routes events until none is left, and returns whether there were any. Call it after each call of a component.
@@ -29,6 +33,8 @@ impl Node {
                 self.on_reader_event(event);
             } else if let Some(event) = self.store.next_event() {
                 self.on_store_event(event);
+            } else if let Some((caller, answer)) = self.registry.next_answer() {
+                self.on_registry_answer(caller, answer);
             } else if let Some(event) = self.router.next_event() {
                 self.on_router_event(event);
             } else if let Some(event) = self.cluster.next_event() {
@@ -52,6 +58,22 @@ impl Node {
             ExecutorEvent::CommitNeeded(request) => replicator.commit(ctx, cluster.peers_mut(), store, request),
             ExecutorEvent::ResultDiscarded(attempt_id) => store.remove(attempt_id),
             ExecutorEvent::WorkerStarted(worker) => cluster.on_worker_started(worker),
+        }
+    }
+
+    fn on_registry_answer(&mut self, caller: Caller, answer: RegistryAnswer) {
+        match caller {
+            Caller::Process(owner, operation) => {
+                self.ctx.send_to_owner(owner, NodeToOwner::Registry(operation, answer.into()))
+            }
+            Caller::Publications(reviews) => self.publications.on_registry_answer(
+                &mut self.ctx,
+                &mut self.registry,
+                &mut self.store,
+                reviews,
+                answer,
+            ),
+            Caller::Shell(id) => self.ctx.emit(Effect::RegistryAnswered(id, answer)),
         }
     }
 
@@ -110,8 +132,15 @@ impl Node {
     fn on_cluster_event(&mut self, event: ClusterEvent) {
         let Self { ctx, cluster, router, subscriptions, sharing, store, reader, replicator, executor, .. } = self;
         match event {
-            ClusterEvent::Joined => replicator.on_joined(ctx, cluster.peers()),
-            ClusterEvent::MemberChanged { has_same_address } => replicator.on_member_changed(ctx, has_same_address),
+            ClusterEvent::Joined => {
+                replicator.on_joined(ctx, cluster.peers());
+                self.registry.catch_up(ctx, cluster.peers());
+            }
+            ClusterEvent::RegistryChanged => self.registry.on_cluster_changed(),
+            ClusterEvent::MemberChanged { has_same_address } => {
+                replicator.on_member_changed(ctx, has_same_address);
+                self.registry.on_cluster_changed();
+            }
             ClusterEvent::DemandChanged { demand, had_demand } => sharing.on_demand_changed(ctx, &demand, had_demand),
             ClusterEvent::ProcessAttached(owner) => {
                 router.on_process_attached(owner);

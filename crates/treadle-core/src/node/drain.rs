@@ -19,6 +19,7 @@ use crate::node::cluster::{Cluster, Peers};
 use crate::node::context::Context;
 use crate::node::event::Effect;
 use crate::node::executor::Executor;
+use crate::node::registry::{Duty, Registry};
 use crate::node::replicator::Replicator;
 use crate::node::runs::Runs;
 use crate::protocol::ids::{NodeId, OwnerId};
@@ -169,6 +170,7 @@ impl Drain {
         replicator: &mut Replicator,
         executor: &mut Executor,
         runs: &mut Runs,
+        registry: &Registry,
     ) {
         let Phase::Draining(draining) = &mut self.phase else { return };
         executor.retire_idle_workers(ctx);
@@ -214,6 +216,9 @@ impl Drain {
         draining.ready_since = is_ready.then(|| draining.ready_since.unwrap_or(ctx.now()));
         let since =
             draining.ready_since.filter(|&since| replicator.have_co_holders_verified(ctx, cluster.peers(), since));
+        let duty = registry.duty(ctx, cluster.peers());
+        let stays_for_registry = duty.is_some_and(|it| it == Duty::HandsOver || draining.deadline.is_none());
+        let since = since.filter(|_| !stays_for_registry);
         let is_verified = since.is_some_and(|since| replicator.are_job_records_copied(ctx, cluster.peers(), since));
         if is_verified {
             cluster.publish_end_of_drain(ctx);
@@ -295,6 +300,7 @@ impl Drain {
         peers: &Peers,
         replicator: &Replicator,
         executor: &Executor,
+        registry: &Registry,
     ) -> Option<DrainReport> {
         let time_left = self.time_left(ctx)?;
         let Work { retryable_tasks, unretryable_tasks, actors, submitted_jobs } =
@@ -310,6 +316,7 @@ impl Drain {
             submitted_jobs,
             is_moving_job_records: ready_since
                 .is_some_and(|since| !replicator.are_job_records_copied(ctx, peers, since)),
+            is_moving_names: registry.duty(ctx, peers).is_some(),
             needed_workers: if is_stopped { executor.attached_worker_count() } else { executor.idle_worker_count() },
             undelivered_results: owners_of_undelivered_results(ctx).count(),
             bytes_to_move: replicator.shortfall().to_move,
@@ -411,7 +418,14 @@ mod tests {
         fn leaves_at_next_tick(&mut self) -> bool {
             self.replicator.assess(&mut self.ctx, self.cluster.peers_mut());
             let runs = &mut Runs::default();
-            self.drain.tick(&mut self.ctx, &mut self.cluster, &mut self.replicator, &mut self.executor, runs);
+            self.drain.tick(
+                &mut self.ctx,
+                &mut self.cluster,
+                &mut self.replicator,
+                &mut self.executor,
+                runs,
+                &Registry::default(),
+            );
             self.drain.finish_leaving(&mut self.ctx);
             self.drain.check_invariants(self.cluster.peers());
             effects(&mut self.ctx).iter().any(|effect| matches!(effect, Effect::Left))

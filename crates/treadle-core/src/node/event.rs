@@ -17,6 +17,7 @@ use crate::protocol::link_quality::{LinkSample, StallNotice};
 use crate::protocol::member::Member;
 use crate::protocol::metrics::{Measurement, Series};
 use crate::protocol::piece;
+use crate::protocol::registry::{Entry, RegistryAnswer, RegistryCall, RegistryId};
 use crate::protocol::segment::{self, Contents};
 use crate::protocol::speed::Speed;
 use crate::protocol::time::Time;
@@ -93,6 +94,10 @@ pub enum Event {
     JobRecordCopies(JobRecordCopies),
     /// The shell cannot dial that node, so this message about job records must take whatever route the router finds.
     SendJobHistory { to: NodeId, message: Blob },
+    /// The shell calls the registry, under a number of its own. Answered by `Effect::RegistryAnswered`.
+    CallRegistry(u64, RegistryCall),
+    /// A person has asked for these registries to be replaced by one that has these entries.
+    RecoverRegistry { replaced: Vec<RegistryId>, entries: Vec<Entry> },
     /// The machine is shutting down. The node drains with the default timeout, and leaves at once if no other node is
     /// staying.
     Drain,
@@ -112,7 +117,10 @@ pub enum Event {
 pub enum Effect {
     /// Frames for one link and lane must stay in order. If the link is down, the shell dials it, and may drop frames
     /// meanwhile.
-    Send { link: Endpoint, frame: Frame },
+    Send {
+        link: Endpoint,
+        frame: Frame,
+    },
     /// That node is dead. The shell closes its links and stops dialling it.
     Forget(NodeId),
     /// That node has left the membership, but may dial again. The shell closes its links and drops what is queued for
@@ -124,26 +132,45 @@ pub enum Effect {
     StallNotices(Vec<(NodeId, StallNotice)>),
     /// The shell measures how much CPU time this node can get, adding no load beyond `enough`, and answers with
     /// `SpeedMeasured`.
-    TestSpeed { enough: Speed },
+    TestSpeed {
+        enough: Speed,
+    },
     /// The shell answers with `Attached` or `Exited`. `preload` is from the template of the task for which the worker
     /// is started.
-    StartWorker { worker: OwnerId, job: JobId, preload: Blob },
+    StartWorker {
+        worker: OwnerId,
+        job: JobId,
+        preload: Blob,
+    },
     /// The shell answers with `Exited`.
     KillWorker(OwnerId),
     /// The shell answers with `IoDone`. It may run I/O jobs concurrently and in any order.
-    Io { id: IoJobId, job: IoJob },
+    Io {
+        id: IoJobId,
+        job: IoJob,
+    },
     /// The store no longer uses this file.
     Delete(FileId),
     /// Record this in the job history, if it concerns one of this node's drivers or submitted commands.
-    Job { job: JobId, event: JobEvent },
+    Job {
+        job: JobId,
+        event: JobEvent,
+    },
     /// A program has recorded these, and the shell serves their totals.
-    Metrics { job: JobId, changes: Vec<(Series, Measurement)> },
+    Metrics {
+        job: JobId,
+        changes: Vec<(Series, Measurement)>,
+    },
     /// A drain has run out of time. The shell ends the submitted commands, and reports that with `SubmittedJobs`.
     EndSubmittedJobs,
     /// The shell has the history's replicas confirm again that they have this node's job records.
     ConfirmJobRecords,
     /// That node's shell has sent this message with `SendJobHistory`.
-    JobHistory { from: NodeId, message: Blob },
+    JobHistory {
+        from: NodeId,
+        message: Blob,
+    },
+    RegistryAnswered(u64, RegistryAnswer),
     /// The node has received the membership of the cluster that it joined.
     Joined,
     /// The node has said goodbye. The shell sends what is queued, and exits.

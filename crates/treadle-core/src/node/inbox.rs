@@ -7,6 +7,8 @@ use super::Node;
 use super::borrow_barrier;
 use super::event::{Effect, Event, JobEvent, MemorySample};
 use super::invitations::Offer;
+use super::publications;
+use super::registry::Caller;
 use super::replicator::Replica;
 use super::router::Arrival;
 use super::store::{LivePieces, PartId, StripeId};
@@ -68,6 +70,8 @@ impl Node {
             Event::SubmittedJobs(count) => drain.set_submitted_jobs(count),
             Event::JobRecordCopies(copies) => replicator.on_job_record_copies(ctx, cluster.peers_mut(), copies),
             Event::SendJobHistory { to, message } => ctx.send_to_node(to, NodeToNode::JobHistory(message)),
+            Event::CallRegistry(id, call) => self.registry.call(ctx, Caller::Shell(id), call),
+            Event::RecoverRegistry { replaced, entries } => self.registry.recover(ctx, cluster, &replaced, entries),
             Event::Drain => drain.begin_for_shutdown(ctx, cluster, replicator, executor),
             Event::DrainWithin(timeout) => drain.begin(ctx, cluster, replicator, executor, timeout),
             Event::LeaveWithin(notice) => drain.set_deadline(ctx, notice),
@@ -189,7 +193,10 @@ impl Node {
     fn on_owner_message(&mut self, owner: OwnerId, message: OwnerToNode) {
         let Self { ctx, cluster, subscriptions, sharing, store, reader, replicator, executor, .. } = self;
         match message {
-            OwnerToNode::DefineJob(job) => executor.define_job(ctx, owner, job),
+            OwnerToNode::DefineJob(job) => {
+                store.note_user_of(ctx, &job);
+                executor.define_job(ctx, owner, job)
+            }
             OwnerToNode::DefineFunction(id, code) => executor.client(owner).define_function(id, code.0),
             OwnerToNode::ForgetFunction(id) => executor.client(owner).forget_function(id),
             OwnerToNode::DefineInputList { id, sources } => executor.client(owner).define_input_list(id, &sources.0),
@@ -235,6 +242,7 @@ impl Node {
             OwnerToNode::WorkerTainted => executor.on_worker_tainted(ctx, owner),
             OwnerToNode::WorkerOccupied => executor.on_worker_occupied(ctx, owner),
             OwnerToNode::WorkerOwnsRecords => executor.on_worker_owns_records(owner),
+            OwnerToNode::WorkerYieldsGpus => executor.on_worker_yields_gpus(owner),
             OwnerToNode::WorkerHasDependents(has_any) => executor.on_worker_has_dependents(owner, has_any),
             OwnerToNode::OfferPut { attempt_id, bytes } => {
                 self.invitations.on_offer(ctx, Offer::Put(attempt_id), bytes)
@@ -262,6 +270,9 @@ impl Node {
                 store.remove_orphans(PartId(reported_up_to), &attempt_ids)
             }
             OwnerToNode::Run(request) => self.runs.on_request(ctx, cluster, store, owner, *request),
+            OwnerToNode::Pins(request) => {
+                publications::on_request(ctx, cluster.peers(), store, replicator, owner, *request)
+            }
             OwnerToNode::KeepsLineage => store.add_lineage_keeper(ctx, owner),
             OwnerToNode::MakeSpares { id, stripes } => {
                 replicator.make_spares(ctx, cluster.peers_mut(), owner, id, stripes)
@@ -315,6 +326,7 @@ impl Node {
                     || awaited_creator.is_some_and(|creator| executor.has_actor_of(creator));
                 ctx.send_to_owner(job.driver, NodeToOwner::WindingDown(operation, may_have_any));
             }
+            OwnerToNode::Registry(operation, call) => self.registry.call(ctx, Caller::Process(owner, operation), *call),
             OwnerToNode::Metrics(job, changes) => ctx.emit(Effect::Metrics { job, changes }),
             OwnerToNode::AskListing { operation, job, what } => {
                 ctx.send_to_owner(owner, NodeToOwner::Listing(operation, executor.list(job, what)));
@@ -350,12 +362,17 @@ impl Node {
             }
             NodeToNode::InvitePush(id) => replicator.on_push_invited(ctx, store, node, id),
             NodeToNode::WithdrawPush(id) => _ = self.invitations.close(Offer::Push(node, id)),
-            NodeToNode::Push { id, attempt_id, job, indices, segment, origin, needs_room } => {
+            NodeToNode::Push { id, attempt_id, job, pins, indices, segment, origin, needs_room } => {
                 if !self.invitations.admits(ctx, Offer::Push(node, id), segment.contents.bytes()) {
                     return;
                 }
-                // Nothing would ever delete a replica that arrived after the end of its job.
-                if job.is_some_and(|job| ctx.is_dead(job.driver)) && !store.is_kept_for_a_run(attempt_id) {
+                if let Some(pins) = pins {
+                    job.filter(|_| pins.has_job_ended)
+                        .into_iter()
+                        .for_each(|it| cluster.mark_dead(ctx, it.driver.into()));
+                    store.on_pins_pushed(ctx, attempt_id, job, *pins);
+                } else if job.is_some_and(|job| ctx.is_dead(job.driver)) && !store.is_kept_for_a_run(attempt_id) {
+                    // Nothing would ever delete a replica that arrived after the end of its job.
                     return ctx.send_to_node(node, NodeToNode::Pushed { id, push_result: PushResult::Declined });
                 }
                 if needs_room {
@@ -388,6 +405,7 @@ impl Node {
             NodeToNode::RepairStatus { id, obstacle } => replicator.on_repair_status(node, id, obstacle),
             NodeToNode::Leaving(state) => drain.on_co_holder_leaving(ctx, cluster, node, state),
             NodeToNode::LeavingNoted(state) => drain.on_leaving_noted(ctx, cluster, node, state),
+            NodeToNode::Registry(message) => self.registry.on_message(ctx, cluster, node, *message),
             NodeToNode::JobHistory(message) => ctx.emit(Effect::JobHistory { from: node, message }),
 
             NodeToNode::Fetch { id, pieces, options } => {

@@ -9,6 +9,7 @@
 //! - `cluster`: which nodes are members, and which endpoints are answering.
 //! - `router`: which link each frame leaves on and when, and how it gets round a partition.
 //! - `subscriptions`, `borrow_barrier` and `sharing`: three small services for owners.
+//! - `registry`: the shared names, on which a few nodes agree.
 //! - `credit`: the bound on the memory that loading from disk may use.
 //! - `store`: the replicas that this node holds, in memory and on disk.
 //! - `reader`: finds pieces for tasks, for `get` and for other nodes.
@@ -33,7 +34,9 @@ mod incident;
 mod invitations;
 mod load_meter;
 mod memory_gauge;
+mod publications;
 mod reader;
+mod registry;
 mod replicator;
 mod router;
 mod run_layout;
@@ -58,7 +61,9 @@ use self::executor::Executor;
 pub use self::incident::Incident;
 use self::invitations::Invitations;
 use self::load_meter::LoadMeter;
+use self::publications::Publications;
 use self::reader::Reader;
+use self::registry::Registry;
 use self::replicator::Replicator;
 use self::router::Router;
 pub use self::run_layout::{KeptRow, Placed, RunLayout, RunRow};
@@ -70,6 +75,8 @@ use self::subscriptions::Subscriptions;
 use crate::protocol::ids::{AttemptId, JobId, NodeId, RecordId};
 use crate::protocol::job::JobStats;
 use crate::protocol::member::{Isolation, Member, MemberState, MemberStatus};
+use crate::protocol::publishing::{Label, ListedVersion};
+use crate::protocol::registry::{Notice, Remains};
 use crate::protocol::report::NodeReport;
 use crate::protocol::scale::Scale;
 use crate::protocol::time::Time;
@@ -84,10 +91,12 @@ pub struct Node {
     subscriptions: Subscriptions,
     sharing: Sharing,
     invitations: Invitations,
+    registry: Registry,
     store: Store,
     reader: Reader,
     replicator: Replicator,
     runs: Runs,
+    publications: Publications,
     executor: Executor,
     drain: Drain,
     load_meter: LoadMeter,
@@ -104,10 +113,12 @@ impl Node {
             subscriptions: Subscriptions::default(),
             sharing: Sharing::default(),
             invitations: Invitations::default(),
+            registry: Registry::default(),
             store: Store::default(),
             reader: Reader::new(&member),
             replicator: Replicator::default(),
             runs: Runs::default(),
+            publications: Publications::default(),
             executor: Executor::new(&member),
             drain: Drain::default(),
             load_meter: LoadMeter::default(),
@@ -201,6 +212,15 @@ impl Node {
         states.filter(|state| state.status != MemberStatus::Expired).cloned().collect()
     }
 
+    /// Lists the registries of shared names that gossip has told of. There is none before the first call, and then one.
+    pub fn registries(&self) -> Vec<Notice> {
+        self.cluster.peers().membership().registries().cloned().collect()
+    }
+
+    pub fn registry_remains(&self) -> Vec<Remains> {
+        self.registry.remains()
+    }
+
     pub fn report(&self) -> NodeReport {
         let (tasks_queued, tasks_running) = self.executor.queued_and_running_tasks();
         NodeReport {
@@ -215,9 +235,11 @@ impl Node {
             memory_bytes: self.stored_bytes_in_memory(),
             spilled_bytes: self.store.parts().spilled_bytes(),
             under_replicated_bytes: self.replicator.shortfall().under_replicated,
-            is_catching_up: self.cluster.is_joining() || self.replicator.is_catching_up(),
+            is_catching_up: self.cluster.is_joining()
+                || self.replicator.is_catching_up()
+                || self.registry.is_catching_up(),
             held_back_by: self.replicator.held_back_by(self.cluster.peers()),
-            drain: self.drain.report(&self.ctx, self.cluster.peers(), &self.replicator, &self.executor),
+            drain: self.drain.report(&self.ctx, self.cluster.peers(), &self.replicator, &self.executor, &self.registry),
             subscriptions: self.subscriptions.count(),
             counters: self.ctx.counters.clone(),
             load: self.load_meter.load(&self.ctx, self.cluster.peers(), &self.store, &self.executor),
@@ -233,6 +255,15 @@ impl Node {
 
     pub fn jobs_with_replicas(&self) -> Vec<JobId> {
         self.store.jobs().collect()
+    }
+
+    pub fn listed_versions(&self) -> Vec<ListedVersion> {
+        self.store.pins().listed_versions()
+    }
+
+    /// Lists the published names of which this node stores anything.
+    pub fn published_here(&self) -> Vec<Arc<Label>> {
+        self.store.published_here(&self.ctx)
     }
 
     /// Returns each incident since the last call, with how often it happened.

@@ -41,6 +41,8 @@ steps! {
         FeedActors,
         Backpressure,
         NodeSets,
+        /// This comes before `Gossip`, which spreads what it publishes.
+        Registry,
         Gossip,
         Subscriptions,
         /// This comes before `Pulls`, which spends the credit that readers have returned.
@@ -65,6 +67,8 @@ steps! {
         Routes,
         Neighbours,
         Runs,
+        Registry,
+        Publications,
         LinkTests,
         /// This comes before `Pushes` and `Pulls`, which turn away from the peers that it ejects.
         Outliers,
@@ -156,8 +160,10 @@ impl Node {
             Work::FeedActors => executor.feed_actors(ctx),
             Work::Backpressure => executor.signal_backpressure(ctx),
             Work::NodeSets => sharing.send_node_sets(ctx, cluster.peers()),
+            Work::Registry if self.registry.has_work() => self.registry.work(ctx, cluster),
+            Work::Registry => {}
             Work::Gossip => {
-                cluster.publish_catching_up(ctx, replicator.is_catching_up());
+                cluster.publish_catching_up(ctx, replicator.is_catching_up() || self.registry.is_catching_up());
                 cluster.send_gossip(ctx);
             }
             Work::Subscriptions => subscriptions.send(ctx),
@@ -190,6 +196,7 @@ impl Node {
             Work::FeedActors => now_if(self.executor.has_actors_to_feed()),
             Work::Backpressure => self.executor.backpressure_due_at(),
             Work::NodeSets => self.sharing.node_sets_due_at(),
+            Work::Registry => now_if(self.registry.has_work()),
             Work::Gossip => self.cluster.gossip_due_at(self.ctx.now()),
             Work::Subscriptions => now_if(self.subscriptions.has_unsent()),
             Work::Credit => now_if(self.store.has_credit_to_settle()),
@@ -230,6 +237,8 @@ impl Node {
             Periodic::Routes => router.tick(ctx, cluster.peers_mut()),
             Periodic::Neighbours => cluster.maintain_neighbours(ctx),
             Periodic::Runs => self.runs.tick(ctx, cluster, store),
+            Periodic::Registry => self.registry.tick(ctx, cluster.peers_mut()),
+            Periodic::Publications => self.publications.tick(ctx, cluster.peers(), &mut self.registry, store),
             Periodic::LinkTests => cluster.test_links(ctx),
             Periodic::Outliers => {
                 cluster.find_outliers(ctx, replicator.pushes_in_flight(now).chain(reader.pulls_in_flight(now)));
@@ -253,11 +262,14 @@ impl Node {
             Periodic::Actors => executor.review_actors(ctx),
             Periodic::Replicas => {
                 // A question is answered only while its sender is listed as catching up.
-                cluster.publish_catching_up(ctx, replicator.is_catching_up());
+                cluster.publish_catching_up(ctx, replicator.is_catching_up() || self.registry.is_catching_up());
+                if replicator.is_catching_up() {
+                    self.registry.catch_up(ctx, cluster.peers());
+                }
                 replicator.tick(ctx, cluster.peers_mut());
                 replicator.plan_scrubs(ctx, cluster.peers(), store, executor.has_tasks());
             }
-            Periodic::Drain => drain.tick(ctx, cluster, replicator, executor, &mut self.runs),
+            Periodic::Drain => drain.tick(ctx, cluster, replicator, executor, &mut self.runs, &self.registry),
             Periodic::Pruning if ticker.ticks.is_multiple_of(TICKS_PER_MINUTE) => {
                 router.prune(ctx);
                 replicator.forget_dead_owners(ctx);
@@ -281,6 +293,7 @@ impl Node {
         let peers = self.cluster.peers();
         match step {
             Periodic::Retransmission => self.ctx.transport.needs_ticks(),
+            Periodic::Registry => self.registry.needs_ticks(&self.ctx, peers),
             Periodic::LinkTests => !peers.transfer_monitor().is_idle(),
             Periodic::Store => !self.store.parts().is_empty(),
             Periodic::Pushes => self.replicator.has_commits(),
@@ -296,6 +309,7 @@ impl Node {
             | Periodic::Routes
             | Periodic::Neighbours
             | Periodic::Runs
+            | Periodic::Publications
             | Periodic::Outliers
             | Periodic::Pulls
             | Periodic::Credit

@@ -127,6 +127,7 @@ pub fn template(name: &str) -> Template {
         concurrency: 1,
         replaces: None,
         serves_rerun: None,
+        has_lacked_room: false,
         tenure: None,
         streams_inputs_from: None,
         concurrency_group: 0,

@@ -33,6 +33,7 @@ use crate::protocol::message::{
 };
 use crate::protocol::metrics::{Measurement, Series};
 use crate::protocol::piece;
+use crate::protocol::registry::RegistryCall;
 use crate::protocol::resume::RunName;
 use crate::protocol::scale::Scale;
 use crate::protocol::task::Kind;
@@ -278,6 +279,10 @@ impl Owner {
             tasks.forget_operation(operation);
             actors.forget_operation(ctx, objects, placement, tasks, operation);
             queries.forget(operation);
+            self.registry_calls.forget(operation);
+            if let Some(Answer::Opened(version)) = ctx.take_answer(operation) {
+                objects.release(ctx, version.root.span(0..1));
+            }
             ctx.close_operation(operation);
             self.route_component_events();
         }
@@ -289,6 +294,11 @@ impl Owner {
     /// Makes the permit admit at least one more task, if the backlog has room.
     pub fn renew(&mut self, permit: &mut Permit) -> Result<(), Backpressure> {
         self.tasks.renew(&mut self.ctx, permit)
+    }
+
+    /// Gives the permit more ids before it needs them, if the backlog has room.
+    pub fn extend(&mut self, permit: &mut Permit) {
+        self.tasks.extend(&mut self.ctx, permit);
     }
 
     pub fn set_scale(&mut self, scale: Scale) {
@@ -556,6 +566,7 @@ impl Owner {
         let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
         if worker.running_function().is_some() {
             worker.announce_dependents(ctx, tasks.unfinished_count() > 0 || self.groups.has_any());
+            worker.yield_gpus_if_needed(ctx, self.groups.has_any(), tasks.unfinished().map(|(_, it)| &*it.template));
         }
         self.progress_reporter.profiler.before_own_result(ctx);
         worker.finish(ctx, objects, inheritance, task, ending, (now, took));
@@ -722,6 +733,11 @@ impl Owner {
 
     pub fn reports(&mut self) -> Step {
         self.queries.reports(&mut self.ctx)
+    }
+
+    /// The answer is an [`Answer::Registry`]. None comes if this process has no node, so the caller needs a deadline.
+    pub fn call_registry(&mut self, call: RegistryCall) -> Step {
+        self.registry_calls.call(&mut self.ctx, call)
     }
 
     /// Answers with one link in the chain of reasons why a future is pending, which names whom to ask for the next link.

@@ -10,7 +10,7 @@ use super::types::Verdict;
 use super::worker::ChildrenToCancel;
 use crate::protocol::failure::EXITED;
 use crate::protocol::ids::{OperationId, RecordId};
-use crate::protocol::message::ChildPolicy;
+use crate::protocol::message::{ChildPolicy, OwnerToOwner};
 use crate::protocol::task::Kind;
 
 impl Owner {
@@ -168,5 +168,26 @@ impl Owner {
                 }
             }
         }
+        self.stop_abandoned_descendants();
+    }
+
+    pub(super) fn stop_abandoned_descendants(&mut self) {
+        let Self { ctx, objects, placement, tasks, worker, .. } = self;
+        let mut abandoned = std::mem::take(&mut worker.descendants().abandoned);
+        abandoned.retain(|&id| {
+            let Some(task) = tasks.get(id).filter(|_| objects[id].is_pending()) else {
+                let is_lent = objects.borrowers().of(id).next().is_some();
+                if !is_lent && let Some(ran_in) = worker.descendants().take_worker_of(id) {
+                    ctx.send_to_owner(ran_in, OwnerToOwner::AbandonChildrenOf(id));
+                }
+                return is_lent;
+            };
+            let is_wanted = objects[id].has_refs() || objects[id].is_pinned();
+            if task.template.kind == Kind::Function && !task.is_cancelled && !is_wanted {
+                _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Orphaned);
+            }
+            true
+        });
+        worker.descendants().abandoned = abandoned;
     }
 }

@@ -16,6 +16,7 @@ use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Message, NodeToOwner, OutputBody, OwnerToNode, OwnerToOwner, StreamId, TaskOutput,
 };
+use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 
 impl Owner {
@@ -138,6 +139,9 @@ impl Owner {
 
     fn on_node_message(&mut self, node: NodeId, mut message: NodeToOwner) {
         use NodeToOwner::*;
+        if self.publications.is_reading() {
+            self.publications.translate(&message).into_iter().for_each(|it| self.on_node_message(node, it));
+        }
         self.if_resumable(|it, below| it.on_node_message(below.ctx, below.objects, &mut message));
         let Self {
             ctx, session, objects, reads, inheritance, placement, tasks, worker, recovery, actors, queries, ..
@@ -185,6 +189,8 @@ impl Owner {
             RenewLease { asked } => actors.on_renew_lease(ctx, node, asked),
 
             Run(reply) => _ = self.if_resumable(|it, below| it.on_reply(below, node, *reply)),
+            AskIfReading(version) => self.publications.on_asked_if_reading(ctx, node, version),
+            Pinned(reply) => self.publications.on_reply(ctx, objects, node, &reply),
             Subscribe(records) => {
                 objects.on_subscribe(ctx, node, records.unfold());
                 self.if_resumable(|it, below| records.unfold().into_iter().for_each(|id| it.demand_all(below, id)));
@@ -249,6 +255,7 @@ impl Owner {
             }
             LeaseUntil(until) => worker.on_lease(ctx, until),
             ItemsConfirmed(task) => worker.on_items_confirmed(ctx, task),
+            CallerSilent(task) => worker.on_caller_silent(ctx, task),
             ResumeCalls(caller) => worker.resume_calls(caller),
             Retire(when) => {
                 worker.on_retire(ctx, when);
@@ -260,13 +267,14 @@ impl Owner {
             Report(operation, report) => queries.on_report(ctx, operation, *report),
             Explained(operation, explanation) => ctx.answer(operation, Answer::Explanation(*explanation)),
             NodeToOwner::WindingDown(operation, is_any) => ctx.answer(operation, Answer::WindingDown(is_any)),
+            Registry(operation, answer) => self.registry_calls.on_answer(ctx, operation, *answer),
             History(operation, page) => ctx.answer(operation, Answer::History(page)),
             Listing(operation, listing) => ctx.answer(operation, Answer::Listing(listing)),
         }
     }
 
     /// A node reports in the same way on a task, on a put, and on a value that was stored for an heir.
-    fn on_attempt_ended(&mut self, node: NodeId, mut report: AttemptReport) {
+    pub(super) fn on_attempt_ended(&mut self, node: NodeId, mut report: AttemptReport) {
         let Self { ctx, objects, inheritance, placement, .. } = self;
         if inheritance.is_storing(report.attempt_id) {
             return inheritance.on_stored(ctx, objects, report.attempt_id, report.result);
@@ -280,7 +288,16 @@ impl Owner {
             objects.on_put_ended(ctx, report.attempt_id, report.result);
         } else {
             let finished = self.if_resumable(|it, below| it.before_attempt_ends(below, &mut report)).flatten();
+            if let Some(resumption) = &mut self.resumption {
+                let Some(passed) = resumption.divergences().pass(node, report) else { return };
+                report = passed;
+            }
             let Self { ctx, objects, placement, tasks, .. } = self;
+            if let Some(worker) = report.borrower.filter(|_| !ctx.is_driver())
+                && tasks.get(report.attempt_id.record).is_some_and(|task| task.template.kind == Kind::Function)
+            {
+                self.worker.descendants().on_child_ended(report.attempt_id.record, worker);
+            }
             let (attempt_id, cause) = (report.attempt_id, report.exception().and_then(|it| stored_cause_in(it)));
             self.progress_reporter.profiler.on_report(ctx, tasks, node, &report);
             let note = RerunNote::take(objects, &mut report);
@@ -304,6 +321,7 @@ impl Owner {
                     objects.confirm_borrows(ctx, from, id, &spans);
                 }
             }
+            Publishing(message) => self.publications.on_message(ctx, objects, (placement, actors), from, *message),
             BorrowsAdded(id) => objects.confirm_request(id),
             RemoveBorrows(spans) => objects.remove_borrows(ctx, from, &spans.unfold()),
             FlushBorrows(attempt_id) => objects.send_once_registered(from, BorrowsFlushed(attempt_id)),
@@ -347,6 +365,10 @@ impl Owner {
                 let children = worker.children_left_by(task, force);
                 self.cancel_children(children);
             }
+            AbandonChildrenOf(task) => {
+                worker.abandon_children_of(task);
+                self.stop_abandoned_descendants();
+            }
             AskAboutAttempts(operation, attempts) => {
                 let fates = attempts.into_iter().map(|(it, worker)| tasks.fate_of(objects, it, worker)).collect();
                 ctx.send_to_owner(from, AttemptFates(operation, fates));
@@ -384,6 +406,9 @@ impl Owner {
             PrintUnreadErrors => self.report_unread_errors(Unread::All),
             MayMakeLastCalls { actor, has_hook } => actors.expect_last_calls(actor, has_hook),
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),
+            NoteName { operation, name, is_shared } => {
+                ctx.send_to_owner(from, ActorNames(operation, actors.note_name(name, is_shared)))
+            }
             ActorNames(operation, names) => actors.on_names_listed(ctx, operation, names),
             HasActorOn(node) => actors.wind_down_mut().add_host(ctx, node, from),
             AskIfWindingDown { operation, node, is_last_turn } => {

@@ -19,7 +19,9 @@
 //! - `actors`: the actors that this process created, and the names of actors.
 //! - `resumption`: what the driver of a named run adopts from that run's earlier lives.
 //! - `groups`: the placement groups that this process created.
+//! - `publishing`: how results are published, and how a job reads those of any job.
 //! - `observability`: what people are told of a job.
+//! - `registry_calls`: this process's unanswered calls on the registry of shared names.
 //!
 //! Only the root's files have an `impl Owner`. This one constructs it, `api` has the calls that Python makes, `inbox` routes what
 //! comes from the node, `component_events` routes what the components raise, and `schedule` lists all deferred and periodic
@@ -28,6 +30,7 @@
 mod actors;
 mod api;
 mod component_events;
+mod detached;
 mod endings;
 mod groups;
 mod inbox;
@@ -37,8 +40,11 @@ mod objects;
 mod observability;
 mod outage;
 mod placement;
+mod published;
+mod publishing;
 mod reads;
 mod recovery;
+mod registry_calls;
 mod resumption;
 #[cfg(test)]
 mod samples;
@@ -60,17 +66,19 @@ use self::objects::Objects;
 use self::observability::{ClusterQueries, Metrics, Printing, ProgressReporter};
 pub use self::outage::Outage;
 use self::placement::Placement;
+use self::publishing::Publications;
 pub use self::reads::Arrival;
 pub use self::reads::LONG_GET_FAILED;
 use self::reads::Reads;
 use self::recovery::Recovery;
+use self::registry_calls::RegistryCalls;
 use self::resumption::Resumption;
 use self::session::{Context, Session};
 use self::tasks::Tasks;
 pub use self::tasks::{LONG_ARGUMENT_BYTES, Permit};
 pub use self::types::*;
 use self::worker::Worker;
-use crate::protocol::ids::{OwnerId, RecordId};
+use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Member;
 use crate::protocol::outcome::Outcome;
 use crate::protocol::task::Job;
@@ -92,7 +100,9 @@ pub struct Owner {
     /// Only the driver of a named run has this.
     resumption: Option<Box<Resumption>>,
     groups: Groups,
+    publications: Publications,
     queries: ClusterQueries,
+    registry_calls: RegistryCalls,
     metrics: Metrics,
     printing: Printing,
     progress_reporter: ProgressReporter,
@@ -121,7 +131,9 @@ impl Owner {
             actors: Actors::default(),
             resumption: None,
             groups: Groups::default(),
+            publications: Publications::default(),
             queries: ClusterQueries::default(),
+            registry_calls: RegistryCalls::default(),
             metrics: Metrics::default(),
             printing: Printing::default(),
             progress_reporter: ProgressReporter::new(now),
@@ -163,6 +175,11 @@ impl Owner {
     /// What this process has recorded, whatever it believes of anyone's health. The simulator's oracle reads this.
     pub fn recorded_outcome(&self, record: RecordId) -> Option<Outcome> {
         self.objects.get(record)?.outcome()
+    }
+
+    /// The attempts that have been given to nodes, even those that still wait for their channel's credit. The simulator's oracle reads this.
+    pub fn attempts_in_flight(&self) -> impl Iterator<Item = (AttemptId, NodeId)> {
+        self.tasks.in_flight().iter().map(|(serial, it)| (it.attempt_id(self.ctx.own_record(serial)), it.node))
     }
 
     /// The finished tasks that this process could run again, its workers' included. The simulator's oracle reads this.

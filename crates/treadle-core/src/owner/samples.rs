@@ -74,6 +74,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         concurrency: 1,
         replaces: None,
         serves_rerun: None,
+        has_lacked_room: false,
         tenure: None,
         streams_inputs_from: None,
         concurrency_group: 0,

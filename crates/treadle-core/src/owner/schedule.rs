@@ -97,6 +97,7 @@ steps! {
         Borrows,
         InTransitPins,
         Questions,
+        RegistryCalls,
         LongGets,
         Partitions,
         UnreadInputs,
@@ -117,6 +118,7 @@ steps! {
         Functions,
         Lineage,
 Resumption,
+        Publishing,
         UnwantedReruns,
         Actors,
         Loans,
@@ -126,6 +128,7 @@ Groups,
         Endings,
         Printing,
         Interrupts,
+        AbandonedDescendants,
         UnstartedFunctions,
         LoanToRerun,
         Retirement,
@@ -284,12 +287,15 @@ impl Owner {
                     inheritance.queue_lineage(ctx, objects, |objects, records| tasks.bequeath(objects, records));
                 }
                 inheritance.send(ctx, objects);
+                tasks.on_lineage_confirmed(ctx, objects, inheritance.lineage_positions().1);
             }
             Flush::DriverLookups => objects.send_lookups(ctx),
             Flush::Dependents
                 if worker.has_news_of_dependents(tasks.unfinished_count() > 0 || self.groups.has_any()) =>
             {
-                worker.announce_dependents(ctx, tasks.unfinished_count() > 0 || self.groups.has_any())
+                worker.announce_dependents(ctx, tasks.unfinished_count() > 0 || self.groups.has_any());
+                // Its GPU would otherwise idle until the next tick.
+                self.exit_if_ready();
             }
             Flush::Dependents => {}
             Flush::HandBack => worker.hand_back_if_overdue(ctx),
@@ -303,7 +309,10 @@ impl Owner {
             Flush::Estate => {
                 let has_any =
                     objects.may_be_relied_on() || inheritance.needs_ticks(objects) || tasks.has_news_of_lineage();
-                worker.announce_estate(ctx, has_any || !tasks.unwanted_reruns().is_empty());
+                worker.announce_estate(
+                    ctx,
+                    has_any || !tasks.unwanted_reruns().is_empty() || worker.has_descendants_elsewhere(),
+                );
             }
             Flush::Notifications => objects.send_notifications(ctx),
         }
@@ -351,6 +360,7 @@ impl Owner {
                     self.send_watch_request();
                 }
             }
+            Periodic::RegistryCalls => self.registry_calls.tick(ctx),
             Periodic::Progress => {
                 self.progress_reporter.profiler.tick(ctx, objects);
                 self.progress_reporter.tick(ctx, tasks.counter(), self.printing.tail());
@@ -362,6 +372,7 @@ impl Owner {
                 if tasks.has_news_of_lineage() {
                     inheritance.queue_lineage(ctx, objects, |objects, records| tasks.bequeath(objects, records));
                 }
+                tasks.on_lineage_queued(inheritance.lineage_positions().0);
                 for creator in inheritance.tick(ctx, objects) {
                     tasks.on_takeover_completed(ctx, objects, creator);
                 }
@@ -422,22 +433,27 @@ impl Owner {
                 tasks.tick_lineage(ctx, objects);
             }
             Periodic::Resumption => {
+                let released = self.if_resumable(|it, below| it.divergences().take_released(below.ctx));
+                released.into_iter().flatten().for_each(|(node, report)| self.on_attempt_ended(node, report));
                 if let Some(news) = self.if_resumable(|it, below| it.tick(below)).flatten() {
                     self.printing.print_warning(&mut self.ctx, news);
                 }
             }
+            Periodic::Publishing => self.publications.tick(ctx, objects),
             Periodic::UnwantedReruns => tasks.expire_unwanted_reruns(ctx),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
             Periodic::Loans => actors.review_loans(ctx, objects, tasks),
             Periodic::Groups => {
                 self.groups.review(ctx, objects, placement, actors);
                 self.groups.review_creators(ctx, objects, placement);
+                tasks.review_silent_groups(ctx, placement);
             }
             Periodic::Calls => tasks.recheck_calls(),
             Periodic::UnreadErrors => self.report_unread_errors(Unread::Dropped),
             Periodic::Endings => self.print_failed_endings(),
             Periodic::Printing => self.printing.tick(ctx),
             Periodic::Interrupts => worker.repeat_interrupts(ctx),
+            Periodic::AbandonedDescendants => self.stop_abandoned_descendants(),
             Periodic::UnstartedFunctions => worker.step_aside_if_occupied(ctx),
             Periodic::LoanToRerun => worker.expire_loan_to_rerun(ctx),
             Periodic::Retirement => self.exit_if_ready(),
@@ -450,6 +466,7 @@ impl Owner {
         match step {
             Periodic::Retransmission => session.transport_needs_ticks(ctx),
             Periodic::Link => session.needs_ticks(ctx) || ctx.open_operations() > 0 || !objects.is_empty(),
+            Periodic::RegistryCalls => !self.registry_calls.is_empty(),
             Periodic::Groups => self.groups.has_any(),
             Periodic::Progress => {
                 self.progress_reporter.has_news(tasks.counter())
@@ -492,8 +509,10 @@ impl Owner {
             | Periodic::Functions
             | Periodic::Lineage
             | Periodic::Resumption
+            | Periodic::Publishing
             | Periodic::Actors
             | Periodic::Loans
+            | Periodic::AbandonedDescendants
             | Periodic::Calls => false,
         }
     }
@@ -638,6 +657,8 @@ impl Owner {
         watching
             .extend(tasks.in_flight().nodes().chain(tasks.calls().hosts()).chain(actors.hosts()).map(Endpoint::Node));
         watching.extend(self.resumption.iter().flat_map(|it| it.watched_nodes()).map(Endpoint::Node));
+        watching.extend(self.publications.watched_nodes().map(Endpoint::Node));
+        watching.extend(tasks.calls().keepers().map(Endpoint::Owner));
         watching.extend(tasks.awaited_holders_of_leftovers().map(Endpoint::Owner));
         watching.extend(tasks.unwanted_reruns().nodes().map(Endpoint::Node).chain(actors.witnesses(
             ctx,

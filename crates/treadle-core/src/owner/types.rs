@@ -14,6 +14,7 @@ use crate::protocol::ids::{Attempt, NodeId, ObjectId, OperationId, RecordId, Spa
 use crate::protocol::member::{Isolation, Member, MemberState};
 use crate::protocol::message::{Explanation, HistoryPage, LineageEntry, Listing, NamedActor, Sources};
 use crate::protocol::piece::IdHash;
+use crate::protocol::registry::RegistryAnswer;
 use crate::protocol::report::NodeReport;
 use crate::protocol::segment::Segment;
 use crate::protocol::task::{Fate, Function, Prospect, Template};
@@ -219,6 +220,7 @@ pub enum Answer {
     /// The names of the job's living actors.
     Names(Vec<String>),
     Groups(Vec<Arc<GroupView>>),
+    Registry(RegistryAnswer),
     Membership(Vec<MemberState>),
     /// One report from each node that is answering.
     Reports(Vec<NodeReport>),
@@ -238,8 +240,28 @@ pub enum Answer {
         earlier_lives: usize,
         finished_tasks: usize,
     },
+    Described(Box<crate::protocol::message::Description>),
+    Pinned(PinOutcome),
+    /// The caller has been given one ref to the version's root.
+    Opened(crate::protocol::message::OpenVersion),
     /// The process that was asked is dead or silent.
     Unanswered(Loss),
+}
+
+/// A stored record, with its locations and the indices of some of its pieces.
+pub type StoredPieces =
+    (RecordId, Arc<crate::protocol::replica_locations::ReplicaLocations>, crate::protocol::publishing::Indices);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PinOutcome {
+    /// Every piece has all its copies, and no longer needs its job.
+    Pinned,
+    /// No node that answers has this piece. Its task may yet make it again, under another attempt.
+    Missing(ObjectId),
+    /// This piece has one copy, and no other has been made in time.
+    NoRoom(ObjectId),
+    /// Too few nodes have answered for the publisher to be sure.
+    NodesSilent,
 }
 
 /// A task for this worker to run.

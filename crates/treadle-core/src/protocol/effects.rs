@@ -29,8 +29,12 @@ impl SideEffect {
             Self::WroteFile => "it changed a file, or its worker had one open for writing",
             Self::StartedProcess => "it started a process, or its worker had one running",
             Self::LeftThread => "its worker had a thread that was still to finish",
-            Self::CalledTreadle => "it submitted or cancelled a task, used an actor, or pickled a ref",
-            Self::ReadNewFile => "its worker had read a file that is newer than the start of the script",
+            Self::CalledTreadle => {
+                "it submitted or cancelled a task, used an actor or a published name, or pickled a ref"
+            }
+            Self::ReadNewFile => {
+                "its worker had looked at a file or a folder that is newer than the start of the script"
+            }
             Self::UnknownModule => {
                 "its worker had a module of yours that the driver has not found, or has another copy of"
             }

@@ -136,12 +136,14 @@ pub struct MemberState {
     /// The node has not yet found that every saved object and job record has its copies, so no other machine may be
     /// restarted. The node works like any other meanwhile.
     pub is_catching_up: bool,
+    /// A node that was silent when this one joined. For as long as it is, this one has its place in the grid, or the next vacant one.
+    pub stands_in_for: Option<NodeId>,
 }
 
 impl MemberState {
     /// The state of a node that names no gateway, and is not catching up.
     pub fn new(member: Arc<Member>, incarnation: u32, status: MemberStatus) -> Self {
-        Self { member, incarnation, status, gateway: None, is_catching_up: false }
+        Self { member, incarnation, status, gateway: None, is_catching_up: false, stands_in_for: None }
     }
 
     /// This is the one test by which a node is listed as alive, so that the next machine may be restarted.

@@ -20,6 +20,8 @@ pub mod piece;
 pub mod portion;
 pub mod profile;
 pub mod progress;
+pub mod publishing;
+pub mod registry;
 pub mod replica_locations;
 pub mod report;
 pub mod resources;
@@ -36,4 +38,4 @@ pub mod timing;
 pub mod wire;
 
 /// Raise this whenever the encoding of a message changes. The handshake refuses a peer that has another version.
-pub const PROTOCOL_VERSION: u32 = 17;
+pub const PROTOCOL_VERSION: u32 = 19;

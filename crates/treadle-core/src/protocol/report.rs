@@ -131,6 +131,8 @@ pub struct DrainReport {
     pub submitted_jobs: usize,
     /// The node would leave if the nodes that keep the job history had its records.
     pub is_moving_job_records: bool,
+    /// The node is one of the voters of the registry of shared names, and no other has taken its place yet.
+    pub is_moving_names: bool,
     /// Workers that run nothing, but that stay because other processes still need something that they own.
     pub needed_workers: usize,
     /// Finished tasks whose owners have not yet acknowledged the result.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::ids::{AttemptId, JobId, OwnerId, RecordId};
 use crate::protocol::wire::Blob;
 
 /// The results of any earlier lives are dropped.
@@ -139,6 +139,14 @@ pub struct Holding {
     pub count: u32,
     /// These ascend, and no two touch.
     pub indices: Vec<Range<u32>>,
+}
+
+impl Holding {
+    pub fn attempts(&self) -> impl Iterator<Item = AttemptId> {
+        let AttemptId { record, attempt } = self.first;
+        let serials = (0..self.count).map(move |nth| record.serial.wrapping_add(nth.into()));
+        serials.map(move |serial| AttemptId { record: RecordId { serial, ..record }, attempt })
+    }
 }
 
 /// One node's part of what people are told of a run whose driver is gone or silent.

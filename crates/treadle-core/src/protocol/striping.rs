@@ -67,11 +67,28 @@ impl Striping {
         Self::new((0..count).map(stripe).collect(), false)
     }
 
+    /// Gives each node a stripe in proportion to its weight, or an equal one if some stripe would then be empty.
+    pub fn weighted(nodes: &[NodeId], pieces: u32, weight: impl Fn(NodeId) -> usize) -> Self {
+        let (total, mut before) = (nodes.iter().map(|&node| weight(node) as u64).sum(), 0);
+        let stripes = Vec::from_iter(nodes.iter().map(|&node| {
+            let start = (before * u64::from(pieces)).div_ceil(total) as u32;
+            before += weight(node) as u64;
+            Stripe { start: start.min(pieces - 1), node }
+        }));
+        Self::try_from((stripes.into(), false)).unwrap_or_else(|_| Self::even(nodes, pieces))
+    }
+
     /// A stage's striping, from the node of each index.
     pub fn of_stage(node_of_index: impl IntoIterator<Item = NodeId>) -> Self {
         let mut stripes: Vec<Stripe> = (0..).zip(node_of_index).map(|(start, node)| Stripe { start, node }).collect();
         stripes.dedup_by_key(|stripe| stripe.node);
         Self::new(stripes.into(), true)
+    }
+
+    /// The same stripes on other nodes, each of which is chosen from its stripe's position and present node.
+    pub fn with_nodes(&self, choose: impl Fn(usize, NodeId) -> NodeId) -> Self {
+        let stripes = self.stripes.iter().enumerate().map(|(nth, it)| Stripe { node: choose(nth, it.node), ..*it });
+        Self::new(stripes.collect(), self.is_of_stage)
     }
 
     /// If this is false, the result's siblings may have been striped along other rows of the grid.

@@ -58,6 +58,8 @@ pub struct Template {
     pub replaces: Option<AttemptId>,
     /// The nearest rerun that this task descends from, if there is one.
     pub serves_rerun: Option<AttemptId>,
+    /// An earlier attempt's result has waited for room in vain.
+    pub has_lacked_room: bool,
     /// The owner sets this for each actor, and for a generator that has more than CPUs.
     pub tenure: Option<Box<Tenure>>,
     /// The inputs from this position on are streamed: the task reads them in batches while it runs.
@@ -95,6 +97,11 @@ impl Constraint {
 }
 
 impl Template {
+    /// Whether a result that finds no room is held until the disks are given up on, since a retry would repeat its effects.
+    pub fn waits_for_room(&self) -> bool {
+        self.may_be_rerun() && !self.is_idempotent && !self.has_lacked_room
+    }
+
     /// Whether a task is run again when its result is lost.
     pub fn may_be_rerun(&self) -> bool {
         self.kind == Kind::Function && self.retries > 0

@@ -187,6 +187,15 @@ pub const FIRST_READ_BACKOFF: Duration = TICK;
 /// The pause before a spill, and before a compaction, is retried after a transient error.
 pub const RETRY_SPILL_AFTER: Duration = Duration::from_secs(1);
 pub const RETRY_COMPACTION_AFTER: Duration = Duration::from_secs(10);
+
+/// A node checks this often that the registry still lists its published versions. That matters only if it has missed a withdrawal.
+pub const REVIEW_PUBLISHED_EVERY: Duration = Duration::from_secs(20);
+/// It checks this often while the time of one of them is up.
+pub const REVIEW_EXPIRED_EVERY: Duration = Duration::from_secs(1);
+/// It keeps a version that it finds unlisted for this long, in which a reader's request that was held up is sent again.
+pub const AWAIT_LATE_READERS_FOR: Duration = Duration::from_secs(5);
+/// A publisher asks this often whether the holders have made the copies that were lacking.
+pub const PIN_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// A piece that could not be read for this long is copied again from another holder. It is not deleted.
 pub const REPLACE_UNREADABLE_AFTER: Duration = GIVE_UP_AFTER;
 /// A replica that has found no room anywhere waits this long for the objects that are kept only for reruns to be freed.
@@ -278,7 +287,7 @@ pub const EXPIRE_BLOCKED_TASKS_EVERY: Duration = Duration::from_secs(15);
 pub const RETRY_REPAIR_AFTER: Duration = Duration::from_secs(2);
 /// How long a replica is offered to one full node after another, before their machines are taken to be full.
 pub const SEARCH_FOR_ROOM_FOR: Duration = Duration::from_secs(5);
-// A task whose four attempts all find no room has its error within the promised limit.
+// A task whose four attempts all find no room has its error within the promised limit of giving up on the disks.
 const _: () = assert!(fit_within(
     &[SEARCH_FOR_ROOM_FOR.saturating_mul(4), OWNERS_MAKE_ROOM_WITHIN.saturating_mul(4)],
     PROMISED_LIMIT
@@ -451,3 +460,12 @@ pub const BUSY_NODE_KEEPS_FREED_PAGES_FOR: Duration = Duration::from_secs(60);
 /// How often a full store may ask for garbage to be collected, and how often a process obeys. A collection holds the
 /// GIL for as long as it takes to visit every object of the process.
 pub const COLLECT_GARBAGE_EVERY: Duration = Duration::from_secs(10);
+
+// The registry of shared names.
+
+/// A node answers each call on the registry within this time, if only with an error.
+pub const REGISTRY_ANSWERS_WITHIN: Duration = Duration::from_secs(20);
+/// A process or a command gives up on a call after this long, in case its own node has failed.
+pub const REGISTRY_CALLER_WAITS_FOR: Duration = Duration::from_secs(25);
+/// Voters that can reach each other have a leader again within this time. A node whose drain has a deadline waits no longer for one.
+pub const REGISTRY_ELECTS_WITHIN: Duration = Duration::from_secs(5);

@@ -16,6 +16,8 @@ use crate::framing::{FrameReader, FrameWriter, Received, with_scratch};
 /// The amount that is encrypted for one write. It is enough to spread the cost of the system call, and little enough to
 /// stay in the CPU's cache.
 const BATCH_BYTES: usize = 256 << 10;
+/// A slow or lossy link seldom brings this much at once, and so keeps the quick acknowledgements that it recovers by.
+const BULK_READ_BYTES: usize = 32 << 10;
 
 #[derive(Debug)]
 pub(super) struct Encrypted {
@@ -83,6 +85,11 @@ fn receive<T: DeserializeOwned>(
         Err(rustix::io::Errno::AGAIN) => return Ok(Received::Nothing),
         result => result?,
     };
+    if count >= BULK_READ_BYTES {
+        // After an idle spell the kernel acknowledges each of the next 16 packets, which is all of a stripe's. It forgets this
+        // option whenever a delayed acknowledgement falls due. See journal/packets-for-each-stripe.md.
+        rustix::net::sockopt::set_tcp_quickack(socket, false)?;
+    }
     let mut ciphertext = &scratch[..count];
     while !ciphertext.is_empty() {
         session.read_tls(&mut ciphertext)?;

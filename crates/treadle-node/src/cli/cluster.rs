@@ -8,8 +8,11 @@ use treadle_core::Map;
 use treadle_core::job_history::{JobRecord, Query};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{Member, MemberState};
+use treadle_core::protocol::publishing::ListedVersion;
+use treadle_core::protocol::registry::{self, Notice, RegistryCall, RegistryId, RegistryReply, Remains};
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::timing::PROMISED_LIMIT;
+use treadle_core::protocol::timing::REGISTRY_CALLER_WAITS_FOR;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
 use treadle_node::daemon::admin::{
@@ -172,6 +175,33 @@ impl Admin {
         tail.map_err(|cause| Error::Log { address: self.member().address(), cause })
     }
 
+    pub fn call_registry(&mut self, call: RegistryCall) -> Result<RegistryReply, Error> {
+        let usual = std::mem::replace(&mut self.time_limit, REGISTRY_CALLER_WAITS_FOR);
+        let reply = self.ask(Request::Registry(call));
+        self.time_limit = usual;
+        let Reply::Registry(answer) = reply? else { return Err(self.wrong_reply()) };
+        Ok(answer?)
+    }
+
+    pub fn registries(&mut self) -> Result<Vec<Notice>, Error> {
+        let Reply::Registries(notices) = self.ask(Request::Registries)? else { return Err(self.wrong_reply()) };
+        Ok(notices)
+    }
+
+    pub fn registry_remains(&mut self) -> Result<(Vec<Remains>, Vec<ListedVersion>), Error> {
+        let Reply::RegistryRemains(remains, versions) = self.ask(Request::RegistryRemains)? else {
+            return Err(self.wrong_reply());
+        };
+        Ok((remains, versions))
+    }
+
+    pub fn recover_registry(&mut self, replaced: Vec<RegistryId>, entries: Vec<registry::Entry>) -> Result<(), Error> {
+        let Reply::Accepted = self.ask(Request::RecoverRegistry(replaced, entries))? else {
+            return Err(self.wrong_reply());
+        };
+        Ok(())
+    }
+
     pub fn stop_job(&mut self, job: JobId) -> Result<(), Error> {
         let Reply::Accepted = self.ask(Request::StopJob(job))? else { return Err(self.wrong_reply()) };
         Ok(())
@@ -200,6 +230,11 @@ impl Admin {
         self.time_limit = usual;
         let Reply::Jobs(JobReply::StopsSavedExcept(unsaved)) = reply? else { return Err(self.wrong_reply()) };
         Ok(unsaved)
+    }
+
+    pub fn has_ended(mut self, job: JobId) -> Result<bool, Error> {
+        let reply = self.ask(Request::Jobs(JobRequest::HasEnded(job)))?;
+        if let Reply::Jobs(JobReply::HasEnded(has_ended)) = reply { Ok(has_ended) } else { Err(self.wrong_reply()) }
     }
 
     pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {

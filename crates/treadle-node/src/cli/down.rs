@@ -35,7 +35,7 @@ impl Down {
         let chosen =
             |entry: &Entry| names.is_empty() || names.contains(&entry.node_id) || names.contains(&entry.address);
         let live: Vec<Entry> = home.live()?.into_iter().filter(|entry| runs_here(entry) && chosen(entry)).collect();
-        warn_of_living_jobs(&live);
+        warn_of_losses(&live);
         interrupt(live.iter().map(|entry| entry.pid))?;
 
         let mut folders = if names.is_empty() { Folder::all_in(&home)? } else { Vec::new() };
@@ -45,30 +45,39 @@ impl Down {
     }
 }
 
-/// Names the jobs that have something on these nodes. A job's objects are freed when it ends, so these are living.
-fn warn_of_living_jobs(nodes: &[Entry]) {
+/// Names the living jobs and the published results that have something on these nodes.
+fn warn_of_losses(nodes: &[Entry]) {
     let ask = |entry: &Entry| {
         let directory = Directory::new(ClusterKey::load(&entry.key_file).ok()?, vec![entry.clone()]);
         directory.connect(&entry.node_id, &entry.address, TIMEOUT_FOR_EACH_NODE).ok()?.node_status().ok()
     };
-    let (mut jobs, mut origins) = (BTreeSet::new(), Map::default());
+    let (mut jobs, mut origins, mut published) = (BTreeSet::new(), Map::default(), BTreeSet::new());
     for (entry, status) in nodes.iter().zip(in_parallel(nodes, ask)) {
         let Some(status) = status else {
             tell!("warning: the node at {} does not answer. Any objects and work on it are discarded", entry.address);
             continue;
         };
         jobs.extend(status.jobs_with_replicas);
+        published.extend(status.published);
         jobs.extend(status.job_stats.iter().map(|stats| stats.job).chain(status.commands.iter().map(|(job, _)| *job)));
         origins.extend(status.job_stats.into_iter().filter_map(|stats| Some((stats.job, stats.origin?))));
         origins.extend(status.commands);
+    }
+    let these = if nodes.len() == 1 { "this node" } else { "these nodes" };
+    for label in published {
+        tell!(
+            "warning: {}, which {} published, is destroyed unless nodes that stay up have a copy of all of it. `treadle \
+             drain` would move its objects off {these} first",
+            text::escape_controls(&label.name),
+            text::escape_controls(&label.user)
+        );
     }
     let listed_id = |job: JobId| origins.get(&job).and_then(|origin| origin.submission).unwrap_or(job);
     for job in jobs.into_iter().map(listed_id).collect::<BTreeSet<_>>() {
         let name = origins.get(&job).map(|it| format!(" ({})", text::escape_controls(&it.name))).unwrap_or_default();
         tell!(
-            "warning: job {job}{name} has not ended, and its objects and work on {} are discarded. `treadle drain` \
-             would move its objects to other nodes first",
-            if nodes.len() == 1 { "this node" } else { "these nodes" }
+            "warning: job {job}{name} has not ended, and its objects and work on {these} are discarded. `treadle drain` \
+             would move its objects to other nodes first"
         );
     }
 }

@@ -56,6 +56,7 @@ impl Drain {
         let prefix = if self.nodes.len() > 1 { format!("{address}: ") } else { String::new() };
         let (mut said_at, mut moved_at, mut bytes_left) = (None::<Instant>, Instant::now(), 0);
         let mut records_awaited_since = Instant::now();
+        let mut names_awaited_since = Instant::now();
         let mut had_other_reason_at = Instant::now();
         let ended = node.drain(Duration::from_secs(self.timeout.into()), deadline, |report| {
             if said_at.is_none_or(|at| at.elapsed() >= BETWEEN_PROGRESS_LINES) {
@@ -77,6 +78,11 @@ impl Drain {
                 records_awaited_since = Instant::now();
             } else if report.time_left.is_zero() && records_awaited_since.elapsed() > PROMISED_LIMIT {
                 return Err(Error::HistoryNotMoved(address.clone()));
+            }
+            if !report.is_moving_names {
+                names_awaited_since = Instant::now();
+            } else if report.time_left.is_zero() && names_awaited_since.elapsed() > PROMISED_LIMIT {
+                return Err(Error::NamesNotMoved(address.clone()));
             }
             if !report.time_left.is_zero() || bytes_left > 0 {
                 had_other_reason_at = Instant::now();
@@ -132,6 +138,9 @@ fn say_what_is_awaited(prefix: &str, report: &DrainReport) {
     let say_waiting = |rest: String| say_meanwhile(format_args!("{prefix}Waiting {rest}."));
     if report.bytes_to_move > 0 {
         say_waiting(format!("for {} of copies to move to other nodes", ByteSize(report.bytes_to_move)));
+    }
+    if report.is_moving_names {
+        say_waiting("for the shared names to move to other nodes".to_owned());
     }
     if report.is_moving_job_records {
         say_waiting("for the job history to move to other nodes".to_owned());

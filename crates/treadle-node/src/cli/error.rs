@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
 use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::registry::RegistryError;
 use treadle_net::discovery::DiscoveryError;
 use treadle_node::daemon;
 use treadle_node::daemon::admin::SubmitError;
@@ -22,6 +23,13 @@ pub enum Error {
     Net(#[from] treadle_net::Error),
     #[error(transparent)]
     Daemon(#[from] daemon::Error),
+    #[error(transparent)]
+    Registry(#[from] RegistryError),
+    #[error(
+        "the registry may still be working on nodes that do not answer, so nothing was changed. Bring them back, or if they are \
+         gone for good, run `treadle forget {0}`"
+    )]
+    RegistryMayLive(String),
     #[error("cannot use {path}: {cause}")]
     File { path: PathBuf, cause: io::Error },
     #[error(
@@ -83,6 +91,11 @@ pub enum Error {
     )]
     HistoryNotMoved(String),
     #[error(
+        "the node at {0} cannot hand over the shared names. It goes on draining, and will leave once other nodes have \
+         taken them. `treadle status` says which nodes are needed"
+    )]
+    NamesNotMoved(String),
+    #[error(
         "the node at {address} cannot leave, because it has {workers}. It goes on draining, and will leave once the \
          tasks and actors that those workers created have ended, their values have found room, and their driver \
          answers. If one of those workers is paused, resume it. To leave without them, stop \
@@ -109,6 +122,8 @@ pub enum Error {
     JobHasEnded { job: String, outcome: &'static str },
     #[error("cannot pack --working-dir: {0}")]
     Pack(String),
+    #[error("cannot run {}: {cause}", python.display())]
+    RunPython { python: PathBuf, cause: io::Error },
     #[error("the node at {address} cannot run the job, because {cause}")]
     SubmitRefused { address: String, cause: SubmitError },
     #[error("{0}. The job may have started all the same, so look in `treadle jobs` before you submit it again")]
@@ -136,6 +151,8 @@ pub enum Error {
     OutputMissed(JobId),
     #[error("{count} jobs are called {name}. Give the id of one, as `treadle jobs --all` lists it")]
     SeveralJobs { name: String, count: usize },
+    #[error("nothing is published as {0:?}. `treadle published` lists the names")]
+    NotPublished(String),
     #[error("some nodes have not yet heard that job {0} is stopped. They will when the others can reach them")]
     StillStopping(String),
     #[error("process {0} survived SIGKILL. It may be stuck on a disk; run `treadle down` again once it has gone")]

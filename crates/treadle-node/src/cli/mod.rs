@@ -1,5 +1,6 @@
 //! The command line: starting, inspecting and stopping nodes.
 
+mod actors;
 mod cluster;
 mod down;
 mod drain;
@@ -19,6 +20,8 @@ mod monitoring;
 mod node;
 mod options;
 mod profile;
+mod published;
+mod registry;
 mod runs;
 mod scale;
 mod search_paths;
@@ -87,6 +90,12 @@ pub enum Command {
     Jobs(jobs::Jobs),
     /// End a job's tasks and actors, and free its objects. A submitted command is ended too. Any other driver gets an error
     Stop(jobs::Stop),
+    /// List the results that jobs have published for others to look up
+    Published(published::Published),
+    /// Remove a published name, and free its objects once no job reads them
+    Unpublish(published::Unpublish),
+    /// List the detached actors and placement groups, or end one
+    Actors(actors::Actors),
     /// Print the nodes' logs, or one job's output
     Logs(logs::Logs),
     /// Print a link to a live page of the cluster, which any node serves
@@ -97,6 +106,8 @@ pub enum Command {
     Drain(drain::Drain),
     /// Declare that nodes are gone for good, so that their objects and tasks are replaced at once
     Forget(forget::Forget),
+    /// Rebuild the registry of shared names from what is left, after most of its voters were lost for good
+    RecoverNames(registry::RecoverNames),
     /// Keep a cluster between a least and a greatest size, by starting and stopping machines as its work needs them
     Scale(scale::Scale),
     /// Stop your nodes on this machine, and remove their files
@@ -110,6 +121,8 @@ pub enum Command {
     Completions { shell: clap_complete::Shell },
     #[command(hide = true)]
     LastReport,
+    #[command(hide = true)]
+    HasEnded(actors::HasEnded),
 }
 
 impl Command {
@@ -123,11 +136,16 @@ impl Command {
             Self::Submit(submit) => submit.run(),
             Self::Jobs(jobs) => jobs.run(),
             Self::Stop(stop) => stop.run(),
+            Self::Published(published) => published.run(),
+            Self::Unpublish(unpublish) => unpublish.run(),
+            Self::Actors(actors) => actors.run(),
+            Self::HasEnded(question) => question.run(),
             Self::Logs(logs) => logs.run(),
             Self::Dashboard(dashboard) => dashboard.run(),
             Self::Prometheus(prometheus) => prometheus.run(),
             Self::Drain(drain) => drain.run(),
             Self::Forget(forget) => forget.run(),
+            Self::RecoverNames(recover) => recover.run(),
             Self::Scale(scale) => scale.run(),
             Self::Down(down) => down.run(),
             Self::LastReport => last_report::run(),

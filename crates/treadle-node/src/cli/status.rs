@@ -10,6 +10,7 @@ use treadle_core::protocol::resources::{CPU, MEMORY};
 use treadle_node::overview::{FailureRow, JobRow, NodeRow, Overview, Usage};
 
 use super::cluster::ClusterOptions;
+use super::registry::RegistryView;
 use super::{Error, count_nodes, say, text};
 
 const HEADINGS: [&str; 13] = [
@@ -46,6 +47,7 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> Result<(), Error> {
         let mut node = self.cluster.connect(&self.cluster.address)?;
+        let registry = RegistryView::at(&mut node)?;
         let Overview { nodes, mut jobs, failures, .. } = if self.brief {
             Overview::new(node.membership()?, &Default::default())
         } else {
@@ -55,7 +57,7 @@ impl Status {
             let address = node.member().address();
             return say(format_args!(
                 "{:#}",
-                serde_json::json!({ "address": address, "nodes": nodes, "jobs": jobs, "failures": failures })
+                serde_json::json!({ "address": address, "nodes": nodes, "jobs": jobs, "failures": failures, "registry": registry })
             ));
         }
         say(text::table(HEADINGS, nodes.iter().map(|row| cells(row, !self.brief))))?;
@@ -84,6 +86,9 @@ impl Status {
         }
         if let Some((row, why)) = nodes.iter().find_map(|row| Some((row, row.why_catching_up.as_ref()?))) {
             say(format_args!("\n{} is {CATCHING_UP}. {why}", row.address))?;
+        }
+        if let Some(registry) = registry {
+            say(format_args!("\n{}", registry.describe()))?;
         }
         let alive = || nodes.iter().filter(|row| row.alive);
         let cpus: f64 = alive().filter_map(|row| row.resources.get(CPU)).sum();

@@ -82,11 +82,16 @@ pub struct Submit {
     command: Vec<String>,
 }
 
-/// What only `JobSubmissionClient` adds to a submission.
+/// What only the Python package adds to a submission.
 #[derive(Debug, Default, Deserialize)]
 struct FromClient {
     runtime_env: Option<String>,
     metadata: BTreeMap<String, String>,
+    #[serde(default)]
+    retries_for_ever: bool,
+    /// The ids of the nodes to choose from, if any of them is healthy.
+    #[serde(default)]
+    preferred_nodes: Vec<String>,
     #[serde(skip)]
     archive: Vec<u8>,
 }
@@ -112,17 +117,18 @@ impl Submit {
         processes::hide_arguments_after("submit");
         let working_dir = self.working_dir.as_deref().map(|folder| self.pack(folder)).transpose()?;
         let from_client = self.from_client.then(FromClient::read).transpose().map_err(Error::FromClient)?;
-        let FromClient { runtime_env, metadata, archive } = from_client.unwrap_or_default();
+        let FromClient { runtime_env, metadata, retries_for_ever, preferred_nodes, archive } =
+            from_client.unwrap_or_default();
         let working_dir = working_dir.or((!archive.is_empty()).then_some(archive));
         let history = History::connect(&self.cluster)?;
-        let mut node = match working_dir.as_ref().and_then(|_| least_busy_node(&history)) {
+        let mut node = match working_dir.as_ref().and_then(|_| least_busy_node(&history, &preferred_nodes)) {
             Some(node) => node,
             None => self.cluster.connect_to_cluster()?,
         };
         let stop_signals = self.stop_on_signal.then(StopSignals::hold_back);
         let Submitted { job, life, node: node_id, how } = node.submit(Submission {
             id: self.id,
-            retries: self.retries,
+            retries: if retries_for_ever { u32::MAX } else { self.retries },
             runtime_env,
             metadata,
             name: self.name.filter(|name| !name.is_empty()).unwrap_or_else(|| default_name(&self.command)),
@@ -202,9 +208,13 @@ fn stop(job: JobId, mut history: History) -> Result<(), Error> {
 
 /// Picks a few healthy nodes at random, and returns the one that runs the fewest commands. Jobs that are submitted in
 /// the same second would all pick the same node if each compared every node.
-fn least_busy_node(history: &History) -> Option<Admin> {
+fn least_busy_node(history: &History, preferred: &[String]) -> Option<Admin> {
     let healthy = history.membership().iter().filter(|state| state.status == MemberStatus::Alive);
     let mut healthy: Vec<NodeId> = healthy.map(|state| state.member.id).collect();
+    let is_preferred = |node: &NodeId| preferred.contains(&node.to_string());
+    if healthy.iter().any(is_preferred) {
+        healthy.retain(is_preferred);
+    }
     healthy.sort_by_cached_key(|_| treadle_net::random::<8>());
     let with_load = |node| {
         let mut node = history.connect_to(node)?;

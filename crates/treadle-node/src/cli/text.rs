@@ -36,7 +36,7 @@ pub fn duration(seconds: u64) -> String {
 
 /// Formats seconds since 1970 in this machine's time zone.
 pub fn time_of_day(seconds: u64) -> String {
-    let time = jiff::Timestamp::from_second(seconds as i64).unwrap_or_default();
+    let time = jiff::Timestamp::from_second(seconds.try_into().unwrap_or(i64::MAX)).unwrap_or(jiff::Timestamp::MAX);
     jiff::tz::TimeZone::system().to_datetime(time).strftime("%F %T").to_string()
 }
 

@@ -12,6 +12,8 @@ use treadle_core::node::Incident;
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::{JobOrigin, JobStats};
 use treadle_core::protocol::member::{Member, MemberState};
+use treadle_core::protocol::publishing::{Label, ListedVersion};
+use treadle_core::protocol::registry::{Entry, Notice, RegistryAnswer, RegistryCall, RegistryId, Remains};
 use treadle_core::protocol::report::{DrainReport, NodeReport};
 use treadle_net::{Hello, Link};
 
@@ -50,6 +52,11 @@ pub enum Request {
     Dial(String),
     /// Waits a few seconds for the node to join its cluster. Answered by `HasJoined`.
     AwaitJoin,
+    Registry(RegistryCall),
+    Registries,
+    RegistryRemains,
+    /// Replaces these registries by one that has these entries.
+    RecoverRegistry(Vec<RegistryId>, Vec<Entry>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +71,9 @@ pub enum Reply {
     Jobs(JobReply),
     Reached(Option<NodeId>),
     HasJoined(bool),
+    Registry(RegistryAnswer),
+    Registries(Vec<Notice>),
+    RegistryRemains(Vec<Remains>, Vec<ListedVersion>),
 }
 
 /// Everything that a node reports about itself.
@@ -72,6 +82,8 @@ pub struct NodeStatus {
     pub report: NodeReport,
     pub job_stats: Vec<JobStats>,
     pub jobs_with_replicas: Vec<JobId>,
+    /// The published names of which the node stores anything.
+    pub published: Vec<std::sync::Arc<Label>>,
     /// The submitted jobs whose commands are running on this node.
     pub commands: Vec<(JobId, JobOrigin)>,
     /// Those of them that are lives of a job with retries, each with that job's id.

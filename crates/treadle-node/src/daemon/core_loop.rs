@@ -1,6 +1,7 @@
 //! The one task that owns the [`Node`]. On each turn it gives the node a batch of inputs, polls the node once, and
 //! carries out the resulting effects. It makes no decisions of its own.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,6 +54,8 @@ pub struct CoreLoop {
     incidents: Incidents,
     /// The node is given these before each poll, so it never judges by a report that a change has overtaken.
     job_record_copies: watch::Receiver<JobRecordCopies>,
+    /// Who waits for each unanswered call on the registry.
+    registry_callers: BTreeMap<u64, oneshot::Sender<Reply>>,
     logs: PathBuf,
     joined: Option<oneshot::Sender<()>>,
     left: bool,
@@ -91,6 +94,7 @@ impl CoreLoop {
             memory_brake: MemoryBrake::new(config.resources.cpu / UNIT),
             incidents: Incidents::default(),
             job_record_copies: context.jobs.copies(),
+            registry_callers: BTreeMap::new(),
             logs: config.logs.clone(),
             joined: Some(joined),
             left: false,
@@ -210,7 +214,7 @@ impl CoreLoop {
         }
     }
 
-    fn answer(&self, now: Time, request: Request, to: oneshot::Sender<Reply>) -> Option<Event> {
+    fn answer(&mut self, now: Time, request: Request, to: oneshot::Sender<Reply>) -> Option<Event> {
         let (reply, event) = match request {
             Request::Membership => (Reply::Membership(self.node.membership()), None),
             Request::NodeStatus | Request::AwaitDeparture => (Reply::NodeStatus(Box::new(self.node_status(now))), None),
@@ -224,6 +228,18 @@ impl CoreLoop {
             Request::Drain(timeout) => (Reply::Accepted, Some(Event::DrainWithin(timeout))),
             Request::LeaveWithin(notice) => (Reply::Accepted, Some(Event::LeaveWithin(notice))),
             Request::Forget(nodes) => (Reply::Accepted, Some(Event::Forget(nodes))),
+            Request::Registry(call) => {
+                let id = self.registry_callers.last_key_value().map_or(0, |(last, _)| last + 1);
+                self.registry_callers.insert(id, to);
+                return Some(Event::CallRegistry(id, call));
+            }
+            Request::Registries => (Reply::Registries(self.node.registries()), None),
+            Request::RegistryRemains => {
+                (Reply::RegistryRemains(self.node.registry_remains(), self.node.listed_versions()), None)
+            }
+            Request::RecoverRegistry(replaced, entries) => {
+                (Reply::Accepted, Some(Event::RecoverRegistry { replaced, entries }))
+            }
             Request::Jobs(_) | Request::Dial(_) | Request::AwaitJoin => {
                 unreachable!("the task that serves the link answers these requests itself")
             }
@@ -237,6 +253,7 @@ impl CoreLoop {
             report: self.node.report(),
             job_stats: self.context.jobs.name_silent_jobs(self.node.job_stats()),
             jobs_with_replicas: self.node.jobs_with_replicas(),
+            published: self.node.published_here(),
             lives: self.context.jobs.running_lives(),
             commands: self.context.jobs.running_commands(),
             incidents: self.incidents.recent(now),
@@ -255,7 +272,7 @@ impl CoreLoop {
             Effect::StallNotices(notices) => self.heartbeat_targets.set_notices(notices),
             Effect::TestSpeed { enough } => self.speed_test.start(enough),
             Effect::StartWorker { worker, job, preload } => {
-                self.context.jobs.leftovers.on_worker_started(worker, job);
+                self.context.jobs.leftovers.on_worker_started(&self.context, worker, job);
                 self.owners.expect(worker);
                 self.zygotes.fork(worker, preload);
             }
@@ -273,6 +290,11 @@ impl CoreLoop {
             Effect::ConfirmJobRecords => self.context.jobs.confirm_copies(),
             Effect::JobHistory { from, message } => {
                 drop(tokio::spawn(jobs::receive(self.context.clone(), from, message)))
+            }
+            Effect::RegistryAnswered(id, answer) => {
+                if let Some(caller) = self.registry_callers.remove(&id) {
+                    _ = caller.send(Reply::Registry(answer));
+                }
             }
             Effect::Joined => drop(self.joined.take().map(|joined| joined.send(()))),
             Effect::Left => self.left = true,

@@ -50,7 +50,6 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, mem, panic, process};
 
-use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinHandle;
 use treadle_core::node::Event;
@@ -69,14 +68,14 @@ pub use self::jobs::CODE;
 use self::jobs::Jobs;
 use self::program_metrics::ProgramMetrics;
 use self::sockets::Sockets;
-use self::threads::Threads;
+use self::threads::{MainRuntime, Threads};
 
 /// A signal to a process group arrives twice if the node's parent passes signals on, as process 1 and `timeout` do.
 const SIGNALS_ARE_ONE_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Daemon {
-    runtime: Runtime,
+    runtime: MainRuntime,
     context: Arc<Context>,
     core_loop: JoinHandle<Result<(), Error>>,
 }
@@ -135,7 +134,7 @@ impl Daemon {
     pub fn run(self) -> Result<DrainCallers, Error> {
         let outcome = self.runtime.block_on(self.core_loop).expect("nobody cancels the core loop");
         // An I/O job that is stuck on a bad disk must not keep the process alive.
-        self.runtime.shutdown_timeout(Duration::from_secs(1));
+        self.runtime.stop(Duration::from_secs(1));
         outcome.map(|()| mem::take(&mut *self.context.drain_callers.lock().expect("a panic ends the daemon")))
     }
 }

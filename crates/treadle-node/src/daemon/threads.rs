@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 use treadle_core::protocol::frame::Lane;
 
 const MOST_THREADS: u64 = 8;
@@ -23,10 +23,30 @@ pub struct Threads {
     bulk: Handle,
 }
 
+#[derive(Debug)]
+pub struct MainRuntime {
+    runtime: Runtime,
+    keeper_of_a_thread: JoinHandle<()>,
+}
+
+impl MainRuntime {
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.runtime.block_on(future)
+    }
+
+    /// Waits up to `patience` for the blocking jobs that have begun.
+    pub fn stop(self, patience: Duration) {
+        // A runtime of one thread drops its tasks only after that wait, so the keeper's empty job would use all of it.
+        self.keeper_of_a_thread.abort();
+        let _ = self.runtime.block_on(self.keeper_of_a_thread);
+        self.runtime.shutdown_timeout(patience);
+    }
+}
+
 impl Threads {
     /// Starts both runtimes, and returns the main one. A hand-off between threads costs more than a small node's whole
     /// turn, so only large nodes get several threads.
-    pub fn start(cpus: u64) -> io::Result<(Runtime, Self)> {
+    pub fn start(cpus: u64) -> io::Result<(MainRuntime, Self)> {
         let cores = treadle_net::cores() as u64;
         let count = cpus.min(cores).div_ceil(CPUS_A_THREAD).clamp(1, MOST_THREADS) as usize;
         if count > 1 {
@@ -40,20 +60,19 @@ impl Threads {
         builder.on_thread_start(never_preempt).worker_threads(count).thread_name("treadle-bulk");
         let bulk = Box::leak(Box::new(builder.enable_all().build()?));
         let threads = Self { main: runtime.handle().clone(), bulk: bulk.handle().clone() };
-        threads.keep_a_blocking_thread();
-        Ok((runtime, threads))
+        Ok((MainRuntime { runtime, keeper_of_a_thread: threads.keep_a_blocking_thread() }, threads))
     }
 
     /// A task can use up the threads that this user may have. Tokio panics if it then has blocking work and no thread at
     /// all, and otherwise queues the work. So one thread is kept busy with empty jobs, between which it does what is
     /// queued. Each of those jobs outlasts an idle thread, so that the other threads still expire.
-    fn keep_a_blocking_thread(&self) {
+    fn keep_a_blocking_thread(&self) -> JoinHandle<()> {
         self.main.spawn(async {
             loop {
                 let (_until_the_runtime_ends, closed) = mpsc::channel::<()>();
                 let _ = spawn_blocking(move || closed.recv_timeout(IDLE_THREAD_LIFE * 5 / 4)).await;
             }
-        });
+        })
     }
 
     pub fn of(&self, lane: Lane) -> Handle {
@@ -66,4 +85,25 @@ impl Threads {
 fn never_preempt() {
     // SAFETY: the parameters are plain data, which the kernel only reads. A refusal leaves the default policy in place.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_node_that_stops_does_not_wait_for_the_job_that_keeps_its_thread() {
+        let (main, threads) = Threads::start(1).unwrap();
+        let (keeper, (events, seen)) = (main.keeper_of_a_thread.abort_handle(), mpsc::channel());
+        threads.main.spawn_blocking(move || {
+            let _ = events.send("started");
+            while !keeper.is_finished() {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            let _ = events.send("the keeper has ended");
+        });
+        assert_eq!(seen.recv(), Ok("started"));
+        main.stop(Duration::from_secs(60));
+        assert_eq!(seen.try_recv(), Ok("the keeper has ended"));
+    }
 }

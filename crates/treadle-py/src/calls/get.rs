@@ -24,7 +24,7 @@ use crate::session::drop_queue::Dropped;
 use crate::session::waiting::SlotPolicy;
 use crate::session::{CHUNK, Session};
 use crate::values::arrivals;
-use crate::values::decode::MOST_REREADS;
+use crate::values::decode::{MOST_REREADS, VerifiedPiece};
 use crate::values::piece_list::PieceList;
 
 /// A `get` of objects that are already saved has this long to fetch them, however short its timeout. Otherwise a
@@ -143,6 +143,32 @@ impl<'py, 's> GetCall<'py, 's> {
             self.py.check_signals()?;
         }
         Ok(values)
+    }
+
+    /// Waits until no object is pending. It may raise the failure of one, or return early because of it.
+    pub(super) fn wait_for(&self, spans: &[Span]) -> PyResult<()> {
+        self.wait_until_none_pending(spans, &chunks(spans)).map(drop)
+    }
+
+    /// Reads the objects in order, without decoding them.
+    pub(super) fn for_each_piece(&self, spans: &[Span], mut take: impl FnMut(VerifiedPiece)) -> PyResult<()> {
+        self.try_for_each_piece(spans, |piece| {
+            take(piece);
+            Ok(())
+        })
+    }
+
+    pub(super) fn try_for_each_piece(
+        &self,
+        spans: &[Span],
+        mut take: impl FnMut(VerifiedPiece) -> PyResult<()>,
+    ) -> PyResult<()> {
+        for chunk in chunks(spans) {
+            let mut pieces = self.fetch_verified(&chunk, |owner, retry| owner.get(&chunk, retry))?;
+            std::iter::from_fn(|| pieces.take(self.py)).try_for_each(&mut take)?;
+            self.py.check_signals()?;
+        }
+        Ok(())
     }
 
     /// Waits until no object is pending, or until any has failed. Reading the chunks in order without this step would

@@ -266,6 +266,7 @@ impl Template {
             concurrency,
             replaces: None,
             serves_rerun: None,
+            has_lacked_room: false,
             tenure: None,
             streams_inputs_from: None,
             concurrency_group,
@@ -342,6 +343,15 @@ impl Template {
         let mut arguments = Arguments::encode(&session, args, Some(kwargs), self.prepared.has_fingerprint())?;
         let constructor = self.submission(py, &session, &mut arguments, name.is_some())?;
         actors::create(py, &session, constructor, name, description, get_if_exists)
+    }
+
+    fn construct(&self, actor: &ObjectRef, args: &Bound<'_, PyTuple>, kwargs: &Bound<'_, PyDict>) -> PyResult<()> {
+        let (object, session) = actor.locate()?;
+        let mut arguments = Arguments::encode(&session, args, Some(kwargs), false)?;
+        let constructor = self.submission(args.py(), &session, &mut arguments, false)?;
+        session.with(|owner| owner.create_actor(object.record, constructor, false))?;
+        session.flush();
+        Ok(())
     }
 }
 

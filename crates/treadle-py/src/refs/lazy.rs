@@ -2,15 +2,16 @@
 //!
 //! A list of refs takes 40 bytes for each object, so a shuffle's driver would grow with maps times reduces.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use pyo3::exceptions::PyIndexError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use pyo3::{PyTraverseError, PyVisit};
-use treadle_core::protocol::ids::{ObjectId, RecordId};
+use treadle_core::protocol::ids::{ObjectId, RecordId, Span};
 
-use super::{ObjectRef, Record};
+use super::{ObjectRef, PARKED, Record};
 use crate::hooks;
 use crate::session::Session;
 use crate::sync::GilCell;
@@ -60,10 +61,28 @@ impl LazyRefs {
         if is_current { Ok(self.record.id.object(index)) } else { self.make(py, index)?.get().id() }
     }
 
+    /// Returns all the objects, unless the sequence has become a list.
+    pub(super) fn span(&self, py: Python<'_>) -> PyResult<Option<Span>> {
+        self.list.get().is_none().then(|| Ok(self.id(py, 0)?.record.span(0..self.count))).transpose()
+    }
+
     #[inline]
     fn make<'py>(&self, py: Python<'py>, index: u32) -> PyResult<Bound<'py, ObjectRef>> {
         let slot = self.record.shared_counts(py).add_ref(index);
-        Bound::new(py, ObjectRef { record: Arc::clone(&self.record), index, hold: slot.into() })
+        Bound::new(py, ObjectRef { record: Arc::clone(&self.record), index: index.into(), hold: slot.into() })
+    }
+
+    /// Makes a ref out of one of this sequence's that the program has dropped, as `zip` does with its tuple. A new ref costs
+    /// several atomic operations, and a shuffle's driver makes a hundred million.
+    #[inline]
+    fn reuse<'py>(&self, old: Bound<'py, ObjectRef>, index: u32) -> Option<Bound<'py, ObjectRef>> {
+        let slot = old.get().hold.load(Ordering::Relaxed);
+        // SAFETY: `old` keeps the object alive, and this thread has the GIL.
+        (unsafe { pyo3::ffi::Py_REFCNT(old.as_ptr()) } == 1 && slot < PARKED).then(|| {
+            self.record.shared_counts(old.py()).move_ref(slot, index);
+            old.get().index.store(index, Ordering::Relaxed);
+            old
+        })
     }
 
     #[inline]
@@ -103,7 +122,7 @@ impl LazyRefs {
     }
 
     fn __iter__(slf: Py<Self>) -> LazyRefsIterator {
-        LazyRefsIterator(GilCell::new(Some((slf, 0))))
+        LazyRefsIterator::new(Some((slf, 0)))
     }
 
     fn become_list(&self, py: Python<'_>) -> PyResult<Py<PyList>> {
@@ -127,7 +146,37 @@ impl LazyRefs {
 /// As a list's iterator does, this sees changes to the sequence, and lets go of the sequence at its end.
 #[pyclass(frozen, module = "treadle._native")]
 #[derive(Debug)]
-pub struct LazyRefsIterator(GilCell<Option<(Py<LazyRefs>, usize)>>);
+pub struct LazyRefsIterator(GilCell<Option<Cursor>>);
+
+#[derive(Debug)]
+struct Cursor {
+    refs: Py<LazyRefs>,
+    position: usize,
+    /// The latest refs, by their positions. A loop over a `zip` still has two of them when it asks for the next.
+    latest: [Option<Py<ObjectRef>>; 3],
+}
+
+impl Cursor {
+    #[inline]
+    fn item<'py>(&mut self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let (refs, index) = (self.refs.get(), self.position as u32);
+        if refs.list.get().is_some() || self.position >= refs.count as usize {
+            self.latest = Default::default();
+            return refs.item(py, self.position);
+        }
+        let oldest = &mut self.latest[self.position % self.latest.len()];
+        let reused = oldest.take().and_then(|old| refs.reuse(old.into_bound(py), index));
+        let reference = reused.map_or_else(|| refs.make(py, index), Ok)?;
+        *oldest = Some(reference.clone().unbind());
+        Ok(Some(reference.into_any()))
+    }
+}
+
+impl LazyRefsIterator {
+    fn new(at: Option<(Py<LazyRefs>, usize)>) -> Self {
+        Self(GilCell::new(at.map(|(refs, position)| Cursor { refs, position, latest: Default::default() })))
+    }
+}
 
 #[pymethods]
 impl LazyRefsIterator {
@@ -136,17 +185,18 @@ impl LazyRefsIterator {
     }
 
     fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let state = self.0.get(py).as_ref().map(|(refs, position)| (refs.clone_ref(py), *position));
-        let rest = py.get_type::<PyList>().call1((Self(GilCell::new(state)),))?;
+        let state = self.0.get(py).as_ref().map(|cursor| (cursor.refs.clone_ref(py), cursor.position));
+        let rest = py.get_type::<PyList>().call1((Self::new(state),))?;
         rest.try_iter()?.call_method0("__reduce__")
     }
 
     fn __next__<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
         // Python code must not run while the cell is borrowed, and dropping the sequence can run a finalizer.
-        let Some((refs, position)) = self.0.get(py).take() else { return Ok(None) };
-        let item = refs.get().item(py, position)?;
+        let Some(mut cursor) = self.0.get(py).take() else { return Ok(None) };
+        let item = cursor.item(py)?;
         if item.is_some() {
-            *self.0.get(py) = Some((refs, position + 1));
+            cursor.position += 1;
+            *self.0.get(py) = Some(cursor);
         }
         Ok(item)
     }

@@ -8,7 +8,9 @@
 //! the job ends.
 
 pub mod lazy;
+pub mod packed;
 pub mod pieces;
+pub mod renaming;
 mod shared_counts;
 pub mod streamed;
 
@@ -55,7 +57,8 @@ struct Record {
 #[derive(Debug)]
 pub struct ObjectRef {
     record: Arc<Record>,
-    index: u32,
+    /// It changes only while no program can see the ref. See `LazyRefs::reuse`.
+    index: AtomicU32,
     /// [`OWN_COUNT`], [`PARKED`], or else the ref's slot in its record's shared counts.
     hold: AtomicU32,
 }
@@ -71,7 +74,7 @@ pub fn take_has_woken() -> bool {
 
 impl ObjectRef {
     fn new(record: Arc<Record>, index: u32) -> Self {
-        Self { record, index, hold: AtomicU32::new(OWN_COUNT) }
+        Self { record, index: index.into(), hold: AtomicU32::new(OWN_COUNT) }
     }
 
     /// Makes a ref that takes over a reference count which the owner has already added.
@@ -130,8 +133,10 @@ impl ObjectRef {
         let was_last_hold = match self.hold.load(Ordering::Relaxed) {
             OWN_COUNT => true,
             PARKED => false,
-            // SAFETY: a ref with a slot lives only in a Python object, which only the GIL's holder parks or frees.
-            slot => self.record.shared_counts(unsafe { Python::assume_attached() }).remove_ref(slot, self.index),
+            slot => {
+                // SAFETY: a ref with a slot lives only in a Python object, which only the GIL's holder parks or frees.
+                self.record.shared_counts(unsafe { Python::assume_attached() }).remove_ref(slot, self.object().index)
+            }
         };
         if was_last_hold && let Some(drop_queue) = &self.record.drop_queue {
             drop_queue.release(self.object().span());
@@ -150,7 +155,7 @@ impl ObjectRef {
 
     #[inline]
     pub fn object(&self) -> ObjectId {
-        self.record.id.object(self.index)
+        self.record.id.object(self.index.load(Ordering::Relaxed))
     }
 
     /// Returns the object's id, or raises if the ref is nil or stale.
@@ -335,7 +340,11 @@ fn decode(state: &[u8]) -> PyResult<(Option<ClusterId>, ObjectId)> {
 
 fn restore(cluster: Option<ClusterId>, object: ObjectId) -> PyResult<ObjectRef> {
     match session::connect::existing() {
-        Some(session) if cluster == Some(session.cluster) => ObjectRef::acquire(&session, object),
+        Some(session) if cluster == Some(session.cluster) => {
+            let mut spans = [object.span()];
+            renaming::apply(&mut spans);
+            ObjectRef::acquire(&session, spans[0].first())
+        }
         _ => Ok(ObjectRef::uncounted(object)),
     }
 }

@@ -27,6 +27,12 @@ impl SharedCounts {
         self.slots.insert(index) as u32
     }
 
+    /// Notes that a ref now stands for another object. The sequence must still hold the counts.
+    #[inline]
+    pub fn move_ref(&mut self, slot: u32, index: u32) {
+        self.slots[slot as usize] = index;
+    }
+
     /// Returns whether that was the last hold on its object.
     #[inline]
     pub fn remove_ref(&mut self, slot: u32, index: u32) -> bool {

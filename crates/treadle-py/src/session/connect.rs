@@ -16,6 +16,7 @@ use treadle_core::protocol::ids::{JobId, OwnerId};
 use treadle_core::protocol::job::JobEnding;
 use treadle_core::protocol::resources::{CPU, MEMORY, UNIT};
 use treadle_core::protocol::task::Job;
+use treadle_core::protocol::timing::{CONNECT_LIMIT, GIVE_UP_AFTER, SUSPECT_AFTER, TICK};
 use treadle_net::courier::Courier;
 use treadle_net::discovery::{AUTO, Home};
 use treadle_net::memory_limits;
@@ -79,9 +80,7 @@ pub fn connect_driver(
     settings: HashMap<String, String>,
 ) -> PyResult<()> {
     let origin = job_origin::of_this_process(py, &settings)?;
-    let dial =
-        || treadle_net::connect(address, key_file.as_deref(), Hello::Driver { returning: None }, CONNECT_TIMEOUT);
-    let (connection, key) = py.detach(dial).map_err(|error| connection_error(address, &error))?;
+    let (connection, key) = dial_as_driver(py, address, key_file.as_deref())?;
     let driver = connection.welcome.owner.ok_or_else(|| connection_error(address, &Error::NotTreadle))?;
     let job = Job { id: JobId { driver }, origin, setup: setup.into() };
     let mut owner = Owner::driver(job, Arc::new(connection.welcome.member.clone()), seed(), clock::now());
@@ -89,6 +88,22 @@ pub fn connect_driver(
     let given_address = (address != "auto").then(|| address.to_owned());
     let failover = Failover::new(driver, key.clone(), given_address, connection.welcome.member.id);
     start(owner, connection, &key, Some(failover))
+}
+
+/// An address that has been silent may be behind a harmless pause or partition, so it is tried until any silent node would be given
+/// up on. A refusal, or any failure that comes at once, shows that the address is wrong.
+fn dial_as_driver(py: Python<'_>, address: &str, key_file: Option<&Path>) -> PyResult<(Connection, ClusterKey)> {
+    let began = Instant::now();
+    loop {
+        let timeout = GIVE_UP_AFTER.saturating_sub(began.elapsed()).clamp(CONNECT_LIMIT, CONNECT_TIMEOUT);
+        match py.detach(|| treadle_net::connect(address, key_file, Hello::Driver { returning: None }, timeout)) {
+            Err(error) if error.may_pass() && (SUSPECT_AFTER..GIVE_UP_AFTER).contains(&began.elapsed()) => {
+                py.detach(|| thread::sleep(TICK));
+                py.check_signals()?;
+            }
+            ended => return ended.map_err(|error| connection_error(address, &error)),
+        }
+    }
 }
 
 #[pyfunction]

@@ -154,7 +154,11 @@ impl Session {
         }
         if any_bytes {
             let (mut state, now) = (self.state.lock(), clock::now());
-            frames.into_iter().for_each(|frame| state.owner.handle(now, frame));
+            for frame in frames {
+                state.owner.handle(now, frame);
+                // A flood of results takes longer than a submitting thread's permit lasts.
+                self.submit_queue.empty_into(&mut state.owner);
+            }
             if inbound.is_mid_frame() {
                 state.owner.mid_frame(now);
             }

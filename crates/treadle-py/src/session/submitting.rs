@@ -39,6 +39,14 @@ impl Session {
         }
     }
 
+    /// The owner knows a last call by its serial, so none may take a serial that was reserved before now.
+    pub fn begin_last_calls(&self) -> PyResult<()> {
+        Ok(self.with(|owner| {
+            self.submit_queue.discard_permit(owner);
+            owner.begin_last_calls();
+        })?)
+    }
+
     fn wait_for_permit(&self, py: Python<'_>) -> PyResult<()> {
         let renewed = self.block_on(py, clock::now() + BACKPRESSURE_LIMIT, |State { owner, .. }, guard| {
             let Err(Backpressure(operation)) = self.submit_queue.renew_permit(owner) else {

@@ -151,7 +151,7 @@ impl Arguments {
     }
 
     pub fn to_bytes(&self, py: Python<'_>) -> PyResult<Bytes> {
-        pack::pieces(py, &self.row)
+        pack::arguments(py, &self.row)
     }
 
     /// Hashes the arguments after `function`, with each ref counting only by its place. Returns `None` if that cannot be done.

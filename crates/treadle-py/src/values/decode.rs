@@ -11,11 +11,11 @@ use treadle_core::protocol::piece::{self, ALIGNMENT, BLOCK_BYTES, HEADER_BYTES, 
 use treadle_core::protocol::wire;
 use treadle_net::memory;
 
-use super::format::{Envelope, RELEASE_GIL_FROM_BYTES, Tag, malformed};
+use super::format::{Envelope, RELEASE_GIL_FROM_BYTES, RenamedHead, Tag, malformed};
 use super::view::{View, make_private};
 use super::{array, dataframe, table};
 use crate::interpreter::{self, Cached};
-use crate::refs::ObjectRef;
+use crate::refs::{ObjectRef, renaming};
 use crate::session::Session;
 
 /// How many more times a value is read after its checksum fails. On each of these reads the nodes verify their
@@ -104,6 +104,7 @@ impl VerifiedPiece {
             }
             Tag::Pickle => unpickle(py, self.body.clone(), None)?,
             Tag::PickleWithEnvelope => self.unpickle_with_envelope(py, session)?,
+            Tag::Renamed => self.decode_renamed(py, session)?,
             Tag::Inputs
             | Tag::Keyword
             | Tag::Ancestry
@@ -114,6 +115,28 @@ impl VerifiedPiece {
                 return Err(malformed("it is part of a task's arguments"));
             }
         })
+    }
+
+    fn decode_renamed<'py>(&self, py: Python<'py>, session: &Session) -> PyResult<Bound<'py, PyAny>> {
+        let (RenamedHead { tag, renaming }, end) = self.head()?;
+        let tag = Tag::from_repr(tag).ok_or_else(|| malformed("its tag is unknown"))?;
+        let body = self.body.slice(end.next_multiple_of(ALIGNMENT)..);
+        let original = Self { tag, body, copy: None, is_private: false, buffers: None };
+        renaming::with(renaming.into_iter().collect(), || original.decode(py, session))
+    }
+
+    /// Returns the body as it was written, with any parts that have since been moved out of it.
+    pub(super) fn whole_body(&self, py: Python<'_>) -> Vec<u8> {
+        self.parts_of_body(py).concat()
+    }
+
+    pub fn whole_length(&self, py: Python<'_>) -> usize {
+        self.parts_of_body(py).iter().map(|it| it.len()).sum()
+    }
+
+    fn parts_of_body(&self, py: Python<'_>) -> [&[u8]; 3] {
+        let copy = self.copy.as_ref().map_or(&[][..], |it| it.as_bytes(py));
+        [copy, &self.body, self.buffers.as_deref().map_or(&[], |it| it)]
     }
 
     /// Returns the body from `start` on, in memory that the decoded value may keep.
@@ -159,7 +182,15 @@ impl VerifiedPiece {
     }
 
     /// Returns the body's envelope, and the offset at which the envelope ends.
-    fn envelope(&self) -> PyResult<(Envelope, usize)> {
+    pub(super) fn envelope(&self) -> PyResult<(Envelope, usize)> {
+        let (mut envelope, end) = self.head::<Envelope>()?;
+        if renaming::apply(&mut envelope.refs) {
+            envelope.hints.clear();
+        }
+        Ok((envelope, end))
+    }
+
+    fn head<T: serde::de::DeserializeOwned>(&self) -> PyResult<(T, usize)> {
         let end = 8 + u64::from_le_bytes(self.word()?) as usize;
         Ok((wire::from_bytes(&self.body[8..end]).map_err(malformed)?, end))
     }

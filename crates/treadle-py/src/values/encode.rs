@@ -229,7 +229,12 @@ impl Encoded {
         Some(Self::simple(tag, body))
     }
 
-    fn enveloped(tag: Tag, parts: Vec<Part>, nested: Nested, hints_from: Option<&Session>) -> PyResult<Self> {
+    pub(super) fn enveloped(
+        tag: Tag,
+        parts: Vec<Part>,
+        nested: Nested,
+        hints_from: Option<&Session>,
+    ) -> PyResult<Self> {
         let hints = match hints_from {
             Some(session) if !nested.spans.is_empty() => session.hints(&nested.spans)?,
             _ => Vec::new(),

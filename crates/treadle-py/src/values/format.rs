@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use strum::FromRepr;
 use treadle_core::owner::Hints;
-use treadle_core::protocol::ids::Span;
+use treadle_core::protocol::ids::{RecordId, Span};
 
 use crate::hooks::Problem;
 
@@ -60,6 +60,8 @@ pub enum Tag {
     Merged,
     /// Like [`Self::Merged`], but the argument is the list of what would be concatenated.
     MergedRuns,
+    /// A published value with refs inside: a [`RenamedHead`], and then the original body, aligned.
+    Renamed,
 }
 
 /// What a reader needs to know before it unpickles a value. It is written after its own length, which takes eight
@@ -70,6 +72,15 @@ pub struct Envelope {
     pub hints: Vec<Hints>,
     /// The lengths of the parts that follow the envelope.
     pub lengths: Vec<usize>,
+}
+
+/// It is written after its own length, which takes eight bytes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RenamedHead {
+    /// The tag of the original body.
+    pub tag: u8,
+    /// Each record that the body names, with the id that it has in this job.
+    pub renaming: Vec<(RecordId, RecordId)>,
 }
 
 /// One slice of an encoded value's body.

@@ -14,5 +14,6 @@ mod format;
 pub mod pack;
 pub mod partitioned;
 pub mod piece_list;
+pub mod published;
 pub mod table;
 pub mod view;

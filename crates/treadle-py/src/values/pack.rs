@@ -16,10 +16,12 @@ use super::encode::Encoded;
 use super::format::{RELEASE_GIL_FROM_BYTES, Tag};
 use crate::refs::ObjectRef;
 use crate::session::Session;
+use crate::sync::GilCell;
 
 /// Pieces of less than this size in all are written to plain bytes. Freezing a [`Buffer`] takes a second allocation,
 /// which would be larger than the arguments of most tasks.
 const PLAIN_UNDER_BYTES: usize = 512;
+const SHARED_ARGUMENT_BYTES: usize = 4 << 10;
 
 /// A `put` of at most this size is written while the owner is locked, into memory that the owner provides. Writing it
 /// takes only microseconds.
@@ -70,9 +72,22 @@ impl WrittenPieces {
     }
 }
 
-/// Writes values that are not objects, such as a task's arguments, as consecutive pieces.
+/// Writes values that are not objects, such as a function, as consecutive pieces.
 pub fn pieces(py: Python<'_>, values: &[Encoded]) -> PyResult<Bytes> {
     Ok(WrittenPieces::write(py, values, None)?.freeze())
+}
+
+/// Writes a task's arguments. Short ones share an allocation until the owner copies them, on its own thread. The C heap is slow
+/// when one thread frees what another has allocated.
+pub fn arguments(py: Python<'_>, values: &[Encoded]) -> PyResult<Bytes> {
+    static SHARED: GilCell<Option<BytesMut>> = GilCell::new(None);
+    let total @ 1..PLAIN_UNDER_BYTES = values.iter().map(piece_bytes).sum() else { return pieces(py, values) };
+    let mut shared = SHARED.get(py);
+    shared.take_if(|rest| rest.capacity() < total);
+    let rest = shared.get_or_insert_with(|| BytesMut::with_capacity(SHARED_ARGUMENT_BYTES));
+    rest.resize(total, 0);
+    write_each(values, rest);
+    Ok(rest.split().freeze())
 }
 
 /// Writes a task's return values as the objects of `record`, and returns them with their digest. Only the worker's node keeps
@@ -115,8 +130,9 @@ impl Binder {
 /// Whether readers gain from mapping any of the values. A file's pages are always fresh, on every node that holds a part of it,
 /// which costs more than copying does.
 fn needs_file(values: &[Encoded]) -> bool {
-    let is_always_copied =
-        |value: &Encoded| values.len() > 1 && matches!(value.tag, Tag::Bytes | Tag::Str | Tag::Pickle);
+    let is_always_copied = |value: &Encoded| {
+        values.len() > 1 && matches!(value.tag, Tag::Bytes | Tag::Str | Tag::Pickle | Tag::PackedTable)
+    };
     values
         .iter()
         .any(|it| piece_bytes(it) >= if is_always_copied(it) { ALWAYS_SHARE_FROM_BYTES } else { SHARE_FROM_BYTES })
@@ -175,10 +191,25 @@ fn keep_argument(owner: &mut Owner, object: ObjectId, piece: Bytes) {
 
 /// Saves a value that has no refs inside in this process's memory, where no loss of nodes can destroy it.
 pub fn put_in_memory(py: Python<'_>, session: &Session, value: Encoded) -> PyResult<ObjectRef> {
+    put_alone(py, session, value, Owner::put_in_memory)
+}
+
+/// Saves a value that has no refs inside on nodes, however small it is.
+pub fn put_in_store(py: Python<'_>, session: &Session, value: Encoded) -> PyResult<ObjectRef> {
+    put_alone(py, session, value, Owner::put_in_store)
+}
+
+/// Gives the value a record of its own.
+fn put_alone(
+    py: Python<'_>,
+    session: &Session,
+    value: Encoded,
+    put: fn(&mut Owner, Bytes) -> ObjectId,
+) -> PyResult<ObjectRef> {
     let mut piece = WrittenPieces::write(py, slice::from_ref(&value), None)?;
     let object = session.with(|owner| {
         piece::bind(piece.bytes(), IdHash::of(owner.next_put_id(piece_bytes(&value), true)));
-        owner.put_in_memory(piece.freeze())
+        put(owner, piece.freeze())
     })?;
     session.note_new_record();
     Ok(ObjectRef::adopt(session, object))

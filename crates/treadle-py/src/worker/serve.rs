@@ -169,7 +169,7 @@ pub fn serve<'py>(
 
 fn begin_last_calls(session: &Session) -> PyResult<()> {
     ancestry::note_wind_down();
-    session.with(Owner::begin_last_calls)?;
+    session.begin_last_calls()?;
     session.flush();
     Ok(())
 }

@@ -158,6 +158,7 @@ fn calls_go_on_though_the_one_before_them_was_cancelled_while_its_report_could_n
         driver.renew(&mut permit).expect("the backlog has room");
         let call = submission(Template { kind: Kind::Method, retries: 0, ..template(1) }, Target::Actor(actor), inputs);
         let id = permit.admit(&call).expect("it has just been renewed");
+        driver.extend(&mut permit);
         driver.submit(id, call);
         id
     });

@@ -141,6 +141,7 @@ impl Host {
             Effect::Io { id, job: IoJob::Verify(replicas) } => {
                 self.inbox.push(Event::IoDone { id, results: vec![Ok(Default::default()); replicas.len()] });
             }
+            Effect::RegistryAnswered(..) => {}
             Effect::Job { .. } | Effect::EndSubmittedJobs | Effect::ConfirmJobRecords | Effect::JobHistory { .. } => {}
             Effect::Joined => self.has_joined = true,
             Effect::Forget(node) => _ = self.linked.remove(&node),

@@ -89,6 +89,7 @@ pub fn template(returns: u32) -> Template {
         concurrency: 1,
         replaces: None,
         serves_rerun: None,
+        has_lacked_room: false,
         tenure: None,
         streams_inputs_from: None,
         concurrency_group: 0,

@@ -56,6 +56,14 @@ impl Oracle {
     /// Checks that an owner was allowed to free an object to which `borrower` still had a ref.
     pub fn check_may_have_been_freed(&self, borrower: OwnerId, object: ObjectId) {
         let which = if self.possibly_dangling.contains(&object.record) { POSSIBLY_DANGLING } else { "a ref" };
+        assert!(
+            self.justify_freeing(borrower, object).is_some(),
+            "freed early, {which}: {object:?}, held by {borrower:?}"
+        );
+    }
+
+    /// Returns why an object may have been freed while `borrower` had a ref to it, or `None` if nothing allows that.
+    fn justify_freeing(&self, borrower: OwnerId, object: ObjectId) -> Option<Justification> {
         // A worker borrows a batch of streamed inputs that has missed. No program sees those refs, and they are needed only
         // until some attempt has returned.
         let is_for_a_lost_attempt = |task: &Task| {
@@ -64,17 +72,11 @@ impl Oracle {
                 && task.runs.iter().any(|run| run.worker == borrower && run.until.is_none_or(|at| at == self.now))
                 && task.runs.iter().any(|run| run.worker != borrower && run.has_returned && run.interruption.is_none())
         };
-        assert!(
-            self.justify_freeing(borrower, object).is_some() || self.tasks.values().any(is_for_a_lost_attempt),
-            "freed early, {which}: {object:?}, held by {borrower:?}"
-        );
-    }
-
-    /// Returns why an object may have been freed while `borrower` had a ref to it, or `None` if nothing allows that.
-    fn justify_freeing(&self, borrower: OwnerId, object: ObjectId) -> Option<Justification> {
         if self.job_has_ended(borrower) {
             Some(Allowed(AllowedError::JobEnded))
-        } else if self.actors.get(&object.record).is_some_and(|actor| actor.named_handle_dropped) {
+        } else if self.actors.get(&object.record).is_some_and(|actor| actor.named_handle_dropped)
+            || self.tasks.values().any(is_for_a_lost_attempt)
+        {
             Some(ProgramAskedForIt)
         } else {
             self.borrower_was_silent_for_an_hour(borrower, object)
@@ -149,6 +151,9 @@ impl Oracle {
                 let in_flight = was_hit.then_some(Allowed(AllowedError::ActorCallInFlight));
                 in_flight.or_else(|| self.justify_actor_death(actor)).filter(|_| depends_on(actor))
             }
+            Failure::Lost { object: named, cause: Loss::OwnerSilent } if !depends_on(named.record) => tasks
+                .any(|(id, _)| self.awaited_silent_group(id, named.record))
+                .then_some(Allowed(AllowedError::OwnerOutOfReach)),
             Failure::Lost { object: named, .. } if !depends_on(named.record) => None,
             Failure::Lost { object: named, cause } => {
                 // An object that was rightly freed may be reported as having no replica, or as having an owner that has

@@ -10,8 +10,10 @@ use treadle_core::protocol::resources::Resources;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 
+use super::losses::Reader;
+use super::reachability::Period;
 use super::tasks::Task;
-use super::{HEALING_TIME, Oracle};
+use super::{End, HEALING_TIME, Oracle};
 
 #[derive(Debug, Default)]
 pub(super) struct Groups {
@@ -41,6 +43,14 @@ impl Oracle {
             assert!(!is_overdue, "a bundle outlasted its group: {bundle:?}, on {node:?}");
         }
         self.groups.bundles.insert(node, bundles);
+    }
+
+    /// Whether the task is in this group, and the task's owner has lately been unable to reach the group's creator.
+    pub(super) fn awaited_silent_group(&self, id: RecordId, group: RecordId) -> bool {
+        let period = Period::leading_to(self.now);
+        let has_vanished = self.lives[&group.owner.into()].ended.is_some_and(|(_, end)| end != End::Requested);
+        self.tasks[&id].template.resources.group() == Some(group)
+            && (has_vanished || self.justify_loss(Reader::Process(id.owner), group.object(0), period).is_some())
     }
 
     pub(super) fn lost_its_group(&self, task: &Task) -> bool {

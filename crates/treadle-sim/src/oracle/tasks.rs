@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use treadle_core::Set;
-use treadle_core::protocol::ids::{Attempt, NodeId, ObjectId, OwnerId, RecordId};
+use treadle_core::protocol::ids::{Attempt, AttemptId, NodeId, ObjectId, OwnerId, RecordId};
 use treadle_core::protocol::task::{Kind, Template};
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::DEAD_BORROWER_GRACE;
@@ -144,6 +144,16 @@ impl Oracle {
         let attempts = &mut self.task_mut(id).attempts;
         if !attempts.iter().any(|earlier| earlier.attempt == attempt && earlier.node == node) {
             attempts.push(Dispatch { attempt, node, sent_at });
+        }
+    }
+
+    /// An attempt that is queued on a stalled channel is in no frame, but cannot be taken back. That is the end of a task with no retry.
+    /// This takes the owner's word, so it does not excuse a task that was given to a node which had already ended.
+    pub fn given_to_node(&mut self, AttemptId { record, attempt }: AttemptId, node: NodeId) {
+        if self.is_alive(node.into())
+            && self.tasks.get(&record).is_some_and(|it| it.template.retries == 0 && it.template.kind == Kind::Function)
+        {
+            self.dispatched(record, attempt, node);
         }
     }
 

@@ -227,6 +227,7 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         concurrency: 1,
         replaces: None,
         serves_rerun: None,
+        has_lacked_room: false,
         tenure: None,
         streams_inputs_from: None,
         concurrency_group: 0,

@@ -258,6 +258,7 @@ impl World {
                 self.event_queue.after(self.rng.micros(20..20_000), SimEvent::DoIo(id, job_id, job));
             }
             Effect::Delete(file) => daemon.disk.delete(file),
+            Effect::RegistryAnswered(call, answer) => self.on_registry_answered(call, answer),
             Effect::Job { .. } | Effect::Metrics { .. } | Effect::ConfirmJobRecords | Effect::JobHistory { .. } => {}
             Effect::EndSubmittedJobs => self.oracle.stopped_work(id.into()),
             Effect::Joined => {

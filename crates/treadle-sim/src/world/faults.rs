@@ -116,6 +116,7 @@ impl World {
                 return (0..self.rng.of([2, 3])).map(|nth| power_off(self, nth)).max().unwrap_or_default();
             }
             Fault::LoseZone => {
+                self.note_that_a_zone_will_be_lost();
                 let machines =
                     (self.rng.within(0..self.plan.zones)..self.plan.machines).step_by(self.plan.zones as usize);
                 return machines.map(|machine| self.power_off(machine, true)).max().unwrap_or_default();

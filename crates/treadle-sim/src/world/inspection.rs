@@ -18,6 +18,9 @@ use crate::plan::Fault;
 impl World {
     /// Tells the oracle what every owner has recorded, and which replicas every node has.
     pub(super) fn observe(&mut self) {
+        for (attempt_id, node) in self.processes.values().flat_map(|it| it.owner.attempts_in_flight()) {
+            self.oracle.given_to_node(attempt_id, node);
+        }
         let mut recorded_locations = Map::default();
         for record in self.oracle.records() {
             // The job's driver inherits what a dead worker had saved.

@@ -6,6 +6,7 @@
 //! - `daemon` and `process` stand in for the I/O shells around a node and an owner.
 //! - `links`, `sampling`, `topology` and `disk` simulate the network and the disks.
 //! - `faults`, `network_faults` and `multi_step_faults` inject the plan's faults.
+//! - `names` calls the registry of shared names, and checks the history of its answers.
 //! - `inspection` tells the oracle what is in every store and owner.
 //! - `phases` moves a run towards its end and looks for leaks, and `budget` detects a livelock.
 
@@ -16,6 +17,7 @@ mod faults;
 mod inspection;
 mod links;
 mod multi_step_faults;
+mod names;
 mod network_faults;
 mod phases;
 mod process;
@@ -34,6 +36,7 @@ use self::budget::Budget;
 use self::daemon::Daemon;
 use self::links::{Links, Wire};
 use self::multi_step_faults::MultiStepFault;
+use self::names::Names;
 use self::phases::Phase;
 use self::process::Process;
 use self::sampling::Sampler;
@@ -64,6 +67,7 @@ enum SimEvent {
     Kill(OwnerId),
     StartNode(Site),
     JoinAgain(NodeId),
+    CallRegistry,
     InjectFault,
     /// A multi-step fault takes its next step.
     Continue(MultiStepFault),
@@ -78,6 +82,7 @@ pub struct World {
     event_queue: EventQueue<SimEvent>,
     trace: Trace,
     oracle: Oracle,
+    names: Names,
     phase: Phase,
     budget: Budget,
     topology: Topology,
@@ -110,6 +115,7 @@ impl World {
             event_queue: EventQueue::new(),
             trace,
             oracle,
+            names: Names::default(),
             phase: Phase::Forming,
             links: Links::default(),
             samplers: BTreeMap::new(),
@@ -169,6 +175,7 @@ impl World {
             SimEvent::Kill(worker) => self.kill_on_request(worker),
             SimEvent::StartNode(site) => self.start_node(site),
             SimEvent::JoinAgain(node) => self.join_again(node),
+            SimEvent::CallRegistry => self.call_registry(),
             SimEvent::InjectFault => self.inject_next_fault(),
             SimEvent::Continue(fault) => self.continue_multi_step_fault(fault),
             SimEvent::Inspect => self.inspect(),

@@ -74,6 +74,7 @@ impl World {
         {
             self.restart_vanished_nodes();
         }
+        self.use_names();
         if let Some(next) = self.next_phase() {
             self.check_nobody_healthy_was_given_up_on();
             self.check_no_false_corruption();
@@ -107,7 +108,8 @@ impl World {
                 None
             }
             Phase::Working => {
-                (idle && self.oracle.time_since_faults_ended() > HEALING_TIME).then_some(Phase::Rereading)
+                (idle && self.oracle.time_since_faults_ended() > HEALING_TIME && self.are_names_in_order())
+                    .then_some(Phase::Rereading)
             }
             // A transient error must give way to the value, so the drivers read again until they have the value.
             Phase::Rereading | Phase::ReadingAgain if idle && !self.oracle.to_read_again.is_empty() => {

@@ -436,6 +436,13 @@ impl Cluster {
         self.owner(process).put(value(object, bytes).into(), Vec::new(), true)
     }
 
+    /// Puts a large argument that is passed by value.
+    pub fn put_argument(&mut self, process: OwnerId) -> ObjectId {
+        let object = self.put(process, LARGE);
+        self.owner(process).keep_argument(object, value(object, LARGE).into());
+        object
+    }
+
     /// A task that prefers this machine's node, and may be retried.
     pub fn template(&self, machine: usize, returns: Returns) -> Template {
         Template {
@@ -456,6 +463,7 @@ impl Cluster {
             concurrency: 1,
             replaces: None,
             serves_rerun: None,
+            has_lacked_room: false,
             tenure: None,
             streams_inputs_from: None,
             concurrency_group: 0,

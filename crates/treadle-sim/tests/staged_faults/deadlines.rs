@@ -263,3 +263,24 @@ fn a_paused_holder_that_wakes_deaf_and_answers_old_probes_does_not_restart_its_s
     cluster.wake_deaf_after(holder, seconds(10));
     assert_is_told_in_time(&mut cluster, get, fault_at);
 }
+
+#[test]
+fn a_get_that_also_waits_for_a_slow_task_is_told_in_time_of_a_loss_that_only_a_read_can_find() {
+    assert_a_get_beside_a_slow_task_is_told_of_damage(LARGE);
+}
+
+pub fn assert_a_get_beside_a_slow_task_is_told_of_damage(bytes: usize) {
+    let mut cluster = Cluster::with_stores_of(2, bytes as u64 / 2);
+    let driver = cluster.driver;
+    let object = cluster.put(driver, bytes);
+    let (task, _) = cluster.start_task(driver, 1);
+    cluster.run_for(seconds(5));
+    let Step::Pending(operation) = cluster.owner(driver).get(&[object.span(), task.object(0).span()], None) else {
+        panic!("the task has not ended")
+    };
+    cluster.damage_files();
+    assert_eq!(cluster.replicas(object), [(0, false), (1, false)]);
+    cluster.run_for(PROMISED_LIMIT);
+    let answer = cluster.owner(driver).take_answer(operation);
+    assert!(matches!(answer, Some(Answer::Failed(..))), "no answer");
+}

@@ -54,6 +54,32 @@ fn a_record_that_is_stored_for_a_result_on_a_node_that_is_cut_off_gets_its_secon
 }
 
 #[test]
+fn a_workers_large_argument_outlasts_the_worker_and_both_replicas() {
+    for are_proved_dead in [false, true] {
+        let mut cluster = Cluster::start(2);
+        let (parent, creator) = cluster.start_task(cluster.driver, 1);
+        let argument = cluster.put_argument(creator);
+        let child = cluster.submit_with_arguments(creator, cluster.template(0, Returns::Fixed(1)), &[argument], &[]);
+        let worker = cluster.start_attempt(child);
+        cluster.finish(worker, child, Ending::Returned(output(child, 1, LARGE, &[])));
+        cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child.object(0)])));
+        cluster.start_node(2);
+        cluster.run_for(seconds(3));
+        cluster.move_driver(2);
+        for node in [0, 1].map(|machine| cluster.node_id(machine)) {
+            cluster.kill_node(node);
+            if are_proved_dead {
+                cluster.prove_dead(node);
+            }
+        }
+        cluster.start_get(cluster.driver, child.object(0));
+        let (worker, replacement) = cluster.start_next_attempt();
+        cluster.finish(worker, replacement.task, Ending::Returned(output(child, 1, LARGE, &[])));
+        assert_eq!(cluster.get(cluster.driver, child.object(0)), Ok(()));
+    }
+}
+
+#[test]
 fn a_worker_whose_task_was_interrupted_though_nobody_cancelled_it_runs_no_other_task() {
     for is_cancelled_by_user in [false, true] {
         let mut cluster = Cluster::start(2);
@@ -140,4 +166,26 @@ fn a_returned_ref_can_be_read_whenever_the_read_begins_after_its_creators_machin
             assert_eq!(cluster.get(reader, object), Ok(()), "a read of {bytes} bytes began after {ticks} ticks");
         }
     }
+}
+
+#[test]
+fn a_worker_keeps_a_forgotten_tasks_put_until_the_driver_has_heard() {
+    let mut cluster = Cluster::start(3);
+    let (_, caller) = cluster.start_task(cluster.driver, 1);
+    let (parent, creator) = cluster.start_task(caller, 2);
+    cluster.paused.insert(cluster.driver.into());
+    let put = [cluster.put(creator, LARGE)];
+    let child = cluster.submit_with_arguments(creator, cluster.template(0, Returns::Fixed(1)), &[], &put);
+    let worker = cluster.start_attempt(child);
+    cluster.finish(worker, child, Ending::Returned(output(child, 1, LARGE, &[])));
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, SMALL, &[child.object(0)])));
+    cluster.run_for(seconds(2));
+    for (process, object) in [(creator, put[0]), (creator, child.object(0)), (caller, parent.object(0))] {
+        cluster.owner(process).release(object.span());
+    }
+    cluster.run_for(seconds(5));
+    assert!(!cluster.replicas(put[0]).is_empty());
+
+    cluster.paused.clear();
+    cluster.run_until(|cluster| cluster.replicas(put[0]).is_empty().then_some(()));
 }

@@ -5,11 +5,12 @@ use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Ending, Step};
 use treadle_core::protocol::groups::{Bundle, GroupQuestion, GroupShape, GroupState};
 use treadle_core::protocol::ids::{OwnerId, RecordId};
-use treadle_core::protocol::resources::{BundleChoice, GPU, Resources, UNIT};
+use treadle_core::protocol::resources::{BundleChoice, CPU, GPU, Resources, UNIT};
 use treadle_core::protocol::task::{Kind, Returns, Strategy, Template};
 use treadle_core::protocol::timing::TICK;
 
 use crate::cluster::{Cluster, SMALL, output, seconds};
+use crate::deadlines::assert_is_told_in_time;
 
 const MACHINES: usize = 4;
 /// Both groups have been through at least one whole round after this many exchanges of frames.
@@ -32,7 +33,11 @@ fn gpu() -> Resources {
 }
 
 fn create(cluster: &mut Cluster, creator: OwnerId, bundles: usize) -> RecordId {
-    let bundles = vec![Bundle { resources: gpu(), ..Bundle::default() }; bundles];
+    create_of(cluster, creator, gpu(), bundles)
+}
+
+fn create_of(cluster: &mut Cluster, creator: OwnerId, resources: Resources, bundles: usize) -> RecordId {
+    let bundles = vec![Bundle { resources, ..Bundle::default() }; bundles];
     cluster.owner(creator).create_group(GroupShape { bundles, ..GroupShape::default() }, String::new())
 }
 
@@ -126,17 +131,15 @@ fn a_creator_fails_or_gives_up_at_every_step_of_a_reservation() {
     at_every_step([Fault::KillCreator, Fault::PauseCreator, Fault::Remove]);
 }
 
-/// Returns the actor's process. The actor may not be restarted.
-fn start_actor_in(cluster: &mut Cluster, group: RecordId, index: Option<u32>) -> OwnerId {
+fn template_in(cluster: &Cluster, group: RecordId, index: Option<u32>) -> Template {
     let mut resources = gpu();
     resources.bundle = Some(BundleChoice { group, index, captures_children: false }.into());
-    let constructor = Template {
-        kind: Kind::Actor,
-        retries: 0,
-        resources,
-        strategy: Strategy::Default,
-        ..cluster.template(0, Returns::Fixed(1))
-    };
+    Template { retries: 0, resources, strategy: Strategy::Default, ..cluster.template(0, Returns::Fixed(1)) }
+}
+
+/// Returns the actor's process. The actor may not be restarted.
+fn start_actor_in(cluster: &mut Cluster, group: RecordId, index: Option<u32>) -> OwnerId {
+    let constructor = Template { kind: Kind::Actor, ..template_in(cluster, group, index) };
     let actor = cluster.submit(group.owner, constructor);
     let host = cluster.start_attempt(actor);
     cluster.finish(host, actor, Ending::Returned(output(actor, 1, SMALL, &[])));
@@ -176,4 +179,48 @@ fn a_retry_gets_the_bundles_in_which_its_frozen_first_attempt_has_left_an_actor(
     let group = create(&mut cluster, second, MACHINES);
     cluster.run_until(|cluster| is_whole(cluster, group).then_some(()));
     assert!(!cluster.is_running(host));
+}
+
+#[test]
+fn the_waiters_of_a_task_are_told_that_its_groups_creator_is_silent_and_the_task_runs_when_that_is_back() {
+    for is_queued_on_its_node in [false, true] {
+        let mut cluster = Cluster::start(MACHINES);
+        let (driver, creator, other) = (cluster.driver, cluster.start_actor(1), cluster.start_actor(2));
+        let group = create(&mut cluster, creator, 1);
+        let submit = |cluster: &mut Cluster, caller| cluster.submit(caller, template_in(cluster, group, None));
+        let running =
+            is_queued_on_its_node.then(|| submit(&mut cluster, other)).map(|it| (cluster.start_attempt(it), it));
+        cluster.paused.insert(creator.into());
+        let (fault_at, task) = (cluster.now, submit(&mut cluster, driver));
+        let get = cluster.start_get(driver, task.object(0));
+        cluster.run_for(seconds(1));
+        assert_eq!(cluster.owner(driver).attempts_in_flight().any(|(it, _)| it.record == task), is_queued_on_its_node);
+        assert_is_told_in_time(&mut cluster, get, fault_at);
+        let finish = |cluster: &mut Cluster, worker, task: RecordId| {
+            let get = cluster.start_get(driver, task.object(0));
+            cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[])));
+            assert!(matches!(cluster.answer(get), Answer::Pieces(..)));
+        };
+        running.into_iter().for_each(|(worker, earlier)| finish(&mut cluster, worker, earlier));
+        cluster.paused.clear();
+        let worker = cluster.start_attempt(task);
+        finish(&mut cluster, worker, task);
+    }
+}
+
+#[test]
+fn small_groups_that_keep_coming_do_not_starve_a_task_that_needs_their_whole_node() {
+    let mut cluster = Cluster::start(1);
+    let (driver, cpus) = (cluster.driver, |count| Resources::from_amounts([(CPU, count)]));
+    let mut groups = Vec::from_iter((0..4).map(|_| create_of(&mut cluster, driver, cpus(1.0), 1)));
+    cluster.run_for(seconds(1));
+    let task = cluster.submit(driver, Template { resources: cpus(2.0), ..cluster.template(0, Returns::Fixed(1)) });
+    let worker = (0..20).find_map(|_| {
+        remove(&mut cluster, groups.remove(0));
+        groups.push(create_of(&mut cluster, driver, cpus(1.0), 1));
+        cluster.run_for(seconds(1));
+        cluster.try_to_start_an_attempt()
+    });
+    cluster.finish(worker.expect("the task has had its turn").0, task, Ending::Returned(output(task, 1, SMALL, &[])));
+    cluster.run_until(|cluster| cluster.node(0).filter(|node| node.bundles().count() == 2).map(drop));
 }

@@ -1,14 +1,18 @@
 //! One sequence for each kind of failure that the seeds still find. docs/known-issues.md describes them. Each test
 //! is expected to fail, and moves to another file when its bug is fixed.
 
-use treadle_core::owner::{Answer, Ending, Status, Step, Waited};
+use treadle_core::node::{Event, MemorySample};
+use treadle_core::owner::{Answer, Ending, Status, Waited};
 use treadle_core::protocol::frame::{Frame, Lane};
 use treadle_core::protocol::ids::{Endpoint, ObjectId};
-use treadle_core::protocol::task::{Kind, Returns, Template};
+use treadle_core::protocol::task::{Kind, Returns, Strategy, Template};
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 
 use crate::cluster::{Cluster, Get, LARGE, SMALL, output, seconds};
-use crate::deadlines::{assert_is_told_in_time, assert_task_ends_in_time_on_a_node_that_cannot_push};
+use crate::deadlines::{
+    assert_a_get_beside_a_slow_task_is_told_of_damage, assert_is_told_in_time,
+    assert_task_ends_in_time_on_a_node_that_cannot_push,
+};
 
 /// Under packet loss one channel can stand still behind a large message, while small ones on other channels pass.
 #[test]
@@ -25,23 +29,11 @@ fn a_waiter_is_told_in_time_although_its_owners_news_is_held_up_and_that_owner_a
     assert_is_told_in_time(&mut cluster, get, fault_at);
 }
 
-/// A get reads nothing until all its objects are ready.
+/// A get reads only its small objects before all are ready.
 #[test]
 #[should_panic(expected = "no answer")]
-fn a_get_that_also_waits_for_a_slow_task_is_told_in_time_of_a_loss_that_only_a_read_can_find() {
-    let mut cluster = Cluster::with_stores_of(2, LARGE as u64 / 2);
-    let driver = cluster.driver;
-    let object = cluster.put(driver, LARGE);
-    let (task, _) = cluster.start_task(driver, 1);
-    cluster.run_for(seconds(5));
-    let Step::Pending(operation) = cluster.owner(driver).get(&[object.span(), task.object(0).span()], None) else {
-        panic!("the task has not ended")
-    };
-    cluster.damage_files();
-    assert_eq!(cluster.replicas(object), [(0, false), (1, false)]);
-    cluster.run_for(PROMISED_LIMIT);
-    let answer = cluster.owner(driver).take_answer(operation);
-    assert!(matches!(answer, Some(Answer::Failed(..))), "no answer");
+fn a_large_get_that_also_waits_for_a_slow_task_is_told_in_time_of_a_loss_that_only_a_read_can_find() {
+    assert_a_get_beside_a_slow_task_is_told_of_damage(2 << 20);
 }
 
 /// A node with more peers than it tests at once tries them one after another, and waits until it has given up on the last.
@@ -162,4 +154,59 @@ fn a_driver_whose_node_is_paused_as_a_partition_ends_reads_from_the_other_side_f
     cluster.driver_fails_over = true;
     cluster.run_for(seconds(5));
     assert_eq!(cluster.get(cluster.driver, object), Ok(()), "a needless error");
+}
+
+/// The node does not tell the owner of the kill, and an owner cannot see which node has free memory.
+#[test]
+#[should_panic(expected = "it still waits")]
+fn a_task_that_was_killed_for_its_memory_beside_an_endless_one_goes_to_an_idle_node() {
+    let mut cluster = Cluster::start(1);
+    let template = Template { strategy: Strategy::Default, ..cluster.template(0, Returns::Fixed(1)) };
+    let [(endless, kept), (victim, killed)] = [(); 2].map(|()| {
+        let task = cluster.submit(cluster.driver, template.clone());
+        (task, cluster.start_attempt(task))
+    });
+    cluster.start_node(1);
+    let (workers, allowance) = (vec![(kept, 200 << 20), (killed, 250 << 20)], Some(400 << 20));
+    let sample = MemorySample { workers, allowance, available: 1 << 40, limit: 1 << 40, ..MemorySample::default() };
+    cluster.tell(cluster.node_id(0), Event::MemorySampled(sample));
+    cluster.run_for(PROMISED_LIMIT);
+    assert!(cluster.is_running(kept) && !cluster.is_running(killed));
+    if cluster.try_to_start_an_attempt().is_none() {
+        cluster.finish(kept, endless, Ending::Returned(output(endless, 1, SMALL, &[])));
+        cluster.start_attempt(victim);
+        panic!("it still waits for the other task");
+    }
+}
+
+/// Whether a full disk makes the driver free a put that it keeps only for the rerun of a result on that disk.
+fn does_lineage_give_way(are_reads_stalled: bool) -> bool {
+    let mut cluster = Cluster::with_stores_of(1, 4 * LARGE as u64);
+    let (driver, node) = (cluster.driver, cluster.node_id(0));
+    let argument = cluster.put(driver, LARGE);
+    let task = cluster.submit_with_arguments(driver, cluster.template(0, Returns::Fixed(1)), &[argument], &[]);
+    let worker = cluster.start_attempt(task);
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+    cluster.owner(driver).release(argument.span());
+    for _ in 0..8 {
+        let (filler, worker) = cluster.start_task(driver, 0);
+        cluster.finish(worker, filler, Ending::Returned(output(filler, 1, LARGE, &[])));
+    }
+    let last = cluster.submit(driver, Template { retries: 0, ..cluster.template(0, Returns::Fixed(1)) });
+    let worker = cluster.start_attempt(last);
+    cluster.node_with_stalled_reads = are_reads_stalled.then_some(node);
+    assert_eq!(cluster.get(driver, task.object(0)).is_err(), are_reads_stalled);
+    assert_ne!(cluster.replicas(argument), []);
+    cluster.node_with_full_disk = Some(node);
+    cluster.finish(worker, last, Ending::Returned(output(last, 1, 8 * LARGE, &[])));
+    cluster.run_for(PROMISED_LIMIT);
+    cluster.replicas(argument).is_empty()
+}
+
+/// Forgetting the task would risk its result, just when that disk looks about to fail.
+#[test]
+#[should_panic(expected = "the put was kept")]
+fn lineage_gives_way_on_a_full_disk_whose_reads_are_very_slow() {
+    assert!(does_lineage_give_way(false));
+    assert!(does_lineage_give_way(true), "the put was kept");
 }

@@ -5,7 +5,7 @@ use treadle_core::owner::{Answer, Assignment, Ending, Status};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{ObjectId, OwnerId, RecordId};
 use treadle_core::protocol::task::{Kind, Returns, Template};
-use treadle_core::protocol::timing::{DEAD_BORROWER_GRACE, DEFAULT_DRAIN_TIMEOUT, LOSS_DEADLINE};
+use treadle_core::protocol::timing::{DEAD_BORROWER_GRACE, DEFAULT_DRAIN_TIMEOUT, GIVE_UP_AFTER, LOSS_DEADLINE};
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
@@ -240,7 +240,10 @@ fn the_driver_does_not_run_a_task_that_its_silent_creator_may_have_dropped_with_
     objects.iter().for_each(|object| cluster.owner(creator).release(object.span()));
     cluster.owner(parent.owner).release(parent.span(0..1));
     cluster.run_for(seconds(40));
-    assert_eq!(cluster.owner(creator).census().owned_records, 0);
+    assert!(cluster.owner(creator).tasks_in_lineage().all(|task| task != objects[2].record));
+    assert!(cluster.try_to_start_an_attempt().is_none(), "a task was given a ref to a freed object");
+    cluster.heal();
+    cluster.run_until(|it| (!it.is_running(creator) || it.owner(creator).census().owned_records == 0).then_some(()));
     assert!(cluster.try_to_start_an_attempt().is_none(), "a task was given a ref to a freed object");
 }
 
@@ -374,6 +377,18 @@ fn a_small_result_that_is_stored_for_an_heir_after_its_inputs_were_dropped_is_co
 
 #[test]
 fn an_input_that_its_dead_creator_had_trimmed_is_computed_again() {
+    assert_a_trimmed_input_is_computed_again_after(|cluster| destroy(cluster, 1));
+}
+
+#[test]
+fn an_input_that_its_silent_creator_had_trimmed_is_computed_again() {
+    assert_a_trimmed_input_is_computed_again_after(|cluster| {
+        cluster.kill_node(cluster.node_id(1));
+        cluster.run_for(GIVE_UP_AFTER);
+    });
+}
+
+fn assert_a_trimmed_input_is_computed_again_after(fault: impl FnOnce(&mut Cluster)) {
     let mut cluster = Cluster::start(4);
     let (parent, creator) = cluster.start_task(cluster.driver, 1);
     let pair = cluster.submit(creator, cluster.template(2, Returns::Fixed(2)));
@@ -386,7 +401,7 @@ fn an_input_that_its_dead_creator_had_trimmed_is_computed_again() {
     cluster.run_for(seconds(3));
     assert_eq!(cluster.replicas(pair.object(1)), []);
 
-    destroy(&mut cluster, 1);
+    fault(&mut cluster);
     let destroyed_at = cluster.now;
     let (worker, Assignment { task, template, .. }) = cluster.start_next_attempt();
     assert_eq!(template.replaces.map(|replaced| replaced.record), Some(pair));
@@ -558,4 +573,29 @@ fn a_result_with_a_ref_inside_is_computed_again_while_its_creator_is_silent() {
     finish(&mut cluster, worker, task);
     read(&mut cluster, driver, child.object(0));
     assert_eq!(cluster.owner(worker).census().borrowed_records, 0);
+}
+
+#[test]
+fn a_short_partition_repeats_an_idempotent_task_only_if_that_repeats_no_other_kind() {
+    for (is_first_idempotent, is_input_kept) in [(false, false), (false, true), (true, false)] {
+        let mut cluster = Cluster::start(3);
+        let (driver, mut chain) = (cluster.driver, Vec::<ObjectId>::new());
+        for (is_idempotent, machine) in [(is_first_idempotent, 0), (true, 0), (true, 1)] {
+            let template =
+                Template { is_idempotent, second_copy: false, ..cluster.template(machine, Returns::Fixed(1)) };
+            let task = cluster.submit_with_arguments(driver, template, chain.last().copied().as_slice(), &[]);
+            let worker = cluster.start_attempt(task);
+            cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+            chain.push(task.object(0));
+        }
+        chain[..if is_input_kept { 1 } else { 2 }].iter().for_each(|it| cluster.owner(driver).release(it.span()));
+        cluster.run_for(seconds(3));
+        cluster.cut_off(1);
+        let get = cluster.start_get(driver, chain[2]);
+        cluster.run_for(seconds(10));
+        let expected = is_input_kept.then_some(chain[2]).or(is_first_idempotent.then_some(chain[0]));
+        assert_eq!(cluster.try_to_start_an_attempt().map(|(_, it)| it.task.object(0)), expected);
+        cluster.heal();
+        assert!(matches!(cluster.answer(get), Answer::Pieces(..)));
+    }
 }

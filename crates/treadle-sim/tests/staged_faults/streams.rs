@@ -1,9 +1,9 @@
-//! A stream's lost items are computed again, even while its generator is still running.
+//! A stream's lost items are computed again, even while its generator is still running. A generator waits for a silent caller.
 
 use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::task::{Returns, Template};
 
-use crate::cluster::{Cluster, LARGE, output, seconds};
+use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
 #[test]
 fn an_item_that_is_lost_after_the_running_attempt_has_passed_it_is_computed_again() {
@@ -30,4 +30,29 @@ fn an_item_that_is_lost_after_the_running_attempt_has_passed_it_is_computed_agai
     cluster.prove_dead(first.home);
     run_up_to_the_item(&mut cluster);
     assert_eq!(cluster.get(driver, item.object(0)), Ok(()));
+}
+
+#[test]
+fn a_generator_waits_for_a_silent_caller_and_lends_its_cpu_meanwhile() {
+    let mut cluster = Cluster::start(2);
+    let caller = cluster.start_actor(0);
+    let task = cluster.submit(caller, cluster.template(1, Returns::Stream));
+    let (worker, mut yielded) = (cluster.start_attempt(task), 0);
+    let mut run_generator_for = |cluster: &mut Cluster, count| {
+        for _ in 0..count {
+            while cluster.owner(worker).check_item_window(task).is_ok() {
+                yielded += 1;
+                cluster.owner(worker).yield_item(task, output(RecordId { item: yielded, ..task }, 1, SMALL, &[]));
+            }
+            cluster.run_for(seconds(1));
+        }
+        (yielded, cluster.node(1).expect("it is running").report().available.cpu)
+    };
+    cluster.paused.insert(caller.into());
+    let (items, free) = run_generator_for(&mut cluster, 13);
+    let (later_items, later_free) = run_generator_for(&mut cluster, 10);
+    assert!(later_items == items && later_free > free);
+    cluster.paused.clear();
+    let (last_items, last_free) = run_generator_for(&mut cluster, 5);
+    assert!(last_items > items && last_free == free);
 }

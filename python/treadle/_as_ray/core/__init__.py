@@ -83,6 +83,7 @@ _STAND_INS: dict[str, StandIn] = {
         "__commit__": f"treadle-{treadle.__version__}",
         # Libraries refuse an old Ray, or call it in older ways.
         "__version__": wheel.RELEASE,
+        "get_actor": library_actors.get_actor,
         "init": _init,
         "logger": logging.getLogger("ray"),
         "remote": library_actors.remote,

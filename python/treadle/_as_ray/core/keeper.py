@@ -14,6 +14,7 @@ from typing import Any
 import treadle
 from treadle import _native
 from treadle._session import lifecycle
+from treadle.actor import get_own_actor
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 _NAME, _NAMESPACE = "keeper", "treadle"
@@ -56,7 +57,7 @@ def start_with_each_job() -> None:
 
 def find() -> Any:
     with contextlib.suppress(ValueError):
-        return treadle.get_actor(_NAME, _NAMESPACE)
+        return get_own_actor(_NAME, _NAMESPACE)
     here = NodeAffinitySchedulingStrategy(_native.identity()["node_id"], soft=True)
     named = _KEEPER.options(name=_NAME, namespace=_NAMESPACE, get_if_exists=True, scheduling_strategy=here)
     return _kept(named.remote())

@@ -1,12 +1,13 @@
 """Gives the job the actors that Ray's libraries mean to share with the whole cluster.
 
 Such an actor is "detached", and may ask for the head node. Here it ends with its job, and runs on its creator's node if
-it can. A program's own detached actors are still refused, because the program may rely on their outliving it.
+it can. So a library needs no registry. A program's own detached actors do outlive it.
 """
 
 from __future__ import annotations
 
 import contextlib
+import sys
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -16,10 +17,12 @@ from treadle import _native, _options
 from treadle._as_ray.core import keeper
 from treadle._submission.actor_interface import methods_of
 from treadle._submission.templates import Definition
-from treadle.actor import ActorClass, ActorHandle
+from treadle.actor import ActorClass, ActorHandle, get_own_actor
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 _HEAD_NODE = "node:__internal_head__"
+# Every Daft job looks for its own event log, whether or not it has one.
+_LIBRARIES = ("ray.", "daft.subscribers.")
 
 
 def remote(*targets: Any, **options: Any) -> Any:
@@ -31,8 +34,14 @@ def remote(*targets: Any, **options: Any) -> Any:
     return _make_remote(targets[0], {})
 
 
+def get_actor(name: str, namespace: str | None = None) -> ActorHandle[Any]:
+    """Stands for `ray.get_actor`. A library's actors are all in its job."""
+    is_library = str(sys._getframe(1).f_globals.get("__name__")).startswith(_LIBRARIES)
+    return (get_own_actor if is_library else treadle.get_actor)(name, namespace)
+
+
 def _make_remote(target: Any, options: dict[str, Any]) -> Any:
-    if isinstance(target, type) and target.__module__.startswith("ray."):
+    if isinstance(target, type) and target.__module__.startswith(_LIBRARIES):
         return _LibraryActorClass(Definition(target), methods_of(target), {}).options(**options)
     return treadle.remote(**options)(target)
 
@@ -63,7 +72,7 @@ class _LibraryActorClass(ActorClass[Any, Any]):
     def _find_or_keep(self, create: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         if self._options.get("get_if_exists"):
             with contextlib.suppress(ValueError):
-                return treadle.get_actor(self._options["name"], self._options.get("namespace"))
+                return get_own_actor(self._options["name"], self._options.get("namespace"))
         return keeper.create_for_job(partial(create, *args, **kwargs))
 
 

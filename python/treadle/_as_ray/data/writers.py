@@ -3,6 +3,9 @@
 Every attempt at one of Data's tasks writes the same file names. An object store replaces a whole file at once, so a
 repeat does no harm there. In a folder, an attempt that wakes late would cut short the file of its successor.
 
+With `partition_cols` the names depend on the rows. So such a write, unless it is staged, is a task of its own, whose
+every attempt is given the same saved blocks.
+
 Data's readers skip a hidden folder only at the top of what they read, so they are taught to skip these at any depth.
 """
 
@@ -67,6 +70,7 @@ def _patch_dataset(module: Any) -> None:
                 return
             staged, outcome = copy.copy(datasink), SimpleNamespace()
             staged.write = partial(_write_staged, datasink, folder)
+            staged._is_staged = True
             staged.on_write_complete = partial(setattr, outcome, "result")
             write(dataset, staged, **options)
             staging.commit(
@@ -78,6 +82,24 @@ def _patch_dataset(module: Any) -> None:
         datasink.on_write_complete(outcome.result)
 
     module.Dataset.write_datasink = write_and_commit
+
+
+def _names_files_by_rows(operator: Any) -> bool:
+    sink = getattr(operator, "datasink_or_legacy_datasource", None)
+    return bool(getattr(sink, "partition_cols", None)) and not getattr(sink, "_is_staged", False)
+
+
+def _patch_fusion(module: Any) -> None:
+    rule = module.FuseOperators
+    can_fuse, can_join_reducer = rule._can_fuse, rule._can_fuse_map_into_shuffle_reduce
+
+    def unless_it_names_files(decide: Any) -> Any:
+        return lambda self, later, *args, **kwargs: (
+            not _names_files_by_rows(self._op_map.get(later)) and decide(self, later, *args, **kwargs)
+        )
+
+    rule._can_fuse = unless_it_names_files(can_fuse)
+    rule._can_fuse_map_into_shuffle_reduce = unless_it_names_files(can_join_reducer)
 
 
 def _patch_listing_by_level(module: Any) -> None:
@@ -101,6 +123,7 @@ def _patch_whole_listing(module: Any) -> None:
 
 PATCHES = {
     "ray.data._internal.datasource_v2.common.indexing_utils": _patch_listing_by_level,
+    "ray.data._internal.logical.rules.operator_fusion": _patch_fusion,
     "ray.data.dataset": _patch_dataset,
     "ray.data.datasource.file_meta_provider": _patch_whole_listing,
 }

@@ -5,6 +5,8 @@
 | `pool` | `Pool` and the results that its methods return. |
 | `_processes` | The pool's actors, and the queue of chunks that wait for them. |
 | `_globals` | Gives the script's functions one set of globals in each actor. |
+| `_views` | Keeps a NumPy view among those globals a view of its base. |
+| `_module_state` | Warns when an actor lacks what a module has changed in itself in the driver. |
 """
 
 from multiprocessing import JoinableQueue, TimeoutError

@@ -34,15 +34,15 @@ from treadle.util.multiprocessing._parcels import (
     Summaries,
     contents,
 )
+from treadle.util.multiprocessing._plain import pickled_if_plain
+from treadle.util.multiprocessing._views import SHARED_FROM_BYTES
 
-# Larger arrays are read in place, and so are read-only, since a copy in each process would cost too much memory.
-_SHARED_FROM_BYTES = 1 << 20
 _UNSET = object()
 
 
 class Globals:
     def __init__(self, catalog: Catalog) -> None:
-        labels, self._parcel_of, definitions, self._homes, self._start, sys.argv = catalog
+        labels, self._parcel_of, definitions, self._homes, self._start, sys.argv, _ = catalog
         self._labels = {label.id: label for label in labels}
         self._slot_of = {parcel: slot for slot, parcel in self._parcel_of.items()}
         self._definitions_in: dict[bytes, list[Place]] = {}
@@ -60,10 +60,11 @@ class Globals:
         self._keep_classes()
         self._stand_for_script(sys.modules["__main__"])
 
-    def initialize(self) -> None:
+    def initialize(self, on_loaded: Callable[[], None]) -> None:
         # Any module may be used by the initializer, which must find there the objects that the script has.
         self._load([self._start, *self._homes], [])
         initializer, initargs = _parcels.object_at(self._start, 0)
+        on_loaded()
         if initializer is None:
             return
         stores = list(_stores_of(initializer))
@@ -106,8 +107,8 @@ class Globals:
         return [message.value() for message in messages]
 
     def outgoing(self, value: object) -> object:
-        """Returns what is unpickled as the value, with the driver's own functions and classes in it."""
-        return _Outgoing(value, lambda definition: self._fixed.get(id(definition)))
+        """Returns a plain value's pickle, or else what is unpickled as the value, with the driver's own definitions."""
+        return pickled_if_plain(value) or _Outgoing(value, lambda definition: self._fixed.get(id(definition)))
 
     def _stand_for_script(self, main: ModuleType) -> None:
         """Makes the attributes of this process's `__main__` the script's globals."""
@@ -153,7 +154,7 @@ class Globals:
     def _unpack(self, label: Label, pickled: bytes, buffers: list[Any]) -> Contents:
         needs = [contents[parcel] for parcel in label.needs]
         try:
-            value, objects = loads(pickled, [bytearray(it) if len(it) < _SHARED_FROM_BYTES else it for it in buffers])
+            value, objects = loads(pickled, [bytearray(it) if len(it) < SHARED_FROM_BYTES else it for it in buffers])
         except Exception as error:  # Unpickling runs the value's own code, which may raise anything.
             what = repr(self._slot_of[label.id][1]) if label.id in self._slot_of else "A value"
             failure = f"{what} could not be loaded in the pool's process: {type(error).__name__}: {error}"

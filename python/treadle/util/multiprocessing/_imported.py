@@ -30,7 +30,7 @@ def homes_of(parcels: Mapping[int, bytes]) -> dict[bytes, list[Home]]:
     """Finds the program's own modules that hold the objects with these ids."""
     homes: dict[bytes, list[Home]] = {}
     for module, loaded in sys.modules.copy().items() if parcels else ():
-        if _is_own(members := getattr(loaded, "__dict__", {})):
+        if is_own(members := getattr(loaded, "__dict__", {})):
             for name, value in members.copy().items():
                 if id(value) in parcels:
                     homes.setdefault(parcels[id(value)], []).append((module, name))
@@ -46,7 +46,7 @@ def assigned_by_script() -> dict[Home, object]:
         (members["__name__"], name): members[name]
         for code in {inner for code in codes for inner in codes_in(code)}
         for members, name in _stores_to_modules(code, script)
-        if name in members and _is_own(members)
+        if name in members and is_own(members)
     }
 
 
@@ -65,7 +65,7 @@ def _stores_to_modules(code: CodeType, script: dict[str, Any]) -> Iterator[tuple
             top = None
 
 
-def _is_own(members: Mapping[str, Any]) -> bool:
+def is_own(members: Mapping[str, Any]) -> bool:
     file = members.get("__file__")
     is_installed = not isinstance(file, str) or file.startswith(_STANDARD) or "-packages/" in file
     return not is_installed and members.get("__name__") != "__main__"

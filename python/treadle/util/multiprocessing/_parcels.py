@@ -27,6 +27,7 @@ from treadle._serialization.imports import loads
 from treadle._serialization.pickling import ValuePickler
 from treadle.actor import ActorHandle
 from treadle.exceptions import SerializationError
+from treadle.util.multiprocessing._views import reduce_view
 
 
 class Place(NamedTuple):
@@ -62,6 +63,7 @@ class Catalog(NamedTuple):
     homes: dict[bytes, list[tuple[str, str]]]  # Where imported modules hold a parcel's value too.
     start: bytes  # The parcel of the initializer and its arguments.
     argv: list[str]
+    module_state: dict[tuple[str, str], object]  # The driver's outline of each global that a module changes by itself.
 
 
 @dataclass(eq=False)
@@ -284,9 +286,16 @@ class _Summarizer(_GlobalsPickler):
 class Packer(_GlobalsPickler):
     """Is pickled as one parcel. `place_of` finds the objects that are in earlier parcels."""
 
-    def __init__(self, value: object, summaries: Summaries, place_of: Callable[[object], Place | None]) -> None:
+    def __init__(
+        self,
+        value: object,
+        summaries: Summaries,
+        place_of: Callable[[object], Place | None],
+        *,
+        keeps_views: bool = True,
+    ) -> None:
         super().__init__(summaries.is_sendable)
-        self._value, self._place_of = value, place_of
+        self._value, self._place_of, self._keeps_views = value, place_of, keeps_views
         self.objects: dict[int, Any] = {}
         self.needs: set[bytes] = set()
 
@@ -304,6 +313,9 @@ class Packer(_GlobalsPickler):
         if type(obj) not in IMMUTABLE and _has_identity(obj):
             self.objects[id(obj)] = obj
         return None
+
+    def reducer_override(self, obj: Any) -> Any:
+        return (self._keeps_views and reduce_view(obj)) or super().reducer_override(obj)
 
 
 class _Listing:
@@ -345,12 +357,17 @@ class Message(NamedTuple):
     """A function or some arguments, with what the process must have before it unpickles those."""
 
     pickled: bytes
-    buffers: list[Any]
+    buffers: list[Any] | None  # It is `None` for plain data.
     needs: list[bytes]
     labels: list[Label]  # Those of the parcels that were made after the snapshot.
     # The slots that the driver has changed, each with its parcel, and whether it now has another, unequal object.
     changes: dict[Slot, tuple[bytes, bool]]
     is_later: bool  # Whether it is to see the driver's changes.
 
+    @staticmethod
+    def of(sent: bytes | tuple[Any, ...]) -> Message:
+        """Takes any of the forms in which an `Outgoing` arrives."""
+        return Message(sent, None, [], [], {}, False) if isinstance(sent, bytes) else Message._make(sent)
+
     def value(self) -> Any:
-        return loads(self.pickled, self.buffers)
+        return pickle.loads(self.pickled) if self.buffers is None else loads(self.pickled, self.buffers)

@@ -14,6 +14,7 @@ import contextlib
 import multiprocessing.pool
 import multiprocessing.util
 import os
+import pickle
 import threading
 import time
 import traceback
@@ -32,6 +33,7 @@ from treadle._session import lifecycle
 from treadle._worker.wind_down import finish_pools, join_threads, run_for_limited_time
 from treadle.exceptions import ActorDiedError, RayActorError, RayError, RaySystemError, TaskInterruptedError
 from treadle.util.multiprocessing._globals import Globals
+from treadle.util.multiprocessing._module_state import StateCheck
 from treadle.util.multiprocessing._parcels import Message
 from treadle.util.multiprocessing._snapshot import Outgoing
 
@@ -50,10 +52,14 @@ class PoolTaskError(Exception):
         self.underlying = underlying
 
 
+# A function or a list of items. All but an `Outgoing` have it as it was, whatever has changed since.
+Part = Outgoing | treadle.ObjectRef[Any] | bytes | tuple[Any, ...]
+
+
 @dataclass(eq=False)
 class Chunk:
-    function: Outgoing | treadle.ObjectRef[Any]
-    items: Outgoing | treadle.ObjectRef[Any]  # A ref has the items as they were, if they may have changed since.
+    function: Part
+    items: Part
     size: int
     unpack: bool  # Whether each item is a list of arguments, as in `starmap`.
     on_done: Callable[[list[Any]], object]
@@ -74,10 +80,12 @@ class PoolActor:
     def __init__(self, drift: Drift, catalog: Any) -> None:
         drift.apply()
         self._globals = Globals(catalog)
-        self._globals.initialize()
+        self._module_state = StateCheck(catalog.module_state)
+        self._globals.initialize(self._module_state.note_imports)
 
-    def run(self, sent_function: Message, sent_items: Message, unpack: bool, _probe: object) -> object:
-        function, items = self._globals.open(sent_function, sent_items)
+    def run(self, sent_function: Any, sent_items: Any, unpack: bool, _probe: object) -> object:
+        function, items = self._globals.open(Message.of(sent_function), Message.of(sent_items))
+        self._module_state.note_imports()
         results = []
         for item in items:
             try:
@@ -86,6 +94,7 @@ class PoolActor:
                 # This wrapper is unpickled as the error itself, with the text of the remote traceback as its cause.
                 traced = multiprocessing.pool.ExceptionWithTraceback(_as_outcome(error), error.__traceback__)  # type: ignore[attr-defined]
                 results.append(PoolTaskError(traced))
+        self._module_state.warn_of_differences()
         return self._globals.outgoing(results)
 
     def finish(self) -> None:
@@ -273,7 +282,8 @@ class Processes:
     def _send(self, chunk: Chunk, process: _Process) -> None:
         if process.has_answered and not process.unfinished:
             process.probe = process.actor.__ray_ready__.remote()
-        ref = process.actor.run.remote(chunk.function, chunk.items, chunk.unpack, process.probe)
+        plain = chunk.items.as_plain_data() if isinstance(chunk.items, Outgoing) else None
+        ref = process.actor.run.remote(chunk.function, plain or chunk.items, chunk.unpack, process.probe)
         when_ready(ref, partial(self._on_ready, chunk, process, process.probe, ref))
         process.chunks_sent += 1
         process.unfinished.append(chunk)
@@ -346,7 +356,8 @@ class Processes:
 
 def _read(chunk: Chunk, ref: treadle.ObjectRef[list[Any]]) -> tuple[list[Any], BaseException | None]:
     try:
-        return treadle.get(ref), None
+        results: Any = treadle.get(ref)
+        return pickle.loads(results) if type(results) is bytes else results, None
     except BaseException as error:  # Unpickling runs the results' own code, which may raise anything.
         return chunk.failed(error), error
 

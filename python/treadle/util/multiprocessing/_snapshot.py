@@ -14,12 +14,15 @@ import os
 import sys
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
 import treadle
 from treadle.util.multiprocessing import _parcels
 from treadle.util.multiprocessing._imported import assigned_by_script, homes_of
+from treadle.util.multiprocessing._module_state import outline_module_state
 from treadle.util.multiprocessing._parcels import Call, Catalog, Label, Message, Place, Slot, Summaries, Summary
+from treadle.util.multiprocessing._plain import pickled_if_plain
 
 _order = itertools.count()
 
@@ -64,13 +67,22 @@ class Snapshot:
         slots = {slot: version.parcel.label.id for slot, version in self._first.items() if version.parcel}
         roots = [(it.objects[0], it.label.id) for it in self._parcels.values() if len(it.objects) > 1]
         homes = homes_of({id(value): parcel for value, parcel in roots if not _is_top_level(value)}) | assigned_homes
-        self.catalog: Any = treadle.put(Catalog(labels, slots, list(self._fixed.values()), homes, start_id, sys.argv))
+        state = outline_module_state(sent={home for each in homes.values() for home in each})
+        catalog = Catalog(labels, slots, list(self._fixed.values()), homes, start_id, sys.argv, state)
+        self.catalog: Any = treadle.put(catalog)
 
     def release(self) -> None:
         """The script's refs and handles must not outlive it because of a pool that has ended."""
         self.catalog = None
         for table in (self._places, self._later_places, self._first, self._latest, self._fixed, self._parcels):
             table.clear()
+
+    def sends_by_name(self, function: Any) -> bool:
+        if type(function) is BuiltinFunctionType:
+            return type(function.__self__) is ModuleType
+        return id(function) in self._fixed or (
+            type(function) is FunctionType and not _parcels.travels_by_value(function)
+        )
 
     def message_for(self, value: object, *, is_for_later_function: bool) -> Message:
         summaries = Summaries(lambda it: id(it) in self._fixed)
@@ -158,7 +170,7 @@ class Snapshot:
                 return Place(known[0].label.id, known[1])
             return None
 
-        packer = _parcels.Packer(value, summaries, place_of)
+        packer = _parcels.Packer(value, summaries, place_of, keeps_views=not is_later)
         ref, objects = treadle.put(packer), [value, *packer.objects.values()]
         label = Label(os.urandom(12), ref, next(_order), frozenset(packer.needs), frozenset(packer.names))
         guarded = [value, *(() if is_later else filter(_is_top_level, packer.objects.values()))]
@@ -186,6 +198,14 @@ class Outgoing:
     def items(self, items: list[Any]) -> Outgoing:
         """Returns the arguments for this function, which must be pickled before they are."""
         return Outgoing(self._snapshot, items, self)
+
+    def as_plain_data(self) -> bytes | tuple[Any, ...] | None:
+        """Returns the message as plain data, if the value is plain itself or is a function that travels by name."""
+        if self._function is not None:
+            return pickled_if_plain(self._value)
+        if self._snapshot.sends_by_name(self._value):
+            return tuple(self._snapshot.message_for(self._value, is_for_later_function=False))
+        return None
 
     def __reduce__(self) -> Any:
         is_for_later_function = self._function is not None and self._function._is_later

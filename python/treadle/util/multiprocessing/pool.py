@@ -25,6 +25,7 @@ from treadle.util.multiprocessing._processes import (
     CHECK_SECONDS,
     POOL_ACTOR,
     Chunk,
+    Part,
     PoolTaskError,
     Processes,
     cannot_wait,
@@ -176,7 +177,7 @@ class _Feed:
         self.arrivals: queue.SimpleQueue[tuple[int, list[Any]] | None] = queue.SimpleQueue()
         self.total: int | None = None
         self.processes, self._function, self._chunks, self._unfinished = processes, function, chunks, unfinished
-        self._saved = treadle.put(function)
+        self._saved = _as_it_is_now(function)
         self._submitted = 0
         self._lock = threading.Lock()
         self._is_running_ahead = False
@@ -390,7 +391,7 @@ class Pool:
         self._check_open()
         items = list(iterable)
         chunks = list(_in_chunks(iter(items), self._chunk_size(items, chunksize)))
-        saved = treadle.put(function := Outgoing(self._snapshot, func))
+        saved = _as_it_is_now(function := Outgoing(self._snapshot, func))
         result = AsyncResult(self._processes, len(chunks), False, *self._one_at_a_time(*callbacks))
         for index, chunk in enumerate(chunks):
             sent, on_done = function.items(chunk), partial(result._set_chunk, index)
@@ -415,10 +416,14 @@ class Pool:
             raise ValueError("Pool not running")
 
 
-def _saved(chunk: Chunk, value: Outgoing) -> Outgoing | treadle.ObjectRef[Any] | None:
+def _as_it_is_now(value: Outgoing) -> Part:
+    return value.as_plain_data() or treadle.put(value)
+
+
+def _saved(chunk: Chunk, value: Outgoing) -> Part | None:
     """Stores a part of the chunk as it is now, or else fails the chunk and returns `None`."""
     try:
-        return treadle.put(value) if treadle.is_initialized() else value  # With no job, `put` would start one.
+        return _as_it_is_now(value) if treadle.is_initialized() else value  # With no job, `put` would start one.
     except BaseException as error:
         chunk.on_done(chunk.failed(error))
         if isinstance(error, Exception):

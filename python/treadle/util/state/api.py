@@ -15,7 +15,7 @@ import treadle
 from treadle import _native
 from treadle._observability.timeline import finished_runs
 from treadle._session import lifecycle
-from treadle.actor import list_named_actors
+from treadle.actor import get_own_actor, own_names
 from treadle.util.state.common import ActorState, JobState, NodeState, StateSchema, TaskState, WorkerState
 from treadle.util.state.exception import RayStateApiException
 
@@ -87,9 +87,9 @@ def _jobs(on_missing: _OnMissing) -> Iterator[JobState]:
 def _actors(on_missing: _OnMissing) -> Iterator[ActorState]:
     """Lists this job's actors that have a process."""
     names: dict[str, tuple[str, str | None]] = {}
-    for named in list_named_actors(all_namespaces=True):
+    for namespace, name in own_names():
         try:
-            names[treadle.get_actor(**named)._actor_id.hex()] = named["name"], named["namespace"]
+            names[get_own_actor(name, namespace)._actor_id.hex()] = name, namespace
         except ValueError:  # The actor has just ended.
             continue
     for node_id, actor in _listed(on_missing, of_actors=True):

@@ -4,12 +4,15 @@
 //! The replicator sends small stripes along a row, and the router relays through the nodes where rows and columns meet.
 //! Both use the same grid, so they share their links.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::membership::Membership;
+use crate::Map;
 use crate::node::context::Context;
 use crate::protocol::ids::NodeId;
+use crate::protocol::member::MemberStatus;
 use crate::protocol::replica_locations::ONE_ROW_UP_TO;
 use crate::protocol::time::Time;
 
@@ -44,28 +47,77 @@ impl GridCache {
     pub fn get(&mut self, ctx: &Context, membership: &Membership, max_age: Duration) -> &Arc<Grid> {
         let last_change = membership.last_change();
         if self.computed.is_none_or(|(change, at)| change != last_change && ctx.now() - at >= max_age) {
-            let nodes = membership.others().chain([ctx.me()]).collect();
-            self.grid = Arc::new(Grid::new(ctx.me(), nodes, self.one_row_up_to));
+            self.grid = Arc::new(Grid::of(ctx.me(), membership, self.one_row_up_to));
             self.computed = Some((last_change, ctx.now()));
         }
         &self.grid
     }
 }
 
+fn silent_nodes(membership: &Membership) -> Vec<NodeId> {
+    let silent = membership.member_states().filter(|it| it.status == MemberStatus::Silent);
+    let mut nodes = Vec::from_iter(silent.map(|it| it.member.id));
+    nodes.sort_unstable();
+    nodes
+}
+
+/// The silent node whose place a node that has just joined should take. One that was restarted sorts into its own old place.
+pub(super) fn vacancy_for(me: NodeId, membership: &Membership) -> Option<NodeId> {
+    let was_restarted =
+        membership.member_states().any(|it| !it.status.is_running() && it.member.id.machine() == me.machine());
+    let mut silent = silent_nodes(membership);
+    silent.retain(|&node| {
+        membership
+            .member_state(node)
+            .is_some_and(|it| it.stands_in_for.is_none_or(|other| membership.status(other) != MemberStatus::Silent))
+    });
+    me.bits().checked_rem(silent.len() as u64).filter(|_| !was_restarted).map(|nth| silent[nth as usize])
+}
+
 /// Node ids sort by machine and fill the grid column by column, so a row spans machines. A silent node keeps its place.
-/// If it did not, every node after it would move up, and would have a new row and a new column to dial.
+/// If it did not, every node after it would move up, and would have a new row and a new column to dial. For the same reason
+/// a new machine takes a silent node's place if there is one. See journal/stormy-night.md.
 #[derive(Debug, Default)]
 pub(crate) struct Grid {
     nodes: Vec<NodeId>,
+    /// A silent node shares its place with the node that stands in for it.
+    places: Map<NodeId, usize>,
     rows: usize,
     my_place: usize,
 }
 
 impl Grid {
+    fn of(me: NodeId, membership: &Membership, one_row_up_to: usize) -> Self {
+        let (mut nodes, mut vacant) = (Vec::from_iter(membership.others().chain([me])), silent_nodes(membership));
+        if vacant.is_empty() || nodes.len() <= one_row_up_to {
+            return Self::new(me, nodes, one_row_up_to);
+        }
+        let wish = |&node: &NodeId| Some((node, membership.member_state(node)?.stands_in_for?));
+        let mut wishes = BTreeMap::from_iter(nodes.iter().filter_map(wish).filter(|(_, it)| vacant.contains(it)));
+        nodes.retain(|node| !wishes.contains_key(node));
+        // A stand-in that has fallen silent itself needs no place, and leaves no second one vacant.
+        vacant.retain(|node| wishes.remove(node).is_none());
+        nodes.extend(wishes.keys().skip(vacant.len()));
+        let mut grid = Self::new(me, nodes, one_row_up_to);
+        for (node, wanted) in wishes.into_iter().take(vacant.len()) {
+            let place = grid.places[&vacant.remove(vacant.partition_point(|&it| it < wanted) % vacant.len())];
+            grid.nodes[place] = node;
+            grid.places.insert(node, place);
+        }
+        Self { my_place: grid.places.get(&me).copied().unwrap_or(0), ..grid }
+    }
+
     fn new(me: NodeId, mut nodes: Vec<NodeId>, one_row_up_to: usize) -> Self {
         nodes.sort_unstable();
         let rows = if nodes.len() <= one_row_up_to { 1 } else { nodes.len().isqrt() };
-        Self { my_place: nodes.partition_point(|&node| node < me), nodes, rows }
+        let places = nodes.iter().copied().zip(0..).collect();
+        Self { my_place: nodes.partition_point(|&node| node < me), nodes, places, rows }
+    }
+
+    /// Returns how many places a node's column has. Only the last column can be short.
+    pub fn height_at(&self, node: NodeId) -> usize {
+        let top = self.places.get(&node).map_or(0, |place| place - place % self.rows);
+        self.rows.min(self.nodes.len() - top)
     }
 
     /// Returns this node's row, in which each unusable node is replaced by another node of its column.
@@ -80,7 +132,7 @@ impl Grid {
     /// Returns a usable node in the same column as `node`, because the readers of that column's stripe already have
     /// links to it. The nodes of one row each choose a different fallback.
     pub fn fallback_in_column(&self, node: NodeId, is_usable: impl Fn(NodeId) -> bool) -> Option<NodeId> {
-        let place = self.nodes.binary_search(&node).ok()?;
+        let place = *self.places.get(&node)?;
         let column = self.nodes.chunks(self.rows).nth(place / self.rows)?;
         let able: Vec<NodeId> = column.iter().copied().filter(|&other| is_usable(other)).collect();
         Some(able[(self.my_place / self.rows).checked_rem(able.len())?])
@@ -90,7 +142,7 @@ impl Grid {
     /// column. Both ends list the two relays in the same order, and half of all pairs prefer each kind. There are no
     /// relays if the nodes share a row or a column, and there may be only one if the last column is short.
     pub fn relays_to(&self, node: NodeId) -> Relays {
-        let Ok(place) = self.nodes.binary_search(&node) else { return Relays::new() };
+        let Some(&place) = self.places.get(&node) else { return Relays::new() };
         let (low, high) = (place.min(self.my_place), place.max(self.my_place));
         let (row, column) = (|place| place % self.rows, |place| place / self.rows);
         if row(low) == row(high) || column(low) == column(high) {
@@ -108,7 +160,10 @@ pub(crate) type Relays = smallvec::SmallVec<[NodeId; 2]>;
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Map, Set};
+    use crate::Set;
+    use crate::protocol::member::{Member, MemberState};
+    use crate::protocol::message::GossipUpdate;
+    use crate::protocol::striping::Striping;
 
     fn grids(count: u64) -> (Vec<NodeId>, Vec<Grid>) {
         let nodes: Vec<NodeId> = (0..count).map(NodeId::from_bits).collect();
@@ -123,6 +178,42 @@ mod tests {
             let column = |stripe: usize| rows.iter().map(|row| row[stripe]).collect::<Set<_>>().len();
             assert!((0..rows[0].len()).all(|stripe| column(stripe) <= nodes.len().isqrt()));
             assert_eq!((0..rows[0].len()).map(column).sum::<usize>(), nodes.len());
+        }
+    }
+
+    #[test]
+    fn the_nodes_of_a_short_column_take_no_more_than_the_others() {
+        for (nodes, grids) in [401, 1000].map(grids) {
+            let (pieces, mut taken) = (10 * nodes.len(), Map::<NodeId, usize>::default());
+            for grid in &grids {
+                let striping = Striping::weighted(&grid.row(|_| true), pieces as u32, |node| grid.height_at(node));
+                for (stripe, node) in (0..).zip(striping.nodes()) {
+                    *taken.entry(node).or_default() += striping.indices_of(stripe, pieces as u32).len();
+                }
+            }
+            assert!(taken.values().all(|&it| it < pieces + pieces / 10));
+        }
+    }
+
+    #[test]
+    fn new_machines_take_the_places_of_silent_nodes_and_move_no_other_wave_after_wave() {
+        let (node, me) = (|machine| NodeId::new(machine, 0), NodeId::new(2000, 0));
+        let mut membership = Membership::new(Member::sample(me));
+        let list = |membership: &mut Membership, id, status| {
+            let known = membership.member_state(id).map(|it| it.stands_in_for);
+            let stands_in_for = known.unwrap_or_else(|| vacancy_for(id, membership));
+            let state = MemberState { stands_in_for, ..MemberState::new(Member::sample(id), 0, status) };
+            membership.merge(Time(0), GossipUpdate::Node(state), None);
+        };
+        (1..100).for_each(|nth| list(&mut membership, node(10 * nth), MemberStatus::Alive));
+        let before = Grid::of(me, &membership, ONE_ROW_UP_TO);
+        for wave in 0..3 {
+            (1..10).for_each(|nth| list(&mut membership, node(70 * nth + wave), MemberStatus::Silent));
+            (1..10).for_each(|nth| list(&mut membership, node(70 * nth + wave + 1), MemberStatus::Alive));
+            let after = Grid::of(me, &membership, ONE_ROW_UP_TO);
+            assert_eq!((after.nodes.len(), after.my_place), (100, before.my_place));
+            assert_eq!(before.nodes.iter().zip(&after.nodes).filter(|(old, new)| old != new).count(), 9);
+            assert!(after.nodes.iter().all(|&it| membership.status(it) == MemberStatus::Alive));
         }
     }
 

@@ -10,6 +10,7 @@ use crate::Map;
 use crate::protocol::ids::{NodeId, OwnerId};
 use crate::protocol::member::{Member, MemberState, MemberStatus};
 use crate::protocol::message::{Demand, DriverState, DriverStatus, GossipUpdate};
+use crate::protocol::registry::{Notice, Phase, RegistryId};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{DEMAND_LASTS, FORGET_AFTER};
 
@@ -27,6 +28,8 @@ pub(crate) struct Membership {
     other_machines: Map<u32, usize>,
     /// How many of them are outside this node's zone, if it has one.
     outside_zone: usize,
+    /// An index of the notices of registries.
+    registries: BTreeMap<RegistryId, Notice>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -35,6 +38,7 @@ enum Subject {
     Driver(OwnerId),
     Demand(OwnerId),
     ReplicasExist,
+    Registry(RegistryId),
 }
 
 #[derive(Debug)]
@@ -59,6 +63,7 @@ impl Membership {
             gateways: Map::default(),
             other_machines: Map::default(),
             outside_zone: 0,
+            registries: BTreeMap::new(),
         };
         membership.merge(Time(0), GossipUpdate::Node(MemberState::new(me, 0, MemberStatus::Alive)), None);
         membership
@@ -71,12 +76,14 @@ impl Membership {
             GossipUpdate::Driver(state) => Subject::Driver(state.owner),
             GossipUpdate::Demand(demand) => Subject::Demand(demand.owner),
             GossipUpdate::ReplicasExist => Subject::ReplicasExist,
+            GossipUpdate::Registry(notice) => Subject::Registry(notice.id),
         };
         if let Some(known) = self.entries.get(&subject) {
             match (&update, &known.update) {
                 (GossipUpdate::Node(new), GossipUpdate::Node(old)) if new.supersedes(old) => {}
                 (GossipUpdate::Driver(new), GossipUpdate::Driver(old)) if new.supersedes(old) => {}
                 (GossipUpdate::Demand(new), GossipUpdate::Demand(old)) if new.sequence > old.sequence => {}
+                (GossipUpdate::Registry(new), GossipUpdate::Registry(old)) if new.supersedes(old) => {}
                 _ => return false,
             }
             self.changes.remove(&known.change);
@@ -94,6 +101,9 @@ impl Membership {
                 Some(gateway) => self.gateways.insert(state.member.id, gateway),
                 None => self.gateways.remove(&state.member.id),
             };
+        }
+        if let GossipUpdate::Registry(notice) = &update {
+            self.registries.insert(notice.id, Notice::clone(notice));
         }
         self.last_change += 1;
         self.changes.insert(self.last_change, subject);
@@ -200,9 +210,25 @@ impl Membership {
         self.entries.values().filter(move |entry| entry.heard_at >= time).filter_map(|entry| entry.update.demand())
     }
 
+    pub fn registry(&self, id: RegistryId) -> Option<&Notice> {
+        self.registries.get(&id)
+    }
+
+    /// Lists the registries that have not retired.
+    pub fn registries(&self) -> impl Iterator<Item = &Notice> {
+        self.registries.values().filter(|it| it.phase != Phase::Retired)
+    }
+
+    /// Returns the registry of the highest generation, even if it has retired.
+    pub fn latest_registry(&self) -> Option<RegistryId> {
+        self.registries.keys().next_back().copied()
+    }
+
     /// Returns whether a node that joins now must catch up.
     pub fn may_have_lost_replicas(&self) -> bool {
-        self.entries.contains_key(&Subject::ReplicasExist) || self.member_states().any(|it| !it.status.is_running())
+        self.entries.contains_key(&Subject::ReplicasExist)
+            || !self.registries.is_empty()
+            || self.member_states().any(|it| !it.status.is_running())
     }
 
     /// Lists this node as catching up while it joins. Unlike any other change, this is no news to the other nodes, so a
@@ -242,7 +268,7 @@ impl Membership {
                 }
                 GossipUpdate::Driver(state) => state.node().is_none(),
                 GossipUpdate::Demand(_) => return now - entry.heard_at > DEMAND_LASTS,
-                GossipUpdate::ReplicasExist => false,
+                GossipUpdate::ReplicasExist | GossipUpdate::Registry(_) => false,
             };
             is_over && now - entry.heard_at > FORGET_AFTER
         };

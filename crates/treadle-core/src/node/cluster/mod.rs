@@ -106,6 +106,7 @@ pub(crate) enum ClusterEvent {
         demand: Demand,
         had_demand: bool,
     },
+    RegistryChanged,
     ProcessAttached(OwnerId),
     /// A driver that was last attached to this node has attached to another.
     DriverMovedAway(OwnerId),
@@ -194,8 +195,11 @@ impl Cluster {
         let must_announce = awaits_repairs && !self.has_announced_catching_up;
         if must_announce || own.is_catching_up != is_catching_up {
             // Having caught up supersedes catching up, so only the start needs a new incarnation.
-            let state =
+            let mut state =
                 MemberState { incarnation: own.incarnation + u32::from(is_catching_up), is_catching_up, ..own.clone() };
+            if must_announce {
+                state.stands_in_for = grid::vacancy_for(ctx.me(), &self.peers.membership);
+            }
             self.has_announced_catching_up |= awaits_repairs;
             self.peers.membership.merge(ctx.now(), GossipUpdate::Node(state), None);
             self.gossip.send_without_delay();
@@ -320,6 +324,10 @@ impl Cluster {
             }
             _ if !membership.merge(ctx.now(), update.clone(), from) => {}
             GossipUpdate::ReplicasExist => {}
+            GossipUpdate::Registry(_) => {
+                self.gossip.send_without_delay();
+                self.events.push_back(ClusterEvent::RegistryChanged);
+            }
             GossipUpdate::Node(state) => {
                 // The node itself says that it is leaving, and has not finished a drain.
                 if state.status == MemberStatus::Dead && from == Some(state.member.id) && !state.has_drained() {

@@ -95,9 +95,10 @@ impl Executor {
             self.workers.retire_surplus(ctx);
         }
         let worker = idle.unwrap_or_else(|| self.start_worker_for(ctx, first));
+        self.warn_if_gpus_are_shared(ctx, job, &gpus);
         let assigned = self.scheduler.grant_slot(ctx, &self.tasks, first, worker);
         assigned.iter().for_each(|&attempt_id| self.tasks.assign(attempt_id, worker));
-        self.workers.assign(worker, assigned, gpus);
+        self.workers.assign(worker, &self.tasks[first].batch.template, assigned, gpus);
         self.update_input_recipient(first);
         self.fetch_inputs(ctx.now(), first);
     }

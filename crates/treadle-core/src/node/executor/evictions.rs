@@ -9,11 +9,12 @@ use super::Executor;
 use super::worker_pool::{Program, Worker};
 use crate::Set;
 use crate::node::context::Context;
-use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::message::NodeToOwner;
 use crate::protocol::resources::{GPU, Resources};
 use crate::protocol::task::{Creator, Tenure};
-use crate::protocol::timing::RENEW_LEASE_EVERY;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{RENEW_LEASE_EVERY, WIND_DOWN_LIMIT};
 
 impl Executor {
     /// Frees the slot of a worker whose work has ended, or only its CPUs if the rest must wait for the worker's exit.
@@ -24,6 +25,38 @@ impl Executor {
             self.scheduler.set_cpus_lent(id, true);
         } else {
             self.scheduler.release_slot(id);
+        }
+    }
+
+    pub fn on_worker_yields_gpus(&mut self, id: OwnerId) {
+        self.workers.yield_gpus(id);
+    }
+
+    /// A worker's dependents may be waiting for its GPU in a way that it cannot see, as through a task of their own.
+    fn limit_stays_with_gpus(&mut self, now: Time) {
+        let is_overdue = |it: &Worker| it.stays_with_gpus().is_some() && now - it.idle_since >= WIND_DOWN_LIMIT;
+        for id in Vec::from_iter(self.holders().filter(|(_, it)| is_overdue(it)).map(|(id, _)| id)) {
+            self.workers.yield_gpus(id);
+            self.settle_slot(id);
+        }
+    }
+
+    /// Call this as a job's work is given these GPUs.
+    pub(super) fn warn_if_gpus_are_shared(&mut self, ctx: &mut Context, job: JobId, gpus: &[u32]) {
+        let has_one = |(id, worker): (OwnerId, &Worker)| {
+            worker.stays_with_gpus().is_some_and(|kept| kept.iter().any(|it| gpus.contains(it)))
+                && self.scheduler.resources_of(id).is_none()
+        };
+        if !gpus.is_empty() && !self.warned_of_shared_gpus.contains(&job) && self.workers.iter().any(has_one) {
+            self.warned_of_shared_gpus.retain(|it| !ctx.is_dead(it.driver));
+            self.warned_of_shared_gpus.insert(job);
+            let warning = format!(
+                "A GPU at {} was given out while the process of an earlier task may still have its memory. That process stays \
+                 for the tasks, calls or actors that the task started. Start those from the driver, or free the GPU's memory \
+                 before the task returns.",
+                ctx.member().address()
+            );
+            ctx.send_to_owner(job.driver, NodeToOwner::Warning(warning));
         }
     }
 
@@ -62,6 +95,7 @@ impl Executor {
     }
 
     pub(super) fn evict_for_waiting_work(&mut self, ctx: &mut Context) {
+        self.limit_stays_with_gpus(ctx.now());
         let (mut halted, mut stranded, mut creators) = (Vec::new(), Vec::new(), Set::<Creator>::default());
         for (id, worker) in self.holders() {
             match &worker.tenure {

@@ -25,7 +25,7 @@ impl Executor {
             GroupRequest::Release(group) => self.release_group(ctx, group, true),
             GroupRequest::Remove(group) => {
                 self.release_group(ctx, group, true);
-                self.stop_work_in(ctx, |it| it == group);
+                self.stop_work_in(ctx, |_, it| it == group);
             }
             GroupRequest::AskVacancy { releases } => {
                 self.vacancy_askers.push((creator, releases));
@@ -84,6 +84,10 @@ impl Executor {
         self.scheduler.refuse_claims(|_, group| self.leases.has_lapsed(group.owner));
         let unused = self.scheduler.review_silent_creators(|creator| self.leases.has_lapsed(creator));
         self.give_up(ctx, &unused);
+        // Only their owners can tell their waiters of the silence.
+        for attempt_id in self.scheduler.tasks_in_lapsed_bundles() {
+            self.end_task(ctx, attempt_id, AttemptResult::NoWorker);
+        }
         self.answer_creators(ctx, true);
     }
 
@@ -94,10 +98,12 @@ impl Executor {
         groups.into_iter().for_each(|group| self.scheduler.extend_lease(group, until));
     }
 
-    /// Ends the tasks and actors that were started in the selected groups. Their processes hand over what they own.
-    pub(super) fn stop_work_in(&mut self, ctx: &mut Context, is_selected: impl Fn(RecordId) -> bool) {
-        let is_inside =
-            |id: &OwnerId| self.scheduler.resources_of(*id).and_then(Resources::group).is_some_and(&is_selected);
+    /// Ends the tasks and actors that the selected jobs started in the selected groups. Their processes hand over what they own.
+    pub(super) fn stop_work_in(&mut self, ctx: &mut Context, is_selected: impl Fn(JobId, RecordId) -> bool) {
+        let is_inside = |&id: &OwnerId| {
+            let group = self.scheduler.resources_of(id).and_then(Resources::group);
+            group.zip(self.workers.get(id)).is_some_and(|(group, worker)| is_selected(worker.job, group))
+        };
         for id in Vec::from_iter(self.workers.iter().map(|(id, _)| id).filter(is_inside)) {
             let worker = self.workers.get(id).expect("the worker was just listed");
             let (unsent, sent) = (worker.unsent.clone(), self.tasks.in_order_sent(&worker.sent));

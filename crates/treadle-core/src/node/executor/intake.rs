@@ -59,7 +59,7 @@ impl Executor {
         self.job_of(owner).into_iter().for_each(|job| self.jobs.close_progress(job, owner));
         if self.clients.remove(&owner).is_some() {
             self.give_up_groups(ctx, |_, group| group.owner == owner);
-            self.stop_work_in(ctx, |group| group.owner == owner);
+            self.stop_work_in(ctx, |_, group| group.owner == owner);
             for attempt_id in self.tasks.select(|id, task| id.record.owner == owner && task.batch.call.is_none()) {
                 self.cancel(ctx, attempt_id, false, ChildPolicy::Orphaned);
             }
@@ -72,6 +72,7 @@ impl Executor {
             return false;
         }
         self.give_up_groups(ctx, |its_job, _| its_job == job);
+        self.stop_work_in(ctx, |its_job, group| group.owner == job.driver && its_job != job);
         self.ended_actors.end_job(job);
         self.scheduler.remove_job(job);
         self.installations.remove_job(job);

@@ -102,6 +102,7 @@ pub(crate) struct Executor {
     leases: Leases,
     /// When owners may next be asked whether the attempts that created stranded actors still count.
     ask_about_creators_at: Time,
+    warned_of_shared_gpus: Set<JobId>,
     /// The creators of pending groups that wait for this node's vacancy, each with the count of releases that it knows.
     vacancy_askers: Vec<(OwnerId, u64)>,
     ended_actors: EndedActors,
@@ -151,6 +152,7 @@ impl Executor {
             actors: ActorHost::default(),
             leases: Leases::default(),
             ask_about_creators_at: Time(0),
+            warned_of_shared_gpus: Set::default(),
             vacancy_askers: Vec::new(),
             ended_actors: EndedActors::default(),
             results: ResultReporter::default(),

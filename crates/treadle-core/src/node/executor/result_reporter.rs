@@ -56,6 +56,7 @@ pub(super) struct Storage {
     /// The id under which the result is stored, if that is not its attempt's.
     pub stored_as: Option<AttemptId>,
     pub is_recomputable: bool,
+    pub waits_for_room: bool,
     pub restores: Option<Arc<LostStripes>>,
 }
 
@@ -97,7 +98,7 @@ impl ResultReporter {
                 self.replacements.extend(storage.stored_as.map(|stored_as| (stored_as, attempt_id)));
                 self.committing.insert(attempt_id, storage.charged_job.map(|job| (job, segment.contents.bytes())));
                 self.queues.entry(attempt_id.task()).or_default();
-                let Storage { second_copy, is_already_saved, job, is_recomputable, .. } = storage;
+                let Storage { second_copy, is_already_saved, job, is_recomputable, waits_for_room, .. } = storage;
                 let (segment, restores) = (segment.clone(), storage.restores.filter(|lost| lost.digest == *digest));
                 let attempt_id = storage.stored_as.unwrap_or(attempt_id);
                 request = Some(CommitRequest {
@@ -107,6 +108,7 @@ impl ResultReporter {
                     is_already_saved,
                     job,
                     is_recomputable,
+                    waits_for_room,
                     restores,
                 });
             }

@@ -83,6 +83,8 @@ pub(super) struct Worker {
     pub has_estate: bool,
     /// The worker's earlier tasks have left unfinished tasks or living actors, which it cannot hand over.
     has_dependents: bool,
+    /// Those dependents may be waiting for the worker's GPUs, so it does not keep the GPUs until it exits.
+    yields_gpus: bool,
     /// The fingerprint of the last attempt that the worker started. It is known only once the worker's link has ended.
     pub last_started: Option<u64>,
     /// The worker's task is waiting in `get` or `wait`.
@@ -92,6 +94,9 @@ pub(super) struct Worker {
     /// The GPUs that the worker's first task was given. CUDA reads its list of devices only once in each process, so
     /// the worker gets no task with other GPUs.
     gpus: Option<Vec<u32>>,
+    /// Whether the worker's tasks are watched for effects. It gets no task of the other kind, since what an unwatched one has
+    /// left in its memory could come from anywhere.
+    is_watched: Option<bool>,
     deadline: Option<Time>,
     /// The timeout of the worker's task has been put off because of a pause.
     has_extra_time: bool,
@@ -176,10 +181,12 @@ impl Worker {
             owns_records: false,
             has_estate: false,
             has_dependents: false,
+            yields_gpus: false,
             last_started: None,
             is_blocked: false,
             has_silent_reader: false,
             gpus: None,
+            is_watched: None,
             deadline: None,
             has_extra_time: false,
             stopped_at: None,
@@ -223,13 +230,21 @@ impl Worker {
     }
 
     /// Whether the GPUs and custom resources of the work that has ended here stay taken until the process exits. A program
-    /// that ends in good order, and has to stay for others, gives them back: those others may be waiting for them.
+    /// that ends in good order, and has to stay for others, gives them back: those others may be waiting for them. One that
+    /// has a GPU's memory does so only when it must.
     pub fn keeps_resources_until_exit(&self) -> bool {
         match self.program {
             Program::Halted => true,
             Program::WoundDown | Program::Starting => false,
+            Program::Running if self.stays_with_gpus().is_some() => !self.yields_gpus,
             Program::Running => self.is_dying() || (self.is_retiring() && !self.has_dependents),
         }
+    }
+
+    /// Returns the GPUs of a worker that would have exited after its last task, but for its dependents.
+    pub fn stays_with_gpus(&self) -> Option<&[u32]> {
+        let stays = self.course == Course::Retiring && self.has_dependents && !self.has_work();
+        self.gpus.as_deref().filter(|it| stays && !it.is_empty())
     }
 
     pub fn has_work(&self) -> bool {
@@ -261,6 +276,7 @@ impl Worker {
     fn suits(&self, template: &Template, gpus: &[u32]) -> bool {
         self.environment == template.environment.settings
             && self.gpus.as_ref().is_none_or(|seen| seen == gpus)
+            && self.is_watched.is_none_or(|it| it == template.watches_effects())
             && !(self.owns_records && template.is_stopped_by_a_kill())
     }
 
@@ -376,8 +392,9 @@ impl WorkerPool {
         }
     }
 
-    pub fn assign(&mut self, id: OwnerId, attempt_ids: Vec<AttemptId>, gpus: Vec<u32>) {
+    pub fn assign(&mut self, id: OwnerId, template: &Template, attempt_ids: Vec<AttemptId>, gpus: Vec<u32>) {
         let worker = self.known(id);
+        worker.is_watched = Some(template.watches_effects());
         (worker.unsent, worker.is_blocked, worker.gpus) = (attempt_ids, false, Some(gpus));
         (worker.has_extra_time, worker.has_silent_reader, worker.tenure) = (false, false, None);
         self.mark_dirty(id);
@@ -502,6 +519,10 @@ impl WorkerPool {
 
     pub fn set_has_dependents(&mut self, id: OwnerId, has_any: bool) {
         self.workers.entry(id).and_modify(|worker| worker.has_dependents = has_any);
+    }
+
+    pub fn yield_gpus(&mut self, id: OwnerId) {
+        self.workers.entry(id).and_modify(|worker| worker.yields_gpus = true);
     }
 
     pub fn note_last_started(&mut self, id: OwnerId, fingerprint: u64) {

@@ -20,7 +20,8 @@ use crate::protocol::message::RequestId;
 use crate::protocol::report::Obstacle;
 use crate::{Map, Set};
 
-/// A joining node waits for at most this many nodes at once, so that it does not watch the whole of a large cluster.
+/// A joining node watches at most this many nodes, and has at most this many questions open that have had no answer at all.
+/// It does not wait for one node's obstacle to go before it asks the next, since each later question has the stores read again.
 const QUESTIONS_AT_ONCE: usize = 64;
 
 #[derive(Debug, Default)]
@@ -87,7 +88,7 @@ impl CatchUp {
         let lost_hosts = lost_hosts(peers, &absent);
         let question = self.advance(ctx, &present, absent, lost_hosts);
         if let Self::UnderWay(round) = self {
-            round.awaited().for_each(|(_, node)| peers.watch(ctx, node));
+            round.watched().for_each(|node| peers.watch(ctx, node));
         }
         question
     }
@@ -106,7 +107,7 @@ impl CatchUp {
             *round = Round::new(ctx, absent, lost_hosts);
         }
         let unasked = present.iter().copied().filter(|node| !round.answers.contains_key(node));
-        let to: Vec<NodeId> = unasked.take(QUESTIONS_AT_ONCE.saturating_sub(round.awaited().count())).collect();
+        let to: Vec<NodeId> = unasked.take(QUESTIONS_AT_ONCE.saturating_sub(round.unanswered().count())).collect();
         round.answers.extend(to.iter().map(|&node| (node, Some(Obstacle::NoAnswer))));
         if round.awaited().next().is_none() && round.lost_hosts.is_empty() {
             *self = Self::Done;
@@ -130,6 +131,15 @@ fn lost_hosts(peers: &Peers, absent: &Set<NodeId>) -> Set<NodeId> {
 impl Round {
     fn new(ctx: &mut Context, absent: Set<NodeId>, lost_hosts: Set<NodeId>) -> Self {
         Self { id: ctx.new_request_id(), absent, lost_hosts, answers: Map::default() }
+    }
+
+    fn unanswered(&self) -> impl Iterator<Item = NodeId> {
+        self.awaited().filter(|(obstacle, _)| *obstacle == Obstacle::NoAnswer).map(|(_, node)| node)
+    }
+
+    fn watched(&self) -> impl Iterator<Item = NodeId> {
+        let held_up = self.awaited().filter(|(obstacle, _)| *obstacle != Obstacle::NoAnswer).map(|(_, node)| node);
+        self.unanswered().chain(held_up).take(QUESTIONS_AT_ONCE)
     }
 
     fn awaited(&self) -> impl Iterator<Item = (Obstacle, NodeId)> {
@@ -165,6 +175,19 @@ mod tests {
         assert_eq!((asked.len(), asked.into_iter().collect::<Set<_>>()), (200, nodes(0..200)));
         catch_up.start(&mut ctx);
         assert!(!catch_up.is_under_way());
+    }
+
+    #[test]
+    fn nodes_that_are_verifying_do_not_keep_the_others_from_being_asked() {
+        let ((mut ctx, mut catch_up), mut asked) = (started(), 0);
+        for _ in 0..4 {
+            let Question { id, to, .. } =
+                catch_up.advance(&mut ctx, &nodes(0..200), nodes(0..0), nodes(0..0)).expect("no node has finished");
+            to.iter().for_each(|&node| catch_up.on_answer(node, id, Some(Obstacle::Verification)));
+            asked += to.len();
+        }
+        assert!(matches!(&catch_up, CatchUp::UnderWay(round) if round.watched().count() == QUESTIONS_AT_ONCE));
+        assert_eq!(asked, 200);
     }
 
     #[test]

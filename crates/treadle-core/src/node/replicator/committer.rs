@@ -19,7 +19,7 @@ use crate::protocol::replica_locations::{Holders, ReplicaLocations};
 use crate::protocol::segment::Segment;
 use crate::protocol::striping::{StagePlan, Striping};
 use crate::protocol::time::Time;
-use crate::protocol::timing::RETRY_REPAIR_AFTER;
+use crate::protocol::timing::{GIVE_UP_AFTER, RETRY_REPAIR_AFTER};
 use crate::{Map, Set};
 
 /// Asks for a result to be stored.
@@ -36,6 +36,7 @@ pub(crate) struct CommitRequest {
     pub job: Option<JobId>,
     /// The result is from a task that may be run again.
     pub is_recomputable: bool,
+    pub waits_for_room: bool,
     /// The result repeats an earlier one, of which only these stripes need to be stored.
     pub restores: Option<Arc<LostStripes>>,
 }
@@ -57,6 +58,8 @@ pub(super) struct Committer {
     /// The commits that wait for nothing but this node's disk, to move or to be given room.
     stalled: Set<AttemptId>,
     offer_again_at: Time,
+    /// A result has waited for room in vain. Until this time no other does, or each wave of a stage would take as long to fail.
+    room_given_up_until: Time,
     ended: VecDeque<(AttemptId, Result<ReplicaLocations, NoRoom>)>,
 }
 
@@ -73,6 +76,9 @@ struct Commit {
     second_copy: bool,
     is_already_saved: bool,
     is_recomputable: bool,
+    /// Until this time, full nodes are asked again.
+    seeks_room_until: Time,
+    resume_at: Time,
 }
 
 /// What has become of the replica that this node should keep.
@@ -173,7 +179,9 @@ impl Committer {
         peers: &mut Peers,
         store: &mut Store,
         pusher: &mut Pusher,
-        CommitRequest { attempt_id, segment, second_copy, is_already_saved, job, is_recomputable, .. }: CommitRequest,
+        CommitRequest {
+            attempt_id, segment, second_copy, is_already_saved, job, is_recomputable, waits_for_room, ..
+        }: CommitRequest,
         plan: StagePlan,
     ) -> Option<(StripeId, ReplicaSet)> {
         store.note_job_of(ctx, attempt_id, job);
@@ -203,7 +211,11 @@ impl Committer {
         let read_here = stripes.iter().filter(|it| locations.holders(it.0)[0] == home).map(|it| it.1.clone());
         let role = if stripes.len() > 1 { Role::Backup { read_here: read_here.collect() } } else { Role::Primary };
 
+        let seeks_room_until =
+            if waits_for_room && ctx.now() >= self.room_given_up_until { ctx.now() + GIVE_UP_AFTER } else { Time(0) };
         let commit = Commit {
+            seeks_room_until,
+            resume_at: ctx.now(),
             locations,
             pushes: stripes.len() as u32,
             first_replica: FirstReplica::Offered(Offer::Plain),
@@ -229,7 +241,7 @@ impl Committer {
                 store,
                 replica,
                 (stripe, target),
-                (is_already_saved, is_recomputable),
+                (is_already_saved, is_recomputable, seeks_room_until),
             );
         }
         unstriped
@@ -321,7 +333,19 @@ impl Committer {
             FirstReplica::Unplaced(refusal) if refusal.next_offer().is_some() && !commit.is_already_saved => {
                 self.stalled.insert(attempt_id);
             }
-            _ => self.end(attempt_id),
+            FirstReplica::Unplaced(refusal) if ctx.now() < commit.seeks_room_until => {
+                commit.first_replica = FirstReplica::Unplaced(Refusal { admission: Admission::Stalled, ..refusal });
+                commit.resume_at = ctx.now() + RETRY_REPAIR_AFTER;
+                self.stalled.insert(attempt_id);
+            }
+            state => {
+                let has_failed = commit.second_replicas.is_err() || matches!(state, FirstReplica::Unplaced(_));
+                let has_waited = commit.seeks_room_until != Time(0) && ctx.now() >= commit.seeks_room_until;
+                if has_failed && (has_waited || ctx.now() < self.room_given_up_until) {
+                    self.room_given_up_until = ctx.now() + GIVE_UP_AFTER;
+                }
+                self.end(attempt_id);
+            }
         }
     }
 
@@ -369,7 +393,7 @@ impl Committer {
                 self.end(attempt_id);
                 continue;
             }
-            if store.are_writes_stalled(ctx) {
+            if store.are_writes_stalled(ctx) || ctx.now() < self.commit_mut(attempt_id).resume_at {
                 self.stalled.insert(attempt_id);
                 continue;
             }

@@ -390,6 +390,17 @@ impl Replicator {
         self.on_replica_gaps(ctx, store, holder, stripe, gaps);
     }
 
+    /// An attempt's output is being published. The `absent` nodes may never hear of that, and may delete their replicas.
+    pub fn on_pinned(&mut self, ctx: &mut Context, store: &Store, attempt_id: AttemptId, absent: &[NodeId]) {
+        for stripe in self.table.stripes_of(attempt_id) {
+            self.table.make_irreplaceable(&stripe);
+            let co_holders = self.table.get(&stripe).into_iter().flat_map(|(_, set)| set.co_holders());
+            for node in Vec::from_iter(co_holders.copied().filter(|node| absent.contains(node))) {
+                self.on_replica_lost(ctx, store, node, &stripe);
+            }
+        }
+    }
+
     /// A push is acknowledged in the lane for bulk data, so news of its replica can come first.
     fn is_awaiting_acknowledgement(&self, stripe: &StripeId) -> bool {
         self.table.get(stripe).is_none() && self.committer.contains(stripe.attempt_id)
@@ -477,6 +488,9 @@ impl Replicator {
     }
 
     fn review_spare(&mut self, store: &Store, stripe: &StripeId) {
+        if store.pins().is_pinned(stripe.attempt_id) {
+            self.table.make_irreplaceable(stripe);
+        }
         if store.wants_spare(stripe.attempt_id) && self.table.get(stripe).is_some_and(|(_, set)| !set.second_copy()) {
             self.table.want_spare(stripe);
         }

@@ -96,6 +96,8 @@ struct Push {
     stalled: Vec<(NodeId, Time)>,
     /// The push has been withdrawn from a slow node. That is done only once.
     is_hedged: bool,
+    /// Until this time, full nodes are asked again.
+    seeks_room_until: Time,
 }
 
 #[derive(Debug)]
@@ -151,11 +153,12 @@ impl Pusher {
         store: &Store,
         replica: Replica,
         (stripe, intended): (u32, NodeId),
-        (is_optional, is_recomputable): (bool, bool),
+        (is_optional, is_recomputable, seeks_room_until): (bool, bool, Time),
     ) {
         let (reason, except) =
             (PushReason::SecondReplica { stripe, intended, is_optional }, Holders::from_elem(ctx.me(), 1));
-        let push = Push::new(replica, reason, PushOrigin::Commit { is_recomputable }, except);
+        let push =
+            Push { seeks_room_until, ..Push::new(replica, reason, PushOrigin::Commit { is_recomputable }, except) };
         let is_in_wrong_zone = peers.membership().spans_zones() && intended.shares_zone_with(ctx.me());
         if may_push_to(ctx, peers, intended)
             && !is_in_wrong_zone
@@ -234,6 +237,15 @@ impl Pusher {
             NextStep::SendTo(node) => self.send(ctx, peers, store, push, Some(node)),
             NextStep::Wait => self.send(ctx, peers, store, push, None),
             NextStep::GiveUp if push.ask_for_room(ctx, peers, store) => self.try_next_target(ctx, peers, store, push),
+            NextStep::GiveUp
+                if ctx.now() < push.seeks_room_until
+                    && push.refused_by.iter().any(|it| push.except.contains(it))
+                    && !store.is_abandoned(ctx, push.replica.stripe.attempt_id) =>
+            {
+                push.wait_for_disk(push.refused_by[0], ctx.now() + RETRY_REPAIR_AFTER);
+                (push.could_make_room, push.asked_for_room) = (Some(Vec::new()), Vec::new());
+                self.send(ctx, peers, store, push, None);
+            }
             NextStep::GiveUp => self.end(push, None),
         }
     }
@@ -448,6 +460,7 @@ impl Push {
             asked_for_room: Vec::new(),
             stalled,
             is_hedged,
+            seeks_room_until: Time(0),
         }
     }
 
@@ -475,7 +488,8 @@ impl Push {
         let (segment, origin, job) = (self.replica.segment.clone(), self.origin.clone(), store.job_of(attempt_id));
         ctx.counters.bytes_pushed += segment.contents.bytes();
         let needs_room = self.asked_for_room.contains(&to);
-        ctx.send_to_node(to, NodeToNode::Push { id, attempt_id, job, indices, segment, origin, needs_room });
+        let pins = store.pins_to_push(ctx, attempt_id);
+        ctx.send_to_node(to, NodeToNode::Push { id, attempt_id, job, pins, indices, segment, origin, needs_room });
     }
 
     /// Describes a push whose receiver joins existing `holders`, and announces itself to them and to the owner.

@@ -163,6 +163,15 @@ impl ReplicaTable {
         }
     }
 
+    /// Notes that a stripe needs a second replica, and that nothing could make it again.
+    pub fn make_irreplaceable(&mut self, id: &StripeId) {
+        if self.get(id).is_some_and(|(_, set)| !set.second_copy || set.is_recomputable)
+            && let Some((bytes, set)) = self.remove(id)
+        {
+            self.insert(id.clone(), bytes, ReplicaSet { second_copy: true, is_recomputable: false, ..set });
+        }
+    }
+
     /// Says afresh which co-holders are lacking. Call it after anything that gives the stripe a new set.
     pub fn set_lacking(&mut self, id: &StripeId, is_lacking: impl Fn(NodeId) -> bool) {
         if let Some((bytes, set)) = self.remove(id) {

@@ -9,7 +9,8 @@
 //!   at an average of no more than [`BACKGROUND_BYTES_PER_SECOND`]. A job whose objects are freed sooner pays nothing.
 //!   However slow its reads are, the background pass spends no more than a tenth of the time on them.
 //! - The requests that a joining node causes share one pass, since together they cover the whole store. While this node has
-//!   tasks, that pass too spends only a tenth of the time reading, after its first [`UNPACED_BYTES`].
+//!   tasks, that pass too spends only a tenth of the time reading, after its first [`UNPACED_BYTES`]. Machines join one after
+//!   another, so a pass that closely follows another has only what that one left of those bytes.
 //! - One batch of replicas is read at a time.
 //!
 //! The planner leaves it to the `scrubber` to list the replicas and to read them.
@@ -28,6 +29,7 @@ const BACKGROUND_BYTES_PER_SECOND: u64 = 8 << 20;
 /// After a background batch, the pass rests this many times as long as the batch took.
 const REST_FACTOR: u32 = 9;
 const UNPACED_BYTES: u64 = 128 << 20;
+const RENEW_UNPACED_BYTES_AFTER: Duration = Duration::from_secs(5);
 /// A batch ends with the replica that takes it past this size, unless it is of one run.
 const BATCH_BYTES: u64 = 4 << 20;
 /// A smaller replica is charged this much, which bounds the number of replicas in a batch.
@@ -102,9 +104,7 @@ impl ScrubPlanner {
 
     /// As [`Self::request`], for a holder that is not about to leave.
     pub fn request_without_haste(&mut self, holder: NodeId, replicas: impl IntoIterator<Item = StripeId>) {
-        if self.shared.holders.is_empty() {
-            self.shared = SharedPass::default();
-        }
+        self.shared.has_failed &= !self.shared.holders.is_empty();
         self.shared.holders.push(holder);
         replicas.into_iter().for_each(|stripe| self.shared.unverified.insert(stripe, ()));
     }
@@ -193,6 +193,9 @@ impl ScrubPlanner {
         }
         taken.iter().for_each(|stripe| _ = queue.remove(stripe));
         if let Batch::Shared { .. } = batch {
+            if now >= self.shared.next_batch_at + RENEW_UNPACED_BYTES_AFTER {
+                self.shared.bytes_read = 0;
+            }
             self.shared.bytes_read += bytes;
         } else if batch != Batch::OfOldestRequest {
             self.next_background_batch_at = now + time_to_read(bytes, BACKGROUND_BYTES_PER_SECOND);
@@ -330,6 +333,21 @@ mod tests {
         assert_eq!(planner.background.len(), 1000 - verified);
         planner.begin_background_pass(START + 2 * SCRUB_EVERY, stripes(1000), |_| false);
         assert_eq!((planner.background.len(), planner.verified_at.len()), (1000, 0));
+    }
+
+    #[test]
+    fn passes_that_follow_each_other_share_one_allowance_of_unpaced_bytes() {
+        let mut planner = ScrubPlanner { is_node_busy: true, ..ScrubPlanner::default() };
+        let mut is_served_at_once = |now: Time| {
+            planner.request_without_haste(holder(), stripes(1));
+            let batch = planner.start_batch(now, |_| Some(UNPACED_BYTES / 2), |_| Medium::Memory);
+            if !batch.is_empty() {
+                planner.finish_batch(now + TICK, batch.into_iter().map(|it| (it, Verification::Intact)));
+            }
+            std::iter::from_fn(|| planner.take_answer()).count() > 0
+        };
+        let served = [0, 1, 2, 100, 101].map(|ticks| is_served_at_once(START + TICK * ticks));
+        assert_eq!(served, [true, true, false, true, true]);
     }
 
     #[test]

@@ -116,8 +116,9 @@ impl StagePlans {
         self.plans.retain(|&(owner, _), _| !ctx.is_dead(owner));
     }
 
+    /// The results whose commits have not begun. A refused restoration stays among the released ones until the next tick.
     pub fn held(&self) -> impl Iterator<Item = AttemptId> {
-        self.held.iter().map(|(request, _)| request.attempt_id)
+        self.held.iter().map(|(request, _)| request).chain(&self.released).map(|request| request.attempt_id)
     }
 }
 
@@ -132,6 +133,7 @@ mod tests {
     fn a_result_waits_for_its_plan_but_not_for_a_silent_owner() {
         let ((mut ctx, _), mut plans) = (cluster_with([node(1)]), StagePlans::default());
         let request = |serial| CommitRequest {
+            waits_for_room: false,
             attempt_id: AttemptId { record: RecordId { owner: driver(), serial, item: 0 }, attempt: Attempt(0) },
             segment: Segment::new(1..=4, vec![0; 4].into()),
             second_copy: true,

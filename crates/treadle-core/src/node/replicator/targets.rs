@@ -87,7 +87,12 @@ impl TargetSelector {
             let set = self.node_set(job).filter(|_| *plan != StagePlan::Grid);
             let row = set.map_or_else(|| self.grid_row_without_driver(peers, job), <[_]>::to_vec);
             if row.len() >= 2 {
-                return Striping::even(&row, pieces);
+                // Each column takes a whole stripe of every result, however few nodes it has.
+                return Striping::weighted(
+                    &row,
+                    pieces,
+                    |node| if set.is_some() { 1 } else { self.grid.height_at(node) },
+                );
             }
         }
         let (me, is_alone) = (ctx.me(), peers.membership().other_machines() == 0);

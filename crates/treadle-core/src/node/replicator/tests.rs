@@ -27,6 +27,7 @@ impl Fixture {
     fn commit(&mut self, pieces: u32, has_room: bool) {
         let Self { ctx, cluster, store, replicator } = self;
         let request = CommitRequest {
+            waits_for_room: false,
             is_recomputable: false,
             restores: None,
             attempt_id: attempt(0),
@@ -212,6 +213,7 @@ fn only_a_value_that_is_not_saved_yet_waits_for_a_stalled_disk() {
         let Fixture { ctx, cluster, store, replicator } = &mut fixture;
         let (attempt_id, segment) = (attempt(0), output(0, 1));
         let request = CommitRequest {
+            waits_for_room: false,
             attempt_id,
             segment,
             second_copy: true,

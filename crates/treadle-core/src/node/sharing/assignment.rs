@@ -249,6 +249,17 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn a_small_job_keeps_its_precedence_when_the_other_small_jobs_have_settled() {
+        let mut requests = jobs(&[2000; 40]);
+        for (nth, request) in requests.iter_mut().enumerate() {
+            (request.data.has_stage, request.data.stage_bytes) = (true, Some(if nth < 31 { 8 } else { 131 }));
+            request.data.sinks = (nth < 28).then_some(Stretch { start: 12 * nth, len: 12 });
+            request.data.keeps_to_home = true;
+        }
+        assert!(shares(cluster(400, 1), requests)[28..31].iter().all(|share| share.home.len >= 12));
+    }
+
+    #[test]
     fn a_job_keeps_its_settled_home_and_a_newcomer_takes_the_nodes_that_have_least_to_do() {
         let (nodes, mut requests) = (cluster(90, 1), jobs(&[2000; 3]));
         requests[0].data.sinks = Some(Stretch { start: 60, len: 30 });

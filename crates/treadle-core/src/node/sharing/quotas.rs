@@ -49,7 +49,7 @@ pub(super) fn quotas(ring: &[&Member], requests: &[&Request]) -> Option<Vec<usiz
     let mut quotas = nodes_wanted(ring, requests);
     let (mut capped, mut left): (Vec<usize>, _) = ((0..requests.len()).collect(), ring.len() as u64);
     loop {
-        let weights = weights(&Vec::from_iter(capped.iter().map(|&job| requests[job])));
+        let weights = weights(&Vec::from_iter(capped.iter().map(|&job| requests[job])), requests);
         let total: u64 = weights.iter().sum();
         let jobs = capped.iter().copied().zip(weights);
         let (content, rest): (Vec<_>, Vec<_>) = jobs.partition(|&(job, it)| quotas[job] as u64 * total <= left * it);
@@ -82,16 +82,20 @@ fn level_users(ring: &[&Member], requests: &[&Request], capped: &[usize], quotas
     }
 }
 
-/// What a job yields goes to its own user's other jobs.
-fn weights(requests: &[&Request]) -> Vec<u64> {
+/// What a job yields goes to its own user's other jobs. Its size is compared with those of `all`, since the small jobs that have
+/// enough nodes would otherwise take away the precedence of those that have not.
+fn weights(requests: &[&Request], all: &[&Request]) -> Vec<u64> {
     let mut weights = share::weights(&Vec::from_iter(requests.iter().map(|request| request.claim)));
     let mut with_stages = Map::<UserId, Vec<(u64, usize)>>::default();
     for (job, request) in requests.iter().enumerate() {
         with_stages.entry(request.claim.user).or_default().extend(request.data.stage_bytes.map(|bytes| (bytes, job)));
     }
-    for jobs in with_stages.values_mut().filter(|jobs| jobs.len() > 1) {
+    for (user, jobs) in with_stages.iter_mut().filter(|(_, jobs)| jobs.len() > 1) {
         jobs.sort_unstable();
-        let large_from = jobs[(jobs.len() - 1) / 2].0.saturating_mul(FAR_LARGER);
+        let mut sizes =
+            Vec::from_iter(all.iter().filter(|it| it.claim.user == *user).filter_map(|it| it.data.stage_bytes));
+        sizes.sort_unstable();
+        let large_from = sizes[(sizes.len() - 1) / 2].saturating_mul(FAR_LARGER);
         let (others, large) = jobs.split_at(jobs.partition_point(|&(bytes, _)| bytes <= large_from));
         let sum = |jobs: &[(u64, usize)]| jobs.iter().map(|&(_, job)| weights[job]).sum::<u64>();
         let (before, after) = (sum(jobs), sum(others) * YIELDS_BY + sum(large));

@@ -8,7 +8,7 @@ use crate::Map;
 use crate::protocol::segment::Contents;
 
 /// The pieces of an attempt's output to which some process still has a ref.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct LivePieces {
     /// The ranges are in ascending order.
     pub indices: Vec<Range<u32>>,

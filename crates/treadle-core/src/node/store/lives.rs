@@ -19,6 +19,8 @@ impl Store {
             self.worker_jobs.keep(driver, JobId { driver: latest });
             // The new life then hears soon of the copies that its ledgers do not name, and deletes the orphans.
             self.parts.reset_ages_of(ctx.now(), driver);
+            // It may also adopt a result that an earlier life had freed, and that only a pin has kept.
+            self.wanted_by_owners.retain(|attempt_id, _| attempt_id.record.owner != driver);
         }
         self.review_lives(ctx);
     }
@@ -49,20 +51,26 @@ impl Store {
     }
 
     pub(super) fn delete_dormant_results(&mut self) {
-        self.dormant_lives.iter().for_each(|&driver| self.parts.remove_owner(driver));
+        self.dormant_lives.clone().into_iter().for_each(|driver| self.free_all_of(driver));
     }
 
     /// Lists the undamaged pieces of these drivers' tasks.
     pub fn holdings_of(&self, drivers: &Set<OwnerId>) -> Vec<Holding> {
-        let mut holdings: Vec<Holding> = Vec::new();
         if drivers.iter().all(|&driver| self.parts.bytes_of_owner(driver) == 0) {
-            return holdings;
+            return Vec::new();
         }
         let is_wanted = |it: &AttemptId| it.record.item == 0 && drivers.contains(&it.record.owner);
         let mut attempt_ids = Vec::from_iter(self.parts.iter().map(|(it, _)| it).filter(is_wanted));
         attempt_ids.dedup();
+        self.list_holdings(attempt_ids)
+    }
+
+    /// Lists the undamaged pieces that the store has admitted of these attempts, which are in order.
+    pub fn list_holdings(&self, attempt_ids: Vec<AttemptId>) -> Vec<Holding> {
+        let mut holdings: Vec<Holding> = Vec::new();
         for attempt_id in attempt_ids {
-            let indices = undamaged_pieces(self.parts.of(attempt_id));
+            let parts = self.parts.of(attempt_id).iter();
+            let indices = undamaged_pieces(parts.filter(|part| !self.spill_manager.is_awaiting_room(part.id)));
             let next = |Holding { first, count, .. }: &Holding| AttemptId {
                 record: RecordId { serial: first.record.serial + u64::from(*count), ..first.record },
                 ..*first
@@ -76,7 +84,7 @@ impl Store {
     }
 }
 
-fn undamaged_pieces(parts: &[Part]) -> Vec<Range<u32>> {
+fn undamaged_pieces<'a>(parts: impl Iterator<Item = &'a Part>) -> Vec<Range<u32>> {
     let mut pieces = RefCounts::default();
     for part in parts {
         if part.flaws.is_empty() && part.contents.count() == part.indices.len() {

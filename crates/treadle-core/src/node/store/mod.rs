@@ -3,6 +3,7 @@
 //! The store guarantees three things:
 //!
 //! - It keeps a piece that it has admitted until the piece's owner deletes it, its job ends, or that piece proves corrupt.
+//!   A published piece outlasts the first two.
 //! - It admits a replica only while the replicas in memory fit in the store's size, and fit in the node's budget
 //!   together with all metadata.
 //! - It answers every load in bounded time. A load that stalls fails with a transient error, so that its reader can try
@@ -12,7 +13,7 @@
 //! leaves to the reader.
 //!
 //! - `parts` is the table of what is stored, and `worker_jobs` knows which process is responsible for each part.
-//! - `lives` keeps a named run's results after its driver has died.
+//! - `lives` keeps a named run's results after its driver has died, and `published` keeps what `pins` lists.
 //! - `attempt_map` has the compact tables that anything with an entry for each replica must use.
 //! - `spill_manager` admits new parts and chooses what to spill. A new rule for either belongs there.
 //!   `job_shares` says which jobs hold too much.
@@ -32,6 +33,8 @@ mod job_shares;
 mod live_pieces;
 mod lives;
 mod parts;
+mod pins;
+mod published;
 mod repacker;
 mod replica_reports;
 mod spill_manager;
@@ -44,6 +47,7 @@ mod write_rate;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) use self::attempt_map::{StripeId, StripeMap, StripeSet};
@@ -53,13 +57,13 @@ use self::io_scheduler::IoScheduler;
 use self::job_shares::JobShares;
 pub(super) use self::live_pieces::LivePieces;
 pub(super) use self::parts::{Flaw, Part, PartId, PartTable, Role};
+pub(super) use self::pins::PinTable;
 use self::repacker::{Reload, Repacker};
 use self::replica_reports::ReplicaReporter;
 pub(super) use self::spill_manager::{Admission, ReplyTo};
 use self::spill_manager::{Spill, SpillManager};
 use self::trimmer::{Trim, Trimmer};
 use self::worker_jobs::WorkerJobs;
-use crate::Set;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
@@ -73,11 +77,15 @@ use crate::protocol::piece;
 use crate::protocol::segment::Segment;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, REPLACE_UNREADABLE_AFTER};
+use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub(crate) struct Store {
     parts: PartTable,
     worker_jobs: WorkerJobs,
+    pins: PinTable,
+    /// What their owners still want of the pinned attempts of which they have freed anything.
+    wanted_by_owners: Map<AttemptId, Arc<LivePieces>>,
     spill_manager: SpillManager,
     job_shares: JobShares,
     compactor: Compactor,
@@ -184,18 +192,34 @@ impl Store {
     }
 
     pub fn remove(&mut self, attempt_id: AttemptId) {
-        self.parts.remove(attempt_id);
+        if self.pins.is_pinned(attempt_id) {
+            self.free_unpinned(attempt_id, Arc::default());
+        } else {
+            self.parts.remove(attempt_id);
+        }
     }
 
     /// Deletes the parts of these attempts, which their owner does not want. `reported_up_to` is the last part that the
     /// owner had been told of when it decided that, so a part that was stored later is kept.
     pub fn remove_orphans(&mut self, reported_up_to: PartId, attempt_ids: &[AttemptId]) {
-        attempt_ids.iter().for_each(|&attempt_id| self.parts.remove_up_to(attempt_id, reported_up_to));
+        for &attempt_id in attempt_ids {
+            if !self.pins.is_pinned(attempt_id) {
+                self.parts.remove_up_to(attempt_id, reported_up_to);
+            } else if self.parts.of(attempt_id).iter().all(|part| part.id <= reported_up_to) {
+                self.remove(attempt_id);
+            }
+        }
     }
 
     pub fn compact(&mut self, attempt_ids: &[AttemptId], live: LivePieces) {
-        let live = live.into();
-        attempt_ids.iter().for_each(|&attempt_id| self.compactor.request(&self.parts, attempt_id, &live));
+        let live = Arc::new(live);
+        for &attempt_id in attempt_ids {
+            if self.pins.is_pinned(attempt_id) {
+                self.free_unpinned(attempt_id, live.clone());
+            } else {
+                self.compactor.request(&self.parts, attempt_id, &live);
+            }
+        }
         self.is_dirty = true;
     }
 
@@ -348,7 +372,13 @@ impl Store {
         self.repacker.tick(ctx.now(), &self.parts);
         self.is_dirty |= self.compactor.has_work() || self.trimmer.has_work();
         self.is_dirty |= self.spill_manager.has_parts_awaiting_room() || self.repacker.has_work();
-        self.reporter.report_for_orphan_collection(ctx, &self.parts, &self.worker_jobs, peers.is_leaving());
+        self.reporter.report_for_orphan_collection(
+            ctx,
+            &self.parts,
+            &self.worker_jobs,
+            peers.is_leaving(),
+            peers.membership().len(),
+        );
         self.io.fail_stalled_loads(ctx.now()).into_iter().for_each(|ended| self.on_io_ended(ctx, ended));
         if self.parts.spilled_bytes() == 0 {
             self.io.note_nothing_on_disk(ctx.now());
@@ -365,11 +395,11 @@ impl Store {
             self.inspector.forget_failures();
             let since = ctx.now().earlier_by(unreadable_for);
             let spilled = self.parts.spilled().map(|(id, part)| (id, part.indices.clone(), since.max(part.stored_at)));
-            self.reporter.report_unreadable(ctx, &self.worker_jobs, unreadable_for, spilled);
+            self.reporter.report_unreadable(ctx, (&self.worker_jobs, &self.pins), unreadable_for, spilled);
         } else {
             self.reporter.report_unreadable(
                 ctx,
-                &self.worker_jobs,
+                (&self.worker_jobs, &self.pins),
                 unreadable_for,
                 self.inspector.unreadable(&self.parts),
             );
@@ -415,6 +445,7 @@ impl Store {
 
     pub fn check_invariants(&self) {
         self.parts.check_invariants();
+        self.pins.check_invariants();
         self.io.check_invariants();
         let spills =
             self.io.purposes().filter_map(|it| if let IoPurpose::Spill(spill) = it { Some(spill) } else { None });
@@ -440,6 +471,7 @@ impl Store {
     /// Lists the jobs of which anything is stored here. A job may be listed more than once.
     pub fn jobs(&self) -> impl Iterator<Item = JobId> {
         let owners = self.parts.owners().filter(|owner| !self.dormant_lives.contains(owner));
+        let owners = owners.filter(|&owner| !self.job_shares.has_only_published(owner));
         owners.filter_map(|owner| self.worker_jobs.job_of(owner))
     }
 
@@ -455,7 +487,7 @@ impl Store {
 
     /// Returns whether no process is left that could want a replica, so that it should be neither accepted nor pushed.
     pub fn is_abandoned(&self, ctx: &Context, attempt_id: AttemptId) -> bool {
-        ctx.is_dead(self.responsible_for(ctx, attempt_id)) && !self.is_kept_for_a_run(attempt_id)
+        self.has_no_owner(ctx, attempt_id.record.owner) && !self.pins.is_pinned(attempt_id)
     }
 
     /// A dead worker's replicas are kept for its job's driver, which may inherit them. They are reported to the driver
@@ -468,14 +500,15 @@ impl Store {
         } else if self.worker_jobs.job_of(creator).is_some_and(|job| !ctx.is_dead(job.driver)) {
             self.parts.reset_ages_of(ctx.now(), creator);
         } else {
-            self.parts.remove_owner(creator);
+            self.free_all_of(creator);
         }
     }
 
     /// Deletes the replicas of every worker of a job that has ended, including workers that are only silent.
     pub fn end_job(&mut self, job: JobId) {
         self.spill_manager.set_has_spares(job, false);
-        self.worker_jobs.remove_job(job).into_iter().for_each(|worker| self.parts.remove_owner(worker));
+        self.job_shares.set_user(job, None);
+        self.worker_jobs.ending_with(job).into_iter().for_each(|worker| self.forget_process(worker));
     }
 
     /// Tells an owner that is searching for replicas which of them are here. Nothing is sent if none is.
@@ -492,7 +525,10 @@ impl Store {
         let replicas_of = |&id: &AttemptId| self.parts.of(id).iter().map(move |part| (id, part.indices.clone()));
         let replicas: Vec<_> = attempt_ids.iter().flat_map(replicas_of).collect();
         if !replicas.is_empty() {
-            ctx.send_to_owner(owner, NodeToOwner::ReplicaReport { reported_up_to: self.parts.last_id().0, replicas });
+            // A reader of published replicas does not know them by these ids, and must not have them deleted as orphans.
+            let may_delete = replicas.iter().all(|&(it, _)| self.responsible_for(ctx, it) == owner);
+            let reported_up_to = if may_delete { self.parts.last_id().0 } else { 0 };
+            ctx.send_to_owner(owner, NodeToOwner::ReplicaReport { reported_up_to, replicas });
         }
     }
 
@@ -506,6 +542,11 @@ impl Store {
 
     /// Tells the responsible process that this node now holds a stripe.
     pub fn report_added(&self, ctx: &mut Context, StripeId { attempt_id, indices }: StripeId) {
+        for reader in self.pins.readers_of(attempt_id) {
+            self.report_any_damage(ctx, reader, attempt_id);
+            let replicas = vec![(attempt_id, indices.clone())];
+            ctx.send_to_owner(reader, NodeToOwner::ReplicaReport { reported_up_to: 0, replicas });
+        }
         self.report_any_damage(ctx, self.responsible_for(ctx, attempt_id), attempt_id);
         let report = NodeToOwner::ReplicaReport {
             reported_up_to: self.parts.last_id().0,
@@ -518,9 +559,9 @@ impl Store {
     pub fn report_missing(&self, ctx: &mut Context, attempt_id: AttemptId, index: u32) {
         let (owner, indices) = (self.responsible_for(ctx, attempt_id), index..index + 1);
         if self.parts.gaps(attempt_id, indices.clone()).next().is_some() {
-            self.report_damage(ctx, owner, attempt_id);
+            self.pins.readers_of(attempt_id).chain([owner]).for_each(|it| self.report_damage(ctx, it, attempt_id));
         } else {
-            for process in self.worker_jobs.possible_judges(ctx, attempt_id) {
+            for process in self.worker_jobs.possible_judges(ctx, attempt_id).chain(self.pins.readers_of(attempt_id)) {
                 ctx.send_to_owner(process, NodeToOwner::ReplicaLost { attempt_id, indices: indices.clone() });
             }
         }
@@ -691,10 +732,14 @@ impl Store {
         let is_removed = !self.parts.of(attempt_id).iter().any(is_needed);
         if is_removed {
             self.parts.remove_part(attempt_id, id);
-            ctx.send_to_owner(owner, NodeToOwner::ReplicaLost { attempt_id, indices });
         }
-        if was_damaged || !is_removed {
-            self.report_damage(ctx, owner, attempt_id);
+        for process in self.pins.readers_of(attempt_id).chain([owner]) {
+            if is_removed {
+                ctx.send_to_owner(process, NodeToOwner::ReplicaLost { attempt_id, indices: indices.clone() });
+            }
+            if was_damaged || !is_removed {
+                self.report_damage(ctx, process, attempt_id);
+            }
         }
     }
 }

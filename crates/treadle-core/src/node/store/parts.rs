@@ -536,6 +536,15 @@ impl PartTable {
         }
     }
 
+    pub(super) fn attempts_of(&self, owner: OwnerId) -> Vec<AttemptId> {
+        // Serials count from one.
+        let before = AttemptId { record: RecordId { owner, serial: 0, item: 0 }, attempt: Default::default() };
+        let later = self.parts.after(Some(before)).map(|(attempt_id, _)| attempt_id);
+        let mut attempt_ids = Vec::from_iter(later.take_while(|it| it.record.owner == owner));
+        attempt_ids.dedup();
+        attempt_ids
+    }
+
     /// Makes this owner's parts count as new, so that orphan collection reports them soon.
     pub(super) fn reset_ages_of(&mut self, now: Time, owner: OwnerId) {
         self.parts.values_of_mut(owner).for_each(|part| part.stored_at = now);

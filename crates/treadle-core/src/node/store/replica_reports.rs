@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::parts::{PartTable, Walk};
+use super::pins::PinTable;
 use super::worker_jobs::WorkerJobs;
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, OwnerId};
@@ -27,6 +28,9 @@ const TICKS_PER_ROUND: u64 = 32;
 /// A round looks at this many replicas in each tick, and so may take longer than `TICKS_PER_ROUND`.
 const REPLICAS_PER_TICK: usize = 16 << 10;
 
+/// An owner hears of about this many replicas in a round at most, from all nodes together. A wide stage has millions.
+const REPLICAS_PER_OWNER: usize = 256 << 10;
+
 type ReplicasByOwner = Map<OwnerId, Vec<(AttemptId, Range<u32>)>>;
 
 #[derive(Debug, Default)]
@@ -34,10 +38,18 @@ pub(super) struct ReplicaReporter {
     ticks: u64,
     round: u64,
     walk: Walk,
+    /// How many of each owner's replicas this round has met, and how many the last one did.
+    counts: [Map<OwnerId, usize>; 2],
     /// The pieces that each owner was last told are unreadable.
     told_unreadable: Map<(OwnerId, AttemptId), Vec<Range<u32>>>,
     /// The owners are not asked to collect garbage before this time.
     next_collection_at: Time,
+}
+
+/// Old replicas are reported less often. Those of an owner that has too many for one round take `turns`.
+fn is_due(round: u64, age: u64, turns: u64, serial: u64) -> bool {
+    let turns = turns.next_power_of_two();
+    (round + serial % turns).is_multiple_of(age.div_ceil(4).next_power_of_two().max(turns))
 }
 
 impl ReplicaReporter {
@@ -49,17 +61,21 @@ impl ReplicaReporter {
         parts: &PartTable,
         jobs: &WorkerJobs,
         is_leaving: bool,
+        cluster_size: usize,
     ) {
         self.ticks += 1;
         if self.ticks.is_multiple_of(TICKS_PER_ROUND) && !self.walk.is_under_way() {
             self.round += 1;
             self.walk.begin();
+            self.counts[1] = mem::take(&mut self.counts[0]);
         }
         let (round_length, mut due) = (TICK * TICKS_PER_ROUND as u32, ReplicasByOwner::default());
         self.walk.advance(parts, REPLICAS_PER_TICK, |attempt_id, part| {
             let age = (ctx.now() - part.stored_at).as_secs() / round_length.as_secs();
-            if age > 0 && (is_leaving || self.round.is_multiple_of(age.div_ceil(4).next_power_of_two())) {
-                let owner = jobs.responsible_for(ctx, attempt_id.record.owner);
+            let owner = jobs.responsible_for(ctx, attempt_id.record.owner);
+            *self.counts[0].entry(owner).or_default() += 1;
+            let turns = (self.counts[1].get(&owner).unwrap_or(&0) * cluster_size).div_ceil(REPLICAS_PER_OWNER);
+            if age > 0 && (is_leaving || is_due(self.round, age, turns as u64, attempt_id.record.serial)) {
                 due.entry(owner).or_default().push((attempt_id, part.indices.clone()));
             }
             true
@@ -89,13 +105,13 @@ impl ReplicaReporter {
     pub fn report_unreadable(
         &mut self,
         ctx: &mut Context,
-        jobs: &WorkerJobs,
+        (jobs, pins): (&WorkerJobs, &PinTable),
         disk_unreadable_for: Duration,
         unreadable: impl Iterator<Item = (AttemptId, Range<u32>, Time)>,
     ) {
         let mut current = Map::<(OwnerId, AttemptId), (Vec<Range<u32>>, Time)>::default();
         for (attempt_id, pieces, since) in unreadable {
-            for process in jobs.possible_judges(ctx, attempt_id) {
+            for process in jobs.possible_judges(ctx, attempt_id).chain(pins.readers_of(attempt_id)) {
                 let entry = current.entry((process, attempt_id)).or_default();
                 entry.0.push(pieces.clone());
                 entry.1 = entry.1.max(since);
@@ -119,5 +135,17 @@ impl ReplicaReporter {
                 ctx.send_to_owner(owner, NodeToOwner::Unreadable(reports.to_vec()));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replicas_that_take_turns_are_each_reported_once_and_evenly() {
+        let due = |round| Vec::from_iter((0..64).filter(|&serial| is_due(round, 1, 7, serial)));
+        assert!((0..8).all(|round| due(round).len() == 8));
+        assert_eq!(Set::from_iter((0..8).flat_map(due)).len(), 64);
     }
 }

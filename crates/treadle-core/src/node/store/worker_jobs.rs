@@ -47,11 +47,9 @@ impl WorkerJobs {
     }
 
     pub fn responsible_for(&self, ctx: &Context, creator: OwnerId) -> OwnerId {
-        if creator.is_driver() || ctx.is_dead(creator) {
-            self.job_of(creator).map_or(creator, |job| job.driver)
-        } else {
-            creator
-        }
+        // A published replica may outlast all memory of its worker's death, but a dead driver is never forgotten.
+        let driver = self.job_of(creator).map_or(creator, |job| job.driver);
+        if creator.is_driver() || ctx.is_dead(creator) || ctx.is_dead(driver) { driver } else { creator }
     }
 
     /// The responsible process, and the job's driver if that is another. The driver stands in for a creator that is silent, so
@@ -62,8 +60,12 @@ impl WorkerJobs {
         [owner].into_iter().chain(driver)
     }
 
-    /// Forgets a job that has ended, and returns the processes whose replicas go with it.
-    pub fn remove_job(&mut self, job: JobId) -> Vec<OwnerId> {
-        self.jobs.extract_if(|it, its_job| *its_job == job && !self.kept.contains(it)).map(|(it, _)| it).collect()
+    /// Returns the processes whose replicas go when this job ends.
+    pub fn ending_with(&self, job: JobId) -> Vec<OwnerId> {
+        self.jobs.iter().filter(|(it, its_job)| **its_job == job && !self.kept.contains(it)).map(|it| *it.0).collect()
+    }
+
+    pub fn remove(&mut self, creator: OwnerId) {
+        self.jobs.remove(&creator);
     }
 }

@@ -86,6 +86,7 @@ impl Actors {
         let state = match self.all[&id] {
             Actor { killed, .. } if killed == Some(epoch) => ActorState::Starting,
             Actor { frozen, .. } if frozen == Some(epoch) => silent(id),
+            _ if self.leases.has_mandate_run_out(ctx) => silent(id),
             _ => ActorState::At { node, epoch },
         };
         self.publish(ctx, id, state);
@@ -120,6 +121,7 @@ impl Actors {
     pub fn request_kill(ctx: &mut Context, objects: &mut Objects, tasks: &mut Tasks, actor: RecordId, restart: bool) {
         let restart = restart.then(|| ctx.new_request());
         tasks.expect_actor_death(ctx, objects, actor, restart);
+        let actor = tasks.calls().target_of(actor);
         if restart.is_none() {
             // The actor's owner removes the actor's name too, but this message reaches the driver before this process's
             // next claim.
@@ -337,7 +339,7 @@ impl Actors {
         let suspects = self.running_or_starting_on(tasks).filter(|&node| ctx.health(node) == Health::Suspect);
         suspects.collect::<Set<_>>().into_iter().for_each(|node| self.isolation.observe(ctx, node));
         let needs_check = |actor: &Actor| match actor.state {
-            ActorState::At { node, .. } => ctx.health(node) >= Health::GivenUp,
+            ActorState::At { node, .. } => ctx.health(node) >= Health::GivenUp || self.leases.has_mandate_run_out(ctx),
             ActorState::Starting | ActorState::Unavailable(_) => true,
             ActorState::Dead(_) => false,
         };

@@ -220,6 +220,14 @@ impl Actors {
         self.leases.on_request(ctx, node, asked);
     }
 
+    pub fn set_mandate(&mut self, confirmed_at: Time) {
+        self.leases.set_mandate(confirmed_at);
+    }
+
+    pub fn leaseholders(&self, ctx: &Context) -> Vec<NodeId> {
+        self.leases.holders(ctx)
+    }
+
     pub fn check_invariants(&self, ctx: &Context, objects: &Objects, tasks: &Tasks) {
         for (&id, actor) in &self.all {
             assert_eq!(

@@ -1,5 +1,6 @@
 //! The names of actors. They are kept by the job's driver, which lives as long as anything that could ask for a name.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use super::Actors;
@@ -19,6 +20,8 @@ use crate::protocol::message::{NamedActor, OwnerToOwner};
 pub(super) struct NameRegistry {
     actors: Map<String, NamedActor>,
     names: Map<RecordId, String>,
+    /// The names under which this job has created or found something detached.
+    shared: BTreeSet<String>,
 }
 
 /// This process's requests to the driver's registry.
@@ -54,6 +57,12 @@ impl Actors {
             self.registry.actors.insert(name, claim);
         }
         existing
+    }
+
+    /// Returns a shared name that begins with this one, if there is any.
+    pub fn note_name(&mut self, name: String, is_shared: bool) -> Vec<String> {
+        self.registry.shared.extend(is_shared.then(|| name.clone()));
+        Vec::from_iter(self.registry.shared.range(name.clone()..).next().filter(|it| it.starts_with(&name)).cloned())
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -106,6 +115,13 @@ impl Actors {
         let operation = ctx.open_operation();
         self.name_requests.unanswered.insert(operation, None);
         ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::ListActorNames(operation));
+        operation
+    }
+
+    pub fn ask_to_note_name(&mut self, ctx: &mut Context, name: String, is_shared: bool) -> OperationId {
+        let operation = ctx.open_operation();
+        self.name_requests.unanswered.insert(operation, None);
+        ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::NoteName { operation, name, is_shared });
         operation
     }
 

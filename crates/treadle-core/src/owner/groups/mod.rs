@@ -45,6 +45,8 @@ pub struct Groups {
     ready_records: Map<RecordId, Vec<(RecordId, Bytes)>>,
     /// Only a driver has entries.
     names: Map<String, RecordId>,
+    /// Whether other jobs may use this process's groups.
+    are_shared: bool,
 }
 
 #[derive(Debug)]
@@ -114,6 +116,10 @@ impl Groups {
         followers.iter().for_each(|&follower| tell(ctx, follower, GroupMessage::View(view.clone())));
         let view = view.clone();
         self.on_view(ctx, objects, placement, view);
+    }
+
+    pub fn share(&mut self) {
+        self.are_shared = true;
     }
 
     /// Whether a group, or the answer to a `ready`, would be lost with this process.

@@ -65,7 +65,7 @@ impl Groups {
         message: GroupMessage,
     ) {
         match message {
-            GroupMessage::Follow(id, job) if job != ctx.job_id() => {
+            GroupMessage::Follow(id, job) if job != ctx.job_id() && !self.are_shared => {
                 tell(ctx, from, GroupMessage::View(GroupView::forgotten(id).into()))
             }
             GroupMessage::Follow(id, _) => {

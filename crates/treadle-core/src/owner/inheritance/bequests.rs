@@ -54,6 +54,10 @@ impl Bequests {
         self.confirmed + self.unconfirmed.len() as u64
     }
 
+    pub fn confirmed_position(&self) -> u64 {
+        self.confirmed
+    }
+
     /// Queues entries of this worker's lineage. Returns the position of the first message, which waits for
     /// [`Self::complete`].
     pub fn add(&mut self, ctx: &Context, entries: Vec<LineageEntry>) -> u64 {

@@ -396,6 +396,10 @@ impl Creator {
         self.is_review_due = true;
     }
 
+    pub fn lineage_positions(&self) -> (u64, u64) {
+        (self.bequests.last_position(), self.bequests.confirmed_position())
+    }
+
     pub fn has_unconfirmed_lineage(&self) -> bool {
         !self.bequests.is_empty()
     }

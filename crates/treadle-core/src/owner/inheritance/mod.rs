@@ -333,6 +333,11 @@ impl InheritanceProtocol {
             || self.creator.has_unconfirmed_lineage()
     }
 
+    /// The positions of the last message of lineage, and of the last that the driver has confirmed.
+    pub fn lineage_positions(&self) -> (u64, u64) {
+        self.creator.lineage_positions()
+    }
+
     /// Returns when each dead worker's grace period began. The driver frees nothing that it has inherited from that
     /// worker until the period is over.
     pub fn grace_period_starts(&self) -> impl Iterator<Item = Time> {

@@ -273,6 +273,7 @@ impl Objects {
     fn remove(&mut self, id: RecordId) {
         self.forget_provisional(id);
         self.blocked.unblock(id);
+        self.kept_arguments.take(id);
         self.delayed.set(id, None);
         if self.table.remove(id) {
             self.events.push_back(ObjectEvent::ActorHandleRemoved(id));

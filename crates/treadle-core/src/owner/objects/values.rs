@@ -21,10 +21,16 @@ use crate::protocol::wire::Blobs;
 
 const INLINE_BYTES: u32 = 32 << 10;
 const INLINE_BYTES_WHEN_FULL: u32 = 256;
+/// The driver's copies of a worker's arguments travel in one message with their task.
+const MOST_TRAVELLING_BYTES: u64 = 16 << 20;
 
 /// The largest result that a process with this many bytes in its memory takes in a message. A larger result is stored.
 pub fn inline_limit(bytes_in_memory: usize) -> u32 {
     if bytes_in_memory < MOST_BYTES_IN_MEMORY { INLINE_BYTES } else { INLINE_BYTES_WHEN_FULL }
+}
+
+fn budget_for_arguments(ctx: &Context) -> u64 {
+    (ctx.lineage_memory_budget() / 2).min(ctx.lineage_store_budget())
 }
 
 /// These methods give a record the value that the program has passed to `put`.
@@ -56,6 +62,28 @@ impl Objects {
         object
     }
 
+    pub fn put_in_store(&mut self, ctx: &mut Context, piece: Bytes) -> ObjectId {
+        let object = self.next_put_id(ctx, piece.len(), true);
+        ctx.reserve_serials(1);
+        self.table.create(object.record, 1);
+        self.puts.begin_storing(ctx, object.record, piece, true);
+        self.keep_puts_if_out_of_touch(ctx);
+        object
+    }
+
+    /// Makes this job's record for one that was published, with one ref to each of these objects.
+    pub fn create_published(&mut self, ctx: &mut Context, id: RecordId, spans: &[Span], state: RecordState) {
+        self.table.create(id, 0).mark_published();
+        self.add_own_refs(spans);
+        self.resolve(ctx, id, state);
+    }
+
+    /// Counts refs to this process's own objects, which are inside another of them.
+    pub fn add_refs_inside(&mut self, object: ObjectId, spans: Vec<Span>) {
+        self.add_own_refs(&spans);
+        self.table[object.record].add_nested_refs(object.index, spans);
+    }
+
     pub fn make_put_optional(&mut self, id: RecordId) {
         self.puts.make_optional(id);
     }
@@ -63,14 +91,57 @@ impl Objects {
     /// Keeps a copy of an argument that has just been put, unless the put has stayed in memory anyway.
     pub fn keep_argument(&mut self, ctx: &Context, id: RecordId, piece: Bytes) {
         if self.is_unstored_put(id) {
-            self.kept_arguments.insert(id, piece, (ctx.lineage_memory_budget() / 2).min(ctx.lineage_store_budget()));
+            self.kept_arguments.insert(id, piece, budget_for_arguments(ctx));
         }
+    }
+
+    /// Returns those of one task's inputs that the driver should have copies of too.
+    pub fn arguments_for_the_driver(&self, inputs: &[Span]) -> Vec<RecordId> {
+        let copies =
+            inputs.iter().filter_map(|span| Some((span.record, self.kept_arguments.get(span.record)?.len() as u64)));
+        let (records, sizes): (Vec<_>, Vec<_>) = copies.unzip();
+        if sizes.iter().sum::<u64>() <= MOST_TRAVELLING_BYTES { records } else { Vec::new() }
+    }
+
+    /// Has the driver fetch its own copy of a stored argument, if it can. A remote driver's link is left to its program.
+    pub fn want_copy_of_argument(&mut self, ctx: &Context, id: RecordId) {
+        if ctx.is_driver() && !ctx.is_remote && self.contains(id) && self.kept_arguments.get(id).is_none() {
+            self.kept_arguments.wanted.insert(id);
+        }
+    }
+
+    pub fn next_wanted_argument(&mut self) -> Option<RecordId> {
+        self.kept_arguments.wanted.pop_first()
+    }
+
+    pub fn room_for_arguments(&self, ctx: &Context) -> u64 {
+        budget_for_arguments(ctx).saturating_sub(self.kept_arguments.bytes())
+    }
+
+    pub fn keep_fetched_argument(&mut self, ctx: &Context, id: RecordId, piece: Bytes) {
+        self.kept_arguments.take(id);
+        self.kept_arguments.insert(id, piece, budget_for_arguments(ctx));
+    }
+
+    /// Whether an argument of this size may be kept in this process's memory alone.
+    pub fn can_withdraw_argument(&self, ctx: &Context, bytes: u64) -> bool {
+        ctx.is_driver()
+            && self.table.value_bytes() as u64 + bytes <= budget_for_arguments(ctx).min(MOST_BYTES_IN_MEMORY as u64 / 2)
     }
 
     /// Serves an argument from this process's own copy from now on. Returns `false` if there is none.
     pub fn restore_argument(&mut self, ctx: &mut Context, id: RecordId) -> bool {
+        if !self.owns(id) {
+            // Its creator may come back, and then has the last word on where the record is.
+            let Some(piece) = self.kept_arguments.get(id).cloned() else { return false };
+            self.table[id].set_remade(true);
+            self.on_located(ctx, id, Outcome::Value(piece.into()));
+            return true;
+        }
         let Some(piece) = self.kept_arguments.take(id) else { return false };
-        self.table.set_state(ctx, id, RecordState::Pieces(vec![piece]));
+        // A node asks only a record's creator for its pieces, so an inherited one must travel with its task.
+        let state = if id.owner == ctx.id() { RecordState::Pieces(vec![piece]) } else { RecordState::Value(piece) };
+        self.table.set_state(ctx, id, state);
         self.mark_available(ctx, id);
         self.on_saved_record_changed(id);
         true

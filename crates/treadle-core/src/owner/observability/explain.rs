@@ -82,7 +82,7 @@ fn explain_task(
     if let Some(actor) = task.target.actor() {
         let mut calls = tasks.calls().calls_to_running_actor(actor).map(|serial| ctx.own_record(serial));
         return match calls.find(|&call| tasks.is_unfinished(call)) {
-            None => waits_for(PendingReason::WaitingForActor, actor),
+            None => waits_for(PendingReason::WaitingForActor, tasks.calls().target_of(actor)),
             Some(first) if first == id => Explanation::of(PendingReason::InTransit),
             Some(first) => waits_for(PendingReason::WaitingForEarlierCall, first),
         };

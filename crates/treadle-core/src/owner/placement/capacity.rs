@@ -79,8 +79,10 @@ pub(super) struct NodeCapacity {
     pub rests_until: Option<Time>,
     /// The serials of the queued tasks that prefer this node. The class counts them.
     pub preferred: VecDeque<u64>,
-    /// How many readers of hot indices the node has been chosen for, since the class was last idle.
-    pub hot_readers: u32,
+    /// The hot readers that the node has been chosen for since the class was last idle, counted as ordinary readers of as many bytes.
+    pub hot_load: u32,
+    /// How long a stage's task has lately run on the node. That is longer on a slow machine, and on one that has little time to spare.
+    pub stage_task_time: Option<Duration>,
     /// The number of attempts that take up room on the node, and their expected run time.
     placed: u32,
     placed_work: Duration,
@@ -182,7 +184,7 @@ impl NodeCapacity {
     pub fn tick(&mut self, now: Time, is_class_busy: bool) -> bool {
         self.column.take_if(|_| !is_class_busy);
         self.reading.take_if(|_| !is_class_busy);
-        self.hot_readers *= u32::from(is_class_busy);
+        self.hot_load *= u32::from(is_class_busy);
         let periods = [&mut self.keeps_until, &mut self.bound_until, &mut self.excluded_until, &mut self.rests_until];
         periods.into_iter().filter_map(|until| until.take_if(|until| *until <= now)).count() > 0
     }
@@ -284,6 +286,10 @@ impl NodeCapacity {
     fn time_to_start_worker(&self) -> Duration {
         (self.round_trip.unwrap_or_default() * ROUND_TRIPS_PER_WORKER_START)
             .clamp(LEAST_WORKER_START, KEEP_TASKS_ON_NODE_FOR)
+    }
+
+    pub fn note_stage_task(&mut self, took: Duration) {
+        self.stage_task_time = Some(self.stage_task_time.map_or(took, |usual| (usual * 7 + took) / 8));
     }
 
     /// One of the node's tasks has ended, after running for this long.

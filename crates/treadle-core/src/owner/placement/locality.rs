@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::capacity::Column;
+use super::capacity::{Column, NodeCapacity};
 use super::class::{Preference, SchedulingClass};
 use super::sinks::SENT_BYTES_PER_SECOND;
 use crate::owner::objects::Objects;
@@ -25,8 +25,8 @@ pub(super) struct Sample<'a> {
     /// The node on which this stripe of every result in the task's inputs is gathered, if the task has enough inputs
     /// for that to matter.
     gathered_on: Option<NodeId>,
-    /// Whether the task gathers an index whose pieces are much larger than their siblings.
-    pub is_hot: bool,
+    /// If the task gathers an index whose pieces are much larger than their siblings, how many times as large they are.
+    hot_load: Option<u32>,
 }
 
 /// The largest of a few of a task's stored inputs. Tasks with the same inputs sample different positions, and so share
@@ -47,13 +47,20 @@ pub(super) fn sample_inputs(
         let all_bytes = hot.unwrap_or(locations.mean_piece_bytes()).saturating_mul(inputs as u64);
         let stripe = (all_bytes >= LOCAL_FROM_BYTES).then(|| locations.stripe_of(input.index))?;
         let gathered_on = locations.striping.node_of(stripe).filter(|_| inputs > count);
-        Some(Sample { locations, stripe, all_bytes, gathered_on, is_hot: hot.is_some() })
+        let hot_load =
+            hot.map(|bytes| (bytes / locations.mean_piece_bytes().max(1)).min(locations.pieces.into()) as u32);
+        Some(Sample { locations, stripe, all_bytes, gathered_on, hot_load })
     };
     let mut samples: SmallVec<[Sample; INPUTS_SAMPLED]> = (0..count).filter_map(sample).collect();
     let size = |sample: &Sample| sample.locations.mean_piece_bytes().checked_ilog(4);
     let largest = samples.iter().map(size).max();
     samples.retain(|sample| Some(size(sample)) == largest);
     samples
+}
+
+/// If the task gathers a hot index, returns how many ordinary readers have as many bytes.
+pub(super) fn hot_load_of(samples: &[Sample]) -> Option<u32> {
+    samples.iter().filter_map(|sample| sample.hot_load).max()
 }
 
 pub(super) fn preference_by_inputs(
@@ -68,25 +75,36 @@ pub(super) fn preference_by_inputs(
     }
     let load =
         |node: &NodeId| class.nodes.get(node).map_or((None, usize::MAX), |it| (it.excluded_until(), it.backlog()));
-    let least_loaded_in_column = || {
-        let column = column?;
-        let nodes = samples.iter().filter(|it| it.stripe == column.0).filter_map(|it| it.gathered_on);
-        let allowed = nodes.filter(|&node| ctx.is_usable_or_suspect(node));
-        // Two hot readers in a row would outlast all the other readers together.
-        let is_hot = samples.iter().any(|sample| sample.is_hot);
-        let rivals = |node: &NodeId| class.nodes.get(node).filter(|_| is_hot).map_or(0, |it| it.hot_readers);
-        Some(Preference::InColumn(
-            allowed.min_by_key(|node| (!ctx.is_usable(*node), rivals(node), load(node)))?,
-            column,
-        ))
-    };
     let holder_of = |sample: &Sample| {
         let mut holders = sample.gathered_on.into_iter().chain(sample.locations.holders(sample.stripe));
         holders.find(|&node| ctx.is_usable(node))
     };
     where_most_are_gathered(ctx, samples, column)
-        .or_else(least_loaded_in_column)
+        .or_else(|| soonest_done_in_column(ctx, class, samples, column?))
         .or_else(|| samples.iter().filter_map(holder_of).min_by_key(load).map(Preference::Holder))
+}
+
+/// Every reader of a column waits for the column's slowest node to serve it, so that node should have few readers of its own.
+/// A hot reader runs first and cannot be divided, so it goes to the fastest node that has no other.
+fn soonest_done_in_column(
+    ctx: &Context,
+    class: &SchedulingClass,
+    samples: &[Sample],
+    column: Column,
+) -> Option<Preference> {
+    let hot_load = hot_load_of(samples);
+    let sampled = samples.iter().filter(|it| it.stripe == column.0).filter_map(|it| it.gathered_on);
+    let whole_column = hot_load.iter().flat_map(|_| &class.nodes).filter(|(_, it)| it.column() == Some(column));
+    let nodes = sampled.chain(whole_column.map(|(&node, _)| node)).filter(|&node| ctx.is_usable_or_suspect(node));
+    let nodes: SmallVec<[_; INPUTS_SAMPLED]> = nodes.filter_map(|node| Some((node, class.nodes.get(&node)?))).collect();
+    let slowest = nodes.iter().filter_map(|(_, it)| it.stage_task_time).max().unwrap_or_default();
+    let done_after = |node: &NodeCapacity| {
+        let readers = u128::from(node.hot_load) + hot_load.map_or(node.backlog() as u128 + 1, u128::from);
+        readers * node.stage_task_time.unwrap_or(slowest).as_nanos().max(1)
+    };
+    let (best, _) =
+        nodes.iter().min_by_key(|(node, it)| (!ctx.is_usable(*node), it.excluded_until(), done_after(it)))?;
+    Some(Preference::InColumn(*best, column))
 }
 
 /// An index may have moved in mid-stage. A node that it has left has few readers, so a choice by load would send every
@@ -113,7 +131,9 @@ fn column_of(samples: &[Sample]) -> Option<Column> {
     if samples.iter().any(|sample| sample.locations.striping.is_of_stage()) {
         return None;
     }
-    let first = samples.iter().find(|sample| sample.gathered_on.is_some() && sample.locations.stripes() > 1)?;
+    // A few results may have been striped while the grid was changing.
+    let striped = samples.iter().rev().filter(|sample| sample.gathered_on.is_some() && sample.locations.stripes() > 1);
+    let first = striped.max_by_key(|sample| samples.iter().filter(|other| other.stripe == sample.stripe).count())?;
     let is_elsewhere_in_column = |other: &Sample| {
         other.stripe == first.stripe && other.gathered_on.is_some() && other.gathered_on != first.gathered_on
     };
@@ -123,7 +143,8 @@ fn column_of(samples: &[Sample]) -> Option<Column> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::ids::Attempt;
+    use crate::owner::samples::{sample_node, stored_on};
+    use crate::protocol::ids::{Attempt, FunctionId};
     use crate::protocol::striping::Striping;
 
     /// Where a reader goes whose samples were striped from these nodes on. Only the striping from 0 is a stage's.
@@ -146,9 +167,38 @@ mod tests {
             stripe: 0,
             all_bytes: 0,
             gathered_on: Some(it.home),
-            is_hot: false,
+            hot_load: None,
         });
         most_gathered(&samples, |_| true)?.gathered_on.map(NodeId::bits)
+    }
+
+    #[test]
+    fn a_columns_readers_are_shared_by_speed_and_hot_ones_go_to_its_fastest_nodes() {
+        let (ctx, mut class, nodes) =
+            (Context::sample_driver(), SchedulingClass::default(), [1, 2, 3].map(sample_node));
+        for (node, millis) in nodes.into_iter().zip([600, 200, 300]) {
+            let capacity = class.nodes.entry(node).or_default();
+            capacity.is_feasible = true;
+            capacity.note_stage_task(Duration::from_millis(millis));
+        }
+        let locations = stored_on(0, [1, 2]);
+        let mut place = |hot_load| {
+            let samples = nodes.map(|node| Sample {
+                locations: &locations,
+                stripe: 0,
+                all_bytes: 0,
+                gathered_on: Some(node),
+                hot_load,
+            });
+            let preference = soonest_done_in_column(&ctx, &class, &samples, Column(0));
+            let Some(Preference::InColumn(node, _)) = preference else { panic!("no node was chosen") };
+            class.nodes[&node].hot_load += hot_load.unwrap_or(0);
+            class.enqueue(ctx.now(), 0, FunctionId([0; 16]), preference, false);
+            node
+        };
+        assert_eq!([place(Some(9)), place(Some(9))], [nodes[1], nodes[2]]);
+        let others = Vec::from_iter((0..100).map(|_| place(None)));
+        assert_eq!(nodes.map(|node| others.iter().filter(|&&it| it == node).count()), [20, 50, 30]);
     }
 
     #[test]
@@ -156,5 +206,19 @@ mod tests {
         assert_eq!(chosen_node([0, 10, 10, 10, 0, 10, 10, 20]), Some(10));
         assert_eq!(chosen_node([10, 0, 20, 0, 30, 0, 40, 50]), Some(0));
         assert_eq!(chosen_node([10, 10, 20, 20, 30, 30, 40, 50]), None);
+    }
+
+    #[test]
+    fn a_reader_belongs_to_the_column_that_has_most_of_its_inputs() {
+        let nodes = [1, 2, 3, 4].map(NodeId::from_bits);
+        let locations = ReplicaLocations { striping: Striping::even(&nodes, 4), ..(*stored_on(0, [1, 2])).clone() };
+        let sample = |(stripe, node)| Sample {
+            locations: &locations,
+            stripe,
+            all_bytes: 0,
+            gathered_on: Some(node),
+            hot_load: None,
+        };
+        assert_eq!(column_of(&Vec::from_iter([3, 2, 2, 2].into_iter().zip(nodes).map(sample))), Some(Column(2)));
     }
 }

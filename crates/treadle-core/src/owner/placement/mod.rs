@@ -66,11 +66,12 @@ use self::class::{ClassKey, Preference, SchedulingClass};
 use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
 use self::estimates::Estimates;
 pub use self::group_views::GroupViews;
-use self::locality::{preference_by_inputs, sample_inputs};
+use self::locality::{hot_load_of, preference_by_inputs, sample_inputs};
 use self::quarantine::Quarantine;
 pub use self::quarantine::{quarantine, release_from_quarantine};
 pub use self::round::{DispatchOptions, Room};
 use self::stage::Stage;
+use self::stages::stage_of;
 use super::objects::Objects;
 use super::session::Context;
 use crate::Map;
@@ -131,12 +132,12 @@ impl Placement {
         let may_choose = key.strategy == Strategy::Default && !key.label_selector.has_fallbacks();
         let index = self.classes.get_index_of(&key).unwrap_or_else(|| self.add_class(ctx, key));
         let class = &mut self.classes[index];
-        let mut is_hot = false;
+        let mut hot_load = None;
         let preference = may_choose.then(|| {
             let hot_piece_bytes = |pieces, index| self.stages.get_mut(&pieces)?.add_reader(ctx.now(), index);
             let by_inputs = (input_count > 0).then(|| {
                 let samples = sample_inputs(objects, task.serial, input_count, input_at, hot_piece_bytes);
-                is_hot = samples.iter().any(|sample| sample.is_hot);
+                hot_load = hot_load_of(&samples);
                 preference_by_inputs(ctx, class, &samples, task.spillbacks > 0)
                     .or_else(|| (task.spillbacks > 0).then(|| class.helper_for_recalled_reader())?)
             });
@@ -149,11 +150,11 @@ impl Placement {
         if task.has_been_sent && preference.flatten().is_none() {
             class.reruns += usize::from(objects.get(ctx.own_record(task.serial)).is_some_and(|it| !it.is_pending()));
         }
-        if is_hot && let Some(Preference::InColumn(node, _)) = preference.flatten() {
-            class.nodes.entry(node).and_modify(|capacity| capacity.hot_readers += 1);
+        if let (Some(load), Some(Preference::InColumn(node, _))) = (hot_load, preference.flatten()) {
+            class.nodes.entry(node).and_modify(|it| it.hot_load = it.hot_load.saturating_add(load));
         }
         // A hot index's reader takes longest, so a stage would end with it if it did not start first.
-        class.enqueue(ctx.now(), task.serial, function, preference.flatten(), task.has_been_sent || is_hot);
+        class.enqueue(ctx.now(), task.serial, function, preference.flatten(), task.has_been_sent || hot_load.is_some());
         self.is_dirty = true;
     }
 
@@ -165,7 +166,11 @@ impl Placement {
     pub fn vacate(&mut self, ctx: &Context, template: &Template, node: NodeId, room: Room, took: Option<Duration>) {
         self.update_capacity(&ClassKey { strategy: room.strategy, ..ClassKey::of(template) }, node, |capacity| {
             capacity.vacate(room.work);
-            took.into_iter().for_each(|took| capacity.note_progress(ctx.now(), took));
+            let Some(took) = took else { return };
+            capacity.note_progress(ctx.now(), took);
+            if stage_of(template).is_some() {
+                capacity.note_stage_task(took);
+            }
         });
     }
 

@@ -63,6 +63,8 @@ pub(super) struct Stage {
     /// The nodes that should take stripes, and the map over all of them, whether they take stripes just now or not.
     sinks: Vec<NodeId>,
     map: Striping,
+    /// An earlier life's results went through the grid, so the rest must go the same way.
+    began_on_grid: bool,
     /// Where the sinks were in the ring when they were chosen, and how many nodes the cluster had.
     stretch: Option<Stretch>,
     cluster_size: usize,
@@ -126,12 +128,13 @@ impl Stage {
     }
 
     /// Counts a result that was adopted from an earlier life. The rest of the stage starts from its map, so that each reader
-    /// finds both lives' pieces on one node.
-    pub fn add_adopted(&mut self, now: Time, striping: &Striping) {
-        (self.finished, self.used_at) = (self.finished + 1, now);
+    /// finds both lives' pieces on one node, or in one column.
+    pub fn add_adopted(&mut self, ctx: &Context, striping: &Striping) {
+        (self.finished, self.used_at) = (self.finished + 1, ctx.now());
         if matches!(self.plan, StagePlan::None | StagePlan::Pending) && self.map != *striping {
-            self.sinks = Set::from_iter(striping.nodes()).into_iter().collect();
-            self.map = striping.clone();
+            self.began_on_grid = !striping.is_of_stage() && ctx.cluster().known_nodes().len() > ONE_ROW_UP_TO;
+            self.map = if striping.is_of_stage() { striping.clone() } else { Striping::default() };
+            self.sinks = Set::from_iter(self.map.nodes()).into_iter().collect();
         }
     }
 
@@ -250,7 +253,8 @@ impl Stage {
         let is_due =
             self.plan == StagePlan::Pending && is_share_known && self.first_shape_at.is_some_and(has_seen_enough);
         if is_due {
-            self.follow_share(ctx, set, !self.has_map() || self.has_ended_less_than(EARLY_ONE_IN));
+            let has_layout = self.has_map() || self.began_on_grid;
+            self.follow_share(ctx, set, !has_layout || self.has_ended_less_than(EARLY_ONE_IN));
             self.remap(ctx);
         }
         is_due
@@ -514,12 +518,29 @@ mod tests {
         let (mut ctx, mut stage) = (Context::sample_driver(), Stage::new(PIECES));
         let earlier = Striping::of_stage((0..PIECES as usize).map(|index| sample_node([3, 1, 4, 2][index / 30])));
         (0..50).for_each(|serial| stage.add_task(&mut ctx, serial));
-        (0..50).for_each(|_| stage.add_adopted(ctx.now(), &earlier));
+        (0..50).for_each(|_| stage.add_adopted(&ctx, &earlier));
         stage.before_sending(&mut ctx, 0, sample_node(1));
         let shape = ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() };
         stage.add_result(ctx.now(), &shape, &LateTakers::default());
         assert!(stage.plan_if_due(&mut ctx, &NodeSet::All));
         assert_eq!(stage.plan, StagePlan::Direct(earlier));
+    }
+
+    #[test]
+    fn a_resumed_stage_that_had_moved_to_the_grid_stays_there_although_its_share_is_narrow() {
+        let (mut ctx, mut stage) = (Context::sample_driver(), Stage::new(PIECES));
+        (5..=81).for_each(|number| ctx.set_member(number, MemberStatus::Alive));
+        let nodes = [1, 2, 3, 4].map(sample_node);
+        (0..50).for_each(|serial| stage.add_task(&mut ctx, serial));
+        stage.add_adopted(&ctx, &Striping::of_stage(nodes));
+        (1..50).for_each(|_| stage.add_adopted(&ctx, &Striping::even(&nodes, PIECES)));
+        let shape = ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() };
+        stage.add_result(ctx.now(), &shape, &LateTakers::default());
+        ctx.pass_time(ARRIVALS_SETTLE_IN);
+        let share = NodeSet::Only { nodes: nodes.into(), home: Stretch { start: 0, len: 4 }, spared: [].into() };
+        assert!(stage.plan_if_due(&mut ctx, &share));
+        stage.tick(&mut ctx, &share);
+        assert_eq!((&stage.plan, stage.expected_bytes(ctx.now())), (&StagePlan::Grid, Some(100 << 30)));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use crate::protocol::striping::{LateTakers, ResultShape, STRIPE_FROM_PIECES};
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
 
-fn stage_of(template: &Template) -> Option<u32> {
+pub(super) fn stage_of(template: &Template) -> Option<u32> {
     Some(template.returns.pieces()).filter(|&pieces| pieces >= STRIPE_FROM_PIECES && template.second_copy)
 }
 
@@ -85,12 +85,12 @@ impl Placement {
     }
 
     pub fn on_adopted(&mut self, ctx: &mut Context, ReplicaLocations { pieces, striping, .. }: &ReplicaLocations) {
-        if striping.is_of_stage() {
+        if striping.stripes().len() > 1 {
             let stage = self.stages.entry(*pieces).or_insert_with(|| Stage::new(*pieces));
             if stage.is_read() {
                 stage.end(ctx);
             }
-            stage.add_adopted(ctx.now(), striping);
+            stage.add_adopted(ctx, striping);
         }
     }
 

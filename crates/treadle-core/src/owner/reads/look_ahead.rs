@@ -96,7 +96,7 @@ impl LookAhead {
 
     pub fn forget(&mut self, ctx: &mut Context, gets: &mut Gets, operation: OperationId) {
         if let Some(probe) = self.long_gets.remove(&operation).and_then(|long_get| long_get.probe) {
-            gets.forget(probe);
+            gets.forget(ctx, probe);
             ctx.close_operation(probe);
         }
     }

@@ -10,6 +10,7 @@
 //! **Where a new rule goes.** A rule about when a `get` reads, retries or fails goes in `get`. A rule about what counts
 //! as ready goes in `wait`.
 
+mod argument_copies;
 mod get;
 mod input_batches;
 mod look_ahead;
@@ -22,6 +23,7 @@ mod wait;
 
 use std::sync::Arc;
 
+use self::argument_copies::ArgumentCopies;
 use self::get::Gets;
 pub use self::get::RereadResult;
 use self::input_batches::InputBatches;
@@ -47,6 +49,7 @@ pub struct Reads {
     input_batches: InputBatches,
     look_ahead: LookAhead,
     streamed: StreamedPieces,
+    argument_copies: ArgumentCopies,
 }
 
 /// These methods implement Python's calls. The method of [`Owner`](super::Owner) with the same name documents each of
@@ -136,7 +139,7 @@ impl Reads {
 
     /// Drops what this component keeps for an operation. Any other kind of operation is ignored.
     pub fn forget(&mut self, ctx: &mut Context, operation: OperationId) {
-        self.gets.forget(operation);
+        self.gets.forget(ctx, operation);
         self.waits.forget(operation);
         self.input_batches.forget(operation);
         self.look_ahead.forget(ctx, &mut self.gets, operation);
@@ -270,6 +273,8 @@ impl Reads {
         self.gets.fail_overdue_reads(ctx, objects);
         self.gets.fail_idle_reads(ctx);
         self.gets.retry_missed(ctx, objects);
+        self.gets.tick_probes(ctx, objects);
+        self.argument_copies.tick(ctx, objects, &mut self.gets);
     }
 
     /// Looks again at the losses that are being sat out. A `get` does so as it retries its missed reads.

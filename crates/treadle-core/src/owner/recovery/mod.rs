@@ -130,6 +130,7 @@ impl Recovery {
     ) {
         let mut attempt_ids = Vec::new();
         for (attempt_id, indices) in replicas {
+            self.search.on_replica(attempt_id.record);
             let is_expected = is_result_expected(ctx, objects, tasks, inheritance, attempt_id);
             let is_wanted = self.holder_reports.on_replica(ctx, objects, node, (attempt_id, indices), is_expected);
             if !is_wanted && !inheritance.defer_unclaimed_replica(ctx, node, reported_up_to, attempt_id) {
@@ -153,6 +154,11 @@ impl Recovery {
         let id = attempt_id.record;
         let may_be_freed = || objects.get(id).is_some_and(|record| record.is_possibly_freed(indices.clone()));
         if !objects.owns(id) && !ctx.is_dead(id.owner) && (ctx.health(id.owner) < Health::GivenUp || may_be_freed()) {
+            // The holder still has the rest of the stripe. A stand-in that needs this piece must make it again.
+            if objects.judges_replicas_of(ctx, id) {
+                self.damaged_pieces.add(node, attempt_id, indices);
+                objects.examine_soon(id);
+            }
             return;
         }
         self.holder_reports.on_replica_lost(objects, node, attempt_id, indices);
@@ -286,7 +292,23 @@ impl Recovery {
             let judged = objects.unavailable().ids().filter(|&id| objects.judges_replicas_of(ctx, id));
             judged.for_each(|id| self.search.request(id));
         }
-        self.search.tick(ctx, objects);
+        for id in self.search.tick(ctx, objects).into_iter().flatten() {
+            self.forget_holders(ctx, objects, id);
+        }
+    }
+
+    /// A record that was inherited from another job's actor loses its replicas when that job ends, and no node says so. The
+    /// nodes are asked once more before the record counts as lost.
+    fn forget_holders(&mut self, ctx: &Context, objects: &mut Objects, id: RecordId) {
+        let Some(locations) = objects.get(id).and_then(Record::locations).filter(|it| it.origin.is_none()).cloned()
+        else {
+            return;
+        };
+        let is_trusted = |&node: &NodeId| locations.is_held_by(node) && ctx.health(node) == Health::Healthy;
+        for node in locations.all_holders().into_iter().filter(is_trusted) {
+            objects.set_search_result(id, None);
+            self.holder_reports.on_replica_lost(objects, node, locations.attempt_id(id), 0..locations.pieces);
+        }
     }
 
     /// Keeps tasks off the nodes that cannot read a result which is being computed again, or the rerun would put it back
@@ -353,8 +375,8 @@ impl Recovery {
         // A rerun repeats the task's effects. A process that has no node has learnt nothing of the holders.
         let is_given_up = health == Health::Dead || (health == Health::GivenUp && !ctx.has_no_node());
         let may_rerun = (record.has_task() || tasks.can_stand_in(objects, id))
-            && (is_given_up || record.lacks_needed_pieces() || tasks.allows_speculation(id))
-            && !tasks.is_being_computed(id);
+            && !tasks.is_being_computed(id)
+            && (is_given_up || record.lacks_needed_pieces() || tasks.allows_early_rerun(objects, id));
         let before_stall = self.unreadable.last_good_before_stall(now, id).filter(|_| health == Health::Dead);
         let last_good = self.stripes(ctx, objects, id).last_good().min(before_stall.unwrap_or(now));
         // After a move or a pause of the node, the deadline may pass before that node has given up on the holders, which is too

@@ -14,7 +14,7 @@ use crate::Set;
 use crate::owner::objects::{Objects, Record, SearchResult};
 use crate::owner::session::Context;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
-use crate::protocol::member::Health;
+use crate::protocol::member::{Health, MemberState};
 use crate::protocol::message::{LIST_LIMIT, OwnerToNode, RequestId};
 use crate::protocol::time::Time;
 use crate::protocol::timing::FLUSH_REPORTS_WITHIN;
@@ -27,6 +27,8 @@ pub(super) struct ReplicaSearch {
     /// The records whose last search was incomplete, and the nodes that did not answer it.
     incomplete: Set<RecordId>,
     unanswered: Set<NodeId>,
+    /// Those records that a drain may have moved to one of those nodes, while that is only suspect.
+    put_off: Set<RecordId>,
 }
 
 /// One round trip to every node.
@@ -34,6 +36,8 @@ pub(super) struct ReplicaSearch {
 struct SearchRound {
     id: RequestId,
     records: Set<RecordId>,
+    /// Those of them that were inherited with no task, and of which no node has reported a replica during the round.
+    unreported: Set<RecordId>,
     asked: Set<NodeId>,
     answered: Set<NodeId>,
     ends_at: Time,
@@ -61,7 +65,19 @@ impl ReplicaSearch {
         if result.is_none() && self.round.as_ref().is_none_or(|round| !round.records.contains(&id)) {
             self.request(id);
         }
+        if result == Some(SearchResult::Incomplete) && self.awaits_a_suspect(ctx) && may_have_moved(ctx, objects, id) {
+            self.put_off.insert(id);
+            return None;
+        }
         result
+    }
+
+    fn awaits_a_suspect(&self, ctx: &Context) -> bool {
+        self.unanswered.iter().any(|&node| ctx.health(node) == Health::Suspect)
+    }
+
+    pub fn on_replica(&mut self, id: RecordId) {
+        self.round.iter_mut().for_each(|round| _ = round.unreported.remove(&id));
     }
 
     pub fn on_answer(&mut self, node: NodeId, id: RequestId) {
@@ -71,11 +87,17 @@ impl ReplicaSearch {
     }
 
     /// Begins a round of questions to every node if one is wanted, and ends the round when it is answered or out of
-    /// time.
-    pub fn tick(&mut self, ctx: &mut Context, objects: &mut Objects) {
+    /// time. Returns the inherited records of which every node has then said that it has nothing.
+    pub fn tick(&mut self, ctx: &mut Context, objects: &mut Objects) -> Option<Set<RecordId>> {
         let is_incomplete =
             |id: &RecordId| objects.get(*id).and_then(Record::search_result) == Some(SearchResult::Incomplete);
         self.incomplete.retain(is_incomplete);
+        if !self.put_off.is_empty() && !self.awaits_a_suspect(ctx) {
+            for id in mem::take(&mut self.put_off).into_iter().filter(|&id| objects.contains(id)).collect::<Vec<_>>() {
+                objects.set_search_result(id, None);
+                self.request(id);
+            }
+        }
         if self.round.is_none() && self.unanswered.iter().any(|&node| ctx.may_answer(node) || !ctx.may_be_alive(node)) {
             self.requested.extend(self.incomplete.drain());
             self.unanswered.clear();
@@ -84,18 +106,24 @@ impl ReplicaSearch {
             ctx.subscribe_to_membership();
             let (id, records, ends_at) =
                 (ctx.new_request(), mem::take(&mut self.requested), ctx.now() + FLUSH_REPORTS_WITHIN);
-            self.round = Some(SearchRound { id, records, asked: Set::default(), answered: Set::default(), ends_at });
+            let is_inherited = |&it: &RecordId| it.owner != ctx.id() && objects.owns(it) && !objects[it].has_task();
+            let unreported = records.iter().copied().filter(is_inherited).collect();
+            self.round =
+                Some(SearchRound { id, records, unreported, asked: Set::default(), answered: Set::default(), ends_at });
         }
-        let Some(mut round) = self.round.take() else { return };
+        let mut round = self.round.take()?;
         // A node that is learnt of during the round is asked too, because after a pause the membership may be out of date.
         let is_unanswered = |node: &NodeId| ctx.may_be_alive(*node) && !round.answered.contains(node);
         let unanswered: Vec<NodeId> = ctx.cluster().known_nodes().filter(is_unanswered).collect();
         let awaited: Vec<NodeId> = unanswered.iter().copied().filter(|&node| ctx.may_answer(node)).collect();
         if awaited.is_empty() || ctx.now() >= round.ends_at {
+            let is_complete = unanswered.is_empty();
             self.finish(ctx, objects, round.records, unanswered);
+            is_complete.then_some(round.unreported)
         } else {
             round.ask(ctx, objects, awaited);
             self.round = Some(round);
+            None
         }
     }
 
@@ -121,6 +149,13 @@ impl ReplicaSearch {
         );
         assert!(self.round.iter().all(|round| round.answered.is_subset(&round.asked)), "a node answered unasked");
     }
+}
+
+/// A holder that has left has passed its replica on, and only the receiver says so.
+fn may_have_moved(ctx: &Context, objects: &Objects, id: RecordId) -> bool {
+    let has_drained = |&node: &NodeId| ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain);
+    objects[id].locations().is_some_and(|it| it.all_holders().iter().any(has_drained))
+        && !objects.unavailable().is_overdue(ctx.now(), id)
 }
 
 impl SearchRound {

@@ -122,6 +122,11 @@ impl DamagedPieces {
         self.0.entry(attempt_id).or_default().insert(node, pieces);
     }
 
+    pub fn add(&mut self, node: NodeId, attempt_id: AttemptId, pieces: Range<u32>) {
+        let known = self.0.entry(attempt_id).or_default().entry(node).or_default();
+        *known = Vec::from_iter(BTreeSet::from_iter(known.iter().copied().chain(pieces)));
+    }
+
     /// Forgets the attempts that do not count. If such an attempt's result arrives later, its holder reports the damage
     /// again when a read meets it.
     pub fn prune(&mut self, objects: &Objects) {
@@ -177,9 +182,20 @@ impl<'a> Stripes<'a> {
             return Some(Health::Dead);
         }
         let locations = self.record.locations()?;
-        let worst = self.wanted(locations).map(|(pieces, holders)| self.health(locations, &pieces, &holders)).max();
+        let mut healths = self.wanted(locations).map(|(pieces, holders)| self.health(locations, &pieces, &holders));
+        let worst = if self.is_plainly_healthy(locations) { healths.next() } else { healths.max() };
         // If only trimmed pieces are wanted, no holder matters, but those pieces must still be computed again.
         worst.or(self.record.lacks_wanted_pieces().then_some(Health::Healthy))
+    }
+
+    /// Every record is examined whenever any node's health changes, so the usual case must not look at each stripe.
+    fn is_plainly_healthy(&self, locations: &ReplicaLocations) -> bool {
+        let attempt_id = locations.attempt_id(self.id);
+        let is_healthy = |&node: &NodeId| self.ctx.health(node) == Health::Healthy;
+        is_healthy(&locations.home)
+            && locations.moved.iter().all(|(_, holders)| holders.iter().any(is_healthy))
+            && !self.damaged.0.contains_key(&attempt_id)
+            && !self.unreadable.by_attempt.contains_key(&attempt_id)
     }
 
     /// The pieces of each stripe, with the health of the stripe's best replica.

@@ -9,11 +9,11 @@ use crate::owner::session::{Context, HealthChanges};
 use crate::owner::tasks::Tasks;
 use crate::protocol::failure::Loss;
 use crate::protocol::ids::{Attempt, AttemptId, RecordId};
-use crate::protocol::member::Health;
+use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{AttemptReport, UnreadablePieces};
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::task::{Kind, Returns, Template};
-use crate::protocol::timing::LOSS_DEADLINE;
+use crate::protocol::timing::{FLUSH_REPORTS_WITHIN, LOSS_DEADLINE};
 
 /// A driver with the result of one task, whose replicas are on nodes 2 and 3.
 struct SavedResult {
@@ -82,6 +82,21 @@ fn a_task_is_run_again_only_once_both_holders_are_given_up_on_and_not_if_one_is_
     saved.set_health(&[2], Health::GivenUp);
     assert_eq!(saved.loss_after(Duration::ZERO), None);
     assert!(saved.tasks.get(saved.id).is_some_and(|task| !task.is_unfinished()));
+}
+
+#[test]
+fn a_result_that_a_drain_may_have_moved_to_a_suspect_is_not_made_again_until_that_is_given_up_on() {
+    let mut saved = SavedResult::new(1);
+    saved.ctx.set_member(2, MemberStatus::Draining);
+    saved.set_health(&[2, 3], Health::Dead);
+    for (health, reruns) in [(Health::Suspect, 0), (Health::GivenUp, 1)] {
+        saved.set_health(&[4], health);
+        for wait in [Duration::ZERO, Duration::ZERO, FLUSH_REPORTS_WITHIN, Duration::ZERO] {
+            assert_eq!(saved.loss_after(wait), None);
+            saved.recovery.search.tick(&mut saved.ctx, &mut saved.objects);
+        }
+        assert_eq!(saved.recovery.reruns(), reruns);
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@
 //! results, and `retention` keeps the ones that a later life would need.
 
 mod adoption;
+mod divergences;
 mod holdings;
 mod inputs;
 mod keys;
@@ -28,6 +29,7 @@ use std::mem;
 use std::sync::Arc;
 
 use self::adoption::Work;
+use self::divergences::Divergences;
 use self::holdings::Holdings;
 use self::inputs::{Contents, InputSummaries, TaskInputs, Visit};
 use self::keys::{EqualCalls, Key, hash};
@@ -88,6 +90,7 @@ pub struct Resumption {
     waiters: Map<RecordId, Vec<RecordId>>,
     work: VecDeque<Work>,
     tally: Tally,
+    divergences: Divergences,
 }
 
 /// These methods begin and end a life.
@@ -113,6 +116,7 @@ impl Resumption {
             waiters: Default::default(),
             work: Default::default(),
             tally: Default::default(),
+            divergences: Default::default(),
         };
         (resumption, operation)
     }
@@ -146,6 +150,11 @@ impl Resumption {
         for &node in self.ledger.keepers() {
             ledger::send(ctx, node, RunRequest::Announce(self.run.clone()));
         }
+        self.divergences.on_keepers_told(ctx, self.ledger.keepers());
+    }
+
+    pub fn divergences(&mut self) -> &mut Divergences {
+        &mut self.divergences
     }
 
     /// Returns what the user has yet to be told. The tasks that are still only matched have been spared too.

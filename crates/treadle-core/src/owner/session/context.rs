@@ -247,9 +247,9 @@ impl Context {
         self.outbox.transport().has_unsent(endpoint.into())
     }
 
-    /// Returns what [`Self::is_delivered`] needs in order to tell when all that has been sent to this process has arrived.
-    pub fn request_receipt(&mut self, process: OwnerId) -> Receipt {
-        self.outbox.transport_mut().request_receipt(process.into())
+    /// Returns what [`Self::is_delivered`] needs in order to tell when all that has been sent to this endpoint has arrived.
+    pub fn request_receipt(&mut self, endpoint: impl Into<Endpoint>) -> Receipt {
+        self.outbox.transport_mut().request_receipt(endpoint.into())
     }
 
     pub fn is_delivered(&self, receipt: Receipt) -> bool {

@@ -32,7 +32,8 @@ impl Context {
 
     pub fn set_member(&mut self, number: u32, status: MemberStatus) {
         let incarnation = self.cluster.member_state(sample_node(number)).map_or(0, |state| state.incarnation + 1);
-        let state = MemberState::new(sample_member(number, 1), incarnation, status);
+        let least = if status == MemberStatus::Draining { MemberState::FIRST_DRAINING_INCARNATION } else { 0 };
+        let state = MemberState::new(sample_member(number, 1), incarnation.max(least), status);
         self.cluster.update_member(self.now, self.node().id, state);
         self.cluster.finish_membership_update();
     }

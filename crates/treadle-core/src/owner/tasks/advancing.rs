@@ -41,9 +41,6 @@ impl Tasks {
             self.replace_inline_inputs_with_list(ctx, objects, id);
             return self.advance(ctx, objects, placement, id);
         };
-        if let Some(input) = self.freed_input(objects, task).filter(|_| matches!(state, InputState::Ready)) {
-            return self.fail_to_start(ctx, objects, placement, id, lost(input, Loss::Freed));
-        }
         let (may_start, loss) = match (state, self.lost_piece_among_inputs(objects, task)) {
             _ if task.is_cancelled => return self.fail_as_cancelled(ctx, objects, placement, id),
             (InputState::Failed(record, failure), _) => {
@@ -58,13 +55,21 @@ impl Tasks {
                 (None, InputState::Ready) if self.sought_input(objects, task).is_some() => (false, None),
                 (None, InputState::Ready) => match self.input_beyond_partition(ctx, objects, placement, id) {
                     Some(input) => (false, self.confirm_beyond_partition(ctx, objects, input)),
-                    None => (true, None),
+                    None => self.loss_of_group(task).map_or((true, None), |loss| (false, Some(loss))),
                 },
                 (None, _) => (false, None),
             },
         };
-        let task = &mut self.table[id];
+        let task = &self.table[id];
         let (was_queued, actor) = (task.state() == TaskState::Queued, task.target.actor());
+        // This looks at every input, and a task that waits is advanced whenever any loss changes.
+        if may_start
+            && !was_queued
+            && let Some(input) = self.freed_input(objects, task)
+        {
+            return self.fail_to_start(ctx, objects, placement, id, lost(input, Loss::Freed));
+        }
+        let task = &mut self.table[id];
         task.set_state(if may_start { TaskState::Queued } else { TaskState::Waiting });
         if !was_queued {
             task.ready_at = ctx.real_now();
@@ -158,7 +163,8 @@ impl Tasks {
         if matches!(inputs, Inputs::Listed(_, &InputIndices::Same(index)) if !unavailable.has_lost_index(index)) {
             return None;
         }
-        let mut losses = inputs.iter().flat_map(|input| objects.lost_parts(input.span())).map(|(_, loss)| loss);
+        let inputs = self.input_lists.unavailable_inputs(objects, task);
+        let mut losses = inputs.flat_map(|input| objects.lost_parts(input.span())).map(|(_, loss)| loss);
         if unavailable.has_final_partial_losses() {
             losses.min_by_key(|loss| loss.is_transient())
         } else {
@@ -171,7 +177,7 @@ impl Tasks {
         let unavailable = objects.unavailable();
         match unavailable.seeks_any_piece().then(|| self.input_lists.inputs_of(task))? {
             Inputs::Listed(_, &InputIndices::Same(index)) if !unavailable.seeks_index(index) => None,
-            inputs => inputs.iter().find(|&input| unavailable.is_sought(input)),
+            _ => self.input_lists.unavailable_inputs(objects, task).find(|&input| unavailable.is_sought(input)),
         }
     }
 
@@ -186,7 +192,11 @@ impl Tasks {
     fn failure_of_input(&self, task: &Task, record: RecordId, failure: &Arc<Failure>) -> Arc<Failure> {
         match **failure {
             Failure::Lost { object, cause } if object.record == record => {
-                lost(self.inputs(task).find(|input| input.record == record).expect("the record is an input"), cause)
+                let input = match self.input_lists.inputs_of(task) {
+                    Inputs::Listed(_, &InputIndices::Same(index)) => record.object(index),
+                    inputs => inputs.iter().find(|input| input.record == record).expect("the record is an input"),
+                };
+                lost(input, cause)
             }
             _ => failure.clone(),
         }

@@ -11,21 +11,38 @@ use std::sync::Arc;
 
 use super::Tasks;
 use super::launching::Destination;
-use super::state::call_queues::{Blocker, DroppedCalls, NextAction};
+use super::state::call_queues::{Blocker, DroppedCalls, NextAction, actor_died};
 use super::state::table::TaskState;
 use crate::BUDGET;
-use crate::owner::objects::Objects;
+use crate::owner::objects::{Objects, RecordState};
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::types::Status;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{Attempt, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorCall, ActorState, RequestId};
+use crate::protocol::message::{ActorState, RequestId};
 
 impl Tasks {
     pub fn on_actor_state(&mut self, actor: RecordId, actor_state: ActorState) {
+        self.calls.tell_proxy(actor, &actor_state);
         self.calls.set_actor_state(actor, actor_state);
+    }
+
+    pub fn create_proxy(&mut self, ctx: &mut Context, objects: &mut Objects, proxy: RecordId) {
+        objects.create(proxy, 1);
+        // Nobody reads the record, but a pending one would never be collected.
+        objects.resolve(ctx, proxy, RecordState::Failed(actor_died(proxy, "it is only a proxy")));
+        objects.report_removal_of_handle(proxy);
+        self.calls.add_proxy(proxy);
+    }
+
+    pub fn point_proxy(&mut self, ctx: &mut Context, proxy: RecordId, actor: RecordId) {
+        self.calls.point_proxy(ctx, proxy, actor);
+    }
+
+    pub fn end_proxy(&mut self, proxy: RecordId, failure: Arc<Failure>) {
+        self.calls.end_proxy(proxy, failure);
     }
 
     /// This process has asked for the actor to be killed, so its later calls must not reach the running instance. If the
@@ -181,15 +198,8 @@ impl Tasks {
                     if !queue.has_room_in_flight(group) && self.table[id].state() == TaskState::Queued {
                         queue.hold_first_back(group);
                     } else if self.prepare_to_launch(ctx, objects, id) {
-                        let round = self.calls.queue(actor).mark_first_sent(epoch);
-                        self.send_attempt(
-                            ctx,
-                            objects,
-                            placement,
-                            id,
-                            node,
-                            Destination::Actor(ActorCall { actor, epoch, round }),
-                        );
+                        let call = self.calls.queue(actor).mark_first_sent(actor, epoch);
+                        self.send_attempt(ctx, objects, placement, id, node, Destination::Actor(call));
                     } else if self.may_be_passed(ctx, objects, id) {
                         self.calls.queue(actor).set_first_aside();
                     } else {

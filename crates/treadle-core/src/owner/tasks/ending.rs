@@ -266,9 +266,7 @@ impl Tasks {
         let Some(task) = self.table.remove(id) else { return };
         self.forget_items_after(objects, id, 0);
         self.bequeathed.forget(id);
-        let lent = self.bequeathed.take_refs(id);
-        self.held.remove(&lent, Hold::Refs);
-        objects.release_all(ctx, &lent);
+        self.held.remove(self.bequeathed.release_refs_later(id), Hold::Refs);
         debug_assert!(!task.is_unfinished());
         objects.set_has_task(id, false);
         if let Some(list) = task.input_list() {

@@ -33,6 +33,17 @@ impl Tasks {
         self.bequeathed.has_unsent()
     }
 
+    /// All news of the lineage is in the messages up to this position.
+    pub fn on_lineage_queued(&mut self, position: u64) {
+        self.bequeathed.on_news_queued(position);
+    }
+
+    pub fn on_lineage_confirmed(&mut self, ctx: &Context, objects: &mut Objects, position: u64) {
+        while let Some(refs) = self.bequeathed.next_released(position) {
+            objects.release_all(ctx, &refs);
+        }
+    }
+
     /// The records that the driver keeps alive for the tasks which it has been left.
     pub fn records_held_by_driver(&self) -> impl Iterator<Item = RecordId> {
         self.bequeathed.held_records()
@@ -68,10 +79,12 @@ impl Tasks {
                 let (inputs, nested) = task.held.split_at(task.held.len() - task.nested.len());
                 let small = inputs.iter().filter(|span| objects[span.record].is_in_memory());
                 let refs = Vec::from_iter(small.chain(nested).copied().filter(is_plain));
+                let arguments = objects.arguments_for_the_driver(inputs);
                 objects.add_own_refs(&refs);
                 self.held.add(&refs, Hold::Refs);
                 self.bequeathed.insert(id.task(), held.into_iter().collect(), refs);
                 self.bequeathed.queue(LineageEntry::Task(task.into()));
+                arguments.into_iter().for_each(|id| self.bequeathed.queue(LineageEntry::Argument(id)));
                 self.bequeath_result(objects, id.task());
             }
             if let Some(digest) = self.streams.digest_of(id) {
@@ -134,6 +147,7 @@ impl Tasks {
         for entry in entries {
             match entry {
                 LineageEntry::Task(mut task) => {
+                    self.has_lineage_with_effects |= !task.template.is_idempotent;
                     functions.extend(task.function.clone().map(|function| (task.template.function, function)));
                     let function = &functions[&task.template.function];
                     let keeps_an_actor = |id| objects.get(id).is_some_and(Record::keeps_an_actor);
@@ -156,6 +170,7 @@ impl Tasks {
                     }
                 }
                 LineageEntry::Forgotten(id) => self.give_up_on_inherited(ctx, objects, id),
+                LineageEntry::Argument(id) => objects.want_copy_of_argument(ctx, id),
             }
         }
         self.announce_lineage(ctx, objects);

@@ -153,7 +153,7 @@ impl Tasks {
             self.functions.send(ctx, function, node);
         }
         if let Some(list) = task.input_list() {
-            self.input_lists.send(ctx, objects, list, node);
+            self.input_lists.send(ctx, objects, list, id.serial, node);
         }
         let bytes = queued_bytes(objects, task, self.input_lists.inputs_of(task));
         if let Some(actor) = task.target.actor() {
@@ -229,7 +229,7 @@ impl Tasks {
     }
 
     /// Stops waiting for a rerun that nobody needs any more. It is dropped if it has not started. The rerun of a generator
-    /// that was cut short may have no end, so it is interrupted in its turn.
+    /// that was cut short may have no end, so it is interrupted in its turn, or halted if a timeout would end it with no exception.
     pub(super) fn let_rerun_run_out(
         &mut self,
         ctx: &mut Context,
@@ -237,8 +237,11 @@ impl Tasks {
         placement: &mut Placement,
         id: RecordId,
     ) {
-        let children =
-            if self.table[id].is_generator_cut_short() { ChildPolicy::Orphaned } else { ChildPolicy::Unwanted };
+        let children = match (self.table[id].is_generator_cut_short(), self.table[id].template.timeout) {
+            (true, Some(_)) => ChildPolicy::Superseded,
+            (true, None) => ChildPolicy::Orphaned,
+            (false, _) => ChildPolicy::Unwanted,
+        };
         while let Some(attempt_id) = self.in_flight.oldest_of(id) {
             let node = self.disown(ctx, objects, placement, attempt_id).expect("the attempt is in flight");
             self.unwanted_reruns.add(node, attempt_id);

@@ -7,6 +7,7 @@
 //! `lineage_budget` bounds the lineage. Even so it must never be the cause of a full disk, so the oldest tasks are forgotten
 //! at once when a replica finds no room anywhere. Such a task may be behind any later result, and there is no room for a
 //! checkpoint, so from then on the job's results with one replica get spare replicas.
+//! Those come too late for a machine that fails meanwhile, so the driver first moves what such results need into its own memory.
 //!
 //! A task keeps no actor alive, because a program counts on an actor's end to free resources. So its refs to whatever may
 //! have an actor's handle inside are weak (see [`Span::weak`]). A rerun may therefore be given a handle to a dead actor.
@@ -72,6 +73,7 @@ impl Tasks {
     /// Enters a task that is finishing in the lineage. Call this while the task still keeps its dependencies alive. If
     /// its result is not stored, it is a worker's, which may yet store the result for an heir.
     pub(super) fn add_to_lineage(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId, is_stored: bool) {
+        self.note_effects_behind(objects, id);
         let (task, mut needs) = (&self.table[id], Needs::default());
         for span in self.inputs(task).map(|input| input.span()) {
             let record = &objects[span.record];
@@ -220,6 +222,7 @@ impl Tasks {
                 return;
             }
         }
+        let awaiting_copies = self.withdraw_arguments_of_single_copies(ctx, objects, node);
         let mut known = Map::default();
         let mut may_be_on_node = |span: &Span| {
             *known.entry(span.record).or_insert_with(|| {
@@ -245,14 +248,60 @@ impl Tasks {
         inherited.sort_unstable_by_key(|id| id.serial);
         let needed = self.tasks_behind(objects, []);
         for tasks in [&mut own, &mut inherited] {
-            tasks.retain(|id| !needed.contains(id));
+            tasks.retain(|id| !needed.contains(id) && (is_urgent || !awaiting_copies.contains(id)));
             tasks.truncate(tasks.len().div_ceil(if is_urgent { 1 } else { 2 }));
         }
         if !own.is_empty() || !inherited.is_empty() {
             self.on_lineage_cut(ctx, objects);
         }
+        let of_inherited = inherited.iter().map(|&id| &self.inherited.task_and_share_of_bytes(id).0.template);
+        if let Some(template) =
+            own.iter().map(|&id| &self.table[id].template).chain(of_inherited).find(|it| !it.second_copy)
+            && !std::mem::replace(&mut self.lineage.has_warned_of_single_copies, true)
+        {
+            ctx.warn(format!(
+                "A disk is full, so the arguments of finished calls of {} were dropped. With copies=1, their results cannot \
+                 survive their node until there is room for a further copy. Free some disk, or leave copies at 2.",
+                template.name
+            ));
+        }
         own.into_iter().for_each(|id| self.forget(ctx, objects, id));
         inherited.into_iter().for_each(|id| self.give_up_on_inherited(ctx, objects, id));
+    }
+
+    /// Frees the room that the lineage of results with one replica takes on a node, without cutting it. Returns the tasks for
+    /// which that has to wait for a copy.
+    fn withdraw_arguments_of_single_copies(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        node: NodeId,
+    ) -> Set<RecordId> {
+        let single = self.table.iter().filter(|(id, task)| !task.template.second_copy && objects[*id].has_refs());
+        let (mut awaiting_copies, mut has_withdrawn_any) = (Set::default(), false);
+        for id in self.tasks_behind(objects, Vec::from_iter(single.map(|(id, _)| id))) {
+            let Some(needs) = self.lineage.get(id.serial).filter(|_| id.owner == ctx.id()) else { continue };
+            let nested = if needs.holds_nested_refs { self.table[id].nested_refs() } else { &[] };
+            // What the program still uses must go on being served by the nodes.
+            for span in needs.held.iter().chain(nested).filter(|&span| self.held.share_of([span]) > 0) {
+                let record =
+                    objects.get(span.record).filter(|it| span.record.owner == ctx.id() && !it.has_refs_inside());
+                let can_move = record.and_then(Record::locations).is_some_and(|it| {
+                    it.pieces == 1 && it.all_holders().contains(&node) && objects.can_withdraw_argument(ctx, it.bytes)
+                });
+                if can_move && objects.restore_argument(ctx, span.record) {
+                    has_withdrawn_any = true;
+                } else if can_move {
+                    objects.want_copy_of_argument(ctx, span.record);
+                    awaiting_copies.insert(id);
+                }
+            }
+        }
+        // The next shortage may not be met in this way.
+        if has_withdrawn_any {
+            self.on_lineage_cut(ctx, objects);
+        }
+        awaiting_copies
     }
 
     /// The tasks that it would take to make these records again, and those that are unavailable. An input whose task is being

@@ -36,7 +36,7 @@ impl Tasks {
     ) {
         let ReadMiss { object, sought_for, cut_off, .. } = miss;
         if let Some(list) = self.table[id].input_list() {
-            self.input_lists.on_input_missed(ctx, objects, list, object);
+            self.input_lists.on_input_missed(list, id.serial, node);
         }
         if cut_off {
             for source in objects.outcome_of(object.record).sources(object) {
@@ -86,12 +86,11 @@ impl Tasks {
             return None;
         }
         let task = &self.table[id];
-        let nodes: Vec<NodeId> = match task.target {
-            Target::Actor(actor) => self.calls.host_of(actor).into_iter().collect(),
-            Target::Function(_) => placement.nodes_for(&task.template).collect(),
+        let beyond = match task.target {
+            Target::Actor(actor) => self.partitions.holders_beyond(ctx.now(), self.calls.host_of(actor).into_iter()),
+            Target::Function(_) => self.partitions.holders_beyond(ctx.now(), placement.nodes_for(&task.template)),
         };
         // There is hardly ever such a holder, and a shuffle's readers have millions of inputs between them.
-        let beyond = self.partitions.holders_beyond(ctx.now(), &nodes);
         self.inputs(task).take_while(|_| !beyond.is_empty()).find(|&input| {
             let sources = objects.outcome_of(input.record).sources(input);
             !sources.is_empty() && sources.iter().all(|source| beyond.contains(source))

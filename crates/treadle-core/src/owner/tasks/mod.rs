@@ -41,6 +41,7 @@ mod advancing;
 mod calls;
 mod cycles;
 mod delays;
+mod early_reruns;
 mod ending;
 mod fates;
 mod inherited_tasks;
@@ -55,6 +56,7 @@ mod repeats;
 mod rerun_notes;
 mod results;
 mod retries;
+mod silent_groups;
 mod silent_sources;
 mod speculation;
 mod state;
@@ -146,6 +148,10 @@ pub struct Tasks {
     silent_sources: Map<AttemptId, Silence>,
     /// The serials of the tasks that were blocked only because their nodes did not answer.
     blocked_on_silent_nodes: Set<u64>,
+    /// The placement groups whose creators had been given up on at the last tick.
+    silent_groups: Set<RecordId>,
+    /// Whether a task that is not idempotent has ever been in the lineage, which includes what workers have left.
+    has_lineage_with_effects: bool,
     unread_inputs: unread_inputs::UnreadInputs,
     partitions: Partitions,
     functions: SentFunctions,
@@ -185,6 +191,8 @@ impl Tasks {
             streams: Default::default(),
             silent_sources: Default::default(),
             blocked_on_silent_nodes: Default::default(),
+            silent_groups: Default::default(),
+            has_lineage_with_effects: false,
             unread_inputs: Default::default(),
             partitions: Default::default(),
             functions: Default::default(),

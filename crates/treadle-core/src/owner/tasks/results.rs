@@ -146,6 +146,9 @@ impl Tasks {
                 self.finish(ctx, objects, placement, id, true);
             }
             (AttemptResult::Failed { failure: failure @ Failure::NoRoom { .. }, retryable }, _) => {
+                if task.template.waits_for_room() {
+                    Arc::make_mut(&mut task.template).has_lacked_room = true;
+                }
                 self.prefer_other_nodes(ctx, placement, id, node);
                 // A call is not retried, because it has run, and its actor's later calls may have run too.
                 self.retry_or_fail(ctx, objects, placement, id, failure, retryable && kind != Kind::Method);

@@ -31,6 +31,12 @@ impl Tasks {
         Ok(())
     }
 
+    pub fn extend(&self, ctx: &mut Context, permit: &mut Permit) {
+        if self.cut.is_none() && self.has_room(ctx) {
+            permit.extend(ctx);
+        }
+    }
+
     pub fn forget_operation(&mut self, operation: OperationId) {
         self.blocked_submitters.retain(|&blocked| blocked != operation);
     }

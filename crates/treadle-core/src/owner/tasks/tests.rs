@@ -276,6 +276,24 @@ fn a_transient_loss_of_an_input_blocks_a_task_until_the_input_is_back() {
 }
 
 #[test]
+fn a_reader_looks_only_at_the_inputs_that_are_unavailable_just_now() {
+    let mut driver = Submitter::new();
+    let inputs = [(); 3].map(|()| driver.submit_function(0, &[]));
+    driver.poll().into_iter().for_each(|attempt| driver.report(attempt, stored_result(stored_on(0, [2, 3]), 0)));
+    let reader = driver.submit_function(0, &inputs);
+    driver.only_attempt();
+    let Submitter { ctx, objects, tasks, .. } = &mut driver;
+    let looked_at = |objects: &Objects| {
+        Vec::from_iter(tasks.input_lists.unavailable_inputs(objects, &tasks.table[reader]).map(|it| it.record))
+    };
+    assert_eq!(looked_at(objects), []);
+    [2, 1].into_iter().for_each(|nth| objects.mark_unavailable(ctx.now(), inputs[nth], ctx.now()));
+    assert_eq!(looked_at(objects), inputs[1..]);
+    objects.mark_available(ctx, inputs[1]);
+    assert_eq!(looked_at(objects), inputs[2..]);
+}
+
+#[test]
 fn a_rerun_replaces_the_replicas_only_if_it_made_the_same_bytes() {
     for (digest, accepted_attempt) in [(7, 1), (8, 0)] {
         let mut driver = Submitter::new();
@@ -409,4 +427,16 @@ fn an_item_that_goes_out_of_reach_after_a_repetition_has_passed_it_can_still_be_
     driver.objects.mark_unavailable(driver.ctx.now(), item, driver.ctx.now());
     driver.report(repetition, inline_result("the end"));
     assert!(driver.objects[item].has_task());
+}
+
+#[test]
+fn an_extended_permit_admits_at_most_twice_as_many_tasks_and_their_serials_ascend() {
+    let Submitter { mut ctx, mut tasks, .. } = Submitter::new();
+    let mut permit = crate::owner::Permit::new(ctx.id());
+    let submission = sample_submission(sample_template(Kind::Function, 0), Vec::new());
+    tasks.renew(&mut ctx, &mut permit).unwrap();
+    let of_a_put = ctx.reserve_serials(1).start;
+    (0..3).for_each(|_| tasks.extend(&mut ctx, &mut permit));
+    let serials = std::iter::from_fn(|| permit.admit(&submission)).map(|id| id.serial);
+    assert!(serials.eq((1..of_a_put).chain(of_a_put + 1..2 * of_a_put)));
 }

@@ -12,6 +12,7 @@
 //! exit goes in `retirement`, one about its actor's `__ray_shutdown__` in `last_calls`, and one about when a generator may go on in `unread_items`
 //! (for its reader) or `item_window` (for its node).
 
+mod descendants;
 mod item_window;
 mod last_calls;
 mod queue;
@@ -23,6 +24,7 @@ mod unread_items;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::descendants::Descendants;
 use self::item_window::ItemWindow;
 use self::last_calls::LastCalls;
 use self::queue::TaskQueue;
@@ -65,6 +67,7 @@ pub struct Worker {
     left_children: Map<RecordId, Vec<RecordId>>,
     /// How many entries `left_children` had when it was last rid of the children that have ended.
     left_children_kept: usize,
+    descendants: Descendants,
     /// What earlier tasks' threads have submitted while the present function runs. That function may have asked for it.
     tasks_of_kept_threads: Vec<RecordId>,
     /// For how many ticks a function has been queued while no task was running.
@@ -94,11 +97,14 @@ pub struct Worker {
     last_calls: LastCalls,
     retirement: Retirement,
     unread_items: UnreadItems,
+    generators_of_silent_callers: Set<RecordId>,
 }
 
 #[derive(Debug)]
 struct RunningTask {
     kind: Kind,
+    /// The task has a GPU, whose memory is to be freed by this process's exit.
+    frees_gpus_by_exit: bool,
     attempt: Attempt,
     /// This is on the machine's clock, because the running clock stands still while nothing wakes the owner.
     started_at: Time,
@@ -128,6 +134,15 @@ struct RunningTask {
     waits: usize,
     /// The node was last told that the function is a generator that waits for a silent reader.
     has_silent_reader: bool,
+}
+
+impl RunningTask {
+    /// A function that waits for a silent reader lends its slot.
+    fn set_reader_silent(&mut self, ctx: &mut Context, is_silent: bool) {
+        if self.kind == Kind::Function && std::mem::replace(&mut self.has_silent_reader, is_silent) != is_silent {
+            ctx.send_to_own_node(OwnerToNode::ReaderSilent(is_silent));
+        }
+    }
 }
 
 /// What has become of the tasks that an exiting worker submitted, and of the actors that it created.
@@ -180,7 +195,7 @@ impl Worker {
             self.instances = above.copied().chain(own).collect();
         }
         self.queue.push(ctx, batch, executions);
-        self.unread_items.wake_generators_if_a_caller_is_silent(ctx);
+        self.wake_generators_of_silent_callers(ctx);
         if self.is_tainted || self.is_occupied || would_endanger_records {
             self.queue.hand_back(ctx, AttemptResult::NotStarted);
         } else if self.retirement.refuses_tasks() {
@@ -209,6 +224,20 @@ impl Worker {
     pub fn announce_dependents(&mut self, ctx: &mut Context, has_any: bool) {
         if std::mem::replace(&mut self.has_dependents, has_any) != has_any {
             ctx.send_to_own_node(OwnerToNode::WorkerHasDependents(has_any));
+        }
+    }
+
+    /// Call this after [`Self::announce_dependents`], with the templates of the unfinished tasks and living actors.
+    pub fn yield_gpus_if_needed<'a>(
+        &self,
+        ctx: &mut Context,
+        has_groups: bool,
+        mut left: impl Iterator<Item = &'a Template>,
+    ) {
+        if self.running.values().any(|it| it.frees_gpus_by_exit)
+            && (has_groups || left.any(|it| it.kind == Kind::Actor || it.resources.has_named()))
+        {
+            ctx.send_to_own_node(OwnerToNode::WorkerYieldsGpus);
         }
     }
 
@@ -263,6 +292,10 @@ impl Worker {
             if children == ChildPolicy::Unwanted || (is_unasked && running.kind != Kind::Function) {
                 return ChildrenToCancel::None;
             }
+            // Nothing shows whose work a kept thread's tasks do.
+            if is_unasked && !self.has_leftover_thread {
+                self.descendants.abandon_ended_children_of(task);
+            }
             // An exception would let the function's handlers run, and those may undo what another attempt has done.
             if children == ChildPolicy::Superseded {
                 self.taint(ctx);
@@ -303,6 +336,23 @@ impl Worker {
     pub fn children_left_by(&self, task: RecordId, force: bool) -> ChildrenToCancel {
         let children = self.left_children.get(&task).cloned().unwrap_or_default();
         if force { ChildrenToCancel::AllByForce(children) } else { ChildrenToCancel::All(children) }
+    }
+
+    /// A task that has finished here was submitted for an attempt that has been superseded or orphaned.
+    pub fn abandon_children_of(&mut self, task: RecordId) {
+        self.descendants.abandoned.extend(self.left_children.get(&task).into_iter().flatten());
+        if !self.has_leftover_thread {
+            self.descendants.abandon_ended_children_of(task);
+        }
+    }
+
+    /// Whether only this worker knows where the running function's finished children may have left tasks.
+    pub fn has_descendants_elsewhere(&self) -> bool {
+        self.running.len() == 1 && self.running.keys().any(|&task| self.descendants.may_children_have_left_any(task))
+    }
+
+    pub fn descendants(&mut self) -> &mut Descendants {
+        &mut self.descendants
     }
 
     pub fn on_reread_result(&mut self, RereadResult { task, unreadable }: RereadResult) {
@@ -377,6 +427,7 @@ impl Worker {
         usage.add_input(arguments.len() + inputs.iter().map(received_len).sum::<usize>());
         let running = RunningTask {
             kind: template.kind,
+            frees_gpus_by_exit: template.max_calls > 0 && !gpus.is_empty(),
             attempt,
             started_at: now,
             depth,
@@ -432,13 +483,16 @@ impl Worker {
         if objects[child].is_living_actor() {
             return ChildrenToCancel::None;
         }
-        let Some(RunningTask { children, cancels_children, .. }) = self.running.get_mut(&parent) else {
+        let Some(RunningTask { kind, children, cancels_children, .. }) = self.running.get_mut(&parent) else {
             if self.running_function().is_some() {
                 push_pending(&mut self.tasks_of_kept_threads, objects, child);
             }
             return ChildrenToCancel::None;
         };
         push_pending(children, objects, child);
+        if *kind == Kind::Function {
+            self.descendants.add_child(parent, child);
+        }
         if *cancels_children { ChildrenToCancel::All(vec![child]) } else { ChildrenToCancel::None }
     }
 
@@ -694,9 +748,30 @@ impl Worker {
 /// These methods make a generator wait while too many of its items are unread, or have yet to be stored.
 impl Worker {
     pub fn check_item_window(&mut self, ctx: &mut Context, task: RecordId) -> Result<(), Backpressure> {
+        // A call that has started may be waiting for the generator's event loop, or for a lock.
+        let delays_others = self.running.get(&task).is_some_and(|it| it.item_window.is_caller_silent())
+            && (self.queue.has_tasks_of_others(task.owner) || self.running.keys().any(|it| it.owner != task.owner));
         let Some(running) = self.running.get_mut(&task) else { return Ok(()) };
         let latest = AttemptId { record: RecordId { item: running.yielded_items, ..task }, attempt: running.attempt };
-        running.item_window.check_room(ctx, latest)
+        let room = running.item_window.check_room(ctx, latest, delays_others);
+        running.set_reader_silent(ctx, room.is_err() && running.item_window.is_caller_silent());
+        room
+    }
+
+    pub fn on_caller_silent(&mut self, ctx: &mut Context, task: AttemptId) {
+        if let Some(running) = self.running.get_mut(&task.record).filter(|running| running.attempt == task.attempt) {
+            running.item_window.on_caller_silent(ctx);
+            self.generators_of_silent_callers.insert(task.record);
+        }
+    }
+
+    /// Call this when calls have been queued, which those generators must not hold up.
+    fn wake_generators_of_silent_callers(&mut self, ctx: &mut Context) {
+        self.unread_items.wake_generators_if_a_caller_is_silent(ctx);
+        self.generators_of_silent_callers.retain(|task| {
+            let window = self.running.get_mut(task).map(|running| &mut running.item_window);
+            window.filter(|it| it.is_caller_silent()).map(|it| it.wake(ctx)).is_some()
+        });
     }
 
     pub fn on_items_confirmed(&mut self, ctx: &mut Context, task: AttemptId) {
@@ -715,10 +790,7 @@ impl Worker {
         let Some(running) = self.running.get_mut(&task) else { return Ok(()) };
         let delays_others = || self.queue.has_tasks_of_others(task.owner);
         let room = self.unread_items.reserve(ctx, task, running.yielded_items, limits, delays_others);
-        let is_silent = room.is_err() && running.kind == Kind::Function && ctx.health(task.owner) >= Health::GivenUp;
-        if std::mem::replace(&mut running.has_silent_reader, is_silent) != is_silent {
-            ctx.send_to_own_node(OwnerToNode::ReaderSilent(is_silent));
-        }
+        running.set_reader_silent(ctx, room.is_err() && ctx.health(task.owner) >= Health::GivenUp);
         room
     }
 

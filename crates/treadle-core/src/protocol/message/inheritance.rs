@@ -85,6 +85,8 @@ pub enum LineageEntry {
     Result { id: RecordId, digest: u64 },
     /// The creator no longer keeps this task or this item.
     Forgotten(RecordId),
+    /// An earlier task's input was passed by value, and the creator has a copy of its own. The driver should have one too.
+    Argument(RecordId),
 }
 
 impl LineageEntry {

@@ -4,6 +4,7 @@
 //! There is one enum for each pair of sender and receiver. An *owner* here is any driver or worker, since each contains
 //! an [`Owner`](crate::owner::Owner). A variant whose comment names no answer has none.
 
+mod catalogues;
 mod inheritance;
 mod nodes;
 mod notices;
@@ -18,6 +19,7 @@ mod work;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::catalogues::{Catalogue, Description, OpenVersion, Publishing};
 pub use self::inheritance::{Inheritance, LineageEntry, SavedLineage, SavedRecord, SavedTask, TransferredTask};
 pub use self::nodes::{
     DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushOrigin, PushResult,
@@ -38,6 +40,7 @@ pub use self::work::{
     NestedRefs, OutputBody, ReadMiss, RefsByPiece, TaskOutput, TaskSpec,
 };
 use crate::protocol::portion::Portion;
+use crate::protocol::registry::{self, RegistryMessage};
 
 /// The most entries in one message's list, so that no message takes long to handle.
 pub const LIST_LIMIT: usize = 4096;
@@ -117,6 +120,13 @@ impl Message {
             Self::OwnerToNode(OwnerToNode::Run(request)) => request.bytes(),
             Self::NodeToOwner(NodeToOwner::Run(reply)) => reply.bytes(),
             Self::NodeToNode(NodeToNode::KeepLedger(_, pages)) => pages.iter().map(|page| page.len()).sum(),
+            Self::NodeToNode(NodeToNode::Registry(message)) => message.weight(),
+            Self::OwnerToNode(OwnerToNode::Registry(_, call)) => call.weight(),
+            Self::NodeToOwner(NodeToOwner::Registry(_, answer)) => registry::weight_of(answer),
+            Self::OwnerToOwner(OwnerToOwner::Publishing(message)) => {
+                message.sources().map_or(0, |it| it.0.len() * ENTRY + it.carried_bytes())
+            }
+            Self::NodeToOwner(NodeToOwner::Pinned(reply)) => reply.holdings.len() * ENTRY,
             Self::Portion(portion) => portion.bytes(),
             _ => 0,
         };
@@ -127,6 +137,9 @@ impl Message {
     /// a direct link.
     pub(crate) fn may_be_relayed(&self) -> bool {
         use NodeToNode::{AwaitRepairs, Fetch, Fetched, JobHistory, RepairStatus};
+        if let Self::NodeToNode(NodeToNode::Registry(message)) = self {
+            return !matches!(**message, RegistryMessage::Raft(..));
+        }
         matches!(
             self,
             Self::NodeToNode(Fetch { .. } | Fetched { .. } | AwaitRepairs { .. } | RepairStatus { .. } | JobHistory(_))

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{LIST_LIMIT, RequestId};
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::member::MemberState;
+use crate::protocol::registry::{Notice, RegistryMessage};
 use crate::protocol::replica_locations::Holders;
 use crate::protocol::report::Obstacle;
 use crate::protocol::resume::{Life, RunState};
@@ -37,7 +38,10 @@ pub enum NodeToNode {
     /// Answers `AskSpeed`, with the result of the peer's own speed test.
     Speed(Speed),
     /// From a node to a neighbour: what it knows of a named run, and when that expires if its driver is gone.
-    Run { state: Box<RunState>, expires_in: Option<Duration> },
+    Run {
+        state: Box<RunState>,
+        expires_in: Option<Duration>,
+    },
     /// From a draining node to one that is staying, after `Run`: the pages of this life's ledger. Answered by `LedgerKept`.
     KeepLedger(Life, Vec<Blob>),
     /// Answers `KeepLedger`.
@@ -47,8 +51,9 @@ pub enum NodeToNode {
     Push {
         id: RequestId,
         attempt_id: AttemptId,
-        /// The job of the process that created the record. It is `None` if that job has ended.
+        /// The job of the process that created the record. It is `None` if that job has ended, unless the replica has pins.
         job: Option<JobId>,
+        pins: Option<Box<crate::protocol::publishing::PushedPins>>,
         indices: Range<u32>,
         /// The receiver has been sent `MakeRoom` for this replica. The push may overtake that message, and so repeats it.
         needs_room: bool,
@@ -56,7 +61,10 @@ pub enum NodeToNode {
         origin: PushOrigin,
     },
     /// Takes the place of a large `Push`. Answered by `InvitePush`, or by a `Pushed` that says that there is no room.
-    OfferPush { id: RequestId, bytes: u64 },
+    OfferPush {
+        id: RequestId,
+        bytes: u64,
+    },
     /// Says that there is now room for a push that was offered, or whose bytes had to be dropped. Answered by a `Push`
     /// with the same id, or by `WithdrawPush`.
     InvitePush(RequestId),
@@ -69,9 +77,15 @@ pub enum NodeToNode {
     /// Answered by `SparesAnswered`.
     OfferSpares(Vec<(AttemptId, Range<u32>)>),
     /// Answers `OfferSpares`. The sender keeps its own replicas of the stripes that it has `agreed` to.
-    SparesAnswered { agreed: Vec<(AttemptId, Range<u32>)>, refused: Vec<(AttemptId, Range<u32>)> },
+    SparesAnswered {
+        agreed: Vec<(AttemptId, Range<u32>)>,
+        refused: Vec<(AttemptId, Range<u32>)>,
+    },
     /// Answers `Push`, and says whether the replica was stored.
-    Pushed { id: RequestId, push_result: PushResult },
+    Pushed {
+        id: RequestId,
+        push_result: PushResult,
+    },
     /// From a node that has just stored a replica of a stripe, to the other nodes that are thought to hold that stripe.
     ReplicaAdded {
         attempt_id: AttemptId,
@@ -82,21 +96,37 @@ pub enum NodeToNode {
         gaps: Vec<u32>,
     },
     /// From a holder to a stripe's other holders: lists all the pieces that are damaged or unreadable in its replica.
-    ReplicaGaps { attempt_id: AttemptId, indices: Range<u32>, gaps: Vec<u32> },
+    ReplicaGaps {
+        attempt_id: AttemptId,
+        indices: Range<u32>,
+        gaps: Vec<u32>,
+    },
     /// From a node that was thought to hold a stripe, to the stripe's other holders: says that the sender has no good
     /// replica.
-    ReplicaLost { attempt_id: AttemptId, indices: Range<u32> },
+    ReplicaLost {
+        attempt_id: AttemptId,
+        indices: Range<u32>,
+    },
     /// From a node that is catching up to the other nodes, with the sender's own state and the nodes that it has
     /// stopped waiting for. Answered by `RepairStatus`, and again whenever that changes, until the sender has caught up.
-    AwaitRepairs { id: RequestId, state: MemberState, absent: Vec<NodeId> },
+    AwaitRepairs {
+        id: RequestId,
+        state: MemberState,
+        absent: Vec<NodeId>,
+    },
     /// Answers `AwaitRepairs`. There is no obstacle once everything that the sender and its processes know of has its
     /// copies.
-    RepairStatus { id: RequestId, obstacle: Option<Obstacle> },
+    RepairStatus {
+        id: RequestId,
+        obstacle: Option<Obstacle>,
+    },
     /// Asks the receiver to read and verify the replicas that it shares with the sender. Answered by `ReplicasVerified`.
     VerifyReplicas,
     /// Answers `VerifyReplicas`. `is_complete` is true if every piece is intact, except for the gaps that
     /// the sender has already reported.
-    ReplicasVerified { is_complete: bool },
+    ReplicasVerified {
+        is_complete: bool,
+    },
     /// From a draining node to each node that shares a stripe with it, with the sender's own state. Answered by
     /// `LeavingNoted`.
     Leaving(MemberState),
@@ -104,15 +134,27 @@ pub enum NodeToNode {
     LeavingNoted(MemberState),
     /// A request or a reply about job records, between two shells that cannot dial each other. The core never opens it.
     JobHistory(Blob),
+    Registry(Box<RegistryMessage>),
     /// From a node that needs these pieces, each given by its attempt and index, to a holder. Answered by `Fetched` or
     /// `Redirect`.
-    Fetch { id: RequestId, pieces: Vec<(AttemptId, u32)>, options: FetchOptions },
+    Fetch {
+        id: RequestId,
+        pieces: Vec<(AttemptId, u32)>,
+        options: FetchOptions,
+    },
     /// Answers `Fetch`. A piece that could not be read is empty. If there are fewer pieces than were
     /// asked for, the reader asks again for the rest.
-    Fetched { id: RequestId, pieces: Blobs, status: FetchStatus },
+    Fetched {
+        id: RequestId,
+        pieces: Blobs,
+        status: FetchStatus,
+    },
     /// Answers a `Fetch` of one large piece that many nodes want: tells the reader to fetch from `to`, which has the
     /// piece or soon will.
-    Redirect { id: RequestId, to: NodeId },
+    Redirect {
+        id: RequestId,
+        to: NodeId,
+    },
 }
 
 /// Why a replica is pushed, which tells its receiver where the other replicas are.
@@ -230,6 +272,7 @@ pub enum GossipUpdate {
     Demand(super::Demand),
     /// Some node has stored a replica. From then on, every node that joins catches up before it is called ready.
     ReplicasExist,
+    Registry(Box<Notice>),
 }
 
 impl GossipUpdate {

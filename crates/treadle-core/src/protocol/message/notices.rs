@@ -14,6 +14,7 @@ use crate::protocol::groups::GroupNotice;
 use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, ObjectId, OperationId, OwnerId, RecordId};
 use crate::protocol::member::MemberState;
 use crate::protocol::piece::IdHash;
+use crate::protocol::registry::RegistryAnswer;
 use crate::protocol::report::NodeReport;
 use crate::protocol::resources::Resources;
 use crate::protocol::task::{Constraint, Creator, Function, Job};
@@ -102,6 +103,8 @@ pub enum NodeToOwner {
     Explained(OperationId, Box<Explanation>),
     /// Answers `AskHistory`.
     History(OperationId, HistoryPage),
+    /// Answers `OwnerToNode::Registry`.
+    Registry(OperationId, Box<RegistryAnswer>),
     /// Answers `AskListing`.
     Listing(OperationId, Listing),
     /// Answers `AskIfWindingDown`.
@@ -122,6 +125,10 @@ pub enum NodeToOwner {
     InputsUnread { attempt_id: AttemptId, positions: Vec<std::ops::Range<u32>> },
     /// To the driver of a named run, in answer to its `Run`.
     Run(Box<crate::protocol::resume::RunReply>),
+    /// Answers some of `Pins`.
+    Pinned(Arc<crate::protocol::publishing::PinReply>),
+    /// To a driver, which answers with `StopReading` if its job is not reading this version.
+    AskIfReading(crate::protocol::publishing::VersionId),
     /// Answers `CheckRead`, behind any pieces of that read which have been sent.
     ReadChecked { id: RequestId, is_under_way: bool },
     /// To a process that has a large read under way: sends some of the pieces ahead. The message that completes the
@@ -170,6 +177,8 @@ pub enum NodeToOwner {
     ResultDiscarded(AttemptId),
     /// To a worker: answers its `ConfirmItems` for this task.
     ItemsConfirmed(AttemptId),
+    /// To a worker: the items are stored, but `ItemsConfirmed` must wait for a caller that has been given up on.
+    CallerSilent(AttemptId),
     /// To an actor's worker: says until when the actor may run, on the clock that the worker shares with its node.
     LeaseUntil(Time),
     /// To an actor's worker, in answer to a call's `InputMissing`: says that the node has taken back that caller's

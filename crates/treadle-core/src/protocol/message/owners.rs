@@ -32,6 +32,7 @@ pub enum OwnerToOwner {
     BorrowsAdded(RequestId),
     /// From a borrower to the owner of these objects: withdraws one borrow of each.
     RemoveBorrows(IdRuns<Span>),
+    Publishing(Box<super::catalogues::Publishing>),
     /// From a task's owner to the worker that ran the attempt: asks the worker to register the refs that it kept from
     /// the task's arguments. Answered by `BorrowsFlushed`.
     FlushBorrows(AttemptId),
@@ -113,6 +114,8 @@ pub enum OwnerToOwner {
         task: RecordId,
         force: bool,
     },
+    /// To the worker in which a task has finished: what the task has left is to be stopped, unless somebody refers to it.
+    AbandonChildrenOf(RecordId),
     /// From a halted worker that is exiting, to the owners of the tasks that it was running: it has never created a record.
     SubmittedNothing,
     /// From a worker whose node is leaving, to the driver: asks it to submit these unfinished tasks as its own, in this order.
@@ -183,6 +186,12 @@ pub enum OwnerToOwner {
     PrintUnreadErrors,
     /// From any process to the job's driver: asks for the names of the job's actors. Answered by `ActorNames`.
     ListActorNames(OperationId),
+    /// Asks the driver whether its job shares this name with others, after saying so if it `is_shared`. Answered by `ActorNames`.
+    NoteName {
+        operation: OperationId,
+        name: String,
+        is_shared: bool,
+    },
     /// Answers `ListActorNames`.
     ActorNames(OperationId, Vec<String>),
     /// From a worker to the job's driver, once for each node: says that the worker has created an actor there.

@@ -18,6 +18,7 @@ use crate::protocol::job::DriverReport;
 use crate::protocol::member::Member;
 use crate::protocol::metrics::{Measurement, Series};
 use crate::protocol::progress::Progress;
+use crate::protocol::registry::RegistryCall;
 use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
 use crate::protocol::task::{Constraint, Creator, Job};
@@ -123,6 +124,8 @@ pub enum OwnerToNode {
     Explain(OperationId, AttemptId),
     /// To any node: asks for a page of the job's attempts that have finished there. Answered by `History`.
     AskHistory { operation: OperationId, job: JobId, before: u64 },
+    /// Answered by `NodeToOwner::Registry`.
+    Registry(OperationId, Box<RegistryCall>),
     /// To any node: asks what the job has there at the moment. Answered by `Listing`.
     AskListing { operation: OperationId, job: JobId, what: ListingOf },
     /// To any node: asks whether an actor of the job may be winding down there. The job's driver is sent `WindingDown`.
@@ -132,6 +135,8 @@ pub enum OwnerToNode {
 
     /// From the driver of a named run, to any node.
     Run(Box<crate::protocol::resume::RunRequest>),
+    /// From a publisher, or from the driver of a job that reads what was published, to any node.
+    Pins(Box<crate::protocol::publishing::PinRequest>),
 
     // A process sends the remaining messages only to its own node.
     /// Changes to the metrics that the program has recorded.
@@ -206,6 +211,8 @@ pub enum OwnerToNode {
     WorkerOwnsRecords,
     /// From a worker: says whether its earlier tasks have left unfinished tasks or living actors, which would be lost with it.
     WorkerHasDependents(bool),
+    /// From a worker: says that what its task with GPUs leaves behind may need that task's resources, or has no end.
+    WorkerYieldsGpus,
     /// From a worker: says that it will run no more user code, and will not report on the tasks that it still has. It
     /// stays only to hand over what it owns.
     ProgramStopped { is_halted: bool },

@@ -3,6 +3,7 @@
 use std::io::{Seek, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 use std::{fs, io};
 
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -11,6 +12,8 @@ use serde_json::{Value, json};
 use super::planner::{Listed, Listing};
 use super::{JOIN_VARIABLE, MACHINE_LABEL, MACHINE_VARIABLE};
 use crate::cli::Error;
+
+const LISTING_LIMIT: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub enum BackEnd {
@@ -82,7 +85,8 @@ impl BackEnd {
     pub fn list(&self) -> Result<Option<Listing>, Error> {
         Ok(match self {
             Self::Slurm(_) => {
-                let jobs = output_of(command(&["squeue", "--me", "--all", "--noheader", "--format=%T %j"]))?;
+                let jobs =
+                    output_of(command(&["squeue", "--me", "--all", "--noheader", "--format=%T %j"]), LISTING_LIMIT)?;
                 let state_of = |state| match state {
                     "PENDING" | "CONFIGURING" => Listed::Queued,
                     "COMPLETING" => Listed::Stopping,
@@ -92,8 +96,10 @@ impl BackEnd {
                 Some(jobs.map(|(state, name)| (name.to_owned(), state_of(state))).collect())
             }
             Self::Kubernetes(template) => {
-                let pods =
-                    output_of(kubectl(template, &["get", "pods", "--output=json", "--selector", MACHINE_LABEL]))?;
+                let pods = output_of(
+                    kubectl(template, &["get", "pods", "--output=json", "--selector", MACHINE_LABEL]),
+                    LISTING_LIMIT,
+                )?;
                 let unreadable = || Error::BackEnd { program: "kubectl".into(), cause: "it listed no Pods".into() };
                 let pods: Value = serde_json::from_str(&pods).map_err(|_| unreadable())?;
                 Some(pods["items"].as_array().ok_or_else(unreadable)?.iter().filter_map(listed_pod).collect())
@@ -139,11 +145,27 @@ fn command(words: &[&str]) -> Command {
     command
 }
 
-fn output_of(mut command: Command) -> Result<String, Error> {
+/// Kills the command if it has not ended within `limit`.
+#[tokio::main(flavor = "current_thread")]
+async fn output_of(command: Command, limit: Duration) -> Result<String, Error> {
     let program = command.get_program().to_string_lossy().into_owned();
-    match command.output() {
-        Ok(output) if output.status.success() => Ok(String::from_utf8_lossy(&output.stdout).into_owned()),
-        Ok(output) => Err(Error::BackEnd { program, cause: String::from_utf8_lossy(&output.stderr).trim().to_owned() }),
-        Err(error) => Err(Error::BackEnd { program, cause: format!("{error}. Check that it is on PATH") }),
+    let output = tokio::process::Command::from(command).kill_on_drop(true).output();
+    let cause = match tokio::time::timeout(limit, output).await {
+        Ok(Ok(output)) if output.status.success() => return Ok(String::from_utf8_lossy(&output.stdout).into_owned()),
+        Ok(Ok(output)) => String::from_utf8_lossy(&output.stderr).trim().to_owned(),
+        Ok(Err(error)) => format!("{error}. Check that it is on PATH"),
+        Err(_) => format!("it gave no answer in {limit:?}. Check that it can reach its server"),
+    };
+    Err(Error::BackEnd { program, cause })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_that_hangs_is_given_up_on() {
+        let error = output_of(command(&["sleep", "600"]), Duration::from_millis(10)).unwrap_err();
+        assert!(error.to_string().starts_with("`sleep` failed: it gave no answer"), "{error}");
     }
 }

@@ -134,6 +134,20 @@ impl Census {
     }
 }
 
+/// Whether no node runs the job or would start it again. The answer is no unless every running node has said so, those are
+/// most of the cluster, and the node that took the submission is among them or dead. This stands in nobody's way.
+pub async fn has_ended(context: &Arc<Context>, job: JobId) -> bool {
+    let (membership, home) = (context.inbox.membership().await.unwrap_or_default(), job.driver.home);
+    let running = Vec::from_iter(membership.iter().filter(|it| it.status.is_running()).map(|it| it.member.id));
+    let sightings = ask(context, running.iter().copied(), &Subject::Lives(job), Some(home)).await;
+    let is_home_dead =
+        status_of(&membership, home) == MemberStatus::Dead && !sightings.values().any(|it| it.hears_suspect);
+    sightings.len() == running.len()
+        && membership.iter().filter(|it| it.status == MemberStatus::Silent).count() < running.len()
+        && (sightings.contains_key(&home) || is_home_dead)
+        && sightings.values().all(|it| it.running.is_empty() && it.standing_by.is_empty())
+}
+
 pub fn status_of(membership: &[MemberState], node: NodeId) -> MemberStatus {
     membership.iter().find(|state| state.member.id == node).map_or(MemberStatus::Dead, |state| state.status)
 }
@@ -179,6 +193,8 @@ pub async fn look(context: &Context, subject: &Subject, suspect: Option<NodeId>)
     let all = recorder.table().records().map(|record| &**record).chain(recorder.active());
     sighting.records = all.filter(|record| subject.covers(record)).map(JobRecord::summary).collect();
     sighting.running = recorder.active().filter(|record| subject.covers(record)).map(|record| record.id).collect();
-    sighting.standing_by = sighting.records.iter().map(JobRecord::job).filter(|&it| jobs.standbys.has(it)).collect();
+    let named = if let Subject::Lives(job) = subject { Some(*job) } else { None };
+    sighting.standing_by =
+        sighting.records.iter().map(JobRecord::job).chain(named).filter(|&it| jobs.standbys.has(it)).collect();
     sighting
 }

@@ -196,7 +196,10 @@ async fn await_turn(context: &Arc<Context>, job: JobId) -> Option<Launch> {
             if sightings.values().all(|sighting| sighting.running.contains(&watched.id)) {
                 continue;
             }
-            latest_lives(&sightings).get(&job).filter(|record| !record.state.is_final())?;
+            // A node forgets the record of a lost job once the replicas have it, so a missing one calls for a census.
+            if latest_lives(&sightings).get(&job).is_some_and(|record| record.state.is_final()) {
+                return None;
+            }
         } else if status == MemberStatus::Dead {
             sleep(TIME_TO_STOP).await;
         }
@@ -235,6 +238,7 @@ fn next_step(census: &Census, watched: &Standby) -> Step {
     match latest {
         _ if lives.values().any(has_taken_the_id) => Step::Retire,
         Some(record) if record.state.is_final() => Step::Retire,
+        None if census.sightings.contains_key(&watched.node()) && census.includes_a_replica() => Step::Retire,
         Some(&JobRecord { id, life: Some(life), .. }) if id != watched.id => Step::Follow(id, life),
         _ if is_lost && census.sightings.len() >= census.silent() => {
             Step::Start(Life { job, number: number + 1, retries_left: retries_left - 1 })

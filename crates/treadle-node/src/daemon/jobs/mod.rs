@@ -60,6 +60,8 @@ const TIME_FOR_LAST_PUSH: Duration = Duration::from_secs(1);
 pub enum JobRequest {
     /// Runs a command on this node. Answered by `Submitted`.
     Submit(Arc<Submission>),
+    /// Asks whether a submitted job is known to have ended, with no standby left. Answered by `HasEnded`.
+    HasEnded(JobId),
     /// From a node: asks what is known here of some submitted jobs, and whether this other node is listed as running. Answered
     /// by `Sighting`.
     Look(Subject, Option<NodeId>),
@@ -92,6 +94,7 @@ pub enum JobRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum JobReply {
     Submitted(Result<Submitted, SubmitError>),
+    HasEnded(bool),
     Sighting(Sighting),
     StandingBy(bool),
     /// This holds `None` if the node does not run the command, and has not run it lately.
@@ -341,6 +344,7 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
     let jobs = &context.jobs;
     match request {
         JobRequest::Submit(submission) => JobReply::Submitted(once::submit(context, submission).await),
+        JobRequest::HasEnded(job) => JobReply::HasEnded(census::has_ended(context, job).await),
         JobRequest::Look(subject, suspect) => JobReply::Sighting(census::look(context, &subject, suspect).await),
         JobRequest::StandBy(submission, id, life) => {
             JobReply::StandingBy(lives::stand_by(context, submission, id, life))
@@ -405,7 +409,7 @@ pub(super) async fn take_last_report(mut link: Link, context: Arc<Context>, job:
     context.inbox.send(Event::DriverLeft(job.driver)).await;
     // The node of a submitted command collects these itself.
     let losses = async {
-        if is_submitted { Default::default() } else { losses_everywhere(&context, vec![job], TIME_TO_COPY).await }
+        if is_submitted { Default::default() } else { losses_everywhere(&context, vec![job], TIME_TO_COPY).await.0 }
     };
     let (copied, losses) = tokio::join!(timeout(TIME_TO_COPY, await_second_copy(&context)), losses);
     let warnings: Vec<String> = losses.iter().take(MOST_LAST_WARNINGS).map(Loss::to_string).collect();

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use treadle_core::Map;
 use treadle_core::job_history::{JobRecord, JobState, Life, Query};
 use treadle_core::node::Event;
-use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::{JobEnding, JobOrigin};
 use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::patience::Patience;
@@ -277,6 +277,7 @@ impl SubmittedJobs {
         command.env("TREADLE_PATIENCE", submission.patience.to_string());
         command
             .envs(life.map(|life| ("TREADLE_RESUME", submission.id.clone().unwrap_or_else(|| life.job.to_string()))));
+        command.env("TREADLE_LIFE", life.map_or(1, |life| life.number).to_string());
         command.env(JOB_VARIABLE, job.to_string()).process_group(0);
         command.stdin(Stdio::piped()).stdout(far_end).stderr(Stdio::piped());
         let apply_mark = move || {
@@ -388,6 +389,9 @@ struct Supervisor {
 
 impl Supervisor {
     async fn run(self, mut runner: Child, output: pipe::Receiver, input: Blob) {
+        let members = self.context.inbox.membership().await.unwrap_or_default();
+        let lost_before =
+            Vec::from_iter(members.into_iter().filter(|it| !it.status.is_running()).map(|it| it.member.id));
         let exit_status = {
             let has_exited = watch::Sender::new(false);
             let (output, notices) =
@@ -409,7 +413,7 @@ impl Supervisor {
         tokio::select! {
             biased;
             _ = interrupted.wait_for(Option::is_some) => {}
-            () = self.notice_losses_of_workers() => {}
+            () = self.notice_losses_of_workers(&lost_before) => {}
         }
         // A job whose losses were not all heard of must not succeed.
         let interruption = *self.handle.interruption.borrow();
@@ -514,18 +518,28 @@ impl Supervisor {
         }
     }
 
-    async fn notice_losses_of_workers(&self) {
+    async fn notice_losses_of_workers(&self, lost_before: &[NodeId]) {
         let records = self.context.jobs.recorder.borrow().query(Query::Job(self.job));
         let drivers: Vec<JobId> =
             records.iter().filter(|it| it.origin.submission == Some(self.job)).map(|it| it.id).collect();
         if drivers.is_empty() {
             return;
         }
-        for loss in losses_everywhere(&self.context, drivers, LONGEST_WAIT_FOR_WORKERS).await {
+        let (losses, mut unheard) = losses_everywhere(&self.context, drivers, LONGEST_WAIT_FOR_WORKERS).await;
+        unheard.retain(|member| !lost_before.contains(&member.id) && !self.discard_files);
+        if let Some(member) = unheard.first() {
+            self.add_notice(format!(
+                "{} of the nodes, such as the one at {}, did not answer when this job ended. If its tasks wrote files there by \
+                 relative paths in its last seconds, those are lost.",
+                unheard.len(),
+                member.address()
+            ));
+        }
+        for loss in losses {
             match loss.what {
                 Lost::Processes(_) | Lost::Elsewhere(_) => self.add_notice(loss.to_string()),
-                Lost::Files(_) if self.discard_files => {}
-                Lost::Files(_) => self
+                Lost::Files(_) | Lost::AtRisk(..) if self.discard_files => {}
+                Lost::Files(_) | Lost::AtRisk(..) => self
                     .add_notice(format!("{ERROR_PREFIX}{loss} If they are not needed, submit with --discard-files.")),
             }
         }

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use pyo3::prelude::*;
 use pyo3::types::PyList;
+use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 
-use super::exported::{Exported, schema_of, store};
+use super::exported::{Exported, schema_of, store_packed_under};
 use super::ffi::ArrowArray;
 use super::packed::read::{self as packed, Batch};
 use super::read::{self, cut_short};
@@ -19,6 +20,10 @@ use crate::values::view::{View, make_private};
 
 /// Joining fewer tables than this saves next to nothing.
 const LEAST_JOINED: usize = 8;
+/// A shuffle's piece is read once, so the fresh pages of a memory file would cost more than packing and unpacking it.
+const PACK_PIECES_UNDER_BYTES: usize = 8 << 20;
+/// A map holds all its packed pieces at once, beside its table. So pieces that could be read in place share this much.
+const PACKED_BYTES_OF_A_MAP: usize = 256 << 20;
 /// A merged batch stays well within what offsets of 32 bits can reach, even in a list of booleans.
 const MERGED_BYTES: usize = 128 << 20;
 
@@ -28,7 +33,9 @@ pub fn cut(schema: &Schema, batch: ArrowArray, bounds: &[usize]) -> Option<Vec<T
         return None;
     }
     let batches = Arc::new(vec![batch]);
-    bounds.windows(2).map(|pair| store(schema, &batches, std::slice::from_ref(&(pair[0]..pair[1])))).collect()
+    let limit = (PACKED_BYTES_OF_A_MAP / bounds.len()).clamp(SHARE_FROM_BYTES, PACK_PIECES_UNDER_BYTES);
+    let store = |rows| store_packed_under(limit, schema, &batches, &[rows]);
+    bounds.windows(2).map(|pair| store(pair[0]..pair[1])).collect()
 }
 
 /// Has the library join values of one class, and cuts the result. Gives `None` for each that must be encoded alone.

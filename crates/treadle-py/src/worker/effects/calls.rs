@@ -1,4 +1,4 @@
-//! The system calls that can change a file without a descriptor that is open for writing, or that open one.
+//! The system calls that can change a file without a descriptor that is open for writing, or that open or look up one.
 
 use std::ffi::{CStr, OsStr, c_long};
 use std::fs::File;
@@ -9,7 +9,7 @@ use std::path::{Component, Path, PathBuf};
 use treadle_core::protocol::effects::SideEffect;
 
 use self::Call::*;
-use super::new_files;
+use super::new_files::{self, Look};
 
 /// What a call does. The numbers are positions among its arguments.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +20,11 @@ pub enum Call {
     },
     /// `openat2`, whose flags are in memory.
     OpenHow,
+    /// `stat` and its like. With `AT_EMPTY_PATH` among its flags it asks only about a descriptor.
+    LookUp {
+        path: usize,
+        flags: Option<usize>,
+    },
     MakeFolder {
         path: usize,
     },
@@ -33,7 +38,7 @@ pub enum Call {
 
 /// How the C library names the locks of `multiprocessing`. Importing joblib makes one, and so does any progress bar of tqdm.
 pub const SEMAPHORES: &str = "/dev/shm/sem.";
-pub const WRITING_FLAGS: u32 = (libc::O_WRONLY | libc::O_RDWR | libc::O_CREAT | libc::O_TRUNC) as u32;
+const WRITING_FLAGS: u32 = (libc::O_WRONLY | libc::O_RDWR | libc::O_CREAT | libc::O_TRUNC) as u32;
 /// Every call from this number on is opaque, so that a later kernel's new calls are.
 pub const FIRST_UNREVIEWED: u32 = 452;
 /// The families of `ioctl` for terminals and sockets, and for the GPU and RDMA devices, which are used only once they have
@@ -44,6 +49,11 @@ pub const WATCHED: &[(c_long, Call)] = &[
     (libc::SYS_openat, Open { path: 1 }),
     (libc::SYS_ioctl, Ioctl),
     (libc::SYS_openat2, OpenHow),
+    (libc::SYS_newfstatat, LookUp { path: 1, flags: Some(3) }),
+    (libc::SYS_statx, LookUp { path: 1, flags: Some(2) }),
+    (libc::SYS_faccessat, LookUp { path: 1, flags: None }),
+    (libc::SYS_faccessat2, LookUp { path: 1, flags: Some(3) }),
+    (libc::SYS_readlinkat, LookUp { path: 1, flags: None }),
     (libc::SYS_mkdirat, MakeFolder { path: 1 }),
     (libc::SYS_unlinkat, Change { paths: &[1] }),
     (RENAMEAT, Change { paths: &[1, 3] }),
@@ -87,6 +97,14 @@ pub const WATCHED: &[(c_long, Call)] = &[
     (libc::SYS_quotactl, Opaque),
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_open, Open { path: 0 }),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_stat, LookUp { path: 0, flags: None }),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_lstat, LookUp { path: 0, flags: None }),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_access, LookUp { path: 0, flags: None }),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_readlink, LookUp { path: 0, flags: None }),
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_mkdir, MakeFolder { path: 0 }),
     #[cfg(target_arch = "x86_64")]
@@ -134,19 +152,22 @@ pub struct Classifier {
 
 impl Classifier {
     /// The call must be one in which a thread of this process is waiting.
-    pub fn effect_of(&self, call: &libc::seccomp_data) -> Option<SideEffect> {
+    pub fn effect_of(&self, thread: u32, call: &libc::seccomp_data) -> Option<SideEffect> {
         let path_is = |at: usize, test: &dyn Fn(&Path) -> bool| {
             self.name(call.args[at], &mut [0; _]).is_some_and(|it| test(as_path(it)))
         };
         let is_harmless = match WATCHED.iter().find(|it| it.0 == c_long::from(call.nr)).map_or(Opaque, |it| it.1) {
-            Open { path } if call.args[path + 1] as u32 & WRITING_FLAGS == 0 => return self.note_read(call, path),
+            Open { path } if call.args[path + 1] as u32 & WRITING_FLAGS == 0 => {
+                return self.note_look(thread, call, path, Look::Contents);
+            }
+            LookUp { path, .. } => return self.note_look(thread, call, path, Look::Existence),
             Open { path } => path_is(path, &|it| it == Path::new("/dev/null") || self.holds_no_data(it)),
             OpenHow => {
                 let mut flags = [0; 8];
                 if self.memory.read_exact_at(&mut flags, call.args[2]).is_ok()
                     && u64::from_ne_bytes(flags) & u64::from(WRITING_FLAGS) == 0
                 {
-                    return self.note_read(call, 1);
+                    return self.note_look(thread, call, 1, Look::Contents);
                 }
                 false
             }
@@ -159,9 +180,11 @@ impl Classifier {
     }
 
     /// Reading is no effect. If the path is not the first argument, it follows the folder that it starts from.
-    fn note_read(&self, call: &libc::seccomp_data, path: usize) -> Option<SideEffect> {
-        if let Some(name) = self.name(call.args[path], &mut [0; _]).filter(|it| !self.is_among_bytecode(as_path(it))) {
-            new_files::on_open(if path == 0 { libc::AT_FDCWD } else { call.args[0] as _ }, name);
+    fn note_look(&self, thread: u32, call: &libc::seccomp_data, path: usize, look: Look) -> Option<SideEffect> {
+        let is_cache =
+            |path: &Path| self.is_among_bytecode(path) || self.is_for_bytecode(path) || self.holds_no_data(path);
+        if let Some(name) = self.name(call.args[path], &mut [0; _]).filter(|it| !is_cache(as_path(it))) {
+            new_files::on_look(thread, if path == 0 { libc::AT_FDCWD } else { call.args[0] as _ }, name, look);
         }
         None
     }

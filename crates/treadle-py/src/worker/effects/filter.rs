@@ -6,7 +6,8 @@ use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 
 use libc::{BPF_JEQ, BPF_JGE, BPF_JSET, seccomp_data, sock_filter};
 
-use super::calls::{Call, FIRST_UNREVIEWED, HARMLESS_IOCTLS, WATCHED, WRITING_FLAGS};
+use super::calls::{Call, FIRST_UNREVIEWED, HARMLESS_IOCTLS, WATCHED};
+use super::new_files::LISTENERS_MARK;
 
 /// The kernel's `AUDIT_ARCH` for each processor whose calls have been reviewed.
 const ARCHITECTURE: Option<u32> = match (cfg!(target_arch = "x86_64"), cfg!(target_arch = "aarch64")) {
@@ -40,9 +41,11 @@ fn when(test: u32, value: u32, then: &[sock_filter]) -> Vec<sock_filter> {
 
 fn verdict(call: Call) -> Vec<sock_filter> {
     match call {
-        Call::Open { path } => {
-            let tests = [when(BPF_JSET, WRITING_FLAGS, &[NOTIFY]), when(BPF_JSET, libc::O_DIRECTORY as u32, &[ALLOW])];
-            [vec![load_argument(path + 1)], tests.concat(), vec![NOTIFY]].concat()
+        Call::LookUp { flags, .. } => {
+            let of_a_descriptor = flags.map(|at| (at, BPF_JSET, libc::AT_EMPTY_PATH as u32));
+            let exempt = of_a_descriptor.into_iter().chain([(5, BPF_JEQ, LISTENERS_MARK)]);
+            let tests = exempt.flat_map(|(at, test, value)| [vec![load_argument(at)], when(test, value, &[ALLOW])]);
+            tests.flatten().chain([NOTIFY]).collect()
         }
         Call::Ioctl => {
             let family = [load_argument(1), statement(libc::BPF_ALU | libc::BPF_AND, 0xff00)];

@@ -59,7 +59,9 @@ fn serve(notifications: &OwnedFd, classifier: &Classifier, seen: &Mutex<Seen>) {
         }
         // SAFETY: signal zero only asks whether this process has such a thread.
         let is_own = unsafe { libc::syscall(libc::SYS_tgkill, worker, call.pid, 0) } == 0;
-        if let Some(effect) = if is_own { classifier.effect_of(&call.data) } else { Some(SideEffect::StartedProcess) } {
+        if let Some(effect) =
+            if is_own { classifier.effect_of(call.pid, &call.data) } else { Some(SideEffect::StartedProcess) }
+        {
             let mut seen = lock(seen);
             (seen.count, seen.latest) = (seen.count + 1, Some(effect));
             seen.under_way.extend((is_own && call.pid != worker).then_some((call.pid, call.data.nr)));

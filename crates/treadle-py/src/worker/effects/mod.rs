@@ -23,6 +23,7 @@ use treadle_core::protocol::effects::SideEffect;
 use self::calls::Classifier;
 use self::listener::Seen;
 use crate::sync::lock;
+use crate::threads;
 
 /// This holds `None` if the kernel has refused the filter.
 static SEEN: OnceLock<Option<&Mutex<Seen>>> = OnceLock::new();
@@ -33,6 +34,15 @@ static OWN_DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
 #[pyfunction]
 pub fn note_own_descriptor(descriptor: RawFd) {
     lock(&OWN_DESCRIPTORS).push(descriptor);
+}
+
+#[pyfunction]
+pub fn without_signals<'py>(call: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    let before = threads::block_signals();
+    let result = call.call0();
+    // SAFETY: the call only reads the set, which it has filled itself.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &before, std::ptr::null_mut()) };
+    result
 }
 
 fn seen(py: Python<'_>) -> Option<&'static Mutex<Seen>> {
@@ -65,6 +75,7 @@ struct CleanStart {
 impl CleanStart {
     fn now(py: Python<'_>) -> Result<Self, SideEffect> {
         let seen = seen(py).ok_or(SideEffect::Unknown)?;
+        new_files::keep_glimpses();
         // A child that is living now will be living or reaped at the end.
         let faults_of_children = holdings::faults_of_reaped_children();
         let count = lock(seen).count;
@@ -80,9 +91,11 @@ impl CleanStart {
             return Some(SideEffect::StartedProcess);
         }
         let seen = lock(self.seen);
-        seen.latest
-            .filter(|_| seen.count != self.count)
-            .or(new_files::has_read_any().then_some(SideEffect::ReadNewFile))
+        let effect = seen.latest.filter(|_| seen.count != self.count);
+        if effect == Some(SideEffect::WroteFile) {
+            new_files::excuse_glimpses();
+        }
+        effect.or(new_files::has_seen_any().then_some(SideEffect::ReadNewFile))
     }
 }
 

@@ -25,7 +25,7 @@ use crate::cancellation::Cancellation;
 use crate::heap;
 use crate::session::Session;
 use crate::values::piece_list;
-use crate::worker::effects::{EffectWatch, new_files};
+use crate::worker::effects::EffectWatch;
 
 #[pyclass(frozen, weakref, module = "treadle._native")]
 #[derive(Debug)]
@@ -68,7 +68,6 @@ impl Task {
     pub(super) fn new(session: &Arc<Session>, assignment: Assignment, cancellation: Arc<Cancellation>) -> Self {
         let Assignment { task, attempt, template, target, arguments, inputs, input_ids, gpus, restarted, .. } =
             assignment;
-        new_files::excuse_reads(!template.watches_effects());
         Self {
             session: Arc::clone(session),
             record: task,

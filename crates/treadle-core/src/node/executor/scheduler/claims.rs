@@ -2,20 +2,23 @@
 //!
 //! A claim takes its turn by its job's share, as a task does, and by seniority within its job. One that does not fit is refused,
 //! unless it can expect to fit soon. What comes free is then set aside for it, so that no stream of tasks or of smaller groups
-//! passes it for ever.
+//! passes it for ever. In return, a claim waits for a larger task that has waited longer and can expect to fit soon.
 
 use std::mem;
+use std::time::Duration;
 
+use super::reservation::would_fit_soon;
 use super::shares::Turn;
 use super::slots::{BundleId, SlotGrant};
 use super::{REVIEW_RESERVATION_AFTER, Reservations, Scheduler};
 use crate::node::context::Context;
-use crate::node::executor::tasks::TaskTable;
+use crate::node::executor::tasks::{Task, TaskTable};
 use crate::node::executor::worker_pool::WorkerPool;
 use crate::protocol::groups::{Claim, ClaimAnswer, GroupNotice, Seniority, Vacancy};
 use crate::protocol::ids::{AttemptId, JobId, OwnerId, RecordId};
 use crate::protocol::resources::Resources;
 use crate::protocol::time::Time;
+use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub(super) struct Claims {
@@ -34,6 +37,12 @@ struct OpenClaim {
     arrived_at: Time,
     /// What is set aside for the claim. It is `None` until the claim has been found to be worth a wait.
     earmark: Option<Resources>,
+}
+
+impl OpenClaim {
+    fn waited(&self, now: Time) -> Duration {
+        self.claim.waited + (now - self.arrived_at)
+    }
 }
 
 impl Claims {
@@ -115,7 +124,15 @@ impl Scheduler {
             }
             let mut from = 0;
             while let Some(position) = (from..self.claims.open.len()).find(|&it| self.claims.open[it].job == job) {
-                let OpenClaim { claim, total, arrived_at, .. } = &self.claims.open[position];
+                if self.must_let_a_task_pass(ctx, tasks, workers, &self.claims.open[position], turn) {
+                    if self.claims.open[position].earmark.replace(Resources::default()).is_none() {
+                        let vacancy = Vacancy { free: Resources::default(), ..self.vacancy(ctx.now(), workers) };
+                        self.claims.answer(position, ClaimAnswer::Waiting(vacancy));
+                    }
+                    from = position + 1;
+                    continue;
+                }
+                let open @ OpenClaim { claim, total, .. } = &self.claims.open[position];
                 if self.bundles.reserve(ctx.now(), &mut self.slots, job, claim) {
                     self.shares.note_grant(job, total.cpu > 0);
                     self.count_cpus(job, total.cpu as i64);
@@ -123,7 +140,7 @@ impl Scheduler {
                     return true;
                 }
                 let vacancy = self.vacancy(ctx.now(), workers);
-                if vacancy.expected(claim.seniority, claim.waited + (ctx.now() - *arrived_at)).fits(total) == 0 {
+                if vacancy.expected(claim.seniority, open.waited(ctx.now())).fits(total) == 0 {
                     self.claims.answer(position, ClaimAnswer::Refused(vacancy));
                     continue;
                 }
@@ -135,6 +152,42 @@ impl Scheduler {
             }
         }
         false
+    }
+
+    /// Whether the claim would take some of a resource of which an earlier task needs more. Here young bundles are expected to end,
+    /// as young tasks are. Tasks may still use what comes free, until only tasks are in the large one's way.
+    fn must_let_a_task_pass(
+        &self,
+        ctx: &Context,
+        tasks: &TaskTable,
+        workers: &WorkerPool,
+        open: &OpenClaim,
+        turn: Turn,
+    ) -> bool {
+        let available = self.slots.available();
+        let is_in_the_way_of = |task: &Task| {
+            open.total.iter().any(|(name, amount)| {
+                let needed = task.resources().get(name);
+                available.get(name).saturating_sub(needed) < amount && amount < needed
+            })
+        };
+        let grants =
+            self.grants_with_whether_of_actors(workers).chain(self.bundles.iter().map(|(_, it)| (&it.grant, false)));
+        self.shares.in_turn().any(|(job, its_turn)| {
+            self.jobs[&job].heads().any(|head| {
+                let task = &tasks[head];
+                let is_earlier = if job == open.job {
+                    ctx.now() - task.arrived_at > open.waited(ctx.now())
+                } else {
+                    turn.stays_behind(&its_turn)
+                };
+                let starts_soon = || match self.slots.fits(task.resources()) {
+                    true => self.obstacle_to(ctx, tasks, workers, head, its_turn, &Reservations::default()).is_none(),
+                    false => would_fit_soon(ctx, task, grants.clone()),
+                };
+                is_earlier && task.resources().bundle.is_none() && is_in_the_way_of(task) && starts_soon()
+            })
+        })
     }
 
     pub fn vacancy(&self, now: Time, workers: &WorkerPool) -> Vacancy {
@@ -195,6 +248,13 @@ impl Scheduler {
         self.jobs.values().flat_map(|job| job.tasks_that_need(|it| self.lacks_bundle_for(it))).collect()
     }
 
+    pub fn tasks_in_lapsed_bundles(&self) -> Vec<AttemptId> {
+        let jobs =
+            Set::from_iter(self.bundles.iter().filter(|(_, it)| it.grant.is_surrendered()).map(|(_, it)| it.job));
+        let has_lapsed = |wanted: &Resources| self.bundles.chosen_by(wanted).any(|(_, it)| it.grant.is_surrendered());
+        jobs.iter().flat_map(|job| self.jobs[job].tasks_that_need(has_lapsed)).collect()
+    }
+
     pub fn commit(&mut self, group: RecordId) {
         self.bundles.of_group(group).for_each(|(_, bundle)| bundle.claimed_by = None);
         self.is_dirty = true;
@@ -229,12 +289,12 @@ impl Scheduler {
     /// Ends a bundle. Its workers keep what they have, as grants from the node, so only the rest comes free.
     pub fn dissolve(&mut self, id: BundleId) {
         let Some(bundle) = self.bundles.remove(id) else { return };
-        let mut change = self.slots.give_back(&bundle.grant);
-        for (_, grant) in self.grants.values_mut().filter(|(_, grant)| grant.bundle() == Some(id)) {
+        let mut changes = Map::from_iter([(bundle.job, self.slots.give_back(&bundle.grant))]);
+        for (job, grant) in self.grants.values_mut().filter(|(_, grant)| grant.bundle() == Some(id)) {
             self.slots.adopt(grant);
-            change += grant.cpu_of_job() as i64;
+            *changes.entry(*job).or_default() += grant.cpu_of_job() as i64;
         }
-        self.count_cpus(bundle.job, change);
+        changes.into_iter().for_each(|(job, change)| self.count_cpus(job, change));
         self.note_release();
     }
 }

@@ -324,8 +324,7 @@ impl Scheduler {
         let jobs = self.shares.in_turn().map(|(id, turn)| (&self.jobs[&id], turn));
         let jobs = jobs.filter(|(job, _)| !has_too_much_uncommitted(ctx, job));
         let heads = jobs.flat_map(|(job, turn)| job.heads().map(move |attempt_id| (turn, &tasks[attempt_id])));
-        let is_actor = |worker| workers.get(worker).is_some_and(|worker| worker.actor().is_some());
-        let grants = self.grants_from(None).map(|(worker, grant)| (grant, is_actor(worker)));
+        let grants = self.grants_with_whether_of_actors(workers);
         let bundles = self.bundles.iter().map(|(_, bundle)| (&bundle.grant, true));
         Reservation::choose(
             ctx,
@@ -333,6 +332,11 @@ impl Scheduler {
             heads.filter(|(_, it)| it.resources().bundle.is_none()),
             grants.chain(bundles),
         )
+    }
+
+    fn grants_with_whether_of_actors(&self, workers: &WorkerPool) -> impl Iterator<Item = (&SlotGrant, bool)> + Clone {
+        self.grants_from(None)
+            .map(|(worker, grant)| (grant, workers.get(worker).is_some_and(|it| it.actor().is_some())))
     }
 
     /// The slots that such a task would be given its resources from.

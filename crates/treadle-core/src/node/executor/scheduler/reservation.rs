@@ -30,16 +30,8 @@ impl<'t> Reservation<'t> {
         grants: impl Iterator<Item = (&'g SlotGrant, bool)> + Clone,
     ) -> Option<Self> {
         heads.clone().find(|(_, task)| slots.fits(task.resources()))?;
-        let would_fit_soon = |task: &Task| {
-            let (patience, mut expected) = ((ctx.now() - task.arrived_at) / 2, ctx.member().resources.clone());
-            for (grant, _) in
-                grants.clone().filter(|(grant, is_actor)| *is_actor || ctx.now() - grant.since() >= patience)
-            {
-                expected.subtract(&grant.in_use());
-            }
-            expected.fits(task.resources()) > 0
-        };
-        let candidates = heads.filter(|(_, task)| !slots.fits(task.resources()) && would_fit_soon(task));
+        let candidates =
+            heads.filter(|(_, task)| !slots.fits(task.resources()) && would_fit_soon(ctx, task, grants.clone()));
         let (turn, task) = candidates.min_by_key(|(turn, task)| (turn.place, task.rank))?;
         Some(Self { task, turn, available: slots.available() })
     }
@@ -51,4 +43,17 @@ impl<'t> Reservation<'t> {
         let spare = |name| self.available.get(name).saturating_sub(self.task.resources().get(name));
         is_later && other.resources().iter().any(|(name, amount)| amount > spare(name))
     }
+}
+
+/// Each of the `grants` comes with whether it is expected to last however young it is.
+pub(super) fn would_fit_soon<'g>(
+    ctx: &Context,
+    task: &Task,
+    grants: impl Iterator<Item = (&'g SlotGrant, bool)>,
+) -> bool {
+    let (patience, mut expected) = ((ctx.now() - task.arrived_at) / 2, ctx.member().resources.clone());
+    for (grant, _) in grants.filter(|(grant, is_lasting)| *is_lasting || ctx.now() - grant.since() >= patience) {
+        expected.subtract(&grant.in_use());
+    }
+    expected.fits(task.resources()) > 0
 }

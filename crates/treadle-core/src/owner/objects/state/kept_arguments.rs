@@ -2,8 +2,10 @@
 //!
 //! A small argument travels with its task, and so outlasts any loss of nodes. These copies make that true of a large one too.
 //! They have a budget, beyond which the oldest arguments rely on their replicas alone.
+//!
+//! The driver also fetches some copies that it never had, while the budget has room: see `reads/argument_copies`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
@@ -13,6 +15,7 @@ use crate::protocol::ids::RecordId;
 pub struct KeptArguments {
     all: BTreeMap<RecordId, Bytes>,
     bytes: u64,
+    pub wanted: BTreeSet<RecordId>,
 }
 
 impl KeptArguments {
@@ -28,7 +31,16 @@ impl KeptArguments {
         }
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn get(&self, id: RecordId) -> Option<&Bytes> {
+        self.all.get(&id)
+    }
+
     pub fn take(&mut self, id: RecordId) -> Option<Bytes> {
+        self.wanted.remove(&id);
         self.all.remove(&id).inspect(|piece| self.bytes -= piece.len() as u64)
     }
 }

@@ -126,13 +126,14 @@ impl Puts {
             table.set_state(ctx, id, RecordState::Value(piece));
         } else {
             table[id].set_wants_one_replica(!second_copy);
-            ctx.subscribe_to_membership();
-            self.store(
-                ctx,
-                id,
-                LargePut { attempt: Attempt::default(), piece, second_copy, is_optional: false, made_at: ctx.now() },
-            );
+            self.begin_storing(ctx, id, piece, second_copy);
         }
+    }
+
+    pub fn begin_storing(&mut self, ctx: &mut Context, id: RecordId, piece: Bytes, second_copy: bool) {
+        ctx.subscribe_to_membership();
+        let put = LargePut { attempt: Attempt::default(), piece, second_copy, is_optional: false, made_at: ctx.now() };
+        self.store(ctx, id, put);
     }
 
     /// Lets no more values join this record.

@@ -18,6 +18,8 @@ use crate::{Map, Set};
 #[derive(Debug, Default)]
 pub struct UnavailableRecords {
     all: Map<RecordId, UnavailableRecord>,
+    /// How many times a record has been added to `all` or removed from it.
+    version: u64,
     deadlines: LossDeadlines,
     /// How many of the records are declared partly lost.
     partly_lost: usize,
@@ -141,6 +143,11 @@ impl UnavailableRecords {
         self.all.is_empty()
     }
 
+    /// A number that changes whenever [`Self::ids`] does. It is zero until a record has been unavailable.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = RecordId> {
         self.all.keys().copied()
     }
@@ -168,6 +175,7 @@ impl UnavailableRecords {
         self.all.entry(id).or_insert_with(|| {
             self.recheck.get_or_insert_default();
             self.deadlines.start(now, id, now);
+            self.version += 1;
             UnavailableRecord::default()
         })
     }
@@ -221,7 +229,7 @@ impl UnavailableRecords {
         self.set_declared(id, None);
         self.set_sought(id, Vec::new());
         self.deadlines.cancel(id);
-        self.all.remove(&id).map(|record| record.interested)
+        self.all.remove(&id).inspect(|_| self.version += 1).map(|record| record.interested)
     }
 
     pub fn on_miss(&mut self, id: RecordId, outage: Outage) {

@@ -14,7 +14,7 @@ use crate::protocol::replica_locations::ReplicaLocations;
 const ABRIDGE_FROM_MOVED_STRIPES: usize = 4096;
 
 /// Whether the stripe has moved, but a reader that is not told so finds it at the first healthy node that it asks.
-pub fn can_be_left_out(ctx: &Context, locations: &ReplicaLocations, stripe: u32) -> bool {
+fn can_be_left_out(ctx: &Context, locations: &ReplicaLocations, stripe: u32) -> bool {
     let (implied, holders) = (locations.implied_holders(stripe), locations.holders(stripe));
     implied != holders
         && implied.iter().any(|&node| ctx.is_usable(node))

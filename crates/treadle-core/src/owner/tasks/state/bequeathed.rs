@@ -1,5 +1,6 @@
 //! Which of a worker's tasks the driver has been left, so that each is sent only once.
 
+use std::collections::VecDeque;
 use std::mem;
 
 use crate::Map;
@@ -13,6 +14,10 @@ pub struct BequeathedTasks {
     /// The objects that have one ref for the sake of each task, so that they last until the driver has borrowed them.
     refs: Map<RecordId, Vec<Span>>,
     unsent: Vec<LineageEntry>,
+    /// The refs of forgotten tasks. Until the driver has heard of that, it may run such a task in this worker's place.
+    of_forgotten: Vec<Span>,
+    /// Earlier such refs, each list with the position of the message that tells the driver.
+    unconfirmed: VecDeque<(u64, Vec<Span>)>,
 }
 
 impl BequeathedTasks {
@@ -40,9 +45,23 @@ impl BequeathedTasks {
         }
     }
 
-    /// Returns the objects to release, when a task has been forgotten.
-    pub fn take_refs(&mut self, id: RecordId) -> Vec<Span> {
-        if self.refs.is_empty() { Vec::new() } else { self.refs.remove(&id).unwrap_or_default() }
+    /// A task has been forgotten. Returns its refs, which `next_released` will return again.
+    pub fn release_refs_later(&mut self, id: RecordId) -> &[Span] {
+        let before = self.of_forgotten.len();
+        if !self.refs.is_empty() {
+            self.of_forgotten.extend(self.refs.remove(&id).into_iter().flatten());
+        }
+        &self.of_forgotten[before..]
+    }
+
+    pub fn on_news_queued(&mut self, position: u64) {
+        if !self.of_forgotten.is_empty() {
+            self.unconfirmed.push_back((position, mem::take(&mut self.of_forgotten)));
+        }
+    }
+
+    pub fn next_released(&mut self, confirmed: u64) -> Option<Vec<Span>> {
+        self.unconfirmed.pop_front_if(|(position, _)| *position <= confirmed).map(|(_, refs)| refs)
     }
 
     pub fn queue(&mut self, entry: LineageEntry) {

@@ -10,9 +10,9 @@ use super::table::TaskTable;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
 use crate::protocol::failure::{Failure, KILLED, Loss, lost};
-use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorState, OwnerToOwner, RequestId};
+use crate::protocol::message::{ActorCall, ActorState, OwnerToOwner, RequestId};
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{LATE_ANSWERS_WITHIN, NEWS_AFTER_A_DEATH_WITHIN};
@@ -39,6 +39,18 @@ pub struct CallQueues {
     /// No node has voided this round, or will do so because of a call that has been withdrawn. A queue that is new, or that
     /// has abandoned its calls, starts from this round.
     fresh_round: u32,
+    /// The proxy that points at each actor, if one does.
+    proxies: Map<RecordId, RecordId>,
+}
+
+/// Makes a queue send its calls to an actor that another may succeed, under another owner.
+#[derive(Debug, Default)]
+struct Proxy {
+    target: Option<RecordId>,
+    /// The queue counts the target's epochs from here, so that a successor looks like a restart.
+    first_epoch: u32,
+    /// What the target died of. That fails no call until it is known that there is no successor.
+    death: Option<Arc<Failure>>,
 }
 
 /// The transient loss that blocks calls to one actor.
@@ -74,6 +86,7 @@ pub struct DroppedCalls<'r> {
 /// Calls are listed by their serials. A call that has finished may still be listed, and is skipped when its turn comes.
 #[derive(Debug)]
 pub struct CallQueue {
+    proxy: Option<Box<Proxy>>,
     actor_state: ActorState,
     /// An instance that is known to have ended, although the actor's owner has not said so yet.
     ended_epoch: Option<Attempt>,
@@ -184,7 +197,9 @@ impl CallQueues {
     }
 
     pub fn forget(&mut self, actor: RecordId) {
-        self.by_actor.remove(&actor);
+        if self.by_actor.remove(&actor).is_some_and(|queue| queue.proxy.is_some()) {
+            self.proxies.retain(|_, proxy| *proxy != actor);
+        }
     }
 
     /// An actor that is dead stays dead, whatever is said of it later.
@@ -210,14 +225,20 @@ impl CallQueues {
     }
 
     pub fn on_kill_heard(&mut self, actor: RecordId, request: RequestId) {
-        if let Some(queue) = self.by_actor.get_mut(&actor).filter(|queue| queue.unanswered_kill == Some(request)) {
-            queue.unanswered_kill = None;
-            self.mark_dirty(actor);
+        for actor in [actor].into_iter().chain(self.proxies.get(&actor).copied()) {
+            if let Some(queue) = self.by_actor.get_mut(&actor).filter(|queue| queue.unanswered_kill == Some(request)) {
+                queue.unanswered_kill = None;
+                self.mark_dirty(actor);
+            }
         }
     }
 
     pub fn expect_answers_from(&mut self, actor: RecordId, epoch: Attempt) {
-        self.by_actor.entry(actor).and_modify(|queue| queue.answering_epoch = queue.answering_epoch.max(Some(epoch)));
+        for actor in [actor].into_iter().chain(self.proxies.get(&actor).copied()) {
+            if let Some(queue) = self.by_actor.get_mut(&actor) {
+                queue.answering_epoch = queue.answering_epoch.max(Some(Attempt(epoch.0 + queue.first_epoch())));
+            }
+        }
     }
 
     /// The transient loss that blocks a call, apart from any loss of its own inputs. `is_ready` says whether those inputs
@@ -372,9 +393,83 @@ impl CallQueues {
     }
 }
 
+/// These methods are about proxies.
+impl CallQueues {
+    pub fn add_proxy(&mut self, proxy: RecordId) {
+        self.by_actor.insert(proxy, CallQueue { proxy: Some(Box::default()), ..CallQueue::new(self.fresh_round) });
+    }
+
+    /// The owners of the actors that proxies point at.
+    pub fn keepers(&self) -> impl Iterator<Item = OwnerId> {
+        self.proxies.keys().map(|actor| actor.owner)
+    }
+
+    /// The serials of the calls to every proxy. Some of those calls may have finished.
+    pub fn calls_through_proxies(&self) -> impl Iterator<Item = u64> {
+        let queues = self.proxies.values().filter_map(|proxy| self.by_actor.get(proxy));
+        queues.flat_map(|it| it.sent.iter().chain(it.held_back()).chain(&it.set_aside).chain(&it.unsent)).copied()
+    }
+
+    /// The actor that calls to this one go to, which is itself unless it is a proxy.
+    pub fn target_of(&self, actor: RecordId) -> RecordId {
+        self.by_actor.get(&actor).and_then(CallQueue::target).unwrap_or(actor)
+    }
+
+    pub fn point_proxy(&mut self, ctx: &mut Context, id: RecordId, actor: RecordId) {
+        let Some(queue) = self.by_actor.get_mut(&id).filter(|queue| queue.target() != Some(actor)) else { return };
+        let Some(proxy) = queue.proxy.as_mut().filter(|_| !matches!(queue.actor_state, ActorState::Dead(_))) else {
+            return;
+        };
+        let last_epoch = queue.sent_to.max(queue.ended_epoch).max(queue.answering_epoch);
+        proxy.target.and_then(|former| self.proxies.remove(&former));
+        **proxy = Proxy { target: Some(actor), first_epoch: last_epoch.map_or(0, |it| it.0 + 1), death: None };
+        (queue.actor_state, queue.unanswered_kill) = (ActorState::Starting, None);
+        self.proxies.insert(actor, id);
+        self.mark_dirty(id);
+        ctx.send_to_owner(actor.owner, OwnerToOwner::SubscribeToActor(actor));
+    }
+
+    pub fn tell_proxy(&mut self, actor: RecordId, state: &ActorState) {
+        let Some(&id) = self.proxies.get(&actor) else { return };
+        let proxy = self.queue(id).proxy.as_mut().expect("only a proxy is listed as one");
+        let state = match *state {
+            ActorState::At { node, epoch } => ActorState::At { node, epoch: Attempt(epoch.0 + proxy.first_epoch) },
+            ActorState::Dead(ref failure) => {
+                proxy.death.get_or_insert_with(|| failure.clone());
+                ActorState::Starting
+            }
+            _ => state.clone(),
+        };
+        self.set_actor_state(id, state);
+    }
+
+    pub fn end_proxy(&mut self, id: RecordId, failure: Arc<Failure>) {
+        let death = self.by_actor.get(&id).and_then(|queue| queue.proxy.as_ref()?.death.clone());
+        self.proxies.retain(|_, proxy| *proxy != id);
+        self.set_actor_state(id, ActorState::Dead(death.unwrap_or(failure)));
+    }
+}
+
 impl CallQueue {
+    fn target(&self) -> Option<RecordId> {
+        self.proxy.as_ref()?.target
+    }
+
+    fn first_epoch(&self) -> u32 {
+        self.proxy.as_ref().map_or(0, |proxy| proxy.first_epoch)
+    }
+
+    /// If a proxy's target may have been succeeded, returns whether it is known to have ended.
+    pub fn doubt_about_target(&self, ctx: &Context) -> Option<bool> {
+        let health = ctx.health(self.target()?.owner);
+        let has_ended = health == Health::Dead || self.proxy.as_ref()?.death.is_some();
+        (has_ended || health != Health::Healthy || matches!(self.actor_state, ActorState::Unavailable(_)))
+            .then_some(has_ended)
+    }
+
     fn new(round: u32) -> Self {
         Self {
+            proxy: None,
             actor_state: ActorState::Starting,
             ended_epoch: None,
             unanswered_kill: None,
@@ -402,9 +497,14 @@ impl CallQueue {
     }
 
     pub fn next_action(&self, ctx: &Context, actor: RecordId) -> NextAction {
+        let actor = self.target().unwrap_or(actor);
         let block = |cause| NextAction::Block(lost(actor.object(0), cause));
         match (&self.actor_state, ctx.health(actor.owner)) {
             (ActorState::Dead(failure), _) => NextAction::Fail(failure.clone()),
+            (_, health) if self.proxy.as_ref().is_some_and(|it| health >= Health::GivenUp || it.death.is_some()) => {
+                let has_waited = self.interrupted_at.is_some_and(|at| ctx.now() - at >= NEWS_AFTER_A_DEATH_WITHIN);
+                if has_waited { block(Loss::ActorOwnerSilent) } else { NextAction::AwaitNews }
+            }
             (_, Health::Dead) => NextAction::Fail(actor_died(actor, "the process that created it died")),
             (_, Health::GivenUp) => block(Loss::ActorOwnerSilent),
             (ActorState::Unavailable(loss), _) => NextAction::Block(loss.clone()),
@@ -503,10 +603,14 @@ impl CallQueue {
         self.set_aside.extend(self.unsent.pop_front());
     }
 
-    /// Notes that the first unsent call is being sent to this instance, and returns the round that it belongs to.
-    pub fn mark_first_sent(&mut self, epoch: Attempt) -> u32 {
+    /// Notes that the first unsent call is being sent to this instance, and returns how it is addressed.
+    pub fn mark_first_sent(&mut self, actor: RecordId, epoch: Attempt) -> ActorCall {
         self.sent_to = Some(epoch);
         self.sent.extend(self.unsent.pop_front());
-        self.round
+        ActorCall {
+            actor: self.target().unwrap_or(actor),
+            epoch: Attempt(epoch.0 - self.first_epoch()),
+            round: self.round,
+        }
     }
 }

@@ -3,6 +3,7 @@
 //!
 //! A list is walked once. The walk stops at the first record that cannot be read, and continues when that record can.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
@@ -10,17 +11,15 @@ use std::sync::Arc;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
-use super::abridging::{abridge, can_be_left_out};
+use super::list_copies::ListCopies;
 use super::release_timer::ReleaseTimer;
 use super::table::{Task, TaskTable};
 use crate::owner::objects::{Objects, Readability, Record, Watcher};
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{InputListId, NodeId, ObjectId, RecordId};
-use crate::protocol::message::{InputIndices, OwnerToNode, Sources};
+use crate::protocol::message::InputIndices;
 use crate::protocol::time::Time;
-use crate::protocol::wire;
-use crate::protocol::wire::DeduplicatedBlob;
 use crate::{Map, Set};
 
 /// Whether the records that a task needs allow it to start.
@@ -87,17 +86,12 @@ struct InputList {
     watched: Option<RecordId>,
     /// Unlike `progress`, these losses are kept when the walk starts again.
     transient_losses: IndexMap<RecordId, Arc<Failure>, FxBuildHasher>,
+    /// The positions of the records that are unavailable, with the version of that set at which they were found.
+    unavailable: RefCell<(u64, Arc<[u32]>)>,
     is_examination_due: bool,
-    /// The records' outcomes, as they were last sent to a node.
-    encoded: Option<DeduplicatedBlob>,
-    /// Some record may have moved since `encoded` was made.
+    copies: ListCopies,
+    /// Some record may have moved since the copies were last reviewed.
     is_doubted: bool,
-    /// A reader has missed a stripe whose new holders it may not have been told of, so none is left out any more.
-    is_unabridged: bool,
-    /// The nodes that have been sent `encoded`.
-    current_on: Set<NodeId>,
-    /// The nodes that were sent an earlier version.
-    stale_on: Set<NodeId>,
 }
 
 #[derive(Debug, Default)]
@@ -142,6 +136,26 @@ impl InputLists {
             Some((id, indices)) => Inputs::Listed(self.records(*id), indices),
             None => Inputs::Inline(task.inline_inputs()),
         }
+    }
+
+    /// The task's inputs whose records are unavailable, in order. They are found once for all the tasks of a list, each of
+    /// which asks whenever a loss changes.
+    pub fn unavailable_inputs<'a>(
+        &'a self,
+        objects: &Objects,
+        task: &'a Task,
+    ) -> impl Iterator<Item = ObjectId> + use<'a> {
+        let (inputs, unavailable) = (self.inputs_of(task), objects.unavailable());
+        let find =
+            || (0..inputs.len() as u32).filter(|&at| unavailable.contains(inputs.at(at as usize).record)).collect();
+        let positions: Arc<[u32]> = task.input_list().map_or_else(find, |id| {
+            let mut known = self.all[&id].unavailable.borrow_mut();
+            if known.0 != unavailable.version() {
+                *known = (unavailable.version(), find());
+            }
+            known.1.clone()
+        });
+        (0..positions.len()).map(move |nth| inputs.at(positions[nth] as usize))
     }
 
     /// The list that the latest task named, if it has exactly the records of these inputs.
@@ -210,11 +224,8 @@ impl InputLists {
         let list = self.list(id);
         list.users -= 1;
         if list.users == 0 {
-            (list.tasks, list.encoded, list.watched, list.transient_losses) = Default::default();
-            list.stale_on.extend(mem::take(&mut list.current_on));
-            for node in mem::take(&mut list.stale_on) {
-                ctx.send_to_node(node, OwnerToNode::ForgetInputList(id));
-            }
+            (list.tasks, list.watched, list.transient_losses) = Default::default();
+            mem::take(&mut list.copies).forget(ctx, id);
             list.records.iter().for_each(|&record| objects.unpin(record));
             self.release_timer.on_list_unused(id);
         }
@@ -268,24 +279,14 @@ impl InputLists {
         self.all.values().flat_map(|list| &list.tasks).copied()
     }
 
-    /// Sends a list whose records are all ready to a node, unless the node has its present version.
-    pub fn send(&mut self, ctx: &mut Context, objects: &Objects, id: InputListId, node: NodeId) {
-        let InputList { records, encoded, current_on, is_unabridged, .. } = self.list(id);
-        if current_on.insert(node) {
-            let sources = encoded.get_or_insert_with(|| {
-                let mut sources = Sources(records.iter().map(|&record| (record, objects.outcome_of(record))).collect());
-                if !*is_unabridged {
-                    abridge(ctx, &mut sources);
-                }
-                DeduplicatedBlob(wire::to_bytes(&sources).into())
-            });
-            ctx.send_to_node(node, OwnerToNode::DefineInputList { id, sources: sources.clone() });
-        }
+    /// Sends a list whose records are all ready to the node that is to run this task, unless the node's copy will do.
+    pub fn send(&mut self, ctx: &mut Context, objects: &Objects, id: InputListId, serial: u64, node: NodeId) {
+        let InputList { records, copies, .. } = self.list(id);
+        copies.send(ctx, objects, (id, records), (serial, node));
     }
 
-    pub fn on_input_missed(&mut self, ctx: &Context, objects: &Objects, id: InputListId, input: ObjectId) {
-        let locations = objects.get(input.record).and_then(Record::locations);
-        self.list(id).is_unabridged |= locations.is_some_and(|it| can_be_left_out(ctx, it, it.stripe_of(input.index)));
+    pub fn on_input_missed(&mut self, id: InputListId, serial: u64, node: NodeId) {
+        self.list(id).copies.on_miss(serial, node);
     }
 
     pub fn check_invariants(&self, objects: &Objects, table: &TaskTable) {
@@ -324,7 +325,7 @@ impl InputLists {
         list.records.get(list.progress.readable).copied()
     }
 
-    /// Makes the list pending until its records have been looked at again, and has their outcomes sent to nodes afresh.
+    /// Makes the list pending until its records have been looked at again, and has the nodes' copies reviewed.
     pub fn restart_walk(&mut self, id: InputListId) {
         self.doubt(id);
         self.list(id).renew_if_doubted();
@@ -432,8 +433,7 @@ impl InputLists {
 impl InputList {
     fn renew_if_doubted(&mut self) {
         if mem::take(&mut self.is_doubted) {
-            self.encoded = None;
-            self.stale_on.extend(mem::take(&mut self.current_on));
+            self.copies.review_before_next_use();
         }
     }
 

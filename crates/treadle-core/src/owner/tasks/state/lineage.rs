@@ -21,6 +21,7 @@ pub struct Lineage {
     pub kind_cut_first: Kind,
     /// Each cut that ends lets one more permit be renewed, however far the cuts are behind.
     pub has_permit_since_cut: bool,
+    pub has_warned_of_single_copies: bool,
 }
 
 /// What a rerun needs, apart from the inputs that can be computed again.

@@ -15,6 +15,7 @@ pub mod inherited;
 pub mod input_lists;
 pub mod kept_stages;
 pub mod lineage;
+mod list_copies;
 pub mod losers;
 pub mod parked;
 pub mod partitions;

@@ -15,7 +15,7 @@ use crate::{Map, Set};
 #[derive(Debug, Default)]
 pub struct Partitions {
     /// By the reader's node, and the holder that it cannot reach.
-    pairs: Map<(NodeId, Endpoint), Partition>,
+    pairs: Map<NodeId, Map<Endpoint, Partition>>,
     /// The outage of each task that has lately missed an input, by the task's serial.
     task_outages: Map<u64, Outage>,
     /// The borrowed inputs whose owners have been asked where they are, because they seemed to lie beyond a partition.
@@ -35,7 +35,7 @@ impl Partitions {
 
     /// The reader's node has missed a record, because it has heard nothing from the holder for `silent_for`.
     pub fn add_miss(&mut self, now: Time, reader: NodeId, holder: Endpoint, record: RecordId, silent_for: Duration) {
-        let outage = &mut self.pairs.entry((reader, holder)).or_default().outage;
+        let outage = &mut self.pairs.entry(reader).or_default().entry(holder).or_default().outage;
         outage.add_miss(now, record, silent_for);
         // Unlike a record, a holder was good whenever the reader's node last heard from it.
         outage.was_good_at(now.earlier_by(silent_for));
@@ -44,13 +44,19 @@ impl Partitions {
     /// Whether the partition has outlasted `LOSS_DEADLINE`, and has just caused a miss. Nobody announces that it has
     /// healed.
     pub fn is_overdue(&self, now: Time, reader: NodeId, holder: Endpoint) -> bool {
-        self.pairs.get(&(reader, holder)).is_some_and(|partition| partition.outage.is_overdue(now))
+        self.pairs.get(&reader).and_then(|it| it.get(&holder)).is_some_and(|partition| partition.outage.is_overdue(now))
     }
 
     /// The holders from which each of these readers is cut off by an overdue partition. There are none for no readers.
-    pub fn holders_beyond(&self, now: Time, readers: &[NodeId]) -> Set<Endpoint> {
-        let missed = self.pairs.keys().filter(|(reader, _)| Some(reader) == readers.first()).map(|&(_, holder)| holder);
-        missed.filter(|&holder| readers.iter().all(|&reader| self.is_overdue(now, reader, holder))).collect()
+    pub fn holders_beyond(&self, now: Time, mut readers: impl Iterator<Item = NodeId>) -> Set<Endpoint> {
+        let missed = readers.next().and_then(|first| self.pairs.get(&first)).into_iter().flatten();
+        let mut beyond = Vec::from_iter(missed.filter(|(_, it)| it.outage.is_overdue(now)).map(|(&holder, _)| holder));
+        while !beyond.is_empty()
+            && let Some(reader) = readers.next()
+        {
+            beyond.retain(|&holder| self.is_overdue(now, reader, holder));
+        }
+        Set::from_iter(beyond)
     }
 
     pub fn end_outage_of_task(&mut self, serial: u64) {
@@ -69,10 +75,13 @@ impl Partitions {
     /// Returns whether any partition has become overdue, or has ceased to be.
     pub fn tick(&mut self, now: Time) -> bool {
         let mut has_changed = false;
-        self.pairs.retain(|_, partition| {
-            let is_overdue = partition.outage.is_overdue(now);
-            has_changed |= mem::replace(&mut partition.was_overdue_at_last_tick, is_overdue) != is_overdue;
-            partition.outage.is_current(now)
+        self.pairs.retain(|_, by_holder| {
+            by_holder.retain(|_, partition| {
+                let is_overdue = partition.outage.is_overdue(now);
+                has_changed |= mem::replace(&mut partition.was_overdue_at_last_tick, is_overdue) != is_overdue;
+                partition.outage.is_current(now)
+            });
+            !by_holder.is_empty()
         });
         if self.pairs.is_empty() {
             self.located_inputs = Set::default();
@@ -109,7 +118,8 @@ mod tests {
             assert_eq!(partitions.tick(at(second)), second == 100 + DEADLINE);
         }
         assert!(partitions.is_overdue(at(100 + DEADLINE), reader, holder));
-        let beyond = |readers: &[NodeId]| Vec::from_iter(partitions.holders_beyond(at(100 + DEADLINE), readers));
+        let beyond =
+            |readers: &[NodeId]| Vec::from_iter(partitions.holders_beyond(at(100 + DEADLINE), readers.iter().copied()));
         assert_eq!([beyond(&[reader]), beyond(&[reader, NodeId::from_bits(3)])], [vec![holder], vec![]]);
         assert!(partitions.tick(at(105 + DEADLINE)));
         assert!(!partitions.is_overdue(at(105 + DEADLINE), reader, holder));

@@ -52,6 +52,8 @@ pub struct Task {
     pub repeat: Option<Repeat>,
     /// Whether more than one attempt may have started.
     pub was_repeated: bool,
+    /// Whether making this finished task's inputs again could repeat a task that is not idempotent. Only set if this one is.
+    pub rests_on_effects: bool,
     /// When the task was last queued, by the clock that includes pauses.
     pub ready_at: Time,
 }
@@ -110,6 +112,7 @@ impl Task {
             is_cancelled: false,
             is_held: false,
             was_repeated: false,
+            rests_on_effects: false,
             was_cut_short: false,
             spillbacks: 0,
             has_constructed: false,
@@ -134,6 +137,11 @@ impl Task {
     /// Whether the task is a generator that neither returned nor raised, so that a rerun may have no end of its own.
     pub fn is_generator_cut_short(&self) -> bool {
         self.was_cut_short && self.template.returns == Returns::Stream
+    }
+
+    /// Whether the task's node has been sent all that the task needs.
+    pub fn runs_without_its_owner(&self) -> bool {
+        self.state == TaskState::Placed && self.dependencies.is_none() && self.inline_inputs.is_empty()
     }
 
     pub fn has_constructed(&self) -> bool {

@@ -9,6 +9,7 @@
 
 mod numbers;
 pub mod read;
+mod region;
 pub mod write;
 
 const BATCH_HEAD_BYTES: usize = 12;

@@ -1,14 +1,18 @@
 //! Unpacks one or more batches of one schema into a single Arrow array, whose memory nothing else shares.
 
-use std::{ptr, slice};
+use std::ptr;
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
+use super::region::Region;
 use super::{BATCH_HEAD_BYTES, numbers};
 use crate::values::table::buffers::{INLINE_STRING_BYTES, VIEW_BYTES, number};
 use crate::values::table::ffi::{ArrowArray, Buffers};
 use crate::values::table::read::empty_buffers;
 use crate::values::table::schema::{Field, Layout};
+
+/// About what a column's struct, its pointers and the padding of its buffers take.
+const COLUMN_BYTES: usize = 160;
 
 /// A body, divided into its stored schema and its batches.
 pub struct Table<'a> {
@@ -42,21 +46,10 @@ impl<'a> Table<'a> {
 /// Returns the rows of all the batches, which must have the same dictionaries.
 pub fn concatenate(root: &Field, batches: &[Batch<'_>]) -> Option<ArrowArray> {
     let sources = batches.iter().map(|batch| Source { rest: batch.arrays, rows: 0, nulls: 0 }).collect();
-    Unpacker { sources, dictionaries: batches.first()?.dictionaries }.array(root)
-}
-
-/// Zeroed memory that is aligned for any type.
-struct Aligned(Vec<u128>);
-
-impl Aligned {
-    fn new(bytes: usize) -> Self {
-        Self(vec![0; bytes.div_ceil(16).max(1)])
-    }
-
-    fn bytes(&mut self) -> &mut [u8] {
-        // SAFETY: these are the bytes of the vector's numbers, for which every pattern is valid.
-        unsafe { slice::from_raw_parts_mut(self.0.as_mut_ptr().cast(), 16 * self.0.len()) }
-    }
+    let (dictionaries, columns) = (batches.first()?.dictionaries, root.dependents.len() + 1);
+    let array_bytes: usize = batches.iter().map(|batch| batch.unpacked_bytes).sum();
+    let region = &mut Region::new(array_bytes + dictionaries.len() + columns * COLUMN_BYTES);
+    Unpacker { sources, dictionaries, region, made: SmallVec::new() }.array(root)
 }
 
 /// What is unread of one batch, and the counts of the array that is being read.
@@ -70,9 +63,10 @@ struct Source<'a> {
 struct Unpacker<'a> {
     sources: SmallVec<[Source<'a>; 1]>,
     dictionaries: &'a [u8],
+    region: &'a mut Region,
+    /// The arrays whose parents have yet to be made.
+    made: SmallVec<[ArrowArray; 16]>,
 }
-
-type Memory = SmallVec<[Aligned; 3]>;
 
 impl<'a> Unpacker<'a> {
     fn array(&mut self, field: &Field) -> Option<ArrowArray> {
@@ -83,45 +77,45 @@ impl<'a> Unpacker<'a> {
             source.nulls = if has_count { numbers::take_varint(&mut source.rest)? as usize } else { source.rows };
             (rows, nulls) = (rows + source.rows, nulls + source.nulls);
         }
-        let (memory, buffers) = if rows == 0 || field.layout == Layout::Null {
-            (Memory::new(), empty_buffers(field.layout))
-        } else {
-            let mut memory = self.buffers(field.layout, rows, nulls)?;
-            let starts = memory.iter_mut().map(|buffer| buffer.bytes().as_mut_ptr().cast_const());
-            let buffers: Buffers = (nulls == 0).then_some(ptr::null()).into_iter().chain(starts).collect();
-            (memory, buffers)
-        };
-        let mut dependents = Vec::with_capacity(field.dependents.len());
+        let has_buffers = rows > 0 && field.layout != Layout::Null;
+        let buffers = if has_buffers { self.buffers(field.layout, rows, nulls)? } else { empty_buffers(field.layout) };
+        let first = self.made.len();
         for dependent in &field.dependents {
-            dependents.push(if field.is_dictionary { self.dictionary(dependent) } else { self.array(dependent) }?);
+            let array = if field.is_dictionary { self.dictionary(dependent) } else { self.array(dependent) }?;
+            self.made.push(array);
         }
-        Some(ArrowArray::new((rows, nulls), buffers, dependents, field.is_dictionary, memory))
+        Some(self.region.describe((rows, nulls), &buffers, self.made.drain(first..), field.is_dictionary))
     }
 
+    /// A dictionary's values have no dependents, and so no dictionary of their own.
     fn dictionary(&mut self, field: &Field) -> Option<ArrowArray> {
         let source = Source { rest: self.dictionaries, rows: 0, nulls: 0 };
-        let mut unpacker = Unpacker { sources: [source].into(), dictionaries: &[] };
-        unpacker.array(field).inspect(|_| self.dictionaries = unpacker.sources[0].rest)
+        let sources = std::mem::replace(&mut self.sources, [source].into());
+        let dictionary = self.array(field);
+        self.dictionaries = std::mem::replace(&mut self.sources, sources)[0].rest;
+        dictionary
     }
 
-    fn buffers(&mut self, layout: Layout, rows: usize, nulls: usize) -> Option<Memory> {
-        let mut memory = Memory::new();
-        if nulls > 0 {
-            memory.push(self.bits(rows, |source| source.nulls > 0)?);
-        }
+    fn zeros(&mut self, bytes: usize) -> &'a mut [u8] {
+        // SAFETY: the region is borrowed for as long.
+        unsafe { self.region.zeros(bytes) }
+    }
+
+    fn buffers(&mut self, layout: Layout, rows: usize, nulls: usize) -> Option<Buffers> {
+        let validity = if nulls > 0 { self.bits(rows, |source| source.nulls > 0)?.as_ptr() } else { ptr::null() };
+        let mut buffers: Buffers = smallvec![validity];
         match layout {
             Layout::Null | Layout::Struct | Layout::FixedList { .. } => {}
-            Layout::Bits => memory.push(self.bits(rows, |_| true)?),
-            Layout::Fixed { width } => memory.push(self.numbers(rows, width)?),
-            Layout::List { offset_width } => memory.push(self.offsets(rows, offset_width)?),
+            Layout::Bits => buffers.push(self.bits(rows, |_| true)?.as_ptr()),
+            Layout::Fixed { width } => buffers.push(self.numbers(rows, width)?.as_ptr()),
+            Layout::List { offset_width } => buffers.push(self.offsets(rows, offset_width)?.as_ptr()),
             Layout::Binary { offset_width } => {
-                let mut offsets = self.offsets(rows, offset_width)?;
-                let strings = self.strings(&offsets.bytes()[..(rows + 1) * offset_width], offset_width)?;
-                memory.extend([offsets, strings]);
+                let offsets = self.offsets(rows, offset_width)?;
+                buffers.extend([offsets.as_ptr(), self.strings(offsets, offset_width)?.as_ptr()]);
             }
-            Layout::BinaryView => memory.extend(self.views(rows)?),
+            Layout::BinaryView => buffers.extend(self.views(rows)?.map(<[u8]>::as_ptr)),
         }
-        Some(memory)
+        Some(buffers)
     }
 
     /// Each source that has rows, and the position of its first row among those of all.
@@ -133,9 +127,8 @@ impl<'a> Unpacker<'a> {
     }
 
     /// Joins bitmaps. The bits of a source that has stored none are set.
-    fn bits(&mut self, rows: usize, is_stored: fn(&Source<'_>) -> bool) -> Option<Aligned> {
-        let mut buffer = Aligned::new(rows.div_ceil(8) + 1);
-        let bits = buffer.bytes();
+    fn bits(&mut self, rows: usize, is_stored: fn(&Source<'_>) -> bool) -> Option<&'a [u8]> {
+        let bits = self.zeros(rows.div_ceil(8) + 1);
         bits[..rows / 8].fill(u8::MAX);
         bits[rows / 8] = !(u8::MAX << (rows % 8));
         for (start, source) in self.with_rows().filter(|(_, source)| is_stored(source)) {
@@ -145,54 +138,59 @@ impl<'a> Unpacker<'a> {
                 bits[start / 8 + at + 1] &= !(zeros >> 8) as u8;
             }
         }
-        Some(buffer)
+        Some(bits)
     }
 
-    fn numbers(&mut self, rows: usize, width: usize) -> Option<Aligned> {
-        let mut buffer = Aligned::new(rows * width);
-        for (start, source) in self.with_rows() {
-            numbers::unpack(&mut source.rest, width, &mut buffer.bytes()[start * width..][..source.rows * width])?;
-        }
-        Some(buffer)
+    fn numbers(&mut self, rows: usize, width: usize) -> Option<&'a [u8]> {
+        let values = self.zeros(rows * width);
+        self.fill(values, width).map(|()| &*values)
     }
 
-    fn offsets(&mut self, rows: usize, width: usize) -> Option<Aligned> {
-        fn add_up<const WIDTH: usize>(lengths: &[u8], offsets: &mut [u8]) {
-            let mut end = 0;
-            for (offset, &length) in offsets.as_chunks_mut::<WIDTH>().0[1..].iter_mut().zip(lengths.as_chunks().0) {
-                end += u64::from(u32::from_le_bytes(length));
-                offset.copy_from_slice(&end.to_le_bytes()[..WIDTH]);
+    fn fill(&mut self, values: &mut [u8], width: usize) -> Option<()> {
+        self.with_rows().try_for_each(|(start, source)| {
+            numbers::unpack(&mut source.rest, width, &mut values[start * width..][..source.rows * width])
+        })
+    }
+
+    fn offsets(&mut self, rows: usize, width: usize) -> Option<&'a [u8]> {
+        /// The lengths lie at the end of the buffer, where no offset overwrites one before it has been read.
+        fn add_up<const WIDTH: usize>(buffer: &mut [u8], rows: usize) {
+            let (mut end, lengths) = (0, buffer.len() - 4 * rows);
+            for row in 0..rows {
+                end += number(&buffer[lengths + 4 * row..][..4]) as u64;
+                buffer[(row + 1) * WIDTH..][..WIDTH].copy_from_slice(&end.to_le_bytes()[..WIDTH]);
             }
         }
-        let (mut offsets, mut lengths) = (Aligned::new((rows + 1) * width), self.numbers(rows, 4)?);
-        (if width == 4 { add_up::<4> } else { add_up::<8> })(&lengths.bytes()[..4 * rows], offsets.bytes());
-        Some(offsets)
+        let buffer = self.zeros((rows + 1) * width);
+        self.fill(&mut buffer[(rows + 1) * width - 4 * rows..], 4)?;
+        (if width == 4 { add_up::<4> } else { add_up::<8> })(buffer, rows);
+        Some(buffer)
     }
 
     /// The buffer has room for a view after its last string, so that [`Self::views`] can read that much of any string.
-    fn strings(&mut self, offsets: &[u8], width: usize) -> Option<Aligned> {
+    fn strings(&mut self, offsets: &[u8], width: usize) -> Option<&'a [u8]> {
         let offset = |row: usize| number(&offsets[row * width..][..width]);
-        let mut buffer = Aligned::new(offset(offsets.len() / width - 1) + VIEW_BYTES);
+        let buffer = self.zeros(offset(offsets.len() / width - 1) + VIEW_BYTES);
         for (start, source) in self.with_rows() {
             let span = offset(start)..offset(start + source.rows);
-            buffer.bytes()[span.clone()].copy_from_slice(source.rest.split_off(..span.len())?);
+            buffer[span.clone()].copy_from_slice(source.rest.split_off(..span.len())?);
         }
         Some(buffer)
     }
 
     /// Returns the views, their one data buffer, and its size.
-    fn views(&mut self, rows: usize) -> Option<[Aligned; 3]> {
-        let mut offsets = self.offsets(rows, 4)?;
-        let offsets = &offsets.bytes()[..4 * (rows + 1)];
-        let (mut strings, mut views) = (self.strings(offsets, 4)?, Aligned::new(rows * VIEW_BYTES));
-        let (offsets, text) = (offsets.as_chunks::<4>().0, strings.bytes());
-        for (view, (start, end)) in views.0.iter_mut().zip(offsets.iter().zip(&offsets[1..])) {
+    fn views(&mut self, rows: usize) -> Option<[&'a [u8]; 3]> {
+        let offsets = self.offsets(rows, 4)?;
+        let (text, views, size) = (self.strings(offsets, 4)?, self.zeros(rows * VIEW_BYTES), self.zeros(8));
+        let offsets = offsets.as_chunks::<4>().0;
+        for (view, (start, end)) in views.as_chunks_mut().0.iter_mut().zip(offsets.iter().zip(&offsets[1..])) {
             let (start, length) = (number(start), number(end) - number(start));
             let head = u128::from_le_bytes(*text[start..].first_chunk()?);
             let inline = head & ((1 << (8 * length.min(INLINE_STRING_BYTES))) - 1);
             let pointer = u128::from(head as u32) | (start as u128) << 64;
-            *view = (length as u128 | if length <= INLINE_STRING_BYTES { inline } else { pointer } << 32).to_le();
+            *view = (length as u128 | if length <= INLINE_STRING_BYTES { inline } else { pointer } << 32).to_le_bytes();
         }
-        Some([views, strings, Aligned(vec![(number(&offsets[rows]) as u128).to_le()])])
+        size.copy_from_slice(&(number(&offsets[rows]) as u64).to_le_bytes());
+        Some([views, text, size])
     }
 }

@@ -6,20 +6,20 @@ use std::ops::Range;
 use treadle_core::protocol::wire::SHARE_FROM_BYTES;
 
 use super::{BATCH_HEAD_BYTES, numbers};
-use crate::values::table::buffers::{Views, bits_of, bytes_of, null_slots, number, validity_of};
+use crate::values::table::buffers::{INLINE_STRING_BYTES, Views, bits_of, bytes_of, null_slots, number, validity_of};
 use crate::values::table::ffi::ArrowArray;
 use crate::values::table::schema::{Field, Layout, Schema};
 
-/// Packs these rows of each batch. Returns `None` if they are enough to be read in place, or if an array is malformed.
-pub fn table(schema: &Schema, batches: &[ArrowArray], rows: &[Range<usize>]) -> Option<Vec<u8>> {
+/// Packs these rows of each batch. Returns `None` if they would unpack to `limit` bytes or more, or if an array is malformed.
+pub fn table(schema: &Schema, batches: &[ArrowArray], rows: &[Range<usize>], limit: usize) -> Option<Vec<u8>> {
     thread_local!(static SCRATCH: Cell<Vec<u8>> = Cell::default());
     let least_bytes = schema.stored.len() + schema.root.least_bytes(rows.iter().map(Range::len).sum());
-    if least_bytes >= SHARE_FROM_BYTES {
+    if least_bytes >= limit {
         return None;
     }
     // What the codec saves is usually room enough for the strings.
     let out = Vec::with_capacity(least_bytes + 16 * schema.root.dependents.len() + 32);
-    let mut packer = Packer { out, scratch: SCRATCH.take(), unpacked_bytes: schema.stored.len() };
+    let mut packer = Packer { out, scratch: SCRATCH.take(), unpacked_bytes: schema.stored.len(), limit };
     let packed = packer.table(schema, batches, rows);
     SCRATCH.set(packer.scratch);
     packed.map(|()| packer.out)
@@ -31,6 +31,7 @@ struct Packer {
     scratch: Vec<u8>,
     /// What the arrays so far will take once they are unpacked.
     unpacked_bytes: usize,
+    limit: usize,
 }
 
 impl Packer {
@@ -58,7 +59,7 @@ impl Packer {
     /// Bytes are counted before they are packed, so that little is spent on a table that turns out to be large.
     fn count(&mut self, unpacked_bytes: usize) -> Option<()> {
         self.unpacked_bytes += unpacked_bytes;
-        (self.unpacked_bytes < SHARE_FROM_BYTES).then_some(())
+        (self.unpacked_bytes < self.limit).then_some(())
     }
 
     /// Two dictionary arrays are equal only if their whole dictionaries are, so unused entries stay.
@@ -149,6 +150,11 @@ impl Packer {
         for (row, length) in self.scratch.as_chunks_mut().0.iter_mut().enumerate() {
             *length = (views.length(row) as u32).to_le_bytes();
             total += views.length(row);
+        }
+        // Rows that share a string would each get a copy, which they do not if they are read in place.
+        if total > views.sizes.iter().map(|size| number(size)).sum::<usize>() + INLINE_STRING_BYTES * views.views.len()
+        {
+            self.limit = SHARE_FROM_BYTES;
         }
         self.count(total)?;
         numbers::pack(&self.scratch, 4, &mut self.out);

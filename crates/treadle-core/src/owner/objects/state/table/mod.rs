@@ -171,7 +171,9 @@ impl ObjectTable {
         if let RecordState::Stored(locations) = old {
             self[id].set_search_result(None);
             self.replicas.remove(&locations);
-            self.replicas.delete(ctx, id, locations);
+            if !self[id].is_published() {
+                self.replicas.delete(ctx, id, locations);
+            }
         }
     }
 
@@ -420,7 +422,7 @@ impl ObjectTable {
     /// Frees the pieces that nobody refers to, in an owned record that still has some refs. Returns whether that released
     /// any refs inside those pieces.
     pub fn trim(&mut self, id: RecordId, only_on: Option<Vec<NodeId>>, compactions: &mut Compactions) -> bool {
-        let refs = &self[id].kept().into_owned();
+        let (refs, is_published) = (&self[id].kept().into_owned(), self[id].is_published());
         let Record { state, lineage_refs, rare, .. } = self.records.get_mut(id).expect("the caller has seen it");
         let is_unreferenced = |(index, _): &mut (u32, Vec<Span>)| !refs.contains(*index);
         let nested: Vec<_> = rare.iter_mut().flat_map(|rare| rare.nested.extract_if(.., is_unreferenced)).collect();
@@ -432,7 +434,7 @@ impl ObjectTable {
             RecordState::Values(pieces) => {
                 self.value_bytes -= free_unreferenced_pieces(&mut Arc::make_mut(pieces).0, refs);
             }
-            RecordState::Stored(locations) if locations.pieces > 1 => {
+            RecordState::Stored(locations) if locations.pieces > 1 && !is_published => {
                 let (output, trimmed) = (
                     (locations.stored_as(id), only_on.unwrap_or_else(|| locations.all_holders())),
                     &mut rare.get_or_insert_default().trimmed,

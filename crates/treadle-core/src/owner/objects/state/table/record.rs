@@ -58,6 +58,8 @@ pub(super) struct RareFields {
     /// nobody has missed a read of it. Those workers wait for no confirmation, so its creator may have freed it.
     pub is_dormant: bool,
     pub wants_one_replica: bool,
+    /// The replicas are a published version's, and not this process's to delete.
+    pub is_published: bool,
     /// The record has been recomputed, or has released some of the refs inside it, so an heir's copy may be out of date.
     pub has_changed_since_saved: bool,
     pub is_living_actor: bool,
@@ -295,6 +297,10 @@ impl Record {
         self.rare_is(|rare| rare.wants_one_replica)
     }
 
+    pub fn is_published(&self) -> bool {
+        self.rare_is(|rare| rare.is_published)
+    }
+
     pub fn has_changed_since_saved(&self) -> bool {
         self.rare_is(|rare| rare.has_changed_since_saved)
     }
@@ -495,6 +501,10 @@ impl Record {
         if result.is_some() || self.rare.is_some() {
             self.rare().search_result = result;
         }
+    }
+
+    pub fn mark_published(&mut self) {
+        self.rare().is_published = true;
     }
 
     pub fn mark_changed_since_saved(&mut self) {

@@ -3,22 +3,23 @@
 //! Records that were made together lie side by side, in the order of their serials. So a lookup first tries the position
 //! that is as far from the last record found as the two serials are apart, which finds such records in any order. Where the
 //! serials have gaps, records are still mostly visited in the order in which they were made, so a lookup next tries the two
-//! positions after the last record found. Only then does it use the hash table, where every probe is a cache miss.
+//! positions after the last record found. Only then does it use the hash table, where a probe is often a cache miss.
 
 use std::cell::Cell;
+use std::hash::BuildHasherDefault;
 
 use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
 
 use super::record::Record;
 use crate::protocol::ids::RecordId;
+use crate::serial_map::SerialHasher;
 
 const LEAST_CAPACITY: usize = 1024;
 
 #[derive(Debug, Default)]
 pub(super) struct RecordMap {
     /// The entries are dense, so that they can be scanned a few at a time while the map changes.
-    all: IndexMap<RecordId, Record, FxBuildHasher>,
+    all: IndexMap<RecordId, Record, BuildHasherDefault<SerialHasher>>,
     /// The position and the serial of the last record found. They are only a hint, so a removal may leave them stale.
     last_found: Cell<(usize, u64)>,
 }

@@ -1,0 +1,1 @@
+"""The programs that interfaces.py times."""

@@ -1,0 +1,74 @@
+//! Fetches the driver's own copies of the arguments that `objects` wants, in the background.
+//!
+//! Nothing waits for a copy, so a read that fails is not tried again, and one tick starts only a few.
+
+use bytes::Bytes;
+
+use super::get::Gets;
+use crate::owner::objects::Objects;
+use crate::owner::session::Context;
+use crate::owner::types::{Answer, Step};
+use crate::protocol::ids::{ObjectId, OperationId};
+use crate::protocol::piece;
+use crate::protocol::time::Time;
+use crate::protocol::timing::GIVE_UP_AFTER;
+
+/// This bounds each copy too, since it is verified and copied within one poll.
+const MOST_BYTES_AT_ONCE: u64 = 16 << 20;
+const MOST_READS: usize = 64;
+
+#[derive(Debug, Default)]
+pub(super) struct ArgumentCopies {
+    under_way: Vec<Read>,
+}
+
+/// Each has one ref to its object.
+#[derive(Debug)]
+struct Read {
+    operation: OperationId,
+    object: ObjectId,
+    bytes: u64,
+    began_at: Time,
+}
+
+impl ArgumentCopies {
+    pub fn tick(&mut self, ctx: &mut Context, objects: &mut Objects, gets: &mut Gets) {
+        self.under_way.retain(|read| {
+            let answer = ctx.take_answer(read.operation);
+            let is_over = answer.is_some() || ctx.now() - read.began_at >= GIVE_UP_AFTER;
+            if is_over {
+                gets.forget(ctx, read.operation);
+                ctx.close_operation(read.operation);
+                end(ctx, objects, read.object, answer);
+            }
+            !is_over
+        });
+        while self.under_way.len() < MOST_READS {
+            let asked_for: u64 = self.under_way.iter().map(|read| read.bytes).sum();
+            let Some(id) = (asked_for < MOST_BYTES_AT_ONCE).then(|| objects.next_wanted_argument()).flatten() else {
+                break;
+            };
+            let room = objects.room_for_arguments(ctx).saturating_sub(asked_for).min(MOST_BYTES_AT_ONCE);
+            let record = objects.get(id).filter(|it| it.keeps_alive(0..1) && !it.has_refs_inside());
+            let locations = record.and_then(|it| it.locations()).filter(|it| it.pieces == 1 && it.bytes <= room);
+            let Some(bytes) = locations.map(|it| it.bytes) else { continue };
+            let object = id.object(0);
+            objects.add_refs_for_worker(ctx, &[object.span()]);
+            match gets.start(ctx, objects, &[object.span()], None) {
+                Step::Pending(operation) => self.under_way.push(Read { operation, object, bytes, began_at: ctx.now() }),
+                Step::Done(answer) => end(ctx, objects, object, Some(answer)),
+            }
+        }
+    }
+}
+
+fn end(ctx: &Context, objects: &mut Objects, object: ObjectId, answer: Option<Answer>) {
+    if let Some(Answer::Pieces(pieces, ..)) = answer
+        && let [piece] = &pieces[..]
+        && piece::open(piece, object).is_some()
+    {
+        // The piece may lie in the node's memory.
+        objects.keep_fetched_argument(ctx, object.record, Bytes::copy_from_slice(piece));
+    }
+    objects.release(ctx, object.span());
+}

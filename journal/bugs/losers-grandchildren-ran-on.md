@@ -1,0 +1,32 @@
+# A superseded attempt's grandchildren ran on
+
+## How it showed
+
+A task's child submitted a writer and returned. The task was paused and replaced. When it woke it was halted, but the writer ran on beside the retry's.
+
+Found by reading, and shown by a tester.
+
+## The cause
+
+Children are stopped by their owner's exit. A finished child's tasks belong to another worker, which heard nothing.
+
+## The fix
+
+A worker remembers where its children ran, if their reports named a worker, as they do when something is left. When its function is superseded or orphaned, it tells those workers.
+Each stops what that child has left once nobody refers to it, and passes the news on. Calls of actors are left alone.
+
+| Option | Why not |
+|---|---|
+| Have each worker with leftovers ask about all their ancestors | It needs no chain of living workers. But the answer does not tell a superseded attempt from one that met a transient error, whose own children run on. |
+| Send `CancelChildrenOf` | It would cancel a task whose ref an actor has been given. |
+
+The news stops at a worker that has crashed or exited, and each worker remembers 4,096 children. Such tasks run to their end, as before.
+
+## The cost
+
+A worker extends a range for each task that it submits. Drivers pay nothing. Our first version did nothing in its own test, since the node kills a frozen loser that has nothing to hand over.
+Such a worker is now halted when it wakes, as one that has lent an object is.
+
+## The test
+
+`test_what_the_finished_children_of_a_loser_have_left_is_stopped_unless_it_is_wanted`.
