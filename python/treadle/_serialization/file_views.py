@@ -1,4 +1,4 @@
-"""Makes a view of a `numpy.memmap` arrive read-only.
+"""Makes a view of a `numpy.memmap`, or of memory that processes share, arrive read-only.
 
 Its reader has only a copy, since another machine may lack the file. A write that was meant for the file must therefore
 raise, and not vanish. No write can be meant for a file that was opened with mode "r" or "c".
@@ -6,6 +6,7 @@ raise, and not vanish. No write can be meant for a file that was opened with mod
 
 from __future__ import annotations
 
+import mmap
 import sys
 from typing import Any
 
@@ -48,12 +49,39 @@ def _is_view_of_a_file(array: Any) -> bool:
     return isinstance(array, sys.modules["numpy"].ndarray) and _leads_to_a_file(array)
 
 
-def _leads_to_a_file(array: Any) -> bool:
-    numpy = sys.modules["numpy"]
-    # The base of a view from `as_strided` is not an array, but has the array as its own base.
-    while array is not None and not isinstance(array, numpy.memmap):
-        array = getattr(array, "base", None)
-    return array is not None and array.mode not in ("r", "c", None)
+def shared_memory_of(value: Any) -> list[Any]:
+    """Takes any object. Returns its arrays or buffers, of those that another process may write to or read."""
+    if not may_be_a_view(kind := type(value)):
+        return [value] if (kind is memoryview or is_of_ctypes(value)) and _leads_to_a_file(value) else []
+    arrays = [value] if issubclass(kind, sys.modules["numpy"].ndarray) else [it.values for it in value._mgr.blocks]
+    return list(filter(_is_view_of_a_file, arrays))
+
+
+def is_of_ctypes(value: object) -> bool:
+    return getattr(type(value).__mro__[-2:][0], "__module__", None) == "_ctypes"
+
+
+def _leads_to_a_file(view: Any) -> bool:
+    memmap = getattr(sys.modules.get("numpy"), "memmap", ())
+    while view is not None:
+        if isinstance(view, memmap):
+            return getattr(view, "mode", None) not in ("r", "c", None)
+        if isinstance(view, mmap.mmap):
+            return "ACCESS_READ" not in repr(view) and "ACCESS_COPY" not in repr(view)  # It has no such attribute.
+        if is_of_ctypes(view):
+            return not view._b_needsfree_ and _is_mapped_shared(sys.modules["ctypes"].addressof(view))
+        if type(view).__module__ == "torch" and hasattr(view, "is_shared"):
+            return bool(view.is_shared())
+        # The base of a view from `as_strided` is not an array, but has the array as its own base.
+        view = view.obj if type(view) is memoryview else getattr(view, "base", None)
+    return False
+
+
+def _is_mapped_shared(address: int) -> bool:
+    """An object of `ctypes` may have been made from a bare address."""
+    with open("/proc/self/maps", "rb") as maps:
+        spans = [line.split()[0].split(b"-") for line in maps if line.split()[1] == b"rw-s"]
+    return any(int(start, 16) <= address < int(end, 16) for start, end in spans)
 
 
 def _columns_of(frame: Any, block: Any) -> Any:

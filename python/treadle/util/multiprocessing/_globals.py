@@ -10,6 +10,7 @@ import contextlib
 import dis
 import functools
 import inspect
+import multiprocessing
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FunctionType, ModuleType
@@ -20,9 +21,10 @@ from cloudpickle import cloudpickle
 import treadle
 from treadle._objects.resumable import is_transient
 from treadle._serialization.imports import loads
-from treadle.exceptions import ObjectLostError
-from treadle.util.multiprocessing import _parcels
-from treadle.util.multiprocessing._imported import unite
+from treadle.exceptions import ObjectLostError, UnsupportedError
+from treadle.util.multiprocessing import _caches, _parcels
+from treadle.util.multiprocessing._import_watch import ImportWatch
+from treadle.util.multiprocessing._mirror import Mirror
 from treadle.util.multiprocessing._parcels import (
     Catalog,
     Contents,
@@ -34,15 +36,25 @@ from treadle.util.multiprocessing._parcels import (
     Summaries,
     contents,
 )
+from treadle.util.multiprocessing._unsent import Unsent
+from treadle.util.multiprocessing._views import SHARED_FROM_BYTES
 
-# Larger arrays are read in place, and so are read-only, since a copy in each process would cost too much memory.
-_SHARED_FROM_BYTES = 1 << 20
+_ONLY_A_COPY = (
+    "A pool's process may be on another machine, so it has only a copy of shared memory or of a mapped file. Pass the "
+    "data as arguments, and return the results."
+)
 _UNSET = object()
 
 
 class Globals:
     def __init__(self, catalog: Catalog) -> None:
-        labels, self._parcel_of, definitions, self._homes, self._start, sys.argv = catalog
+        labels, self._parcel_of, definitions, modules = catalog[:4]
+        self._shared, self._start, sys.argv = catalog.shared, catalog.start, catalog.argv
+        multiprocessing.current_process().authkey = catalog.authkey
+        self._mirror, self._imports = Mirror(catalog, self._is_fixed), ImportWatch(modules, self._update_modules)
+        _parcels.mirrored.update(modules)
+        # This process's copies of the driver's shared objects, each with the bytes that it came with.
+        self._copies: list[tuple[Any, bytes]] = []
         self._labels = {label.id: label for label in labels}
         self._slot_of = {parcel: slot for slot, parcel in self._parcel_of.items()}
         self._definitions_in: dict[bytes, list[Place]] = {}
@@ -61,8 +73,9 @@ class Globals:
         self._stand_for_script(sys.modules["__main__"])
 
     def initialize(self) -> None:
-        # Any module may be used by the initializer, which must find there the objects that the script has.
-        self._load([self._start, *self._homes], [])
+        sys.meta_path.insert(0, self._imports)
+        self._update_modules([name for name in sys.modules.copy() if name in _parcels.mirrored])
+        self._load([self._start], [])
         initializer, initargs = _parcels.object_at(self._start, 0)
         if initializer is None:
             return
@@ -103,10 +116,16 @@ class Globals:
             covered = _read(slot)
             _write(slot, self._later[slot][1])
             self._covered[slot] = covered
-        return [message.value() for message in messages]
+        values = [message.value() for message in messages]
+        outdated = (parcel for message in messages for parcel in message.outdated if parcel in self._snapshot)
+        if any(self._slot_of.get(parcel) not in self._covered for parcel in outdated):
+            raise UnsupportedError(f"Shared memory has been written to since Pool() was called. {_ONLY_A_COPY}")
+        return values
 
     def outgoing(self, value: object) -> object:
         """Returns what is unpickled as the value, with the driver's own functions and classes in it."""
+        if any(bytes(copy) != first for copy, first in self._copies):
+            raise UnsupportedError(f"A call has written to shared memory. {_ONLY_A_COPY}")
         return _Outgoing(value, lambda definition: self._fixed.get(id(definition)))
 
     def _stand_for_script(self, main: ModuleType) -> None:
@@ -131,6 +150,11 @@ class Globals:
     def _is_fixed(self, value: object) -> bool:
         return id(value) in self._fixed
 
+    def _update_modules(self, modules: list[str]) -> None:
+        self._load(self._mirror.parcels_of(modules), [])
+        for module in modules:
+            self._mirror.update(module)
+
     def _load(self, wanted: list[bytes], later: list[Label]) -> list[Contents]:
         """Loads these parcels, those that they refer to, and the snapshot's globals that their functions name."""
         labels = {label.id: label for label in later}
@@ -144,26 +168,30 @@ class Globals:
                 label = missing[parcel] = labels.get(parcel) or self._labels[parcel]
                 pending += [*label.needs, *(self._parcel_of[it] for it in label.names if it in self._parcel_of)]
         ordered = sorted(missing.values(), key=lambda label: label.order)
-        for label, (pickled, buffers) in zip(ordered, _get([label.ref for label in ordered]), strict=True):
-            kept[label.id] = contents[label.id] = loaded = self._unpack(label, pickled, buffers)
-            if label.id in self._labels:
-                self._add_to_snapshot(label.id, loaded)
+        with self._imports.postponed():  # A module that a parcel imports may need that very parcel.
+            for label, (pickled, buffers) in zip(ordered, _get([label.ref for label in ordered]), strict=True):
+                kept[label.id] = contents[label.id] = loaded = self._unpack(label, pickled, buffers)
+                if label.id in self._labels:
+                    self._add_to_snapshot(label.id, loaded)
         return list(kept.values())
 
     def _unpack(self, label: Label, pickled: bytes, buffers: list[Any]) -> Contents:
         needs = [contents[parcel] for parcel in label.needs]
         try:
-            value, objects = loads(pickled, [bytearray(it) if len(it) < _SHARED_FROM_BYTES else it for it in buffers])
+            value, objects = loads(pickled, [bytearray(it) if len(it) < SHARED_FROM_BYTES else it for it in buffers])
+            _caches.fill()
         except Exception as error:  # Unpickling runs the value's own code, which may raise anything.
             what = repr(self._slot_of[label.id][1]) if label.id in self._slot_of else "A value"
             failure = f"{what} could not be loaded in the pool's process: {type(error).__name__}: {error}"
-            return Contents([_parcels.Unsent(failure)], needs, failure=failure)
+            return Contents([Unsent(failure, label.kind)], needs, failure=failure)
         return Contents([value, *objects], needs)
 
     def _add_to_snapshot(self, parcel: bytes, loaded: Contents) -> None:
         self._snapshot[parcel] = loaded
-        if parcel in self._homes and not loaded.failure:
-            unite(loaded, self._homes[parcel], Summaries(self._is_fixed))
+        if not loaded.failure:
+            self._mirror.unite(parcel, loaded, may_import=parcel in self._slot_of)
+            copies = [loaded.objects[place.number] for place in self._shared if place.parcel == parcel]
+            self._copies += [(it, bytes(it)) for it in copies]
         if (slot := self._slot_of.get(parcel)) and _read(slot) is _UNSET:
             _write(slot, loaded.objects[0])
         for place in () if loaded.failure else self._definitions_in.get(parcel, ()):

@@ -1,89 +1,187 @@
-"""Keeps a script's global the same object as that of the module from which it was imported.
+"""Finds, reads and writes the variables of the program's own modules.
 
-After `from tables import RATES`, an initializer in `tables` may fill what the script reads. A pool's process imports
-the module anew, and would otherwise have two objects. It would also lack what the script has assigned, as in
-`tables.RATE = 2`. Installed modules are left alone, since what they keep, such as
-`sys.path`, often belongs to one process.
+Those are a module's globals, and the attributes, defaults and closures of its classes and functions. Installed modules
+are left alone, since what they keep, such as `sys.path`, often belongs to one process.
 """
 
 from __future__ import annotations
 
 import contextlib
 import dis
+import enum
 import sys
-import sysconfig
-import traceback
-from collections.abc import Iterator, Mapping
-from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from collections.abc import Iterator
+from functools import cached_property
+from types import CellType, FunctionType, ModuleType
+from typing import Any, Literal
 
-from treadle._serialization.imports import import_module
-from treadle.util.multiprocessing._parcels import Contents, Packer, Summaries, codes_in
+from treadle._serialization import attributes, own_modules
+from treadle.util.multiprocessing._caches import CACHED
+from treadle.util.multiprocessing._parcels import Path, Summaries, codes_in, travels_by_value
 
-# A module's name, and that of one of its globals.
-Home = tuple[str, str]
+Role = Literal["value", "defined", "steps"]
 
-_STANDARD = sysconfig.get_path("stdlib")
-
-
-def homes_of(parcels: Mapping[int, bytes]) -> dict[bytes, list[Home]]:
-    """Finds the program's own modules that hold the objects with these ids."""
-    homes: dict[bytes, list[Home]] = {}
-    for module, loaded in sys.modules.copy().items() if parcels else ():
-        if _is_own(members := getattr(loaded, "__dict__", {})):
-            for name, value in members.copy().items():
-                if id(value) in parcels:
-                    homes.setdefault(parcels[id(value)], []).append((module, name))
-    return homes
+# A chain of objects may be unsendable only because it is too long, and each link would be pickled in vain.
+_DEEPEST = 12
+ABSENT: Any = object()
+_SCALARS = frozenset({str, bytes, int, float, complex, bool, type(None)})
+_WRAPPERS: dict[type, str] = {
+    classmethod: "__func__",
+    staticmethod: "__func__",
+    property: "fget",
+    cached_property: "func",
+}
 
 
-def assigned_by_script() -> dict[Home, object]:
-    """Finds the globals of the program's own modules to which the script's code assigns, with their present values."""
-    script = vars(sys.modules["__main__"])
-    codes = [frame.f_code for frame, _ in traceback.walk_stack(sys._getframe()) if frame.f_globals is script]
-    codes += [it.__code__ for it in script.copy().values() if type(it) is FunctionType and it.__globals__ is script]
-    return {
-        (members["__name__"], name): members[name]
-        for code in {inner for code in codes for inner in codes_in(code)}
-        for members, name in _stores_to_modules(code, script)
-        if name in members and _is_own(members)
-    }
+def own_ones() -> dict[str, ModuleType]:
+    modules = {name: it for name, it in sys.modules.copy().items() if name != "__main__" and own_modules.is_own(name)}
+    return {name: it for name, it in modules.items() if attributes.of(it).get("__name__") == name}
 
 
-def _stores_to_modules(code: CodeType, script: dict[str, Any]) -> Iterator[tuple[dict[str, Any], str]]:
-    top: object = None  # What is on top of the stack, if a dotted name has put it there.
-    is_augmented = False
-    for step in dis.get_instructions(code):
-        members = vars(top) if type(top) is ModuleType else {}
-        if step.opname == "STORE_ATTR" or (step.opname == "LOAD_ATTR" and is_augmented):
-            yield members, step.argval
-        if step.opname in ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_ATTR"):
-            top, is_augmented = (members if step.opname == "LOAD_ATTR" else script).get(step.argval), False
-        elif step.opname == "COPY":  # `module.name += 1` copies the module before it loads the name.
-            is_augmented = True
-        elif step.opname != "EXTENDED_ARG":
-            top = None
+def parts_of(holder: Any) -> dict[Any, Any]:
+    """Returns the variables of a module, of a definition, or of an object that cannot be sent whole."""
+    kind = type(holder)
+    if issubclass(kind, dict):
+        return {key: it for key, it in dict.copy(holder).items() if type(key) in _SCALARS}
+    if kind is list:
+        return dict(enumerate(holder))
+    if kind in _WRAPPERS:
+        return {_WRAPPERS[kind]: getattr(holder, _WRAPPERS[kind])}
+    if kind is CellType:
+        with contextlib.suppress(ValueError):  # It is empty.
+            return {"cell_contents": holder.cell_contents}
+    found = dict(vars(holder)) if issubclass(kind, type) else attributes.of(holder)
+    parts: dict[Any, Any] = {name: it for name, it in found.items() if not _is_machinery(holder, name, it)}
+    if kind is FunctionType:
+        parts |= {"__defaults__": holder.__defaults__, "__kwdefaults__": holder.__kwdefaults__}
+        parts |= enumerate(holder.__closure__ or ())
+    return parts
 
 
-def _is_own(members: Mapping[str, Any]) -> bool:
-    file = members.get("__file__")
-    is_installed = not isinstance(file, str) or file.startswith(_STANDARD) or "-packages/" in file
-    return not is_installed and members.get("__name__") != "__main__"
+def _is_machinery(holder: Any, name: object, value: object) -> bool:
+    """Whether Python or a library has put this here, as it will again in each process."""
+    if not isinstance(name, str) or not name.isidentifier() or name[:2] == name[-2:] == "__" or name == "_abc_impl":
+        return True
+    if type(holder) is type(value) is ModuleType and getattr(value, "__name__", "") == f"{holder.__name__}.{name}":
+        return True
+    if issubclass(type(holder), enum.EnumType | enum.Enum):
+        return name[0] == name[-1] == "_"
+    return issubclass(type(holder), type) and _is_librarys(type(holder)) and _is_librarys(type(value))
 
 
-def unite(loaded: Contents, homes: list[Home], summaries: Summaries) -> None:
-    """Takes the module's object if that is as the driver's was, since its functions may hold it. Else replaces it."""
-    found: list[tuple[dict[str, Any], str]] = []
-    for module, name in homes:
-        with contextlib.suppress(Exception):  # A module that cannot be imported here has no second object.
-            found.append((vars(import_module(module)), name))
-    digest = summaries.of(loaded.objects[0]).digest
-    for own in (members[name] for members, name in found if name in members):
-        if summaries.of(own).digest == digest:
-            (packer := Packer(own, summaries, lambda _: None)).pack()
-            has_same_parts = len(packer.objects) == len(loaded.objects) - 1
-            if has_same_parts:
-                loaded.objects = [own, *packer.objects.values()]
-            break
-    for members, name in found:
-        members[name] = loaded.objects[0]
+def _is_librarys(kind: type) -> bool:
+    return attributes.package_of(kind) not in sys.stdlib_module_names and not own_modules.is_own(kind.__module__)
+
+
+def variables_of(module: ModuleType, summaries: Summaries) -> Iterator[tuple[Path, object, Role]]:
+    """Yields each variable's path and value. The parts of a definition, or of what cannot be sent whole, follow it."""
+    seen: set[int] = set()
+
+    def walk(holder: object, path: Path) -> Iterator[tuple[Path, object, Role]]:
+        for step, value in (parts := parts_of(holder)).items():
+            if not path and _is_pythons(step, value):
+                continue
+            is_definition = _is_defined_here(module, (*path, step), value)
+            yield (*path, step), value, "defined" if is_definition else "value"
+            if id(value) not in seen and (is_definition or (_has_parts(value) and not summaries.is_sendable(value))):
+                seen.add(id(value))
+                if len(path) < _DEEPEST:
+                    yield from walk(value, (*path, step))
+        yield path, frozenset(parts), "steps"
+
+    return walk(module, ())
+
+
+def _is_pythons(name: str, value: object) -> bool:
+    """Whether this has been imported as in `from sys import path`, and so belongs to the process."""
+    return not is_plain(value) and vars(sys).get(name, ABSENT) is value
+
+
+def _is_defined_here(module: ModuleType, path: Path, value: Any) -> bool:
+    kind = type(value)
+    if kind is CellType:  # A function's cell cannot be replaced.
+        return True
+    if kind in _WRAPPERS:
+        return _is_defined_here(module, path, getattr(value, _WRAPPERS[kind]))
+    if issubclass(kind, enum.Enum):
+        return path[-1] == value._name_ and _is_defined_here(module, path[:-1], kind)
+    if kind is CACHED:
+        return not value.cache_info().currsize and _is_defined_here(module, path, value.__wrapped__)
+    if kind is FunctionType or issubclass(kind, type):
+        # The function that a decorator has wrapped is in a cell of the wrapper, under the same name.
+        name = ".".join(it for it in path if type(it) is str and it not in ("cell_contents", *_WRAPPERS.values()))
+        is_scripts = kind is FunctionType and value.__globals__.get("__name__") == "__main__"
+        return (value.__module__, value.__qualname__) == (module.__name__, name) and not is_scripts
+    return False
+
+
+def mark_of(definition: Any) -> object:
+    """Tells a function from another of the same name."""
+    if type(definition) is CACHED:
+        return mark_of(definition.__wrapped__)
+    return definition.__code__.co_qualname if type(definition) is FunctionType else None
+
+
+def _has_parts(value: object) -> bool:
+    kind = type(value)
+    if kind is FunctionType:
+        return travels_by_value(value)
+    is_record = kind.__module__ in ("types", "argparse") or own_modules.is_own(kind.__module__)
+    return is_record or issubclass(kind, dict) or kind is list
+
+
+def is_plain(value: object) -> bool:
+    """Whether any equal value would do as well, and the value is small."""
+    return type(value) in _SCALARS and sys.getsizeof(value) < 1000
+
+
+def read(module: str, path: Path) -> Any:
+    value: Any = sys.modules.get(module, ABSENT)
+    for step in path:
+        value = ABSENT if value is ABSENT else _part(value, step)
+    return value
+
+
+def _part(holder: Any, step: Any) -> Any:
+    if type(holder) is ModuleType or type(holder) is dict:
+        return (holder if type(holder) is dict else vars(holder)).get(step, ABSENT)
+    return parts_of(holder).get(step, ABSENT)
+
+
+def write(module: str, path: Path, value: object) -> None:
+    holder, step = read(module, path[:-1]), path[-1]
+    if holder is ABSENT or _part(holder, step) is value:
+        return
+    if issubclass(kind := type(holder), dict):
+        holder.pop(step) if value is ABSENT else holder.__setitem__(step, value)
+    elif kind is list:
+        holder[step : step + 1] = [] if value is ABSENT else [value]
+    elif issubclass(kind, type):
+        type.__delattr__(holder, step) if value is ABSENT else type.__setattr__(holder, step, value)
+    elif value is ABSENT:
+        delattr(holder, step)
+    elif kind in (FunctionType, CellType):
+        setattr(holder, step, value)
+    else:
+        attributes.assign(holder, {step: value})
+
+
+def is_made_on_demand(module: ModuleType, path: Path, functions: list[FunctionType]) -> bool:
+    """Whether a function reads this variable and has it set, as one does that connects when it is first called.
+
+    This only decides whether a value that cannot be sent is left for the process to make, or raises where it is used.
+    """
+    is_item = issubclass(type(read(module.__name__, path[:-1])), dict | list)
+    name = path[-2] if is_item else path[-1]
+    if name == "cell_contents":
+        return True
+    readers, setters = [], set()
+    for code in (code for it in functions for code in codes_in(it.__code__) if name in code.co_names):
+        steps = list(dis.get_instructions(code))
+        uses = {it.opname.partition("_")[0] for it in steps if it.argval == name}
+        stores_item = any(it.opname == "STORE_SUBSCR" or it.argval in ("setdefault", "append") for it in steps)
+        if "LOAD" in uses:
+            readers.append(code)
+        if stores_item if is_item else "STORE" in uses:
+            setters.add(code.co_name)
+    return any(setters & {code.co_name, *code.co_names} for code in readers)

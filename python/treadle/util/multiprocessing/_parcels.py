@@ -8,25 +8,31 @@ keep every alias, as one pickle would. A function is pickled without its globals
 from __future__ import annotations
 
 import enum
-import functools
 import hashlib
 import os
 import pickle
+import re
 import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, Literal, NamedTuple
 
 from cloudpickle import cloudpickle
 
 from treadle._native import ObjectRef
+from treadle._serialization import code as _code
+from treadle._serialization import file_views, own_modules
 from treadle._serialization.imports import loads
 from treadle._serialization.pickling import ValuePickler
 from treadle.actor import ActorHandle
 from treadle.exceptions import SerializationError
+from treadle.util.multiprocessing import _caches
+from treadle.util.multiprocessing._caches import CACHED
+from treadle.util.multiprocessing._unsent import KindName
+from treadle.util.multiprocessing._views import Views
 
 
 class Place(NamedTuple):
@@ -51,6 +57,22 @@ class Label(NamedTuple):
     order: int  # A parcel comes after those that it refers to.
     needs: frozenset[bytes]
     names: frozenset[Slot]  # The globals that its functions use.
+    kind: KindName
+
+
+# The way from a module to one of its variables: names of attributes, keys of items and numbers of cells.
+Path = tuple[Any, ...]
+
+
+class Variable(NamedTuple):
+    """What the driver had in one of the program's own modules."""
+
+    path: Path
+    kind: KindName
+    # The detail is the value itself, its pickle, its place, what marks a definition, why the value was not sent, or
+    # the steps to all of its parts, which have come before.
+    form: Literal["plain", "named", "placed", "defined", "unsent", "steps"]
+    detail: Any
 
 
 class Catalog(NamedTuple):
@@ -59,9 +81,14 @@ class Catalog(NamedTuple):
     labels: list[Label]
     parcel_of: dict[Slot, bytes]
     definitions: list[Place]  # The top-level functions and the classes.
-    homes: dict[bytes, list[tuple[str, str]]]  # Where imported modules hold a parcel's value too.
+    modules: dict[str, list[Variable]]
+    files: dict[str, str]  # Where the driver found each of them.
+    settled: set[str]  # The names for which a `runtime_env` does not overrule the driver.
+    digests: dict[bytes, object]  # Those of the parcels whose value is a variable of a module.
+    shared: list[Place]  # The objects of `ctypes` that lie in shared memory, and cannot be made read-only.
     start: bytes  # The parcel of the initializer and its arguments.
     argv: list[str]
+    authkey: bytes  # A manager's proxies need it.
 
 
 @dataclass(eq=False)
@@ -77,11 +104,12 @@ class Contents:
 contents: weakref.WeakValueDictionary[bytes, Contents] = weakref.WeakValueDictionary()
 # In a pool's process, the functions of each module share one namespace, as they do after a fork.
 namespaces: dict[Module, dict[str, Any]] = {}
+# The modules that this process makes as the driver's were. A copy of one of their functions can use the module itself.
+mirrored: set[str | None] = set()
 
 # Equal values of these types are interchangeable, unless a global is bound to one.
 IMMUTABLE = frozenset({str, bytes, int, float, complex, bool, type(None), tuple, frozenset})
 _FINDERS = frozenset({"globals", "eval", "exec"})
-_CACHED = type(functools.cache(abs))
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 
 
@@ -93,7 +121,8 @@ def object_at(parcel: bytes, number: int) -> Any:
 
 def namespace_of(module: Module, initial: dict[str, Any]) -> dict[str, Any]:
     """Also binds those of the `initial` names that are new."""
-    namespace = namespaces.setdefault(module, {})
+    imported = sys.modules.get(module.name or "") if module.name in mirrored else None
+    namespace = namespaces.setdefault(module, vars(imported) if imported else {})
     for name, value in initial.items():
         namespace.setdefault(name, value)
     return namespace
@@ -108,15 +137,15 @@ def module_of(namespace: dict[str, Any]) -> Module:
 def travels_by_value(value: Any) -> bool:
     """Whether this is a function or a class that a process cannot import."""
     kind = type(value)
-    if kind is _CACHED:
-        return travels_by_value(value.__wrapped__)
+    if kind is CACHED:
+        return not _caches.is_importable(value)
     is_definition = kind is FunctionType or (issubclass(kind, type) and value.__module__ != "builtins")
     return is_definition and not cloudpickle._should_pickle_by_reference(value)
 
 
 def has_lasting_name(definition: Any) -> bool:
     """The standard pool refuses a lambda or a local function. Such a one is sent with its present variables."""
-    return isinstance(definition, type) or "<" not in definition.__qualname__
+    return isinstance(definition, type) or "<" not in getattr(definition, "__qualname__", "<")
 
 
 def attributes_of(definition: Any) -> dict[str, Any]:
@@ -125,23 +154,6 @@ def attributes_of(definition: Any) -> dict[str, Any]:
         return vars(definition) | {"__defaults__": definition.__defaults__, "__kwdefaults__": definition.__kwdefaults__}
     members = cloudpickle._class_getstate(definition)[0] if isinstance(definition, type) else {}
     return {name: it for name, it in members.items() if name not in ("_abc_impl", "__slotnames__", "__module__")}
-
-
-class Unsent:
-    """Stands for a global that could not be brought here, and says why when it is used."""
-
-    def __init__(self, reason: str) -> None:
-        vars(self)["reason"] = reason
-
-    def _refuse(self, *_arguments: object, **_keywords: object) -> NoReturn:
-        raise SerializationError(vars(self)["reason"])
-
-    def __getattribute__(self, name: str) -> Any:
-        return object.__getattribute__(self, name) if name.startswith("__") else Unsent._refuse(self)
-
-    __call__ = __bool__ = __str__ = __format__ = __len__ = __iter__ = __next__ = __contains__ = __eq__ = _refuse
-    __setattr__ = __getitem__ = __setitem__ = __enter__ = __exit__ = __reduce_ex__ = __array__ = _refuse
-    __hash__ = object.__hash__
 
 
 class Call:
@@ -161,9 +173,20 @@ class _GlobalsPickler(ValuePickler):
         super().__init__()
         self._may_carry = is_sendable
         self.names: dict[Slot, dict[str, Any]] = {}
+        self._views = Views()
+
+    def _is_sent(self, array: object) -> bool:
+        return False
+
+    def _can_carry(self, entry: _caches.Entry) -> bool:
+        """A process computes again what cannot be sent, such as a connection."""
+        parts = (*entry[0], *entry[1].values(), entry[2])
+        return all(type(it) in (int, float, str, bytes) or self._may_carry(it) for it in parts)
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
+        if view := self._views.reduce(obj, self._is_sent):
+            return view
         if obj is os.environ:
             return getattr, (os, "environ")
         if kind in _LOCKS:
@@ -172,9 +195,13 @@ class _GlobalsPickler(ValuePickler):
             return kind, (), vars(obj).copy()
         if kind is weakref.WeakKeyDictionary:  # A function that `singledispatch` has made has one.
             return kind, (), None, None, iter(list(obj.items()))
-        if kind is _CACHED and travels_by_value(obj):
-            return _cached, (obj.__wrapped__, obj.cache_parameters())
-        reduced = super().reducer_override(obj)
+        if kind is CACHED and has_identity(obj):
+            by_name = not travels_by_value(obj) and Call(_caches.imported_function, obj.__module__, obj.__qualname__)
+            return _caches.reduce(obj, by_name or obj.__wrapped__, [*filter(self._can_carry, _caches.entries_of(obj))])
+        if _is_scripts_wrapper(obj):
+            reduced = _code.with_own_cells(self._dynamic_function_reduce(obj))
+        else:
+            reduced = super().reducer_override(obj)
         match reduced:
             case (make, (CodeType() as code, dict(initial), *more), (_, {"__globals__": dict(used)} as state), *_):
                 # Code that a library has generated, such as a named tuple's, has a private namespace.
@@ -193,6 +220,12 @@ class _GlobalsPickler(ValuePickler):
         return reduced
 
 
+def _is_scripts_wrapper(value: Any) -> bool:
+    """Whether the script has put this in place of a module's function, under that function's name."""
+    is_scripts = type(value) is FunctionType and value.__globals__.get("__name__") == "__main__"
+    return is_scripts and not travels_by_value(value)
+
+
 def _found_at_run_time(function: FunctionType) -> list[str]:
     """A function that uses `globals`, `eval`, `exec` or its own module may find any global, and so names them all."""
     namespace, used = function.__globals__, cloudpickle._extract_code_globals(function.__code__)
@@ -200,7 +233,12 @@ def _found_at_run_time(function: FunctionType) -> list[str]:
     may_find_any = any(namespace[name] is module if name in namespace else name in _FINDERS for name in used) or (
         "__name__" in used and any("modules" in code.co_names for code in codes_in(function.__code__))
     )
-    return [name for name in namespace.copy() if not name.startswith("__")] if may_find_any else []
+    if may_find_any:
+        return [name for name in namespace.copy() if not name.startswith("__")]
+    # pandas looks up the names in a query, such as "a > @LIMIT".
+    codes = [code for code in codes_in(function.__code__) if "query" in code.co_names or "eval" in code.co_names]
+    texts = [it for code in codes for it in (*code.co_consts, *map(namespace.get, code.co_names)) if type(it) is str]
+    return [name for text in texts for name in re.findall(r"@(\w+)", text)]
 
 
 def codes_in(code: CodeType) -> Iterator[CodeType]:
@@ -222,16 +260,13 @@ def _new_lock(is_reentrant: bool) -> object:
     return threading.RLock() if is_reentrant else threading.Lock()
 
 
-def _cached(function: Any, parameters: dict[str, Any]) -> object:
-    return functools.lru_cache(**parameters)(function)
-
-
 @dataclass
 class Summary:
     digest: object
     error: Exception | None = None
     names: dict[Slot, dict[str, Any]] = field(default_factory=dict)  # Each comes with its namespace.
     definitions: list[Any] = field(default_factory=list)
+    has_shared_memory: bool = False
 
 
 class Summaries:
@@ -247,7 +282,7 @@ class Summaries:
     def of(self, value: object) -> Summary:
         if id(value) not in self._known:
             self._known[id(value)] = value, Summary(None)  # A value may lead back to itself.
-            self._known[id(value)] = value, _Summarizer(self, value).summary()
+            self._known[id(value)] = value, Summarizer(self, value).summary()
         return self._known[id(value)][1]
 
     def digest(self, value: object) -> object:
@@ -257,10 +292,11 @@ class Summaries:
         return self.of(value).error is None
 
 
-class _Summarizer(_GlobalsPickler):
+class Summarizer(_GlobalsPickler):
     def __init__(self, summaries: Summaries, value: object) -> None:
         super().__init__(summaries.is_sendable)
         self._is_fixed, self._value, self._definitions = summaries.is_fixed, value, list[Any]()
+        self._has_shared_memory = False
 
     def summary(self) -> Summary:
         digest = hashlib.sha256()
@@ -270,7 +306,7 @@ class _Summarizer(_GlobalsPickler):
             return Summary(id(self._value), error.with_traceback(None))
         for part in (pickled, *(buffer.raw() for buffer in buffers)):
             digest.update(part)
-        return Summary(digest.digest(), None, self.names, self._definitions)
+        return Summary(digest.digest(), None, self.names, self._definitions, self._has_shared_memory)
 
     def reducer_override(self, obj: Any) -> Any:
         if issubclass(type(obj), ObjectRef | ActorHandle):
@@ -278,6 +314,7 @@ class _Summarizer(_GlobalsPickler):
         if obj is not self._value and self._is_fixed(obj):
             self._definitions.append(obj)
             return int, (id(obj),)
+        self._has_shared_memory |= bool(file_views.shared_memory_of(obj))
         return super().reducer_override(obj)
 
 
@@ -293,6 +330,9 @@ class Packer(_GlobalsPickler):
     def __reduce__(self) -> Any:
         return tuple, (self.pack(),)
 
+    def _is_sent(self, array: object) -> bool:
+        return id(array) in self.objects or self._place_of(array) is not None
+
     def pack(self) -> tuple[bytes, list[Any]]:
         pickled, *buffers = self.parts((self._value, _Listing(self.objects)))
         return pickled, buffers
@@ -301,7 +341,7 @@ class Packer(_GlobalsPickler):
         if (place := self._place_of(obj)) is not None:
             self.needs.add(place.parcel)
             return Call(object_at, *place)
-        if type(obj) not in IMMUTABLE and _has_identity(obj):
+        if type(obj) not in IMMUTABLE and has_identity(obj):
             self.objects[id(obj)] = obj
         return None
 
@@ -316,11 +356,13 @@ class _Listing:
         return list, (tuple(self._objects.values()),)
 
 
-def _has_identity(obj: Any) -> bool:
+def has_identity(obj: Any) -> bool:
     """What a process has by itself is not numbered, so that no parcel needs another for its sake."""
     kind = type(obj)
-    if kind is FunctionType or kind is _CACHED or issubclass(kind, type):
-        return travels_by_value(obj)
+    if kind is CACHED and own_modules.is_own(obj.__module__) and obj.cache_info().currsize:
+        return True
+    if kind is FunctionType or kind is CACHED or issubclass(kind, type):
+        return travels_by_value(obj) or _is_scripts_wrapper(obj)
     if kind is BuiltinFunctionType:
         return not isinstance(obj.__self__, ModuleType | type | None)
     is_own = issubclass(kind, ModuleType | CodeType | enum.Enum | pickle.PickleBuffer | Call | _Listing)
@@ -336,7 +378,7 @@ class PlacingPickler(ValuePickler):
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
-        if (kind is FunctionType or kind is _CACHED or issubclass(kind, type)) and (place := self._place_of(obj)):
+        if (kind is FunctionType or kind is CACHED or issubclass(kind, type)) and (place := self._place_of(obj)):
             return object_at, tuple(place)
         return super().reducer_override(obj)
 
@@ -351,6 +393,7 @@ class Message(NamedTuple):
     # The slots that the driver has changed, each with its parcel, and whether it now has another, unequal object.
     changes: dict[Slot, tuple[bytes, bool]]
     is_later: bool  # Whether it is to see the driver's changes.
+    outdated: list[bytes]  # The parcels with a copy of shared memory that has been written to since.
 
     def value(self) -> Any:
         return loads(self.pickled, self.buffers)

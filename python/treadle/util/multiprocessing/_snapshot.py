@@ -1,7 +1,8 @@
 """What a pool's processes know of the script that made the pool.
 
 `Pool()` takes a snapshot, as a fork does: the script's functions and classes, the globals that they name, the
-initializer and its arguments. From then on those functions and classes travel as references, and see the snapshot.
+initializer with its arguments, and the variables of the program's own modules. From then on those functions and classes
+travel as references, and see the snapshot.
 
 A lambda or a later definition, which the standard pool cannot run, is sent with each global that it leads to and that
 has changed since. That is judged here, by comparing the driver's value with the driver's earlier one.
@@ -9,17 +10,34 @@ has changed since. That is judged here, by comparing the driver's value with the
 
 from __future__ import annotations
 
+import hashlib
 import itertools
+import multiprocessing
 import os
 import sys
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
 import treadle
-from treadle.util.multiprocessing import _parcels
-from treadle.util.multiprocessing._imported import assigned_by_script, homes_of
-from treadle.util.multiprocessing._parcels import Call, Catalog, Label, Message, Place, Slot, Summaries, Summary
+from treadle._serialization import file_views
+from treadle._serialization.pickling import dumps
+from treadle.util.multiprocessing import _imported, _parcels
+from treadle.util.multiprocessing._parcels import (
+    Call,
+    Catalog,
+    Label,
+    Message,
+    Path,
+    Place,
+    Slot,
+    Summaries,
+    Summary,
+    Variable,
+)
+from treadle.util.multiprocessing._surroundings import settled_names
+from treadle.util.multiprocessing._unsent import Unsent, kind_of
 
 _order = itertools.count()
 
@@ -49,12 +67,14 @@ class Snapshot:
         self._fixed: dict[int, Place] = {}
         self._parcels: dict[bytes, _Parcel] = {}
         summaries, start = Summaries(_is_top_level), (initializer, initargs)
-        assigned = {home: it for home, it in sorted(assigned_by_script().items()) if summaries.is_sendable(it)}
-        for slot, value in _in_order(_globals_named_by(summaries, start, assigned.values())):
+        modules = {name: [*_imported.variables_of(it, summaries)] for name, it in _imported.own_ones().items()}
+        held = [it for found in modules.values() for _, it, role in found if role == "value"]
+        for slot, value in _in_order(_globals_named_by(summaries, start, filter(_needs_a_parcel, held))):
             parcel = self._pack_global(slot, value, summaries, is_later=False)
             self._first[slot] = _Version(value, summaries.digest(value), parcel)
+        self._digests: dict[bytes, object] = {}
+        variables = {name: [self._variable(*it, summaries) for it in found] for name, found in modules.items()}
         start_id = self._pack(start, summaries, is_later=False).label.id
-        assigned_homes = {self._pack(it, summaries, is_later=False).label.id: [home] for home, it in assigned.items()}
         for parcel, number in self._places.values():
             if _is_top_level(definition := parcel.objects[number]):
                 place = self._fixed[id(definition)] = Place(parcel.label.id, number)
@@ -62,13 +82,55 @@ class Snapshot:
                     self._first[place, name] = _Version(value, summaries.digest(value), None)
         labels = [parcel.label for parcel in self._parcels.values()]
         slots = {slot: version.parcel.label.id for slot, version in self._first.items() if version.parcel}
-        roots = [(it.objects[0], it.label.id) for it in self._parcels.values() if len(it.objects) > 1]
-        homes = homes_of({id(value): parcel for value, parcel in roots if not _is_top_level(value)}) | assigned_homes
-        self.catalog: Any = treadle.put(Catalog(labels, slots, list(self._fixed.values()), homes, start_id, sys.argv))
+        self._shared = [
+            (Place(parcel.label.id, number), memory, _digest_of(memory))
+            for parcel, number in self._places.values()
+            for memory in file_views.shared_memory_of(parcel.objects[number])
+        ]
+        writable = [place for place, memory, _ in self._shared if file_views.is_of_ctypes(memory)]
+        files = {name: str(sys.modules[name].__file__) for name in modules}
+        fixed, authkey = list(self._fixed.values()), bytes(multiprocessing.current_process().authkey)
+        self.catalog: Any = treadle.put(
+            Catalog(
+                labels,
+                slots,
+                fixed,
+                variables,
+                files,
+                settled_names(),
+                self._digests,
+                writable,
+                start_id,
+                sys.argv,
+                authkey,
+            )
+        )
+
+    def _variable(self, path: Path, value: object, role: _imported.Role, summaries: Summaries) -> Variable:
+        kind = kind_of(value)
+        if role != "value":
+            return Variable(path, kind, role, value if role == "steps" else _imported.mark_of(value))
+        try:
+            if (known := self._places.get(id(value))) is None:
+                if _imported.is_plain(value):
+                    return Variable(path, kind, "plain", value)
+                if not _needs_a_parcel(value):
+                    return Variable(path, kind, "named", dumps(value))
+                if error := summaries.of(value).error:
+                    return Variable(path, kind, "unsent", str(error))
+            parcel, number = known or (self._pack(value, summaries, is_later=False), 0)
+        except Exception as raised:  # Pickling runs the value's own code, which may raise anything.
+            return Variable(path, kind, "unsent", str(raised))
+        if parcel.objects[0] is value:
+            self._digests[parcel.label.id], number = summaries.of(value).digest, 0
+        return Variable(path, kind, "placed", Place(parcel.label.id, number))
+
+    def outdated(self) -> list[bytes]:
+        return [place.parcel for place, memory, digest in self._shared if _digest_of(memory) != digest]
 
     def release(self) -> None:
         """The script's refs and handles must not outlive it because of a pool that has ended."""
-        self.catalog = None
+        self.catalog, self._shared = None, []
         for table in (self._places, self._later_places, self._first, self._latest, self._fixed, self._parcels):
             table.clear()
 
@@ -106,7 +168,7 @@ class Snapshot:
                 later[parcel.label.id] = parcel.label
                 pending += parcel.needs
         needs = [*(self._fixed[id(it)].parcel for it in fixed), *parcels]
-        return Message(pickled, buffers, needs, list(later.values()), changes, is_later)
+        return Message(pickled, buffers, needs, list(later.values()), changes, is_later, [])
 
     def _changes_for(self, definition: Any, summaries: Summaries) -> Iterator[tuple[Slot, _Parcel, bool]]:
         reached = _reach(summaries, _own_global(definition), [definition], self._fixed)
@@ -144,7 +206,7 @@ class Snapshot:
             except Exception as raised:  # Pickling runs the value's own code, which may raise anything.
                 error = raised
         reason = f"{slot[1]!r} could not be sent to the pool's process, so make it in the initializer. {error}"
-        return self._pack(Call(_parcels.Unsent, reason), summaries, is_later=is_later)
+        return self._pack(Call(Unsent, reason, kind_of(value)), summaries, is_later=is_later)
 
     def _pack(self, value: object, summaries: Summaries, *, is_later: bool) -> _Parcel:
         needs: dict[_Parcel, None] = {}
@@ -160,7 +222,9 @@ class Snapshot:
 
         packer = _parcels.Packer(value, summaries, place_of)
         ref, objects = treadle.put(packer), [value, *packer.objects.values()]
-        label = Label(os.urandom(12), ref, next(_order), frozenset(packer.needs), frozenset(packer.names))
+        label = Label(
+            os.urandom(12), ref, next(_order), frozenset(packer.needs), frozenset(packer.names), kind_of(value)
+        )
         guarded = [value, *(() if is_later else filter(_is_top_level, packer.objects.values()))]
         parcel = _Parcel(objects, list(needs), label, [(it, summaries.of(it).digest) for it in guarded])
         if not is_later:
@@ -191,7 +255,16 @@ class Outgoing:
         is_for_later_function = self._function is not None and self._function._is_later
         message = self._snapshot.message_for(self._value, is_for_later_function=is_for_later_function)
         self._is_later = message.is_later
-        return Message, tuple(message)
+        return Message, tuple(message if self._function else message._replace(outdated=self._snapshot.outdated()))
+
+
+def _digest_of(memory: Any) -> bytes:
+    return hashlib.sha256(bytes(memory) if file_views.is_of_ctypes(memory) else memory.tobytes()).digest()
+
+
+def _needs_a_parcel(value: object) -> bool:
+    may_be_named = issubclass(type(value), ModuleType | type | FunctionType | BuiltinFunctionType)
+    return _parcels.has_identity(value) if may_be_named else not _imported.is_plain(value)
 
 
 def _is_top_level(value: Any) -> bool:

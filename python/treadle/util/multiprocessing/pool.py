@@ -230,9 +230,9 @@ class Pool:
     They start in this process's present folder, unless they have a `working_dir`, and are given the environment
     variables that it has changed since its job began.
 
-    As after a fork, the script's functions and classes see its globals as they are now, and each process keeps its own
-    changes. A lambda, a local function or a later definition, and whatever that calls, also sees the globals that this
-    process has changed since, except those that the initializer has set. A global that cannot be pickled raises
+    As after a fork, the script and the program's own modules have their globals as they are now, and each process keeps
+    its own changes. A lambda, a local function or a later definition, and whatever that calls, also sees the script's
+    globals that have changed since, except those that the initializer has set. A global that cannot be pickled raises
     `SerializationError` where it is used.
 
     If this process has no cluster yet, the pool connects to `ray_address`, or to the cluster that `init` would find. If
