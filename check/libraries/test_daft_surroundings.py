@@ -101,3 +101,13 @@ with Fleet(cpus=2) as fleet, ThreadPoolExecutor() as threads:
 
 def test_skip_existing_outlives_a_node_that_held_its_keys(tmp_path: Path) -> None:
     run(KEYS_ON_A_LOST_NODE, tmp_path, start="")
+
+
+PARTITIONED_BY_PATH = """
+daft.from_pydict({"path": ["a", "b"], "cents": [1, 2]}).write_parquet("sales", partition_cols=["path"])
+assert sorted(os.listdir("sales")) == ["path=a", "path=b"] and daft.read_parquet("sales/**").count_rows() == 2
+"""
+
+
+def test_output_may_be_partitioned_by_a_column_named_path(tmp_path: Path) -> None:
+    run(PARTITIONED_BY_PATH, tmp_path)

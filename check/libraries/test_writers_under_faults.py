@@ -143,3 +143,23 @@ def test_modin_commits_on_s3_by_completing_uploads(tmp_path: Path) -> None:
     with mock_s3(tmp_path / "s3.log") as options:
         command = [sys.executable, "-c", MODIN_TO_S3, options["endpoint_url"]]
         subprocess.run(command, check=True, env=os.environ | ENVIRONMENT)
+
+
+CAPITALS = """
+import sys, s3fs, treadle
+treadle.install_as_ray()
+treadle.init(address="local", num_cpus=2)
+import daft
+daft.set_runner_ray()
+s3fs.S3FileSystem(endpoint_url=sys.argv[1]).mkdir("lake")
+config = daft.io.IOConfig(daft.io.S3Config(endpoint_url=sys.argv[1], key_id="dummy", access_key="dummy"))
+for rows in (10, 3):
+    daft.range(rows).write_parquet("S3://lake/rows", write_mode="overwrite", io_config=config)
+assert daft.read_parquet("s3://lake/rows/**", io_config=config).count_rows() == 3
+"""
+
+
+def test_daft_overwrites_a_bucket_whose_scheme_is_in_capitals(tmp_path: Path) -> None:
+    with mock_s3(tmp_path / "s3.log") as options:
+        command = [sys.executable, "-c", CAPITALS, options["endpoint_url"]]
+        subprocess.run(command, check=True, env=os.environ | ENVIRONMENT | {"DO_NOT_TRACK": "1"})

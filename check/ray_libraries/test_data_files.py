@@ -1,5 +1,6 @@
 """The files that Ray Data writes are where its program expects them, and are seen by nobody else."""
 
+import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -54,6 +55,17 @@ def test_a_disk_shuffle_on_two_nodes_opens_no_port_and_no_file_to_others(
         shuffled = rows.repartition(1, keys=["id"]).map_batches(look_around, batch_size=None)
         ids = np.concatenate([batch["id"] for batch in shuffled.iter_batches(batch_size=None)])
         assert np.array_equal(np.bincount(ids), np.full(3 << 20, len(nodes)))
+
+
+@pytest.mark.usefixtures("job")
+def test_staged_and_unstaged_files_obey_the_callers_umask(tmp_path: Path) -> None:
+    own = os.umask(0o077)
+    try:
+        for scheme in ("", "local://"):
+            ray.data.range(1).write_csv(f"{scheme}{tmp_path}")
+    finally:
+        os.umask(own)
+    assert [file.stat().st_mode & 0o777 for file in tmp_path.glob("*.csv")] == [0o600] * 2
 
 
 @pytest.mark.usefixtures("job")

@@ -12,6 +12,7 @@ from itertools import islice
 from typing import Any
 
 from dask._task_spec import GraphNode, Task
+from dask.delayed import Delayed
 
 import treadle
 from treadle._native import ObjectRef
@@ -133,3 +134,8 @@ class Persisted(GraphNode):  # type: ignore[misc]
 
     def __repr__(self) -> str:
         return f"Persisted({self.key!r}, {self.object_ref!r})"
+
+
+def as_delayed(ref: ObjectRef[Any]) -> Any:
+    key = f"partition-{ref.hex()}"
+    return Delayed(key, {key: Persisted(key, ref)})

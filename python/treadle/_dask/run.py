@@ -21,7 +21,7 @@ from dask.utils import key_split
 
 import treadle
 from treadle import _native
-from treadle._dask import settings
+from treadle._dask import generators, locks, settings
 from treadle._dask.backlog import Backlog
 from treadle._dask.diversion import attempting
 from treadle._dask.nodes import InDriver, Kept, Key, Persisted, Write
@@ -42,6 +42,7 @@ _BATCH = 1024
 # A bag's `groupby` finds a key's partition by its token, and Dask's own token of a frozen set depends on the order of
 # its members. That order differs between nodes if a member's hash comes from an address, as that of `None` does.
 normalize_token.register(frozenset, lambda members: ("frozenset", sorted(map(tokenize, members))))
+locks.install()
 
 
 def run(steps: Sequence[Step], outputs: Collection[Key], staging: Staging) -> dict[Key, ObjectRef[Any]]:
@@ -74,16 +75,16 @@ class _Submitter:
         # A commit takes no CPU, so nothing else would limit how many run at once.
         self._room_for_commits = cpus
         self._uncommitted: deque[tuple[Key, ObjectRef[Any], ObjectRef[Any]]] = deque()
-        self._settings = settings.capture()
+        self._settings, self._watch = settings.capture(), generators.Watch()
+        self._turns = {step.key: turn for turn, step in enumerate(steps)}
         self._siblings: defaultdict[object, Siblings] = defaultdict(Siblings)
 
     def submit_all(self) -> dict[Key, ObjectRef[Any]]:
-        turns = {step.key: turn for turn, step in enumerate(self._steps)}
         for step in self._steps:
             if isinstance(step, Stage):
                 self._admit(step)
             else:
-                self._backlog.add_alias(step.key, max(step.inputs, key=turns.__getitem__))
+                self._backlog.add_alias(step.key, max(step.inputs, key=self._turns.__getitem__))
             self._released.append((step, _sources_of(step)))
             self._advance(timeout=0)
         while self._tasks:
@@ -129,7 +130,8 @@ class _Submitter:
         if isinstance(step, Transposition):
             self._hold(step.key, _Exchanged(tuple(map(self._use, step.inputs)), step.offsets))
         elif _is_data(step):
-            self._hold(step.key, _store(step.nodes[-1]))
+            with self._watch.sending():
+                self._hold(step.key, _store(step.nodes[-1]))
         elif _is_alias(step):
             self._hold(step.key, self._use(step.inputs[0]))
         elif isinstance(step.nodes[-1], InDriver):
@@ -150,15 +152,16 @@ class _Submitter:
         columns = [(exchanges.index(exchange), index) for exchange, index in stage.columns]
         siblings = self._siblings[key[0] if type(key) is tuple and key else name, len(program.constants)]
         is_write = isinstance(stage.nodes[-1], Write)
-        packed = siblings.pack((tuple(program), columns, is_write), program.constants)
+        packed = siblings.pack((tuple(program), columns, is_write, self._turns[stage.key]), program.constants)
         function = _function_for(name, 2 if is_write else stage.pieces or 1, self._settings, _libraries_of(program))
-        if is_write:
-            first, returned = function.remote(*packed, *arguments)
-        elif stage.pieces is None:
-            first = returned = function.remote(*packed, *arguments)
-        else:
-            returned = function._cached_remote().func.call_lazily((*packed, *arguments), {})
-            first = returned.at(0)
+        with self._watch.sending():
+            if is_write:
+                first, returned = function.remote(*packed, *arguments)
+            elif stage.pieces is None:
+                first = returned = function.remote(*packed, *arguments)
+            else:
+                returned = function._cached_remote().func.call_lazily((*packed, *arguments), {})
+                first = returned.at(0)
         retry = None
         if stage.retries:
             # Treadle's own `retry_exceptions` would share one number between exceptions and crashes.
@@ -269,11 +272,11 @@ def _function_for(
 
 
 def _execute_under(drivers_settings: settings.Captured, prefix: bytes, rest: list[Any], *arguments: Any) -> Any:
-    program, columns, is_write = unpack(prefix, rest)
+    program, columns, is_write, turn = unpack(prefix, rest)
     exchanges: defaultdict[int, dict[int, Any]] = defaultdict(dict)
     for (exchange, index), pieces in zip(columns, arguments, strict=False):
         exchanges[exchange][index] = pieces
-    with settings.applied(drivers_settings):
+    with generators.checking_draws(turn), settings.applied(drivers_settings):
         return _execute(Program(*program), [*exchanges.values(), *arguments[len(columns) :]], is_write=is_write)
 
 

@@ -20,8 +20,7 @@ from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 class Errands:
     def __init__(self) -> None:
-        # `os.umask` tells it only by changing it, for every thread.
-        self._umask = int(re.findall(rb"\nUmask:\s*(\d+)", Path("/proc/self/status").read_bytes())[0], 8)
+        self._umask = current_umask()
 
     def ask_each_machine(self, question: Callable[..., bool], *arguments: Any) -> bool:
         """Whether every machine that has CPUs says yes. The task of a machine which has failed runs on another."""
@@ -49,7 +48,12 @@ class Errands:
         return [NodeAffinitySchedulingStrategy(node_id, soft=True) for node_id in machines.values()] or ["DEFAULT"]
 
 
-def _call(umask: int, step: Callable[..., Any], *arguments: Any) -> Any:
+def current_umask() -> int:
+    """`os.umask` tells it only by changing it, for every thread."""
+    return int(re.findall(rb"\nUmask:\s*(\d+)", Path("/proc/self/status").read_bytes())[0], 8)
+
+
+def call_under(umask: int, step: Callable[..., Any], *arguments: Any) -> Any:
     own = os.umask(umask)
     try:
         return step(*arguments)
@@ -57,6 +61,6 @@ def _call(umask: int, step: Callable[..., Any], *arguments: Any) -> Any:
         os.umask(own)
 
 
-_ASK = treadle.remote(name="find-output", num_cpus=0, idempotent=True)(_call)
-_CALL = treadle.remote(name="commit-output", num_cpus=0)(_call)
-_CALL_ONCE = treadle.remote(name="change-output", num_cpus=0, max_retries=0)(_call)
+_ASK = treadle.remote(name="find-output", num_cpus=0, idempotent=True)(call_under)
+_CALL = treadle.remote(name="commit-output", num_cpus=0)(call_under)
+_CALL_ONCE = treadle.remote(name="change-output", num_cpus=0, max_retries=0)(call_under)

@@ -39,10 +39,14 @@ def is_held(permit: str) -> bool:
 
 def revoke(permits: Iterable[str]) -> None:
     for permit in permits:
-        with contextlib.suppress(OSError):
+        revoked = hidden_path_in(os.path.dirname(permit))
+        try:
             # The rename comes first, so that a commit that is still running cannot add a file during the removal.
-            os.rename(permit, revoked := hidden_path_in(os.path.dirname(permit)))
-            shutil.rmtree(revoked, ignore_errors=True)
+            os.rename(permit, revoked)
+        except OSError:  # A mounted bucket cannot rename a folder.
+            revoked = permit
+        shutil.rmtree(revoked, ignore_errors=True)
+        with contextlib.suppress(OSError):
             os.rmdir(revoked)  # Another user's cannot be listed.
 
 

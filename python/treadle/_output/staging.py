@@ -22,6 +22,9 @@ from treadle._output.folder import Folder, concurrently, hidden_path_in
 from treadle._output.permits import Permits
 from treadle.exceptions import RayError, UnsupportedError
 
+# Each other write to a folder may take the sign of a look for a permit, and remove it.
+_LOOKS = 8
+
 
 class Batch(NamedTuple):
     """What one attempt has staged."""
@@ -156,20 +159,21 @@ class Staging:
         self._earlier_uploads[folder] = self._at(folder, uploads.begin_write, folder)
 
     def _is_seen_by_nodes(self, folder: Folder) -> bool:
-        while True:
+        for _ in range(_LOOKS):
             try:
                 folder.fs.makedirs(sign := hidden_path_in(folder.path))
             except OSError:
                 return False
             try:
                 is_seen = self._errands.ask_each_machine(_exists, folder.fs, sign)
-                if is_seen or os.path.exists(sign):  # Another write may have taken it for a permit.
+                if is_seen or os.path.exists(sign):
                     return is_seen
             finally:
                 permits.revoke([sign])
+        return False
 
     def _is_shared_among_nodes(self, folder: Folder) -> bool:
-        while True:
+        for _ in range(_LOOKS):
             try:
                 treadle.get(self._errands.start(folder.fs.makedirs, sign := hidden_path_in(folder.path), True))
             except OSError:
@@ -177,6 +181,7 @@ class Staging:
             is_shared = self._errands.ask_each_machine(_exists, folder.fs, sign)
             if not self._errands.ask_each_machine(_finds_nothing_to_remove, sign) or is_shared:
                 return is_shared
+        return False
 
     def _at(self, folder: Folder, step: Callable[..., Any], *arguments: Any) -> Any:
         """Takes a step that may be repeated, in a process that sees the folder."""

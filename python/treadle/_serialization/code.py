@@ -17,6 +17,7 @@ import os
 import sys
 import warnings
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from types import CellType, CodeType, FunctionType, MemberDescriptorType
 from typing import Any
 
@@ -27,6 +28,8 @@ from treadle._serialization.imports import import_module
 
 _PLACEHOLDER = "<dynamic-code>"
 NUMPY_RANDOM = "numpy.random.mtrand"
+GENERATOR_MODULES = (NUMPY_RANDOM, "numpy.random._generator", "random")
+generator_watcher: ContextVar[Any] = ContextVar("generator_watcher", default=None)
 _SEED_IS_NOT_SENT = (
     "numpy.random.seed() was called in this process, but does not reach the object that is being sent, such as a SciPy "
     "distribution: that will draw from the global generator of whichever process reads it. For repeatable numbers, "
@@ -78,6 +81,12 @@ def reduce_random_state(generator: object) -> Any:
     """Sends NumPy's hidden generator by name, for the same reason. Returns None for any other generator."""
     is_hidden = generator is getattr(sys.modules.get(NUMPY_RANDOM), "_rand", None)
     return (_member_of, (NUMPY_RANDOM, "_rand")) if is_hidden else None
+
+
+def reduce_watched_generator(generator: object) -> Any:
+    """Lets whoever is sending the value reduce any generator but a hidden one. Returns None if nobody asks to."""
+    watcher, is_generator = generator_watcher.get(), type(generator).__name__ in ("Generator", "Random", "RandomState")
+    return watcher(generator) if watcher and is_generator and not reduce_random_state(generator) else None
 
 
 def warn_if_seeded(generator: Any) -> None:

@@ -58,7 +58,7 @@ _OWN_REDUCERS: dict[type, Callable[[Any], Any]] = {
 }
 # Each of these takes any object whose class is in that module, and returns None for those that need nothing special.
 _REDUCERS_BY_MODULE = {"dataclasses": classes.reduce_marker, **dict.fromkeys(type_hints.MODULES, type_hints.reduce)}
-_REDUCERS_BY_MODULE |= folders.REDUCERS
+_REDUCERS_BY_MODULE |= folders.REDUCERS | dict.fromkeys(code.GENERATOR_MODULES, code.reduce_watched_generator)
 # What is done for one of these says nothing of the next one of its class.
 _SPECIAL_MODULES = {*_REDUCERS_BY_MODULE, code.NUMPY_RANDOM}
 _SPECIAL_KINDS = (type, FunctionType, MethodType, BuiltinMethodType)

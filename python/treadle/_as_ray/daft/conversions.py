@@ -9,24 +9,15 @@ from functools import partial
 from types import SimpleNamespace
 from typing import Any
 
-from treadle._native import ObjectRef
-
-
-def _as_delayed(ref: ObjectRef[Any]) -> Any:
-    from dask.delayed import Delayed
-
-    from treadle._dask.nodes import Persisted
-
-    key = f"partition-{ref.hex()}"
-    return Delayed(key, {key: Persisted(key, ref)})
-
 
 def _adapt_runner(module: Any) -> None:
     to_dask = module.RayPartitionSet.to_dask_dataframe
 
     def to_dask_by_nodes(partitions: Any, *args: Any, **kwargs: Any) -> Any:
+        from treadle._dask.nodes import as_delayed
+
         results = {
-            number: SimpleNamespace(partition=partial(_as_delayed, result.partition()))
+            number: SimpleNamespace(partition=partial(as_delayed, result.partition()))
             for number, result in partitions.items()
         }
         return to_dask(SimpleNamespace(_results=results), *args, **kwargs)

@@ -9,6 +9,7 @@ A task of a write counts only once the scheduler has fetched what it staged, whi
 from __future__ import annotations
 
 import asyncio
+import os
 import pickle
 import uuid
 from collections.abc import AsyncIterator
@@ -20,6 +21,7 @@ from treadle import _native
 from treadle._as_ray.daft.retries import dismiss_if_silent
 from treadle._as_ray.daft.spools import Spool, open_spools
 from treadle._native import ObjectRef
+from treadle._output.errands import current_umask
 from treadle._runtime_env import task_folder
 from treadle._runtime_env.job_setup import current_folder
 
@@ -41,6 +43,8 @@ _latest_query: ContextVar[str] = ContextVar("latest_query")
 
 class _Query(NamedTuple):
     current_folder: bytes
+    umask: int
+    """This is for what is not staged, such as the files of an Iceberg table."""
     spool: Spool | None
 
 
@@ -97,6 +101,7 @@ class _Executor(_Wrapper):
         if (query := pickle.loads(bytes.fromhex(context.pop(_CONTEXT_KEY)))) is None:
             raise RuntimeError("The caller has abandoned this task's query.")
         task_folder.enter(query.current_folder)
+        os.umask(query.umask)
         if query.spool is None:
             return await self._inner.run(plan, settings, task_id, inputs, context, *rest)
         results = await self._inner.run(
@@ -120,7 +125,7 @@ class _Results(_Wrapper):
                 return  # This is how the engine ends its results.
             table = MicroPartition._from_pymicropartition(result)
             if self._lists_files(table):
-                self._paths += (paths := table.get_column_by_name("path").to_pylist())
+                self._paths += (paths := table.get_column(0).to_pylist())
                 result = _with_paths(table, list(map(self._spool.target_of, paths)))._micropartition
             yield result
 
@@ -132,17 +137,22 @@ class _Results(_Wrapper):
 
     def _lists_files(self, table: Any) -> bool:
         """The query's other tasks return the user's rows, which cannot have the spool's random name."""
-        if not len(table) or table.column_names()[:1] != ["path"] or not table.schema()["path"].dtype.is_string():
+        if (
+            not len(table)
+            or table.column_names()[:1] != ["path"]
+            or not table.head(1).get_column(0).datatype().is_string()
+        ):
             return False
-        return str(table.head(1).get_column_by_name("path").to_pylist()[0]).startswith(self._spool.path)
+        return str(table.head(1).get_column(0).to_pylist()[0]).startswith(self._spool.path)
 
 
 def _with_paths(files: Any, paths: list[str]) -> Any:
-    """Returns one of Daft's tables of written files, with other paths."""
+    """Returns one of Daft's tables of written files, with other paths. Another column may have the same name."""
     from daft import DataType, Series
+    from daft.recordbatch import RecordBatch
 
-    columns = {name: files.get_column_by_name(name) for name in files.column_names()}
-    return type(files).from_pydict(columns | {"path": Series.from_pylist(paths, dtype=DataType.string())})
+    columns = [Series.from_pylist(paths, "path", DataType.string()), *files.columns()[1:]]
+    return type(files)._from_record_batches([RecordBatch._from_series(columns)])
 
 
 def _adapt_caller(module: Any) -> None:
@@ -151,7 +161,9 @@ def _adapt_caller(module: Any) -> None:
     def announce_and_stream(flotilla: Any, *arguments: Any) -> Any:
         call, query_id = flotilla.runner.__ray_call__.remote, _latest_query.get()
         spool, handovers = writing.get() or (None, [])
-        treadle.get(call(_begin, query_id, _Query(task_folder.describe_folder(current_folder()), spool)))
+        treadle.get(
+            call(_begin, query_id, _Query(task_folder.describe_folder(current_folder()), current_umask(), spool))
+        )
         try:
             return (yield from stream_plan(flotilla, *arguments))
         finally:

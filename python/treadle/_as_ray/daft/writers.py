@@ -80,7 +80,7 @@ def _output_of(options: dict[str, Any]) -> tuple[Any, str] | None:
     if "root_dir" not in options:
         return None
     protocol, _, path = str(options["root_dir"]).rpartition("://")
-    if protocol in ("", "file"):
+    if (protocol := protocol.lower()) in ("", "file"):
         return fsspec.filesystem("file"), absolute(os.path.expanduser(path))
     s3 = options["io_config"].s3
     if protocol not in ("s3", "s3a", "s3n") or s3.credentials_provider:
@@ -114,7 +114,7 @@ def _write_on_workers(
         # A checkpoint is there to keep the work of the tasks that have finished.
         _commit(staging, spool, [task for task in handovers if treadle.get(task.seals)])
         raise
-    targets = listed.value._get_merged_micropartition(plan.schema()).get_column_by_name("path").to_pylist()
+    targets = listed.value._get_merged_micropartition(plan.schema()).get_column(0).to_pylist()
     staged = [file.target for files in treadle.get([task.files for task in handovers]) for file in files]
     assert sorted(staged) == sorted(targets), "Daft lists the files of the tasks that count"
     if options["write_mode"] == WriteMode.Overwrite:

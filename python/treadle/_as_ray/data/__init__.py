@@ -8,6 +8,7 @@
 | `shuffles` | Divides large maps, and sends the reducers' shared arguments once. |
 | `disk_shuffle` | Keeps that shuffle's files from other users and from the network. |
 | `local_paths` | Refuses `local://` for a driver that has no node on its machine. |
+| `conversions` | Converts to and from Dask's frames. |
 | `strategies` | Replaces the shuffle that is not safe to retry. |
 | `writers` | Stages and commits the files that are written to a folder. |
 """
@@ -15,6 +16,7 @@
 from treadle._as_ray import core
 from treadle._as_ray.adapter import Adapter
 from treadle._as_ray.data import (
+    conversions,
     disk_shuffle,
     listing,
     local_paths,
@@ -29,6 +31,7 @@ from treadle._as_ray.data import (
 ADAPTER = Adapter(
     patches=[
         {"ray.data": core.prepare_for_library},
+        conversions.PATCHES,
         disk_shuffle.PATCHES,
         listing.PATCHES,
         local_paths.PATCHES,

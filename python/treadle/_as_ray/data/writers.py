@@ -22,7 +22,7 @@ from fsspec.implementations.local import LocalFileSystem
 
 import treadle
 from treadle._output.attempt import Attempt, Staged
-from treadle._output.errands import Errands
+from treadle._output.errands import Errands, call_under, current_umask
 from treadle._output.folder import Folder, absolute, concurrently, is_hidden
 from treadle._output.staging import Batch, Staging
 
@@ -94,6 +94,17 @@ def _patch_dataset(module: Any) -> None:
     module.Dataset.write_datasink = write_and_commit
 
 
+def _patch_planner(module: Any) -> None:
+    """A sink that is not staged writes under the caller's umask too."""
+    plan = module.generate_write_fn
+
+    def plan_under_umask(*arguments: Any, **options: Any) -> Any:
+        umask, write = current_umask(), plan(*arguments, **options)
+        return lambda blocks, context: call_under(umask, write, blocks, context)
+
+    module.generate_write_fn = plan_under_umask
+
+
 def _names_files_by_rows(operator: Any) -> bool:
     sink = getattr(operator, "datasink_or_legacy_datasource", None)
     return bool(getattr(sink, "partition_cols", None)) and not getattr(sink, "_is_staged", False)
@@ -134,6 +145,7 @@ def _patch_whole_listing(module: Any) -> None:
 PATCHES = {
     "ray.data._internal.datasource_v2.common.indexing_utils": _patch_listing_by_level,
     "ray.data._internal.logical.rules.operator_fusion": _patch_fusion,
+    "ray.data._internal.planner.plan_write_op": _patch_planner,
     "ray.data.dataset": _patch_dataset,
     "ray.data.datasource.file_meta_provider": _patch_whole_listing,
 }

@@ -10,6 +10,7 @@ a staged write could not obey.
 from __future__ import annotations
 
 import collections
+import contextlib
 import itertools
 import posixpath
 from collections.abc import Callable
@@ -69,8 +70,8 @@ class _LocalFrame:
     def map_axis_partitions(self, *, map_func: Callable[..., Any], enumerate_partitions: bool, **_: Any) -> list[Any]:
         """Returns the partitions that the writer must wait for, of which there are none."""
         rows = [[_ref_of(partition) for partition in row] for row in self._frame._partitions]
-        with Staging() as staging:
-            files, texts = _Files(self._method, staging), _Texts(rows)
+        with Staging() as staging, contextlib.closing(_Files(self._method, staging)) as files:
+            texts = _Texts(rows)
             for number, row in enumerate(rows):
                 write = texts.write_next if self._method == "to_csv" else partial(files.write, row)
                 frame = _joined(*treadle.get(row)) if self._method == "to_sql" else _having(self._method, write)
@@ -93,6 +94,10 @@ class _Files:
     def __init__(self, method: str, staging: Staging) -> None:
         self._method, self._staging = method, staging
         self.results: list[list[ObjectRef[Any]]] = []
+
+    def close(self) -> None:
+        for staged, _ in self.results:
+            treadle.cancel(staged)
 
     def write(self, row: list[ObjectRef[Any]], /, path: str, **options: Any) -> None:
         is_plain = options.get("mode", "w") == "w" and all(options.get(name) is None for name in _UNSTAGED_OPTIONS)

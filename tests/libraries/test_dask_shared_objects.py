@@ -1,0 +1,61 @@
+"""An object that Dask's own scheduler would share between tasks acts as one object, or the graph is refused."""
+
+import random
+
+import dask
+import dask.array as da
+import dask.bag as db
+import numpy as np
+import pytest
+from dask.utils import SerializableLock
+
+import treadle
+from treadle.exceptions import UnsupportedError
+from treadle.util.dask import enable_dask_on_treadle
+
+pytestmark = pytest.mark.treadle_only("tests Treadle's own scheduler for Dask")
+
+
+@pytest.fixture(autouse=True)
+def enabled():
+    with treadle.init(num_cpus=3), enable_dask_on_treadle():
+        yield
+
+
+@pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])
+def test_only_tasks_that_would_repeat_each_others_draws_are_refused(make):
+    shared, numbers, draw = make(0), db.range(2, npartitions=2), dask.delayed(lambda generator: generator.random())
+    as_node = dask.delayed(shared)
+    for repeating in (
+        numbers.map(lambda _: shared.random()),
+        [draw(shared), draw(shared)],
+        [draw(as_node), draw(as_node)],
+    ):
+        with pytest.raises(UnsupportedError, match="same numbers"):
+            dask.compute(repeating)
+    holders = numbers.map(lambda _: shared is not None)
+    assert dask.compute(holders, draw(shared), draw(make(0))) == ([True, True], make(0).random(), make(0).random())
+
+
+def test_a_lock_excludes_the_tasks_of_other_workers(gate, tmp_path):
+    lock, total = SerializableLock(), tmp_path / "total"
+
+    def hold():
+        with lock:
+            gate.hold()
+
+    def intrude():
+        gate.wait_for()
+        try:
+            return lock.acquire(blocking=False)
+        finally:
+            gate.open()
+
+    def add_one(given):
+        with given:
+            total.write_text(str(int(total.read_text()) + 1))
+
+    assert dask.compute(dask.delayed(hold)(), dask.delayed(intrude)()) == (None, False)
+    total.write_text("0")
+    dask.compute([dask.delayed(add_one)(given) for given in [lock, dask.delayed(lock)] * 10])
+    assert total.read_text() == "20" and da.from_array(np.ones(4), chunks=2, lock=lock).sum().compute() == 4
