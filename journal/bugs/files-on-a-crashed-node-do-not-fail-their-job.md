@@ -12,18 +12,24 @@ A node looks for written files only when the job ends, or when it leaves in good
 
 ## The fix
 
-This is open. Three ways were weighed, and none was built.
+A node watches a submitted job's copies with inotify. Before it passes on a worker's result, it reads that queue. If anything has changed, it searches the copies, off its loop,
+and tells the command's node whether they hold a written file. The last word of a node that is lost stands.
+
+Nothing says which task wrote a file. So a running task's scratch file fails the job if another task ends on that node, and the node is then lost.
+What a thread or a process writes after the node's last result is missed if the node is lost.
 
 | Option | Why not |
 |---|---|
 | Fail each job that had a copy on a node which does not answer | Nearly all of those wrote nothing there. A crash would cost them their success, where it may cost only time. |
 | Search the copy after each task | A copy has up to 50,000 files, and a task may take microseconds. The date of its top folder shows only new files in that folder. |
-| Watch the copy with inotify, and tell the history's replicas at once | It is the likeliest cure. But a scratch file of a task that the crash interrupted, and that was then retried, would fail a good job. So the news has to be tied to a task's result, and withdrawn when the file is removed. |
+| Search twice a second, and tell the history's replicas | It was built, and missed what was written in a node's last second. |
 
 ## The cost
 
-None.
+One system call for each batch of a submitted job's results, and a search if a copy has changed. A result waits for one round trip, or at most 3 s, when the first written file
+appears or the last goes. Each such job takes one inotify instance on a node, and a watch for each folder. Without those, every batch needs a search.
+A job's end waits for a node that has had its workers until that node is given up on.
 
 ## The test
 
-`tests/known_issues/loss/files_on_a_crashed_node_do_not_fail_their_job.py`.
+`tests/faults/test_receipts_for_files.py`.

@@ -15,7 +15,7 @@ The zygote killed the processes and removed the copies, and it knows neither a w
 
 The zygote names to the node what it kills. The node removes a job's copies when the job and its last worker there have ended, and looks for written files first.
 It logs both under the job, and tells a driver that is still there. A driver's own node writes to the driver's standard error. The node of a submitted
-command asks all the others before it records the outcome, so a written file fails the job. A killed process does not, since it is as often an idle pool's.
+command asks all the others before it records the outcome, so a written file fails the job. [So does a killed process](job-succeeded-although-its-upload-was-killed.md), unless it is a pool's.
 
 The first version named `multiprocessing`'s resource tracker for every task that had used `spawn`. A moment's grace would let such helpers exit by
 themselves, but the child of a task that has timed out would then go on writing beside its retry. So a helper with no children is not named.
@@ -25,7 +25,7 @@ commonest case, and a line in a log is little better than silence. A question to
 for the history's second copy. So the answer to a driver's last report now carries the warnings. A node that leaves takes its log with it, so it first
 gives its losses to the history's replicas.
 
-**Still open** is a node that does not answer when the job ends, or that crashes: its losses reach at most its own log.
+A submitted job [also hears of files on a node that crashes](files-on-a-crashed-node-do-not-fail-their-job.md). For any other driver, those reach at most that node's log.
 
 ## The cost
 

@@ -31,6 +31,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple, TextIO
 
+from treadle import _native
 from treadle._process_names import name_processes
 from treadle._runtime_env import archives, submitted_env
 from treadle._runtime_env.places import Places
@@ -118,7 +119,7 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
             _end_descendants(tenure)
         elif not _wait_for_descendants(status, sleep, notices):
             return _SIGNAL_BASE + signal.SIGTERM
-        if not submission.discard_files and (written := next(archives.written_files(scratch), None)):
+        if not submission.discard_files and (written := _native.written_file(scratch)):
             print(f"error: {_describe_deletion(written, submission)}", file=notices)
         return status
     except (OSError, RuntimeEnvSetupError) as error:

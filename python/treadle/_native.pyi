@@ -849,6 +849,12 @@ class PrintedLinesReceiver:
 
 # ---- Other users of this machine
 
+def unpacked_time(path_in_copy: str, size: int) -> int:
+    """Returns the time to give a file as it is unpacked, by which `written_file` knows it."""
+
+def written_file(copy: str) -> str | None:
+    """Returns the path in `copy` of a file that is not as it was unpacked, apart from Python's cache of bytecode."""
+
 def weak_spot(path: str, job_user: str | None, *, trust_owners: bool = False) -> str | None:
     """Returns the first place on the way to `path` through which an untrusted user could change what is there.
 

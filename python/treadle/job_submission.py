@@ -128,11 +128,12 @@ class JobSubmissionClient:
         entrypoint_label_selector: Mapping[str, str] | None = None,
         retries: int = 0,
         discard_files: bool = False,
+        kill_leftovers: bool = False,
     ) -> str:
         """Has a node run the shell command `entrypoint`, and returns the job's `submission_id`.
 
         As with `treadle submit --id`, nothing is started if a job with that id is running or has succeeded.
-        `retries` and `discard_files` are that command's options.
+        `retries`, `discard_files` and `kill_leftovers` are that command's options.
         """
         wants = (entrypoint_num_cpus, entrypoint_num_gpus, entrypoint_memory, entrypoint_resources)
         if any(wants) or entrypoint_label_selector:
@@ -151,6 +152,7 @@ class JobSubmissionClient:
         header = json.dumps({"runtime_env": fields, "metadata": metadata})
         options = ["--no-wait", "--from-client", f"--id={submission_id}", f"--retries={retries}"]
         options += ["--discard-files"] if discard_files else []
+        options += ["--kill-leftovers"] if kill_leftovers else []
         self._run("submit", *options, "--", *_SHELL, entrypoint, given=f"{header}\n".encode() + archive)
         return submission_id
 

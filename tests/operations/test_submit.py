@@ -235,6 +235,8 @@ def test_leftovers_are_ended_and_named_if_the_user_asks_for_that():
         ("mkdir out; echo 1 > out/result", "out/result"),
         ("echo 2 > data", "data"),
         ("gzip data", "data.gz"),
+        ("cp -p data result", "result"),
+        ("mv data result", "result"),
         ("(sleep 0.2; echo 1 > ignored) &", "ignored"),
         ("echo 1 > t; rm t data; mkdir out; mkfifo pipe; env -u PYTHONDONTWRITEBYTECODE python -c 'import m'", None),
     ],
@@ -265,8 +267,9 @@ def test_a_job_hears_what_is_destroyed_with_its_workers_on_any_node(tmp_path):
     command = ["--working-dir", project, "--", "python", "-c", program]
     done = attempt("submit", "--name=job", *command, "mkdir out; echo 1 > out/result")
     assert done.returncode == 75 and "out/result" in done.stderr and "out/result" in past_job("job")["exception"]
-    done = attempt("submit", "--discard-files", *command, "setsid sleep 600 > log & echo $!")
-    assert done.returncode == 0 and f"(pid {done.stdout.split()[-1]})" in done.stderr
+    for options, status in [([], 75), (["--kill-leftovers"], 0)]:
+        done = attempt("submit", "--discard-files", *options, *command, "setsid sleep 600 > log & echo $!")
+        assert done.returncode == status and f"(pid {done.stdout.split()[-1]})" in done.stderr
 
 
 def test_a_job_does_not_succeed_if_a_file_that_a_task_wrote_has_gone_with_a_drained_node(tmp_path):

@@ -7,6 +7,7 @@
 mod blocking;
 mod bridge;
 mod client;
+pub mod copies;
 pub mod courier;
 pub mod discovery;
 mod error;

@@ -6,7 +6,6 @@ or that could write outside its folder, is refused both when it is packed and wh
 
 from __future__ import annotations
 
-import contextlib
 import io
 import os
 import shutil
@@ -15,6 +14,7 @@ import zipfile
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
 
+from treadle import _native
 from treadle._runtime_env.ignore_files import IgnoreFile
 from treadle.exceptions import RuntimeEnvSetupError
 
@@ -59,25 +59,9 @@ def unpack(archive: bytes, folder: str) -> None:
                 with opened.open(entry) as source, target.open("wb") as copy:
                     shutil.copyfileobj(source, copy)
                 target.chmod(_mode(entry.external_attr >> 16))
-                os.utime(target, (_unpacked_time(entry.file_size),) * 2)
+                os.utime(target, (_native.unpacked_time(str(target.relative_to(folder)), entry.file_size),) * 2)
     for parent, _, _ in os.walk(folder):
-        os.utime(parent, (_unpacked_time(0),) * 2)
-
-
-def _unpacked_time(size: int) -> int:
-    """Returns a time on 1 January 2001. It depends on the size, because `gzip` gives its output its input's time."""
-    return 978_307_200 + size % 86_400
-
-
-def written_files(folder: str) -> Iterator[str]:
-    """Yields the files under `folder` that are not as `unpack` left them, apart from Python's cache of bytecode."""
-    for parent, subfolders, names in os.walk(folder):
-        subfolders[:] = [name for name in subfolders if name != "__pycache__"]
-        for path in (os.path.join(parent, name) for name in names):
-            with contextlib.suppress(FileNotFoundError):
-                status = os.lstat(path)
-                if stat.S_ISREG(status.st_mode) and status.st_mtime != _unpacked_time(status.st_size):
-                    yield os.path.relpath(path, folder)
+        os.utime(parent, (_native.unpacked_time("", 0),) * 2)
 
 
 def folders_in(archive: bytes) -> set[str]:

@@ -78,6 +78,5 @@ class CodeCache(FolderCache):
                 self._unused_since[name] = before.get(name, now)
 
     def _has_output(self, name: str) -> bool:
-        from treadle._runtime_env.archives import written_files
-
-        return "-files-" in name and not is_unfinished(name) and any(written_files(os.path.join(self.path, name)))
+        is_worked_in = "-files-" in name and not is_unfinished(name)
+        return is_worked_in and _native.written_file(os.path.join(self.path, name)) is not None

@@ -16,11 +16,11 @@ from collections.abc import Container, Iterator
 from pathlib import Path
 
 from treadle import _libc
-from treadle._process_names import name_processes
 
 _RLIMIT_LOCKS = 10
 _MOST_WORKERS = 1 << 32
 _HELPERS = (b"resource_tracker import main", b"forkserver import main")
+_SPAWNED = (b"--multiprocessing-fork", b"popen_loky_posix")
 
 
 def mark_this_worker(number: int) -> None:
@@ -51,13 +51,40 @@ def kill_orphans(living_workers: Container[int]) -> list[int]:
     return killed
 
 
-def left_running(ended_workers: Container[int]) -> dict[int, str]:
-    """Names the processes that each of these workers has left running. Call it before those are killed."""
+def left_running(ended_workers: Container[int]) -> dict[int, list[int]]:
+    """Lists the processes that each of these workers has left running. Call it before those are killed."""
     pids: dict[int, list[int]] = {}
     for pid, number in _marked_children():
         if number in ended_workers and not _is_idle_helper(pid):
             pids.setdefault(number, []).append(pid)
-    return {number: name_processes(its_pids) for number, its_pids in pids.items()}
+    return pids
+
+
+def has_children(pid: int) -> bool:
+    try:
+        return bool(Path(f"/proc/{pid}/task/{pid}/children").read_bytes())
+    except OSError:
+        return False
+
+
+def may_have_a_pool(pid: int) -> bool:
+    """Whether this process has the semaphores that a pool's queues need. One that is exiting no longer shows that."""
+    try:
+        mappings = Path(f"/proc/{pid}/maps").read_bytes()
+    except OSError as error:
+        return not isinstance(error, PermissionError)
+    return not mappings or b"/dev/shm/sem." in mappings
+
+
+def is_in_a_pool(pid: int) -> bool:
+    """Judges a process whose worker `may_have_a_pool`. A pool outlives the tasks that use it, as joblib's does."""
+    try:
+        command, children = (Path(f"/proc/{pid}", name).read_bytes() for name in ("cmdline", f"task/{pid}/children"))
+    except OSError:  # It has exited by itself, since its pipe has closed.
+        return True
+    # One that was not forked has no semaphores while it starts.
+    belongs = any(start in command for start in (*_HELPERS, *_SPAWNED)) or may_have_a_pool(pid)
+    return belongs and all(is_in_a_pool(int(child)) for child in children.split())
 
 
 def _marked_children() -> Iterator[tuple[int, int]]:

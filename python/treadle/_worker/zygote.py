@@ -1,9 +1,9 @@
 """The process that workers are forked from: `python -P -m treadle._worker.zygote SOCKET KEY_FILE NODE_ID`.
 
-The node writes `fork N` and `kill N` to the zygote's standard input, and reads `killed N PROCESSES`, `exit N REASON`
-and `stopped N` from the zygote's descriptor 3. The zygote never starts a thread, so a child never inherits a lock that
-is held. A node may have several zygotes, which differ in the libraries that they have imported (see
-`_runtime_env.preloading`).
+The node writes `fork N` and `kill N` to the zygote's standard input, and reads `killed N PROCESSES`,
+`killed-pool N PROCESSES`, `exit N REASON` and `stopped N` from the zygote's descriptor 3. The zygote never starts a
+thread, so a child never inherits a lock that is held. A node may have several zygotes, which differ in the libraries
+that they have imported (see `_runtime_env.preloading`).
 
 If those libraries have changed on disk since, a new worker starts this program afresh, with its number and its pipes as
 further arguments.
@@ -23,6 +23,7 @@ import traceback
 from collections.abc import Iterator
 from typing import NamedTuple, NoReturn
 
+from treadle._process_names import name_processes
 from treadle._runtime_env import preloading
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._session.lifecycle import install_as_ray
@@ -42,6 +43,7 @@ _PRELOADED = ("treadle._hooks", "dataclasses", "hashlib", "math", "random", "str
 class _Child(NamedTuple):
     number: int
     pipes: OutputPipes
+    may_have_a_pool: bool = True
 
 
 class Zygote:
@@ -116,6 +118,8 @@ class Zygote:
     def _kill(self, number: int) -> None:
         for pid, child in self._children.items():
             if child.number == number:
+                if descendants.has_children(pid):  # The mappings of a worker that is stuck on a disk may be locked.
+                    self._children[pid] = child._replace(may_have_a_pool=descendants.may_have_a_pool(pid))
                 os.kill(pid, signal.SIGKILL)
 
     def _reap(self) -> None:
@@ -172,11 +176,16 @@ class Zygote:
 
 def _end_leftovers(ended_workers: dict[int, _Child]) -> None:
     """Kills these workers' process groups, and names to the node all that they have left running."""
-    names = descendants.left_running({child.number for child in ended_workers.values()}) if ended_workers else {}
+    left = descendants.left_running({child.number for child in ended_workers.values()}) if ended_workers else {}
+    reports = []
+    for child in ended_workers.values():
+        if pids := left.get(child.number):
+            is_a_pool = child.may_have_a_pool and all(map(descendants.is_in_a_pool, pids))
+            reports.append(f"{'killed-pool' if is_a_pool else 'killed'} {child.number} {name_processes(pids)}\n")
     for pid in ended_workers:
         descendants.kill_group(pid)
-    for number, its_names in names.items():
-        os.write(_REPORTS, f"killed {number} {its_names}\n".encode())
+    for report in reports:
+        os.write(_REPORTS, report.encode())
 
 
 def _offer_to_kernel(score: int) -> None:

@@ -67,7 +67,7 @@ use self::schedule::Ticker;
 use self::sharing::Sharing;
 use self::store::Store;
 use self::subscriptions::Subscriptions;
-use crate::protocol::ids::{AttemptId, JobId, NodeId, RecordId};
+use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId, RecordId};
 use crate::protocol::job::JobStats;
 use crate::protocol::member::{Isolation, Member, MemberState, MemberStatus};
 use crate::protocol::report::NodeReport;
@@ -229,6 +229,16 @@ impl Node {
         // A job whose driver has lost its node may have nothing left but its objects.
         let silent = self.store.jobs().filter(|&job| self.cluster.is_driver_silent(job));
         self.executor.job_stats(&self.ctx, self.cluster.peers(), silent.collect())
+    }
+
+    /// Returns the submitted command that started the job's driver, if one did.
+    pub fn command_of(&self, job: JobId) -> Option<JobId> {
+        self.executor.submitted_jobs().find(|&(its_job, _)| its_job == job).map(|(_, command)| command)
+    }
+
+    /// Whether the worker has reported the end of every attempt that it was given.
+    pub fn is_between_tasks(&self, worker: OwnerId) -> bool {
+        self.executor.is_between_tasks(worker)
     }
 
     pub fn jobs_with_replicas(&self) -> Vec<JobId> {

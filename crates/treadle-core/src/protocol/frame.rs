@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::job::DriverReport;
 use crate::protocol::member::{Health, Isolation};
-use crate::protocol::message::Message;
+use crate::protocol::message::{Message, OwnerToNode};
 use crate::protocol::portion::Portion;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
@@ -238,6 +238,12 @@ pub struct PeerHealth {
 }
 
 impl Frame {
+    /// Whether a worker says here how an attempt has ended, or what it has yielded.
+    pub fn reports_an_attempt(&self) -> bool {
+        let Self::Packet(Packet { messages: Some(messages), .. }) = self else { return false };
+        messages.iter().any(|message| matches!(message, Message::OwnerToNode(OwnerToNode::AttemptEnded(_))))
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Self::Packet(packet) | Self::Relay { routed_frame: RoutedFrame::Packet(packet), .. } => packet.lane,

@@ -67,7 +67,8 @@ pub struct Submit {
     /// Print the job's id and return, instead of printing its output and exiting with its status
     #[arg(long)]
     no_wait: bool,
-    /// When the command exits, end the processes that it has left running, instead of waiting for them
+    /// When the command exits, end the processes that it has left running, instead of waiting for them. Also let the job
+    /// succeed although processes that its tasks have left running are killed
     #[arg(long)]
     kill_leftovers: bool,
     /// Let the job succeed although files that it wrote in the copy of its folder are deleted

@@ -169,7 +169,8 @@ impl CoreLoop {
                 Some(Event::HandshakeCompleted(member))
             }
             Input::OwnerLinked { owner, moves, pid, link } => {
-                self.owners.attach(owner, moves, pid, *link).inspect(|_| {
+                let custodian = self.context.jobs.leftovers.custodian_of_worker(owner);
+                self.owners.attach(owner, moves, pid, *link, custodian).inspect(|_| {
                     pid.into_iter().filter(|_| !owner.is_driver()).for_each(|pid| self.memory_brake.add(owner, pid));
                 })
             }
@@ -204,6 +205,8 @@ impl CoreLoop {
                 self.owners.forget(*owner);
                 if owner.is_driver() {
                     self.context.jobs.update(|recorder| recorder.on_driver_exited(JobId { driver: *owner }));
+                } else {
+                    self.context.jobs.leftovers.on_worker_ended(*owner, self.node.is_between_tasks(*owner));
                 }
             }
             self.node.handle(now, event);
@@ -261,7 +264,7 @@ impl CoreLoop {
             Effect::StallNotices(notices) => self.heartbeat_targets.set_notices(notices),
             Effect::TestSpeed { enough } => self.speed_test.start(enough),
             Effect::StartWorker { worker, job, preload } => {
-                self.context.jobs.leftovers.on_worker_started(worker, job);
+                self.context.jobs.leftovers.on_worker_started(&self.context, worker, job, self.node.command_of(job));
                 self.owners.expect(worker);
                 self.zygotes.fork(worker, preload);
             }

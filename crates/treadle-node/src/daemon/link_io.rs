@@ -3,6 +3,7 @@
 
 use std::future::poll_fn;
 use std::mem;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Instant;
 
@@ -15,6 +16,7 @@ use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 use treadle_net::{Error, Link};
 
 use super::inbox::{Inbox, Input};
+use super::jobs::Custodian;
 use super::sampler::LinkSampler;
 
 /// The channels' flow control keeps the outbox of a working link far below this limit.
@@ -67,6 +69,8 @@ pub struct LinkIo {
     /// has not yet been given.
     sampler: Option<LinkSampler>,
     sample: Option<Event>,
+    /// Only the link of a submitted job's worker has this. The worker's results wait for it.
+    custodian: Option<Arc<Custodian>>,
     /// The error that stopped sending. The frames that the other side had already sent are still read.
     send_failure: Option<Error>,
     ending: Option<Result<(), Error>>,
@@ -85,6 +89,7 @@ impl LinkIo {
             mid_frame_at: Instant::now(),
             sampler,
             sample,
+            custodian: None,
             send_failure,
             ending,
             rounds: 0,
@@ -93,6 +98,10 @@ impl LinkIo {
 
     pub fn with_sampler(self, sampler: LinkSampler) -> Self {
         Self { sampler: Some(sampler), ..self }
+    }
+
+    pub fn with_custodian(self, custodian: Option<Arc<Custodian>>) -> Self {
+        Self { custodian, ..self }
     }
 
     pub fn queue(&mut self, frame: &Frame) {
@@ -114,6 +123,11 @@ impl LinkIo {
     /// lost if this future is cancelled.
     pub async fn run(&mut self, mut outgoing: Option<&mut Outgoing>) -> Result<(), Error> {
         loop {
+            if let Some(custodian) = &self.custodian
+                && self.received.iter().any(Frame::reports_an_attempt)
+            {
+                custodian.account_for_files().await;
+            }
             if !self.received.is_empty() {
                 self.inbox.send_with(|| Input::Frames(self.endpoint, mem::take(&mut self.received))).await;
             }

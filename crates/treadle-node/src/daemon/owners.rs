@@ -1,5 +1,7 @@
 //! The core loop's ends of the links to drivers and workers.
 
+use std::sync::Arc;
+
 use rustix::process::Pid;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -10,6 +12,7 @@ use treadle_core::{Map, Set};
 use treadle_net::Link;
 
 use super::inbox::Inbox;
+use super::jobs::Custodian;
 use super::link_io::{self, LinkIo, Outbox};
 use super::process_link::ProcessLink;
 use super::sampler::LinkSampler;
@@ -52,7 +55,14 @@ impl Owners {
 
     /// Starts serving a new link. The link is closed instead if it is from a worker that this node did not start, or
     /// from a driver that has since made a newer link.
-    pub fn attach(&mut self, owner: OwnerId, moves: u32, pid: Option<Pid>, mut link: Link) -> Option<Event> {
+    pub fn attach(
+        &mut self,
+        owner: OwnerId,
+        moves: u32,
+        pid: Option<Pid>,
+        mut link: Link,
+        custodian: Option<Arc<Custodian>>,
+    ) -> Option<Event> {
         let is_wanted = if owner.is_driver() {
             self.handles.get(&owner).is_none_or(|handle| handle.moves <= moves)
         } else {
@@ -63,7 +73,7 @@ impl Owners {
         }
         link.interleave_lanes();
         let (outbox, outgoing) = link_io::outbox();
-        let link_io = LinkIo::new(link, owner.into(), self.inbox.clone());
+        let link_io = LinkIo::new(link, owner.into(), self.inbox.clone()).with_custodian(custodian);
         let link_io = if owner.is_driver() { link_io.with_sampler(LinkSampler::new(None)) } else { link_io };
         let process_link = ProcessLink { owner, moves, link_io, outgoing, inbox: self.inbox.clone() };
         let (ended, task) = if owner.is_driver() {

@@ -211,7 +211,9 @@ impl Supervisor {
         let (verb, worker) = (words.next()?, OwnerId { home: self.node, number: words.next()?.parse().ok()? });
         match verb {
             "stopped" => self.inbox.send(Event::WorkerStopped(worker)).await,
-            "killed" => self.leftovers.on_processes_killed(worker, words.next()?, &self.inbox).await,
+            "killed" | "killed-pool" => {
+                self.leftovers.on_processes_killed(worker, words.next()?, verb == "killed-pool", &self.inbox).await
+            }
             "exit" => self.report(worker.number, words.next()?).await,
             _ => return None,
         }
@@ -230,7 +232,6 @@ impl Supervisor {
         if self.workers.remove(&number) {
             self.unreported.fetch_sub(1, Ordering::Relaxed);
             let owner = OwnerId { home: self.node, number };
-            self.leftovers.on_worker_ended(owner);
             self.inbox.send(Input::WorkerEnded { owner, reason: reason.to_owned() }).await;
         }
     }

@@ -6,6 +6,7 @@
 pub mod actors;
 pub mod cluster;
 pub mod completion_queue;
+pub mod copies;
 pub mod failure;
 pub mod get;
 pub mod groups;

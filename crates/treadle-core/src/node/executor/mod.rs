@@ -428,6 +428,10 @@ impl Executor {
         !self.jobs.is_empty()
     }
 
+    pub fn is_between_tasks(&self, id: OwnerId) -> bool {
+        self.workers.get(id).is_some_and(|worker| worker.sent.is_empty() && worker.killed_to_stop.is_none())
+    }
+
     pub fn submitted_jobs(&self) -> impl Iterator<Item = (JobId, JobId)> {
         self.jobs.submitted()
     }

@@ -1,28 +1,29 @@
 //! Says what is destroyed when a job's workers end: the processes that its tasks have left running, and the files that they
 //! have written in the job's copies of its code. Those copies are removed when the job and its last worker here have ended.
 //!
-//! Each loss is logged, and is kept for a while for the node that sees the job's driver or command end. `_runtime_env/code_cache.py`
-//! makes the copies, and names them `JOB-KIND-DIGEST`.
+//! Each loss is logged, and is kept for a while for the node that sees the job's driver or command end. A command's node is also
+//! told as things happen, by `receipts`.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{Write, stderr};
 use std::mem::discriminant;
-use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, fs};
+use std::{env, fmt, fs};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use treadle_core::Map;
 use treadle_core::job_history::choose_replicas;
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
 
+use super::copy_search::{find_written, names_of_copies};
+use super::receipts::Custodian;
 use super::{Config, Context, JobReply, JobRequest, LONGEST_WAIT_FOR_DISK, TIME_FOR_LAST_PUSH, routed};
 use crate::daemon::admin::{self, Request};
 use crate::daemon::inbox::Inbox;
@@ -30,6 +31,8 @@ use crate::daemon::inbox::Inbox;
 /// The subfolder of a node's folder in which workers unpack the code that drivers send. It is emptied without asking, so it
 /// has a name that no user would choose.
 pub const CODE: &str = "treadle-code";
+/// A driver's own node is no part of its command's cluster. It gives its losses as notices that begin like this, in JSON.
+pub const LOSS_PREFIX: &str = "loss: ";
 const MOST_KEPT: usize = 1024;
 const MOST_KEPT_OF_A_KIND: usize = 8;
 
@@ -37,6 +40,8 @@ const MOST_KEPT_OF_A_KIND: usize = 8;
 pub struct Loss {
     pub what: Lost,
     job: JobId,
+    /// The submitted command that started the job's driver.
+    command: Option<JobId>,
     address: String,
 }
 
@@ -44,7 +49,13 @@ pub struct Loss {
 pub enum Lost {
     /// One of the files, by its path in the copy.
     Files(String),
+    /// Such a file in a copy that has not been removed yet. It is lost unless a task removes it first.
+    AtRisk(String),
+    /// The copies could not be searched.
+    Unknown,
     Processes(String),
+    /// Those processes again, if they were no pool, and their tasks had all returned. Nothing does their work again.
+    Work(String),
     /// Nothing is lost, but the files in this folder are not where the driver would look for them.
     Elsewhere(String),
 }
@@ -63,6 +74,20 @@ impl fmt::Display for Loss {
                 "The files that tasks wrote in the job's copy of its folder at {address}, such as {name:?}, are deleted. Write \
                  results by absolute paths."
             ),
+            Lost::AtRisk(name) => write!(
+                f,
+                "The files that tasks wrote in the job's copy of its folder at {address}, such as {name:?}, are lost with that \
+                 copy. Write results by absolute paths."
+            ),
+            Lost::Unknown => write!(
+                f,
+                "The node at {address} could not search the job's copy of its folder, so files that tasks wrote there may be lost."
+            ),
+            Lost::Work(names) => write!(
+                f,
+                "What finished tasks had left running at {address} was killed, so its work may be cut short: {names}. Have the \
+                 task wait for such a process."
+            ),
             Lost::Elsewhere(folder) => write!(
                 f,
                 "The node at {address} could not use your folder, so the files that tasks wrote by relative paths are in \
@@ -74,7 +99,7 @@ impl fmt::Display for Loss {
 
 #[derive(Clone, Debug)]
 pub struct Leftovers {
-    code: Arc<Path>,
+    pub(super) code: Arc<Path>,
     node: NodeId,
     address: String,
     /// The node belongs to one driver, and shares its standard error. Nobody will read its log.
@@ -85,8 +110,12 @@ pub struct Leftovers {
 #[derive(Debug, Default)]
 struct State {
     job_of_worker: Map<OwnerId, JobId>,
+    /// What was killed with the workers whose last frames have yet to be read, unless it was a pool.
+    killed_with: Map<OwnerId, String>,
     /// The jobs that have had a worker here, and whose copies have not yet been removed.
     jobs: Map<JobId, Stage>,
+    /// Those of them that are part of a submitted job have one of these.
+    custodians: Map<JobId, Arc<Custodian>>,
     losses: VecDeque<Loss>,
 }
 
@@ -103,8 +132,13 @@ impl Leftovers {
         Self { code, node, address, is_embedded: config.history.is_none(), state: Default::default() }
     }
 
-    pub fn on_worker_started(&self, worker: OwnerId, job: JobId) {
+    pub fn on_worker_started(&self, context: &Arc<Context>, worker: OwnerId, job: JobId, command: Option<JobId>) {
         self.state.send_modify(|state| {
+            if let Some(command) = command.filter(|_| !self.is_embedded && !state.jobs.contains_key(&job)) {
+                let custodian = Custodian::new(context, command, job);
+                state.custodians.insert(job, custodian.clone());
+                tokio::spawn(async move { custodian.send(false).await });
+            }
             state.job_of_worker.insert(worker, job);
             match state.jobs.entry(job).or_insert(Stage::Running { workers: 0 }) {
                 Stage::Running { workers } | Stage::Ended { workers } => *workers += 1,
@@ -113,10 +147,23 @@ impl Leftovers {
         });
     }
 
-    pub fn on_worker_ended(&self, worker: OwnerId) {
-        let mut job = None;
-        self.state.send_modify(|state| job = state.job_of_worker.remove(&worker));
+    pub fn custodian_of_worker(&self, worker: OwnerId) -> Option<Arc<Custodian>> {
+        let job = *self.state.borrow().job_of_worker.get(&worker)?;
+        self.custodian_of(job)
+    }
+
+    fn custodian_of(&self, job: JobId) -> Option<Arc<Custodian>> {
+        self.state.borrow().custodians.get(&job).cloned()
+    }
+
+    /// The processes of a task that was cut short are no loss, since that task fails, is run again or was given up.
+    pub fn on_worker_ended(&self, worker: OwnerId, was_between_tasks: bool) {
+        let (mut job, mut killed) = (None, None);
+        self.state.send_modify(|it| (job, killed) = (it.job_of_worker.remove(&worker), it.killed_with.remove(&worker)));
         let Some(job) = job else { return };
+        if let Some(names) = killed.filter(|_| was_between_tasks) {
+            self.pass_on(self.loss(job, Lost::Work(names)));
+        }
         self.advance(job, |stage| match stage {
             Stage::Running { workers } => Stage::Running { workers: workers.saturating_sub(1) },
             Stage::Ended { workers } => Stage::Ended { workers: workers.saturating_sub(1) },
@@ -131,8 +178,11 @@ impl Leftovers {
         );
     }
 
-    pub async fn on_processes_killed(&self, worker: OwnerId, names: &str, inbox: &Inbox) {
+    pub async fn on_processes_killed(&self, worker: OwnerId, names: &str, is_a_pool: bool, inbox: &Inbox) {
         let Some(job) = self.state.borrow().job_of_worker.get(&worker).copied() else { return };
+        if !is_a_pool {
+            self.state.send_modify(|state| _ = state.killed_with.insert(worker, names.to_owned()));
+        }
         let loss = self.record(job, Lost::Processes(names.to_owned())).await;
         if !self.is_embedded {
             inbox.send(Event::WarnDriver(job, loss.to_string())).await;
@@ -149,12 +199,47 @@ impl Leftovers {
         });
     }
 
-    /// Takes word that these jobs have ended. Returns their losses, and whether no more can follow.
-    pub async fn losses_of(&self, jobs: &[JobId], time: Duration) -> (Vec<Loss>, bool) {
+    /// Takes word that these jobs or commands have ended. Returns their losses, and whether no more can follow.
+    pub async fn losses_of(&self, ids: &[JobId], time: Duration) -> (Vec<Loss>, bool) {
+        let mut custodians = self.state.borrow().custodians.clone();
+        custodians.retain(|_, custodian| ids.contains(&custodian.command));
+        let jobs = Vec::from_iter(ids.iter().chain(custodians.keys()).copied());
         jobs.iter().for_each(|&job| self.on_job_ended(job));
         let are_cleared = |state: &State| jobs.iter().all(|job| !state.jobs.contains_key(job));
         let is_complete = timeout(time, self.state.subscribe().wait_for(are_cleared)).await.is_ok();
-        (self.state.borrow().losses.iter().filter(|loss| jobs.contains(&loss.job)).cloned().collect(), is_complete)
+        // A worker that is stuck must not hide what the others have written.
+        custodians.retain(|&job, _| self.custodian_of(job).is_some());
+        let (mut losses, deadline) = (self.recorded(ids), Instant::now() + LONGEST_WAIT_FOR_DISK);
+        for (job, custodian) in custodians {
+            // The search of a large copy goes on after the deadline, so that a later question gets its answer.
+            let search = tokio::spawn(async move { custodian.account_for_files().await.map(|()| custodian.at_risk()) });
+            let found =
+                if let Ok(Ok(Some(found))) = timeout_at(deadline, search).await { found } else { Some(Lost::Unknown) };
+            losses.extend(found.map(|what| self.loss(job, what)));
+        }
+        (losses, is_complete)
+    }
+
+    pub(super) fn recorded(&self, ids: &[JobId]) -> Vec<Loss> {
+        let is_meant = |loss: &&Loss| ids.iter().any(|&id| loss.job == id || loss.command == Some(id));
+        self.state.borrow().losses.iter().filter(is_meant).cloned().collect()
+    }
+
+    pub(super) fn loss(&self, job: JobId, what: Lost) -> Loss {
+        Loss { what, job, command: self.custodian_of(job).map(|it| it.command), address: self.address.clone() }
+    }
+
+    /// Keeps a new loss, and tells the node of its job's command.
+    fn pass_on(&self, loss: Loss) {
+        self.keep(loss.clone());
+        if let Some(custodian) = self.custodian_of(loss.job) {
+            tokio::spawn(async move { custodian.send(false).await });
+        } else if let Some(path) = env::var_os("TREADLE_JOB_FAILURES").filter(|_| self.is_embedded)
+            && matches!(loss.what, Lost::Files(_) | Lost::Work(_))
+        {
+            let line = format!("{LOSS_PREFIX}{}\n", serde_json::json!(loss));
+            let _ = fs::File::options().append(true).open(path).and_then(|mut pipe| pipe.write_all(line.as_bytes()));
+        }
     }
 
     /// Clears up after the jobs that are still running, and returns their losses.
@@ -179,9 +264,10 @@ impl Leftovers {
 
     async fn clear(self, job: JobId) -> Option<()> {
         let code = self.code.clone();
-        let (copies, written) = spawn_blocking(move || inspect(&code, job)).await.ok()?;
+        let (copies, written) =
+            spawn_blocking(move || (names_of_copies(&code, job), find_written(&code, job, |_| {}))).await.ok()?;
         if let Some(name) = written {
-            self.record(job, Lost::Files(name.display().to_string())).await;
+            self.record(job, Lost::Files(name)).await;
         }
         // `_runtime_env/job_setup.py` makes this in the node's current folder, for a driver that was not submitted.
         let stand_in = PathBuf::from(format!("treadle-{job}-{}", self.node));
@@ -189,14 +275,17 @@ impl Leftovers {
         if let Some(folder) = spawn_blocking(if_written).await.ok()? {
             self.record(job, Lost::Elsewhere(folder.display().to_string())).await;
         }
-        self.state.send_modify(|state| _ = state.jobs.remove(&job));
-        spawn_blocking(move || copies.iter().for_each(|copy| drop(fs::remove_dir_all(copy)))).await.ok()
+        if let Some(custodian) = self.custodian_of(job) {
+            tokio::spawn(async move { custodian.send(true).await });
+        }
+        self.state.send_modify(|state| _ = (state.jobs.remove(&job), state.custodians.remove(&job)));
+        spawn_blocking(move || copies.iter().for_each(|name| drop(fs::remove_dir_all(self.code.join(name))))).await.ok()
     }
 
     async fn record(&self, job: JobId, what: Lost) -> Loss {
-        let loss = Loss { what, job, address: self.address.clone() };
+        let loss = self.loss(job, what);
         tracing::warn!(%job, "{loss}");
-        self.keep(loss.clone());
+        self.pass_on(loss.clone());
         if self.is_embedded {
             let line = format!("(treadle) {loss}\n");
             // Nobody may be reading the driver's standard error.
@@ -206,43 +295,51 @@ impl Leftovers {
     }
 }
 
-/// Waits for the workers of these ended jobs on every node that answers, and returns the losses. Files come first.
-pub async fn losses_everywhere(context: &Arc<Context>, jobs: Vec<JobId>, patience: Duration) -> BTreeSet<Loss> {
-    let ((own, _), others) = tokio::join!(
-        context.jobs.leftovers.losses_of(&jobs, patience),
-        routed::ask_all_others(context, JobRequest::Losses(jobs.clone()), patience)
+/// Waits for the workers of this ended job or command. Returns the answer of each node that gave one, as `losses_of` has it.
+pub async fn ask_for_losses(context: &Arc<Context>, id: JobId, patience: Duration) -> Map<NodeId, (Vec<Loss>, bool)> {
+    let ids = vec![id];
+    let (own, others) = tokio::join!(
+        context.jobs.leftovers.losses_of(&ids, patience),
+        routed::ask_all_others(context, JobRequest::Losses(ids.clone()), patience)
     );
-    let others = others.into_iter().filter_map(|(_, reply)| match reply? {
-        JobReply::Losses { losses, .. } => Some(losses),
+    let others = others.into_iter().filter_map(|(state, reply)| match reply? {
+        JobReply::Losses { losses, is_complete } => Some((state.member.id, (losses, is_complete))),
         _ => None,
     });
-    others.flatten().chain(own).collect()
+    others.chain([(context.member.id, own)]).collect()
 }
 
-/// Call this when the node has left, and its workers are gone. Its log goes with it, so the history's replicas are given the
-/// losses of the jobs that go on.
+/// Returns the losses of a driver that was not submitted, as far as they are known in time. Files come first.
+pub async fn losses_everywhere(context: &Arc<Context>, job: JobId, patience: Duration) -> BTreeSet<Loss> {
+    let losses = ask_for_losses(context, job, patience).await.into_values().flat_map(|(losses, _)| losses);
+    losses.filter(|loss| !matches!(loss.what, Lost::Work(_))).collect()
+}
+
+/// Call this when the node has left, and its workers are gone. Its log goes with it, so the losses of the jobs that go on are
+/// given to their commands' nodes, or else to the history's replicas.
 pub async fn leave_losses(context: &Arc<Context>, mut membership: Vec<MemberState>) {
-    let losses = context.jobs.leftovers.clear_all().await;
+    let leftovers = &context.jobs.leftovers;
+    let custodians = leftovers.state.borrow().custodians.clone();
+    let mut losses = leftovers.clear_all().await;
+    losses.retain(|loss| loss.command.is_none());
     membership.retain(|state| state.member.id != context.member.id);
-    let tell = |replica: Arc<Member>| {
-        let (context, request) = (context.clone(), Request::Jobs(JobRequest::KeepLosses(losses.clone())));
-        async move { drop(admin::ask_peer(&context, &replica, &mut None, request).await) }
+    let mut told = JoinSet::new();
+    let mut tell = |node: Arc<Member>, request| {
+        let context = context.clone();
+        told.spawn(async move { drop(admin::ask_peer(&context, &node, &mut None, Request::Jobs(request)).await) });
     };
-    if !losses.is_empty() {
-        let told: JoinSet<()> = choose_replicas(&membership).into_iter().map(tell).collect();
-        let _ = timeout(TIME_FOR_LAST_PUSH, told.join_all()).await;
+    for replica in choose_replicas(&membership).into_iter().filter(|_| !losses.is_empty()) {
+        tell(replica, JobRequest::KeepLosses(losses.clone()));
     }
-}
-
-/// Returns a job's copies, and a file that its tasks have written in one of them.
-fn inspect(code: &Path, job: JobId) -> (Vec<PathBuf>, Option<PathBuf>) {
-    let names = fs::read_dir(code).into_iter().flatten().flatten().filter_map(|it| it.file_name().into_string().ok());
-    let (own, worked_in) = (format!("{job}-"), format!("{job}-files-"));
-    let names: Vec<String> = names.filter(|name| name.starts_with(&own)).collect();
-    // A name with a dot is that of a copy which was never finished.
-    let mut searched = names.iter().filter(|name| name.starts_with(&worked_in) && !name.contains('.'));
-    let written = searched.find_map(|name| written_file(&code.join(name)));
-    (names.iter().map(|name| code.join(name)).collect(), written)
+    for (job, custodian) in custodians {
+        if let Some(home) = membership.iter().find(|state| state.member.id == custodian.command.driver.home) {
+            tell(
+                home.member.clone(),
+                JobRequest::Statement(custodian.statement(leftovers.custodian_of(job).is_none())),
+            );
+        }
+    }
+    let _ = timeout(TIME_FOR_LAST_PUSH, told.join_all()).await;
 }
 
 /// Removes the empty folders in a folder, and then that one if it is empty. Returns whether it is left.
@@ -252,25 +349,4 @@ fn has_files_after_pruning(stand_in: &Path) -> bool {
     }
     fs::read_dir(stand_in).into_iter().flatten().flatten().for_each(|entry| drop(fs::remove_dir(entry.path())));
     fs::remove_dir(stand_in).is_err()
-}
-
-/// `_runtime_env/archives.py` gives a file this time as it unpacks it.
-fn unpacked_time(size: u64) -> i64 {
-    978_307_200 + (size % 86_400) as i64
-}
-
-fn written_file(copy: &Path) -> Option<PathBuf> {
-    let mut folders = vec![copy.to_owned()];
-    while let Some(folder) = folders.pop() {
-        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-            match entry.metadata() {
-                Ok(it) if it.is_dir() && entry.file_name() != "__pycache__" => folders.push(entry.path()),
-                Ok(it) if it.is_file() && it.mtime() != unpacked_time(it.len()) => {
-                    return entry.path().strip_prefix(copy).ok().map(Path::to_owned);
-                }
-                _ => {}
-            }
-        }
-    }
-    None
 }

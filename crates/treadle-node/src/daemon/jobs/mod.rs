@@ -3,17 +3,19 @@
 //! [`treadle_core::job_history`] has the rules. `submitted` runs commands, `once` and `lives` decide by a `census`
 //! whether to start one or to start it again, `tenure` ends one that has been replaced,
 //! `replication` exchanges records with other
-//! nodes, `database` saves them, and `leftovers` clears up after a job's workers.
+//! nodes, `database` saves them, `leftovers` clears up after a job's workers, and `receipts` accounts for what that destroys.
 //! The whole history is in memory and no caller waits for the disk for more than a
 //! second, so a stalled or full disk costs only this node's saved copy. A node that has no records runs no timer, opens
 //! no link and creates no file, except those of `starts` and `stops`.
 
 mod census;
+mod copy_search;
 mod database;
 mod empty_files;
 mod leftovers;
 mod lives;
 mod once;
+mod receipts;
 mod replication;
 mod routed;
 mod runner;
@@ -49,6 +51,8 @@ pub(super) use self::leftovers::{Leftovers, leave_losses};
 use self::leftovers::{Loss, losses_everywhere};
 use self::lives::Standbys;
 pub use self::once::{Acceptance, Submitted};
+pub(super) use self::receipts::Custodian;
+use self::receipts::Statement;
 pub(super) use self::replication::read_from_replicas;
 use self::routed::RoutedRequests;
 pub(super) use self::routed::receive;
@@ -94,11 +98,13 @@ pub enum JobRequest {
     SaveStopsEverywhere(Vec<JobId>),
     /// From that node to each other. Answered by `StopsSaved`, within a second.
     SaveStops(Vec<JobId>),
-    /// From the node that has seen these jobs end: asks what was destroyed with their workers. Answered by
+    /// From the node that has seen these jobs or commands end: asks what was destroyed with their workers. Answered by
     /// `Losses`, within a second.
     Losses(Vec<JobId>),
     /// From a node that has left, to a replica. Answered by `Losses`, with none.
     KeepLosses(Vec<Loss>),
+    /// From a node that has had workers of a submitted job, to the node of its command. Answered by `Losses`, with none.
+    Statement(Statement),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -410,6 +416,10 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
             losses.into_iter().for_each(|loss| jobs.leftovers.keep(loss));
             JobReply::Losses { losses: Vec::new(), is_complete: true }
         }
+        JobRequest::Statement(statement) => {
+            jobs.submitted.take_statement(statement);
+            JobReply::Losses { losses: Vec::new(), is_complete: true }
+        }
         JobRequest::Losses(ids) => {
             let (losses, is_complete) = jobs.leftovers.losses_of(&ids, LONGEST_WAIT_FOR_DISK).await;
             JobReply::Losses { losses, is_complete }
@@ -433,9 +443,8 @@ pub(super) async fn take_last_report(mut link: Link, context: Arc<Context>, job:
     Jobs::on_event(&context, job, JobEvent::Reported(report));
     context.inbox.send(Event::DriverLeft(job.driver)).await;
     // The node of a submitted command collects these itself.
-    let losses = async {
-        if is_submitted { Default::default() } else { losses_everywhere(&context, vec![job], TIME_TO_COPY).await }
-    };
+    let losses =
+        async { if is_submitted { Default::default() } else { losses_everywhere(&context, job, TIME_TO_COPY).await } };
     let (copied, losses) = tokio::join!(timeout(TIME_TO_COPY, await_second_copy(&context)), losses);
     let warnings: Vec<String> = losses.iter().take(MOST_LAST_WARNINGS).map(Loss::to_string).collect();
     let receipt = match copied {

@@ -20,7 +20,8 @@ use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::time::Time;
 
 use super::census::Subject;
-use super::leftovers::{Lost, losses_everywhere};
+use super::leftovers::{LOSS_PREFIX, Loss, Lost};
+use super::receipts::{Receipts, Statement};
 use super::runner::{self, Notices, Runner};
 use super::starts::{self, Start};
 use super::submission::{MOST_RUNNING, Submission, SubmitError};
@@ -40,8 +41,6 @@ const LONGEST_WAIT_FOR_OUTPUT: Duration = Duration::from_secs(1);
 const KEEP_OUTPUT_AFTER_END: Duration = Duration::from_secs(30);
 /// A submitter that has not asked for output in this time may have hung up.
 const LONGEST_WAIT_FOR_SUBMITTER: Duration = Duration::from_secs(30);
-/// A job's workers are killed when it ends, so one that outlasts this is stuck.
-const LONGEST_WAIT_FOR_WORKERS: Duration = Duration::from_secs(30);
 const NODE_LEFT: &str = "The job was ended because its node left the cluster.";
 const SUPERSEDED: &str = "The command was killed, because it had been started again on another node.";
 /// A notice that begins like this fails its job, with this status if the command's own was 0.
@@ -92,6 +91,7 @@ struct Handle {
     live: watch::Sender<LiveOutput>,
     /// The position from which the submitter last asked for output, and when it stops being waited for.
     submitter: watch::Sender<Option<(u64, Instant)>>,
+    receipts: Arc<Receipts>,
 }
 
 impl Handle {
@@ -136,6 +136,12 @@ impl SubmittedJobs {
     pub fn supersede(&self, life: JobId) {
         if let Some(handle) = self.handles().get(&life) {
             handle.interrupt(Interruption::Superseded);
+        }
+    }
+
+    pub fn take_statement(&self, statement: Statement) {
+        if let Some(handle) = self.handles().get(&statement.command) {
+            handle.receipts.take(statement);
         }
     }
 
@@ -235,14 +241,15 @@ impl Launch {
             metadata: submission.metadata.clone(),
             ..JobRecord::new(job, origin, context.member.id)
         };
-        let (interruption, live, submitter) = Default::default();
-        let handle = Handle { whole_job: record.job(), interruption, live, submitter };
+        let (interruption, live, submitter, receipts) = Default::default();
+        let handle = Handle { whole_job: record.job(), interruption, live, submitter, receipts };
         if submission.is_followed && later_life.is_none() {
             handle.note_submitter_at(0);
         }
         jobs.submitted.handles().insert(job, handle.clone());
         jobs.update(|recorder| recorder.on_command_started(now_ms(), record));
-        let supervisor = Supervisor { context: context.clone(), job, handle, discard_files: submission.discard_files };
+        let Submission { discard_files, kill_leftovers, .. } = *submission;
+        let supervisor = Supervisor { context: context.clone(), job, handle, discard_files, kill_leftovers };
         supervisor.report_running_count().await;
         Ok(Self { submission, life, supervisor, runner })
     }
@@ -296,6 +303,7 @@ struct Supervisor {
     job: JobId,
     handle: Handle,
     discard_files: bool,
+    kill_leftovers: bool,
 }
 
 impl Supervisor {
@@ -372,28 +380,29 @@ impl Supervisor {
 
     async fn relay_notices(&self, mut notices: Notices) {
         while let Some(notice) = notices.next().await {
-            if notice.is_empty() {
-                continue;
+            if let Some(loss) = notice.strip_prefix(LOSS_PREFIX).and_then(|it| serde_json::from_str(it).ok()) {
+                self.notice_loss(&loss);
+            } else if !notice.is_empty() {
+                tracing::warn!(job = %self.job, "{notice}");
+                self.add_notice(notice);
             }
-            tracing::warn!(job = %self.job, "{notice}");
-            self.add_notice(notice);
         }
     }
 
     async fn notice_losses_of_workers(&self) {
-        let records = self.context.jobs.recorder.borrow().query(Query::Job(self.job));
-        let drivers: Vec<JobId> =
-            records.iter().filter(|it| it.origin.submission == Some(self.job)).map(|it| it.id).collect();
-        if drivers.is_empty() {
-            return;
-        }
-        for loss in losses_everywhere(&self.context, drivers, LONGEST_WAIT_FOR_WORKERS).await {
-            match loss.what {
-                Lost::Processes(_) | Lost::Elsewhere(_) => self.add_notice(loss.to_string()),
-                Lost::Files(_) if self.discard_files => {}
-                Lost::Files(_) => self
-                    .add_notice(format!("{ERROR_PREFIX}{loss} If they are not needed, submit with --discard-files.")),
+        self.handle.receipts.settle(&self.context, self.job).await.iter().for_each(|loss| self.notice_loss(loss));
+    }
+
+    fn notice_loss(&self, loss: &Loss) {
+        let (is_accepted, advice) = match loss.what {
+            Lost::Processes(_) | Lost::Elsewhere(_) => return self.add_notice(loss.to_string()),
+            Lost::Work(_) => (self.kill_leftovers, "If it may be killed, submit with --kill-leftovers."),
+            Lost::Files(_) | Lost::AtRisk(_) | Lost::Unknown => {
+                (self.discard_files, "If they are not needed, submit with --discard-files.")
             }
+        };
+        if !is_accepted {
+            self.add_notice(format!("{ERROR_PREFIX}{loss} {advice}"));
         }
     }
 

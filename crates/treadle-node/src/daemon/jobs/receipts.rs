@@ -1,0 +1,143 @@
+//! Lets a submitted job succeed only with a clean receipt for all that its tasks have left on any node.
+//!
+//! A node that crashes says nothing. So a node tells the command's node of a written file *before* it passes on the result of any
+//! task that may have written it, and takes that back once the file is gone. The last word of a node that is lost then stands. A
+//! node on which the job wrote nothing has nothing to answer for.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout};
+use treadle_core::Map;
+use treadle_core::protocol::ids::{JobId, NodeId};
+use treadle_core::protocol::member::MemberStatus;
+use treadle_core::protocol::time::Time;
+
+use super::census::status_of;
+use super::copy_search::CopySearch;
+use super::leftovers::{Loss, Lost, ask_for_losses};
+use super::routed::{self, TIME_TO_ANSWER};
+use super::{Context, JobRequest};
+
+/// A job's workers are killed when it ends, so one that outlasts this is stuck.
+const LONGEST_WAIT_FOR_WORKERS: Duration = Duration::from_secs(30);
+
+/// All that one node has to say of one of a command's drivers. It replaces what that node said before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Statement {
+    pub command: JobId,
+    pub job: JobId,
+    pub node: NodeId,
+    pub made_at: Time,
+    pub losses: Vec<Loss>,
+    /// The job's workers there have ended, and its copies have been searched since.
+    pub is_final: bool,
+}
+
+/// Speaks for this node to the node of one driver's command.
+#[derive(Debug)]
+pub struct Custodian {
+    context: Arc<Context>,
+    pub command: JobId,
+    job: JobId,
+    /// It is left as new while its findings have yet to be sent, so that a cancelled call loses nothing.
+    search: tokio::sync::Mutex<CopySearch>,
+    at_risk: Mutex<Option<String>>,
+}
+
+impl Custodian {
+    pub fn new(context: &Arc<Context>, command: JobId, job: JobId) -> Arc<Self> {
+        let (search, at_risk) = Default::default();
+        Arc::new(Self { context: context.clone(), command, job, search, at_risk })
+    }
+
+    /// Returns once the command's node knows whether the job's copies hold a written file now, or has proved too slow.
+    pub async fn account_for_files(&self) -> Option<()> {
+        let mut kept = self.search.lock().await;
+        if !kept.is_current() {
+            let (search, code, job) = (mem::take(&mut *kept), self.context.jobs.leftovers.code.clone(), self.job);
+            let had_any = search.found.is_some();
+            let search = spawn_blocking(move || search.repeat(&code, job)).await.ok()?;
+            let earlier = mem::replace(&mut *lock(&self.at_risk), search.found.clone());
+            if [had_any, earlier.is_some()] != [search.found.is_some(); 2] {
+                self.send(false).await;
+            }
+            *kept = search;
+        }
+        Some(())
+    }
+
+    pub fn at_risk(&self) -> Option<Lost> {
+        lock(&self.at_risk).clone().map(Lost::AtRisk)
+    }
+
+    pub fn statement(&self, is_final: bool) -> Statement {
+        let (&Self { command, job, .. }, leftovers) = (self, &self.context.jobs.leftovers);
+        // The lock keeps the order of the times the same as that of the contents.
+        let at_risk = lock(&self.at_risk);
+        let mut losses = leftovers.recorded(&[job]);
+        losses.extend(at_risk.clone().filter(|_| !is_final).map(|name| leftovers.loss(job, Lost::AtRisk(name))));
+        Statement { command, job, node: self.context.member.id, made_at: treadle_net::now(), losses, is_final }
+    }
+
+    /// The channel delivers the statement even after this has stopped waiting.
+    pub async fn send(&self, is_final: bool) {
+        let (context, home, statement) = (&self.context, self.command.driver.home, self.statement(is_final));
+        if home == context.member.id {
+            context.jobs.submitted.take_statement(statement);
+        } else if status_of(&context.inbox.membership().await.unwrap_or_default(), home) != MemberStatus::Dead {
+            let _ = timeout(TIME_TO_ANSWER, routed::ask(context, home, JobRequest::Statement(statement))).await;
+        }
+    }
+}
+
+impl Drop for Custodian {
+    /// The kernel takes some milliseconds to close a set of watches.
+    fn drop(&mut self) {
+        let search = mem::take(self.search.get_mut());
+        let _ = tokio::runtime::Handle::try_current().map(|runtime| runtime.spawn_blocking(|| drop(search)));
+    }
+}
+
+/// The latest statements about one command, at its own node.
+#[derive(Debug, Default)]
+pub struct Receipts(Mutex<Map<(NodeId, JobId), Statement>>);
+
+impl Receipts {
+    pub fn take(&self, statement: Statement) {
+        let (mut all, key) = (lock(&self.0), (statement.node, statement.job));
+        if all.get(&key).is_none_or(|known| known.made_at <= statement.made_at) {
+            all.insert(key, statement);
+        }
+    }
+
+    /// Waits for the workers of the ended command's drivers, and returns all that was destroyed with them. Files come first.
+    pub async fn settle(&self, context: &Arc<Context>, command: JobId) -> BTreeSet<Loss> {
+        let deadline = Instant::now() + LONGEST_WAIT_FOR_WORKERS;
+        let mut answers = Map::default();
+        loop {
+            answers.extend(ask_for_losses(context, command, deadline - Instant::now()).await);
+            let is_cleared = |node: NodeId| answers.get(&node).is_some_and(|&(_, is_complete)| is_complete);
+            let membership = context.inbox.membership().await.unwrap_or_default();
+            let all = lock(&self.0);
+            let is_awaited =
+                |it: &Statement| !it.is_final && !is_cleared(it.node) && status_of(&membership, it.node).is_running();
+            if Instant::now() >= deadline || !all.values().any(is_awaited) {
+                let mut losses = BTreeSet::from_iter(answers.values().flat_map(|(losses, _)| losses).cloned());
+                for statement in all.values() {
+                    let stands = |it: &&Loss| !matches!(it.what, Lost::AtRisk(_)) || !is_cleared(statement.node);
+                    losses.extend(statement.losses.iter().filter(stands).cloned());
+                }
+                return losses;
+            }
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the daemon")
+}

@@ -1,0 +1,16 @@
+//! Gives Python the node's own rule for which files in a copy of a job's folder were written by the job.
+
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use treadle_net::copies;
+
+#[pyfunction]
+pub fn unpacked_time(path_in_copy: PathBuf, size: u64) -> i64 {
+    copies::unpacked_time(&path_in_copy, size)
+}
+
+#[pyfunction]
+pub fn written_file(py: Python<'_>, copy: PathBuf) -> Option<std::ffi::OsString> {
+    py.detach(|| copies::written_file(&copy, |_| {})).map(PathBuf::into_os_string)
+}
