@@ -12,9 +12,9 @@ The driver [holds all its calls](stopped-job-went-on-and-succeeded.md) until tha
 
 ## The fix
 
-None was made. A `GetTimeoutError` lets the program go on or exit, and its command then takes its next step although it was stopped.
-That is the wrong answer which a limit of 15 s on this wait had allowed, and it is worse than the wait. The job is ended as soon as the
-node goes on or dies.
+The driver also tells the command's runner, which ends the command and the driver without waiting for the node. The job is recorded as stopped.
+
+Letting `get` time out was rejected. The program could then go on or exit, and its command would take its next step although it was stopped.
 
 ## The cost
 
@@ -22,4 +22,4 @@ None.
 
 ## The test
 
-`tests/known_issues/hang/stopped_driver_ignores_its_timeout.py`, which is expected to fail.
+`test_a_stop_ends_a_driver_whose_commands_node_is_paused` in `tests/faults/test_replaced_lives.py`.

@@ -17,7 +17,7 @@ A submitted job's driver tells that node of the stop, and raises only when the n
 
 ## The cost
 
-There is a new greeting, `StoppedDriver`. If that node is paused, the driver's calls wait for it, for up to an hour.
+There is a new greeting, `StoppedDriver`. If that node is paused, the driver's calls wait until the runner has ended it.
 At first they waited only 15 s, and a tester of the fixes showed that the next step then ran after a longer pause.
 
 ## The test

@@ -9,7 +9,7 @@ first, because the job was stopped or the node is gone, it ends those processes.
 
 The job's output is the runner's standard output. Its standard error is for notices, one to a line, which the node shows
 apart from that output. A notice that begins with `error: ` fails the job. The job's own processes can add one through
-the path in `TREADLE_JOB_FAILURES`.
+the path in `TREADLE_JOB_FAILURES`. A driver that hears of its job's stop writes to the path in `TREADLE_JOB_STOPS`.
 
 The runner is two processes, each of which adopts orphans, and ends the command if the other is killed.
 """
@@ -103,13 +103,15 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         variables = _enter_folder(scratch, sys.stdin.buffer.read(submission.archive_bytes), submission, notices)
         if not tenure.extend(sys.stdin.buffer.readline()):
             return _SIGNAL_BASE + signal.SIGTERM
-        variables["TREADLE_JOB_FAILURES"] = f"/proc/{os.readlink('/proc/self')}/fd/{notices.fileno()}"
+        stopped, stop = os.pipe()
+        for name, descriptor in {"TREADLE_JOB_FAILURES": notices.fileno(), "TREADLE_JOB_STOPS": stop}.items():
+            variables[name] = f"/proc/{os.readlink('/proc/self')}/fd/{descriptor}"
         # The command's `python` must be the node's own, because a driver and its workers need the same one.
         os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", os.defpath)])
         if submission.runtime_env is not None:
             submitted_env.apply(submission.runtime_env, scratch, Places(submission.client_user, {}))
         variables["TREADLE_COMMAND_BEGAN"] = str(time.clock_gettime(_CLOCK_OF_FILE_TIMES))
-        sleep = functools.partial(_sleep_while_wanted, woken, parent_gone, tenure)
+        sleep = functools.partial(_sleep_while_wanted, woken, parent_gone, stopped, tenure, notices)
         status = _wait(_spawn(command, variables), sleep)
         if status is None:
             return _SIGNAL_BASE + signal.SIGTERM
@@ -216,9 +218,14 @@ def _wait(command: int, sleep_while_wanted: Callable[[float | None], bool]) -> i
             return None
 
 
-def _sleep_while_wanted(woken: int, parent_gone: int, tenure: _Tenure, seconds: float | None) -> bool:
+def _sleep_while_wanted(
+    woken: int, parent_gone: int, stopped: int, tenure: _Tenure, notices: TextIO, seconds: float | None
+) -> bool:
     """Sleeps until a signal comes or the time is up, and returns whether the job is still wanted."""
-    ready = select.select([sys.stdin, parent_gone, woken], [], [], seconds)[0]
+    ready = select.select([sys.stdin, parent_gone, stopped, woken], [], [], seconds)[0]
+    if stopped in ready:
+        print("stopped", file=notices)
+        return False
     if woken in ready:
         os.read(woken, 4096)
     return parent_gone not in ready and (sys.stdin not in ready or tenure.extend(os.read(sys.stdin.fileno(), 1 << 20)))

@@ -183,7 +183,10 @@ class JobSubmissionClient:
         return self._run("logs", "--output", _ALL_LINES, f"--job={job_id}")
 
     async def tail_job_logs(self, job_id: str) -> AsyncIterator[str]:
-        """Yields what `get_job_logs` would return, and then the job's further output until it ends."""
+        """Yields what `get_job_logs` would return, and then the job's further output until it ends.
+
+        If the reader has fallen so far behind that some output was missed, this raises `RuntimeError` at the end.
+        """
         command = ["logs", *self._options, "--output", "--follow", _ALL_LINES, f"--job={job_id}"]
         pipe, decoder = subprocess.PIPE, codecs.getincrementaldecoder("utf-8")()
         process = await asyncio.create_subprocess_exec(

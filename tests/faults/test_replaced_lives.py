@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from support import ON_RAY, eventually
-from support.command import past_job, run
+from support.command import ask, attempt, past_job, run
 from support.processes import is_gone
 
 pytestmark = pytest.mark.treadle_only("Treadle's own command line")
@@ -24,7 +24,6 @@ def note(name):
     pathlib.Path(folder, f"{name}.new").write_text(str(os.getpid()))
     os.rename(f"{folder}/{name}.new", f"{folder}/{name}")
 
-@treadle.remote(resources={"far": 1}, num_cpus=0)
 def work(life):
     note(f"{life}-task")
     while not os.path.exists(f"{folder}/go"):
@@ -33,7 +32,10 @@ def work(life):
 life = "second" if os.path.exists(f"{folder}/first") else "first"
 signal.signal(signal.SIGTERM, lambda *_: (note(f"{life}-cleared-up"), os._exit(1)))
 note(life)
-treadle.get(work.remote(life))
+if folder.endswith("alone"):
+    work(life)
+else:
+    treadle.get(treadle.remote(resources={"far": 1}, num_cpus=0)(work).remote(life))
 """
 
 
@@ -55,25 +57,27 @@ def await_end(path):
 
 @pytest.mark.parametrize("ending", [signal.SIGCONT, signal.SIGKILL], ids=["woken", "killed"])
 def test_a_replaced_life_loses_its_tasks_and_is_killed_without_a_sigterm(ending, tmp_path):
-    plain, named = tmp_path / "plain", tmp_path / "named"
+    plain, named, alone = folders = [tmp_path / name for name in ("plain", "named", "alone")]
     with Fleet() as fleet:
         (paused, other), _ = fleet.start(2), fleet.start(resources="far=4")
         submit(paused, plain, "--retries=1")
+        submit(paused, alone, "--retries=1")
         submit(paused, named, "--retries=1", "env", "TREADLE_RESUME=sales")
-        for folder in (plain, named):
+        for folder in folders:
             pid_in(folder / "first-task")
         os.kill(paused.pid, signal.SIGSTOP)
         try:
-            for folder in (plain, named):
+            for folder in folders:
                 pid_in(folder / "second-task")
+            for folder in (plain, named):
                 await_end(folder / "first-task")
         finally:
             os.kill(paused.pid, ending)
-        for folder in (plain, named):
+        for folder in folders:
             await_end(folder / "first")
             assert not (folder / "first-cleared-up").exists()
             (folder / "go").touch()
-        for name in ("plain", "named"):
+        for name in ("plain", "named", "alone"):
             eventually(lambda it=name: past_job(it, "--address", other.address)["outcome"] == "succeeded", WITHIN_S)
 
 
@@ -85,3 +89,19 @@ def test_a_life_that_nothing_has_replaced_may_clear_up_when_it_is_stopped(tmp_pa
         run("stop", "job", "--address", node.address)
         await_end(folder / "first")
     assert (folder / "first-cleared-up").exists()
+
+
+def test_a_stop_ends_a_driver_whose_commands_node_is_paused(tmp_path):
+    with Fleet() as fleet:
+        (paused, other), _ = fleet.start(2), fleet.start(resources="far=1")
+        submit(paused, folder := tmp_path / "job", "sh", "-c", f'"$0" "$@"; touch {tmp_path}/next-step')
+        pid_in(folder / "first-task")
+        os.kill(paused.pid, signal.SIGSTOP)
+        try:
+            attempt("stop", "job", "--address", other.address)
+            await_end(folder / "first")
+        finally:
+            os.kill(paused.pid, signal.SIGCONT)
+        eventually(lambda: not ask("jobs", "--address", paused.address)["jobs"], WITHIN_S)
+        assert past_job("job", "--address", paused.address)["outcome"] == "stopped"
+    assert not (tmp_path / "next-step").exists()

@@ -2,6 +2,7 @@
 //! output.
 
 use std::path::PathBuf;
+use std::process;
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -93,6 +94,7 @@ struct JobOutput {
     position: Option<u64>,
     /// When the job was last known to be running, or to be behind a silence that may end.
     current_at: Instant,
+    has_missed_some: bool,
 }
 
 impl JobOutput {
@@ -119,13 +121,13 @@ impl JobOutput {
 
     /// The history has only the end of the output. The node that runs a command keeps much more of it for followers.
     fn add_live_output(&mut self) -> Option<()> {
-        let (kept, position) = (&mut self.job.details.as_mut()?.output, self.position?);
+        let (kept, position) = (&mut self.job.details.as_mut()?.output, self.position.unwrap_or(0));
         if self.job.is_submitted && kept.start > position {
             let (mut node, mut output) =
                 (self.history.reconnect_to(self.job.node)?, OutputTail { start: position, text: String::new() });
             while output.end() < kept.start {
                 let mut live = node
-                    .live_output(self.job.id, output.end(), Follower::Onlooker)
+                    .live_output(self.job.life_id, output.end(), Follower::Onlooker)
                     .filter(|it| !it.output.text.is_empty())?
                     .output;
                 live.text = exact_text::readable(&live.text);
@@ -147,7 +149,11 @@ impl JobOutput {
         }
         let earlier_lives = self.job.details.as_ref().filter(|_| self.position.is_none());
         if self.position.replace(position.max(new.end())).is_some() && new.start > position {
-            tell!("warning: {} of the job's output were missed here.", ByteSize(new.start - position));
+            self.has_missed_some = true;
+            tell!(
+                "error: {} of the job's output were missed here. Read faster, or have the job write to a file.",
+                ByteSize(new.start - position)
+            );
         }
         // If earlier output is missing, the first line has probably lost its beginning.
         let outputs = earlier_lives.into_iter().flat_map(|details| &details.earlier_output).chain([&new]);
@@ -169,7 +175,13 @@ impl Logs {
                 let job = history.find(name)?;
                 (
                     job.ids().map(|id| id.to_string()).collect(),
-                    Some(JobOutput { history, job, position: None, current_at: Instant::now() }),
+                    Some(JobOutput {
+                        history,
+                        job,
+                        position: None,
+                        current_at: Instant::now(),
+                        has_missed_some: false,
+                    }),
                 )
             }
             None => (Vec::new(), None),
@@ -179,6 +191,7 @@ impl Logs {
             Some(source) => vec![source],
             None => self.running_nodes()?,
         };
+        job_output.iter_mut().filter(|_| self.follow).for_each(|output| _ = output.add_live_output());
         let mut most = self.lines;
         loop {
             let read = in_parallel(&sources, |source| self.read(source, &job_ids, most));
@@ -198,6 +211,10 @@ impl Logs {
             if !self.follow
                 || job_output.as_ref().is_some_and(|it| !it.job.may_be_running && !it.job.awaits_next_life())
             {
+                // Each gap has been reported in its place, so the job's own last line stays the last.
+                if let Some(JobOutput { job, has_missed_some: true, .. }) = job_output {
+                    process::exit(Error::OutputMissed(job.id).exit_status().into());
+                }
                 return Ok(());
             }
             most = usize::MAX;

@@ -166,8 +166,7 @@ impl Submit {
         match streamer.follow(Some(node).filter(|node| node.member().id == node_id))? {
             (JobState::Succeeded, _) => match streamer.write_error {
                 Some(cause) => Err(Error::OutputLost { job, cause }),
-                // Whoever attaches to an earlier job wants its outcome, and may have come too late for its output.
-                None if streamer.is_exact || follower == Follower::Onlooker => Ok(()),
+                None if streamer.is_exact || matches!(how, Acceptance::Attached { has_succeeded: true, .. }) => Ok(()),
                 None => Err(Error::OutputMissed(job)),
             },
             (JobState::Failed, status) => Err(Error::JobFailed { job, status: status.unwrap_or(1) as u8 }),
@@ -319,7 +318,8 @@ impl OutputStreamer {
     fn print(&mut self, output: &OutputTail) {
         let new = output.range(self.position, usize::MAX);
         if new.start > self.position {
-            self.is_exact = false;
+            // Whoever attaches to an earlier job wants its outcome, and may have come too late for its first output.
+            self.is_exact &= self.follower == Follower::Onlooker && self.position == 0;
             tell!("warning: {} of the job's output were missed here.", ByteSize(new.start - self.position));
         }
         self.position = self.position.max(new.end());

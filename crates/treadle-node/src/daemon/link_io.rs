@@ -126,7 +126,7 @@ impl LinkIo {
             if let Some(custodian) = &self.custodian
                 && self.received.iter().any(Frame::reports_an_attempt)
             {
-                custodian.account_for_files().await;
+                custodian.clear_result().await;
             }
             if !self.received.is_empty() {
                 self.inbox.send_with(|| Input::Frames(self.endpoint, mem::take(&mut self.received))).await;

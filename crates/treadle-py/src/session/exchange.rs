@@ -133,13 +133,12 @@ impl Session {
 
     /// A driver can hear of a stop before the node that runs its submitted command does. If it raised at once, the command
     /// would go on to its next step, and its own status would be recorded. So this waits until that node knows,
-    /// even through a long pause. If the node dies instead, the command ends with it.
+    /// even through a long pause. If the node dies instead, the command ends with it. The command's runner is told
+    /// too, so that a paused node does not keep the command, and this driver, from ending.
     fn pass_stop_on_to_command(&self) -> Option<()> {
-        let (submission, address) = {
-            let owner = &self.state.lock().owner;
-            let submission = owner.job()?.origin.submission?;
-            (submission, owner.known_members().find(|member| member.id == submission.driver.home)?.address())
-        };
+        let submission = self.state.lock().owner.job()?.origin.submission?;
+        let _ = std::env::var_os("TREADLE_JOB_STOPS").map(|pipe| std::fs::write(pipe, "\n"));
+        let address = self.state.lock().owner.known_members().find(|it| it.id == submission.driver.home)?.address();
         let hello = Hello::StoppedDriver { submission };
         treadle_net::connect_with_key(&address, self.failover.as_ref()?.key(), hello, FORGET_AFTER).ok().map(drop)
     }

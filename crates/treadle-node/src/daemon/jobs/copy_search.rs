@@ -42,8 +42,12 @@ impl CopySearch {
             is_watched &= self.changes.as_ref().is_some_and(|it| inotify::add_watch(it, folder, events).is_ok());
         };
         // A later task may bring a new copy, even the node's first.
-        let _ = fs::create_dir(code);
-        watch(code, WatchFlags::MOVED_TO);
+        if let Some(parent) = code.parent().filter(|_| !code.exists()) {
+            watch(parent, WatchFlags::CREATE | WatchFlags::ONESHOT);
+        }
+        if code.exists() {
+            watch(code, WatchFlags::MOVED_TO);
+        }
         // A write through a mapping shows only when the file is closed.
         let writes = names | WatchFlags::MODIFY | WatchFlags::ATTRIB | WatchFlags::CLOSE_WRITE;
         let found = find_written(code, job, |folder| watch(folder, writes));

@@ -212,9 +212,8 @@ impl Leftovers {
         let (mut losses, deadline) = (self.recorded(ids), Instant::now() + LONGEST_WAIT_FOR_DISK);
         for (job, custodian) in custodians {
             // The search of a large copy goes on after the deadline, so that a later question gets its answer.
-            let search = tokio::spawn(async move { custodian.account_for_files().await.map(|()| custodian.at_risk()) });
-            let found =
-                if let Ok(Ok(Some(found))) = timeout_at(deadline, search).await { found } else { Some(Lost::Unknown) };
+            let search = timeout_at(deadline, tokio::spawn(custodian.account_for_files()));
+            let found = if let Ok(Ok(found)) = search.await { found } else { Some(Lost::Unknown) };
             losses.extend(found.map(|what| self.loss(job, what)));
         }
         (losses, is_complete)

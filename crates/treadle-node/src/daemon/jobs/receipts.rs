@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use super::{Context, JobRequest};
 
 /// A job's workers are killed when it ends, so one that outlasts this is stuck.
 const LONGEST_WAIT_FOR_WORKERS: Duration = Duration::from_secs(30);
+const LONGEST_WAIT_FOR_SEARCH: Duration = Duration::from_secs(4);
 
 /// All that one node has to say of one of a command's drivers. It replaces what that node said before.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,35 +46,48 @@ pub struct Custodian {
     context: Arc<Context>,
     pub command: JobId,
     job: JobId,
-    /// It is left as new while its findings have yet to be sent, so that a cancelled call loses nothing.
+    /// This stays locked until its findings have been sent.
     search: tokio::sync::Mutex<CopySearch>,
-    at_risk: Mutex<Option<String>>,
+    at_risk: Mutex<Option<Lost>>,
+    /// A search is taking so long that results have stopped waiting for it.
+    is_overdue: AtomicBool,
 }
 
 impl Custodian {
     pub fn new(context: &Arc<Context>, command: JobId, job: JobId) -> Arc<Self> {
-        let (search, at_risk) = Default::default();
-        Arc::new(Self { context: context.clone(), command, job, search, at_risk })
+        let (search, at_risk, is_overdue) = Default::default();
+        Arc::new(Self { context: context.clone(), command, job, search, at_risk, is_overdue })
     }
 
-    /// Returns once the command's node knows whether the job's copies hold a written file now, or has proved too slow.
-    pub async fn account_for_files(&self) -> Option<()> {
-        let mut kept = self.search.lock().await;
-        if !kept.is_current() {
-            let (search, code, job) = (mem::take(&mut *kept), self.context.jobs.leftovers.code.clone(), self.job);
-            let had_any = search.found.is_some();
-            let search = spawn_blocking(move || search.repeat(&code, job)).await.ok()?;
-            let earlier = mem::replace(&mut *lock(&self.at_risk), search.found.clone());
-            if [had_any, earlier.is_some()] != [search.found.is_some(); 2] {
-                self.send(false).await;
-            }
-            *kept = search;
+    /// Returns once a worker's result may be passed on. A stalled disk does not hold results up for long. The command's node is
+    /// then told that this node cannot vouch for the copies.
+    pub async fn clear_result(self: &Arc<Self>) {
+        if self.is_overdue.load(Ordering::SeqCst) || self.search.try_lock().is_ok_and(|mut it| it.is_current()) {
+            return;
         }
-        Some(())
+        if timeout(LONGEST_WAIT_FOR_SEARCH, tokio::spawn(self.clone().account_for_files())).await.is_err() {
+            lock(&self.at_risk).get_or_insert(Lost::Unknown);
+            self.is_overdue.store(true, Ordering::SeqCst);
+            tokio::spawn(self.clone().account_for_files());
+            self.send(false).await;
+        }
     }
 
-    pub fn at_risk(&self) -> Option<Lost> {
-        lock(&self.at_risk).clone().map(Lost::AtRisk)
+    /// Returns what would be lost with the job's copies now, once the command's node knows that or has proved too slow.
+    pub async fn account_for_files(self: Arc<Self>) -> Option<Lost> {
+        let mut search = self.search.lock().await;
+        let mut is_due = !search.is_current();
+        while mem::take(&mut is_due) || self.is_overdue.swap(false, Ordering::SeqCst) {
+            let (last, code, job) = (mem::take(&mut *search), self.context.jobs.leftovers.code.clone(), self.job);
+            let Ok(next) = spawn_blocking(move || last.repeat(&code, job)).await else { return Some(Lost::Unknown) };
+            *search = next;
+        }
+        let found = search.found.clone().map(Lost::AtRisk);
+        let earlier = mem::replace(&mut *lock(&self.at_risk), found.clone());
+        if earlier.as_ref().map(mem::discriminant) != found.as_ref().map(mem::discriminant) {
+            self.send(false).await;
+        }
+        found
     }
 
     pub fn statement(&self, is_final: bool) -> Statement {
@@ -80,7 +95,7 @@ impl Custodian {
         // The lock keeps the order of the times the same as that of the contents.
         let at_risk = lock(&self.at_risk);
         let mut losses = leftovers.recorded(&[job]);
-        losses.extend(at_risk.clone().filter(|_| !is_final).map(|name| leftovers.loss(job, Lost::AtRisk(name))));
+        losses.extend(at_risk.clone().filter(|_| !is_final).map(|what| leftovers.loss(job, what)));
         Statement { command, job, node: self.context.member.id, made_at: treadle_net::now(), losses, is_final }
     }
 

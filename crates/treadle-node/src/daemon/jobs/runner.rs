@@ -37,6 +37,8 @@ const LONGEST_WAIT_FOR_UNPACKING: Duration = Duration::from_secs(15);
 const JOB_VARIABLE: &str = "TREADLE_SUBMISSION";
 /// The runner says this if it cannot write the job's files, and gives an empty line once it has written them.
 const UNFIT_PREFIX: &str = "cannot unpack: ";
+/// The runner says this if one of the command's drivers has told it of a stop.
+pub const STOPPED: &str = "stopped";
 
 #[derive(Debug)]
 pub struct Settings {

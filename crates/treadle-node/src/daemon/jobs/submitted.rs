@@ -92,6 +92,8 @@ struct Handle {
     /// The position from which the submitter last asked for output, and when it stops being waited for.
     submitter: watch::Sender<Option<(u64, Instant)>>,
     receipts: Arc<Receipts>,
+    /// The command has ended, and its submitter no longer needs this node.
+    is_delivered: bool,
 }
 
 impl Handle {
@@ -170,7 +172,8 @@ impl SubmittedJobs {
         let _ = timeout(LONGEST_WAIT_FOR_OUTPUT, live.wait_for(has_news)).await;
         let live = live.borrow();
         let output = live.output.range(from, OUTPUT_BYTES_IN_A_REPLY);
-        let ending = live.ending.filter(|_| output.end() == live.output.end());
+        // The request that is answered with the ending shows that all the output has arrived.
+        let ending = live.ending.filter(|_| from >= live.output.end());
         Some(LiveOutput { output, notices: live.notices.clone(), ending })
     }
 
@@ -242,7 +245,7 @@ impl Launch {
             ..JobRecord::new(job, origin, context.member.id)
         };
         let (interruption, live, submitter, receipts) = Default::default();
-        let handle = Handle { whole_job: record.job(), interruption, live, submitter, receipts };
+        let handle = Handle { whole_job: record.job(), interruption, live, submitter, receipts, is_delivered: false };
         if submission.is_followed && later_life.is_none() {
             handle.note_submitter_at(0);
         }
@@ -353,6 +356,11 @@ impl Supervisor {
         jobs.update(|recorder| recorder.on_command_ended(now_ms(), self.job, state, ending));
         await_durable(&self.context, self.job).await;
         self.handle.live.send_modify(|live| live.ending = Some((state, exit_status)));
+        tokio::select! {
+            () = self.handle.await_submitter(0) => {}
+            () = self.handle.await_interruption(Interruption::NodeLeft) => {}
+        }
+        jobs.submitted.handles().entry(self.job).and_modify(|handle| handle.is_delivered = true);
         self.report_running_count().await;
         tokio::join!(sleep(KEEP_OUTPUT_AFTER_END), self.handle.await_submitter(0));
         jobs.submitted.handles().remove(&self.job);
@@ -360,7 +368,10 @@ impl Supervisor {
 
     /// Tells the node how many commands a drain must wait for.
     async fn report_running_count(&self) {
-        let count = || Event::SubmittedJobs(self.context.jobs.running_commands().len()).into();
+        let count = || {
+            Event::SubmittedJobs(self.context.jobs.submitted.handles().values().filter(|it| !it.is_delivered).count())
+                .into()
+        };
         self.context.inbox.send_with(count).await;
     }
 
@@ -382,6 +393,8 @@ impl Supervisor {
         while let Some(notice) = notices.next().await {
             if let Some(loss) = notice.strip_prefix(LOSS_PREFIX).and_then(|it| serde_json::from_str(it).ok()) {
                 self.notice_loss(&loss);
+            } else if notice == runner::STOPPED {
+                self.handle.interrupt(Interruption::Stopped);
             } else if !notice.is_empty() {
                 tracing::warn!(job = %self.job, "{notice}");
                 self.add_notice(notice);
