@@ -35,6 +35,18 @@ def test_a_relative_path_is_in_the_callers_current_folder(tmp_path: Path) -> Non
     run(RELATIVE, tmp_path)
 
 
+READ_BACK = """
+daft.from_pydict({"cents": [2]}).write_csv("sales", write_mode="overwrite")
+assert [daft.read_csv(path).to_pydict()["cents"] for path in ("sales", "./sales/*.csv", "s*/*.csv")] == [[2]] * 3
+"""
+
+
+def test_what_has_been_written_is_not_read_from_the_jobs_old_copy(tmp_path: Path) -> None:
+    (tmp_path / "sales").mkdir()
+    (tmp_path / "sales/old.csv").write_text("cents\n1\n")
+    run(READ_BACK, tmp_path, START.replace("num_cpus=4", "num_cpus=2, runtime_env={'working_dir': '.'}"))
+
+
 FLIGHT = """
 top = os.getcwd()
 daft.set_execution_config(shuffle_algorithm="flight_shuffle", flight_shuffle_dirs=[top])

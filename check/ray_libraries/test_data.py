@@ -188,6 +188,13 @@ def test_an_unstaged_write_that_is_retried_has_each_row_once_however_it_is_parti
     rows.write_datasink(DiesOnce(str(tmp_path / "output"), partition_cols=["loader"]))
     assert sorted(pd.read_parquet(tmp_path / "output")["id"]) == list(range(100))
 
+    (tmp_path / "died").unlink()
+    fewer_next_time = ray.data.range(4, override_num_blocks=1).filter(
+        lambda row: row["id"] or not (tmp_path / "died").exists()
+    )
+    fewer_next_time.write_datasink(DiesOnce(str(tmp_path / "split"), max_rows_per_file=1))
+    assert pd.read_parquet(tmp_path / "split")["id"].is_unique
+
 
 @pytest.mark.usefixtures("job")
 @pytest.mark.parametrize("kind", ["parquet", "json"])

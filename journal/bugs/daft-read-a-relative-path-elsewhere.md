@@ -13,6 +13,7 @@ Daft's scheduler and workers are actors, which stay where they began. A job had 
 ## The fix
 
 Each query carries its caller's folder, which the scheduler and the workers enter. Each calling process has a scheduler of its own.
+Under a `working_dir`, a relative path to what the caller has written is made absolute, since the job's copy is out of date.
 
 ## The cost
 

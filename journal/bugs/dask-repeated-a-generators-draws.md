@@ -12,13 +12,14 @@ Each task has its own copy of the generator.
 
 ## The fix
 
-A task that has drawn from a copy claims the original from an actor, and a second claim raises `UnsupportedError`.
+A task that has drawn from a copy claims the original from an actor, and a second claim raises `UnsupportedError`. The driver's
+generator then takes the state of the one copy that was used.
 
 Giving each copy a new stream would have changed the numbers of a seeded program in which only one holder draws.
 
 ## The cost
 
-A graph that holds a generator starts an actor. The driver's generator does not advance, so a later `compute` draws the same numbers again.
+A graph that holds a generator starts an actor.
 
 ## The test
 

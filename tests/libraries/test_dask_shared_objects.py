@@ -35,6 +35,8 @@ def test_only_tasks_that_would_repeat_each_others_draws_are_refused(make):
             dask.compute(repeating)
     holders = numbers.map(lambda _: shared is not None)
     assert dask.compute(holders, draw(shared), draw(make(0))) == ([True, True], make(0).random(), make(0).random())
+    twin = make(0)
+    assert [draw(shared).compute(), shared.random()] == [twin.random() for _ in range(3)][1:]
 
 
 def test_a_lock_excludes_the_tasks_of_other_workers(gate, tmp_path):

@@ -1,7 +1,7 @@
 """Refuses a graph in which two tasks draw from copies of one random generator, and so would get the same numbers.
 
 Many tasks hold a generator that they never use, as inside a fitted model. So each task looks afterwards whether it has
-drawn from its copy, and only then claims that generator from an actor.
+drawn from its copy, and only then claims that generator from an actor. The original then takes that copy's state.
 """
 
 from __future__ import annotations
@@ -40,6 +40,11 @@ class Watch:
         if self._sent and self._claims is None:
             self._claims = _claims_of(self._graph)
 
+    def advance_originals(self) -> None:
+        for original, pickled in treadle.get(self._claims.copies.remote()).items() if self._sent else ():
+            ours, theirs = (getattr(it, "bit_generator", it) for it in (self._sent[original], pickle.loads(pickled)))
+            ours.__setstate__(theirs.__getstate__())
+
     def _reduce(self, generator: Any) -> tuple[Any, ...]:
         self._sent[id(generator)] = generator
         make, arguments, *state = generator.__reduce__()
@@ -60,7 +65,8 @@ def checking_draws(stage: int) -> Iterator[None]:
     _arrived.clear()
     yield
     for graph, original, generator, state in before:
-        if pickle.dumps(generator) != state and treadle.get(_claims_of(graph).claim.remote(original, stage)) != stage:
+        after = pickle.dumps(generator)
+        if after != state and not treadle.get(_claims_of(graph).claim.remote(original, stage, after)):
             raise UnsupportedError(
                 f"Several tasks draw from one {type(generator).__name__}. Each has its own copy, so they would get the "
                 "same numbers. Make the generator inside the function, or give each task its own, as `spawn` does."
@@ -70,9 +76,14 @@ def checking_draws(stage: int) -> Iterator[None]:
 class _Claims:
     def __init__(self) -> None:
         self._first: dict[int, int] = {}
+        self._copies: dict[int, bytes] = {}
 
-    def claim(self, original: int, stage: int) -> int:
-        return self._first.setdefault(original, stage)
+    def claim(self, original: int, stage: int, copy: bytes) -> bool:
+        self._copies[original] = copy
+        return self._first.setdefault(original, stage) == stage
+
+    def copies(self) -> dict[int, bytes]:
+        return self._copies
 
 
 _CLAIMS: Any = treadle.remote(num_cpus=0, max_restarts=-1, max_task_retries=-1, scheduling_strategy="DEFAULT")(_Claims)

@@ -89,6 +89,7 @@ class _Submitter:
             self._advance(timeout=0)
         while self._tasks:
             self._advance(timeout=None)
+        self._watch.advance_originals()
         return {key: _sendable(self._held[key]) for key in self._outputs}
 
     def _admit(self, stage: Stage) -> None:

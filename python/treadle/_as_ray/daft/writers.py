@@ -31,6 +31,32 @@ from treadle._output.staging import Batch, Staging
 _inputs: dict[str, list[Any]] = {}
 # The checkpoints that this process has described, by their paths.
 _checkpoints: dict[str, Checkpoint] = {}
+# The folders that this process has written.
+_local_outputs: set[str] = set()
+
+
+def _adapt_readers(module: Any) -> None:
+    """Under a `working_dir`, a relative path would lead a task to the job's copy, which lacks what has been written."""
+    scan = module.ScanOperatorHandle.glob_scan
+
+    def as_written(path: str) -> str:
+        if "://" in path or path.startswith(("/", "~")) or not _local_outputs or not _has_working_dir():
+            return path
+        start = os.path.realpath(re.split(r"[^/]*[*?[{]", path)[0])
+        is_written = any(os.path.commonpath([start, output]) in (start, output) for output in [*_local_outputs])
+        return os.path.join(_escaped(os.getcwd()), path) if is_written else path
+
+    module.ScanOperatorHandle = SimpleNamespace(
+        glob_scan=lambda paths, *arguments, **options: scan([*map(as_written, paths)], *arguments, **options)
+    )
+
+
+def _has_working_dir() -> bool:
+    return treadle.is_initialized() and "working_dir" in treadle.get_runtime_context().runtime_env
+
+
+def _escaped(path: str) -> str:
+    return re.sub(r"[*?[{}\\]", r"[\g<0>]", path)
 
 
 def _adapt_checkpoints(module: Any) -> None:
@@ -107,6 +133,8 @@ def _write_on_workers(
     from daft.daft import WriteMode
 
     spool, handovers = Spool(uuid.uuid4().hex, folder, [*_checkpoints.values()]), list[Handover]()
+    if folder.is_local:
+        _local_outputs.add(os.path.realpath(folder.path))
     plan = plan_write(root_dir=spool.path, write_mode=WriteMode.Append, write_success_file=False)
     try:
         listed, metadata = _spooling(spool, handovers, lambda: runner.run(plan))
@@ -151,7 +179,7 @@ def _remove_old_files(folder: Folder, overwritten: set[str], new: set[str], io_c
     from daft.daft import io_glob
 
     def files_in(path: str) -> list[str]:
-        pattern = folder.fs.unstrip_protocol(re.sub(r"[*?[{}\\]", r"[\g<0>]", path)) + "/**"
+        pattern = folder.fs.unstrip_protocol(_escaped(path)) + "/**"
         return [file["path"].partition("://")[2] for file in io_glob(pattern, io_config=io_config)]
 
     old = {path for paths in concurrently(files_in, list(overwritten)) for path in paths} - new
@@ -183,6 +211,7 @@ def _read(key: str) -> Iterator[Any]:
 
 PATCHES = {
     "daft.checkpoint": _adapt_checkpoints,
+    "daft.io.common": _adapt_readers,
     "daft.logical.builder": _adapt_builder,
     "daft.runners.ray_runner": _adapt_runner,
 }

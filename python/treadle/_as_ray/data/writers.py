@@ -3,8 +3,8 @@
 Every attempt at one of Data's tasks writes the same file names. An object store replaces a whole file at once, so a
 repeat does no harm there. In a folder, an attempt that wakes late would cut short the file of its successor.
 
-With `partition_cols` the names depend on the rows. So such a write, unless it is staged, is a task of its own, whose
-every attempt is given the same saved blocks.
+If a task writes several files, their names depend on the rows. So such a write, unless it is staged, is a task of its
+own, whose every attempt is given the same saved blocks.
 
 A commit that is killed may leave a file in its permit. Data's readers skip a hidden folder only at the top of what they
 read, so they are taught to skip these at any depth.
@@ -107,7 +107,8 @@ def _patch_planner(module: Any) -> None:
 
 def _names_files_by_rows(operator: Any) -> bool:
     sink = getattr(operator, "datasink_or_legacy_datasource", None)
-    return bool(getattr(sink, "partition_cols", None)) and not getattr(sink, "_is_staged", False)
+    ways = ("partition_cols", "max_rows_per_file", "write_row_to_file")
+    return any(getattr(sink, way, None) for way in ways) and not getattr(sink, "_is_staged", False)
 
 
 def _patch_fusion(module: Any) -> None:
