@@ -36,10 +36,7 @@ rerun writes the noted ids in the order in which it meets its own classes. That 
 A worker remembers the members that each class had when the function was loaded. If an earlier task has replaced them, both
 sets are pickled, and the function's are used if the two pickles are equal. That is what a new worker would write.
 
-If the result itself holds an object of the present members, such as a sentinel, the present members are written after all,
-since the reader's `is` would otherwise be false. Such a result is right, but is still not recomputed. Writing the function's
-sentinel in its place needs `persistent_id`, whose extra opcode a new worker would not write. The pickler's memo cannot be
-given an alias either, because its size is the next index.
+If the result itself holds an object of the present members, such as a sentinel, it is [written as its twin](bugs/result-with-a-sentinel-was-not-recomputed.md).
 
 ## Wrong guesses
 

@@ -357,6 +357,39 @@ def test_a_result_with_a_scripts_classes_is_computed_again_although_an_earlier_t
         assert [box.double() for _, box, *_ in (*both, *each)] == [4] * 4
 
 
+SENTINELS = """
+class Marker: pass
+ABSENT, MARKER, SHARED = object(), Marker(), [{"a": (1, [])}]
+
+class Row:
+    def __init__(self):
+        self.notes = ABSENT, MARKER, SHARED, SHARED[0]
+
+class Box:
+    def knows(self, notes):
+        return all(a is b for a, b in zip(notes, (ABSENT, MARKER, SHARED, SHARED[0])))
+
+def make(shape, _=None):
+    shapes = [(Row(), Box()), (Box(), Row()), (Row().notes, Row(), Box()), [(Row(), ABSENT, Box()) for _ in range(9)]]
+    return [(shapes[shape], Row(), Box(), bytes(300_000))] * 2
+"""
+
+
+def test_a_result_that_holds_what_its_class_refers_to_is_computed_again():
+    exec(SENTINELS, script := {"__name__": "__main__"})
+    with connected_fleet(1) as fleet:
+        [node] = fleet.start(cpus=1)
+        eventually(lambda: len(treadle.nodes()) == 2)
+        there = NodeAffinitySchedulingStrategy(node.node_id, soft=True)
+        make = treadle.remote(scheduling_strategy=there, copies=1, num_returns=2)(script["make"])
+        treadle.get(make.remote(0, script["Row"]()))
+        refs = [ref for shape in range(4) for ref in make.remote(shape)]
+        treadle.wait(refs, num_returns=len(refs), fetch_local=False)
+        fleet.kill(node)
+        treadle.get(refs, timeout=2 * PROMISE_S)
+        assert all(treadle.get([treadle.remote(lambda it: it[2].knows(it[1].notes)).remote(ref) for ref in refs]))
+
+
 def test_a_class_keeps_what_tasks_assign_to_it_although_two_functions_take_turns_in_its_worker():
     class Model:
         uses, log = 0, []

@@ -50,7 +50,16 @@ time.sleep(600)
 @contextlib.contextmanager
 def following(*arguments):
     # The tests may have been started with signals ignored, as under nohup.
-    with running("env", "--default-signal", COMMAND, "submit", *arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as client:
+    with running(
+        "env",
+        "--default-signal",
+        COMMAND,
+        "submit",
+        *arguments,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as client:
         yield client
 
 

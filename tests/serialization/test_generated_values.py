@@ -12,6 +12,7 @@ import textwrap
 import threading
 import xml.etree.ElementTree as ET
 
+import cloudpickle
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -260,3 +261,12 @@ def test_a_stored_instance_does_not_reset_the_class_that_an_executors_call_has()
             seen.append(executor.submit(lambda _: Model.rate, stored).result())
             seen.append(executor.submit(lambda: treadle.get(stored).rate * Model.rate).result())
     assert seen == [2, 4, 3, 9]
+
+
+def test_a_librarys_own_unpickling_does_not_reset_the_drivers_class():
+    class Model:
+        rate = 1
+
+    pickled = treadle.get(treadle.remote(lambda: cloudpickle.dumps(Model())).remote())
+    Model.rate = 2
+    assert (cloudpickle.loads(pickled).rate, Model.rate) == (2, 2)

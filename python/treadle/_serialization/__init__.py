@@ -19,6 +19,7 @@ also lays out the buffers, writes the checksums and tracks the refs inside a val
 | `enums` | Does the same for an `Enum`, and makes its members as they were. |
 | `class_hooks` | Undoes what `__init_subclass__` or a metaclass does a second time. |
 | `class_history` | Keeps a worker's history out of the classes in a result. |
+| `twins` | Writes a worker's copies of one of the script's objects as one. |
 | `type_hints` | Pickles annotations, type parameters and aliases, which Python may not have evaluated yet. |
 | `instances` | Adds what the pickles of NumPy and of the standard library leave out of an instance. |
 | `attributes`, `contents` | Read and restore an instance's attributes and items, past its class's own methods. |

@@ -60,9 +60,21 @@ def _remove_strays(kind: type, members: dict[str, Any]) -> None:
             delattr(kind, name)
 
 
+def _is_own(kind: type) -> bool:
+    return kind not in _copies and not (_native.is_connected() and _native.identity()["is_worker"])
+
+
+@functools.wraps(_set_state := cloudpickle._class_setstate)
+def _set_state_unless_own(kind: type, state: Any) -> Any:
+    """A library such as Ray Data unpickles what workers have written without Treadle's unpickler."""
+    return kind if _native.is_connected() and _is_own(kind) else _set_state(kind, state)
+
+
+cloudpickle._class_setstate = _set_state_unless_own
+
+
 def _set_state_of_copy(kind: type, state: Any) -> Any:
-    is_own = kind not in _copies and not (_native.is_connected() and _native.identity()["is_worker"])
-    if not is_own:
+    if not _is_own(kind):
         own_members.set_aside(kind)
         members, extras = state
         if kind in _hooked:

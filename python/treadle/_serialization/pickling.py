@@ -40,6 +40,7 @@ from treadle._serialization import (
     type_hints,
 )
 from treadle._serialization.imports import import_module, loads
+from treadle._serialization.twins import Twins
 from treadle.exceptions import SerializationError
 
 T = TypeVar("T")
@@ -329,6 +330,7 @@ class _ResultPickler(_Pickler):
         self._begun: set[int] = set()
         # The objects of the members in whose place others have been written. None if that is not to be done.
         self._passed_over: dict[int, object] | None = {}
+        self._twins: Twins | None = None
         super().__init__(out_of_band)
 
     def parts_at_any_depth(self, value: object, *, is_one_of_several: bool = False) -> list[Any]:
@@ -356,7 +358,7 @@ class _ResultPickler(_Pickler):
         self._sets.clear()
         self._reductions = {}
         self._begun.clear()
-        self._passed_over = {}
+        self._passed_over, self._twins = {}, None
         self._orderer = None
 
     def continue_from(self, start: PickledClass) -> None:
@@ -366,7 +368,7 @@ class _ResultPickler(_Pickler):
         self._firsts.update(start._firsts)
         self._sets.update(start._sets)
         self._reductions.update(start._reductions)
-        self._passed_over = dict(start._passed_over or {})
+        self._passed_over, self._twins = dict(start._passed_over or {}), start._twins and start._twins.copy()
         self._chunks += [*start._chunks[:-1], start._chunks[-1].removesuffix(pickle.STOP) + pickle.POP]
         self._buffers += start._buffers
 
@@ -375,6 +377,8 @@ class _ResultPickler(_Pickler):
         if kind is str:
             # A pickle records whether two equal strings are one object, which depends on interning and on caches.
             return self._firsts.setdefault(obj, obj)
+        if self._twins and not self._twins.unite(self, obj):
+            raise _SharedWithMembersError
         if self._passed_over and id(obj.__globals__ if kind is FunctionType else obj) in self._passed_over:
             raise _SharedWithMembersError
         if kind is set or kind is frozenset:
@@ -444,8 +448,11 @@ class _ResultPickler(_Pickler):
             members = reduced[2][0]
             # A number or a string that a task has assigned shares nothing, and stays.
             own = {name: it for name, it in own.items() if type(members.get(name)) not in sets.SCALARS}
-            if passed_over := _only_in({name: members[name] for name in own}, own):
-                if any(key in passed_over for key in (*self.memo.copy(), *self._sets, *self.globals_ref)):
+            passed_over, pairs = _only_in({name: members[name] for name in own}, own)
+            if passed_over or pairs:
+                memo, self._twins = self.memo.copy(), self._twins or Twins()
+                is_written = any(key in passed_over for key in (*memo, *self._sets, *self.globals_ref))
+                if is_written or not self._twins.add(pairs, memo):
                     raise _SharedWithMembersError
                 members.update(own)
                 self._passed_over |= passed_over
@@ -453,7 +460,7 @@ class _ResultPickler(_Pickler):
 
 
 class _SharedWithMembersError(Exception):
-    """A result holds an object of a class's present members, such as a sentinel, so those must be written after all."""
+    """A result holds an object of a class's present members that has no twin, so those must be written after all."""
 
 
 class _MembersDescriber(_ResultPickler):
@@ -469,23 +476,33 @@ class _MembersDescriber(_ResultPickler):
         return super()._reduce(obj)
 
     def describe(self, members: object) -> tuple[list[bytes], dict[int, object]]:
-        """Returns the pickle, and the objects and namespaces that are in it."""
+        """Returns the pickle, and the objects and namespaces that are in it, in an order that depends only on it."""
         try:
             self.dump(members)
-            objects = {key: each for key, (_, each) in self.memo.copy().items() if type(each) not in sets.SCALARS}
+            in_order = sorted(self.memo.copy().items(), key=lambda it: it[1][0])
+            objects = {key: each for key, (_, each) in in_order if type(each) not in sets.SCALARS}
             objects |= self._sets | self.globals_ref
             return [b"".join(self._chunks), *(bytes(buffer.raw()) for buffer in self._buffers)], objects
         finally:
             self._forget()  # This pickler is in a cycle, and would keep the members' refs until a collection.
 
 
-def _only_in(present: object, own: object) -> dict[int, object]:
-    """Returns the objects that `present` has and `own` lacks, or none unless the two have the same content."""
+def _only_in(present: object, own: object) -> tuple[dict[int, object], list[tuple[object, object]]]:
+    """Finds the objects that `present` has and `own` lacks, or none unless the two have the same content.
+
+    Returns those for which nothing can stand, and the others, each with its twin in `own`.
+    """
     try:
         (content, objects), (own_content, own_objects) = (_MembersDescriber().describe(it) for it in (present, own))
     except Exception:  # Pickling the result itself will raise a more helpful error, if there is one.
-        return {}
-    return {key: each for key, each in objects.items() if key not in own_objects} if content == own_content else {}
+        return {}, []
+    if content != own_content:
+        return {}, []
+    twins = dict(zip(objects, own_objects.values(), strict=False))
+    lacking = {key: each for key, each in objects.items() if key not in own_objects}
+    # A set or a namespace is written through another object, so the pickler's memo does not know it.
+    pairs = [(each, twins[key]) for key, each in lacking.items() if key == id(each)]
+    return {key: each for key, each in lacking.items() if key != id(each)}, pairs
 
 
 def digest_of_members(members: object) -> object:
