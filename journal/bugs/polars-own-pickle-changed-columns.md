@@ -18,8 +18,7 @@ The writer loads that pickle once, and raises `SerializationError` if this fails
 the type too, since it may have registered other extension types. A decimal with no precision is stored as strings and
 cast back.
 
-**Still open.** A refused column should come back as it went in. Both ways to write one, Arrow and Polars' own pickle, have been
-tried, and Treadle has no third.
+A column with arrays that have no items survives neither Arrow nor that pickle. It is stored as Python's values, if those give it back.
 
 ## The cost
 
@@ -30,4 +29,4 @@ Such a column is loaded once more, and its type is stored beside it.
 `test_a_column_that_polars_own_pickle_would_change_is_refused` and the two tests after it, in
 `tests/serialization/test_exact_tables.py`. With Polars 1.0, 1.30 and 1.38, each of 1,200 generated columns came back
 equal or was refused.
-`tests/known_issues/promise/polars_column_is_refused.py` shows what is open, and is expected to fail.
+`test_a_polars_column_that_is_saved_can_be_read` has the arrays with no items.

@@ -22,7 +22,7 @@ A warning for each difference was built earlier, and rejected because the answer
 
 `Pool()` pickles and stores all the data of the program's own modules, and each process reads that of the modules that it imports.
 
-A flag such as `READY`, which says that an installed library has been set up, now arrives without that library's state. Such a program must set the library up in the initializer.
+A flag such as `READY`, which says that an installed library has been set up, stays false if one function alone uses it and changes nothing else in the module. Otherwise it now arrives without that library's state. Such a program must set the library up in the initializer.
 
 ## The test
 

@@ -187,6 +187,27 @@ print("refused")
     assert lines_of(tmp_path, shared_cluster.address, PREAMBLE + script, library) == ["refused"]
 
 
+def test_a_module_sets_up_a_library_again_although_the_driver_has_done_so(shared_cluster, tmp_path):
+    library = """
+import csv
+READY, LOADED, RATES = False, False, []
+def delimiter():
+    global READY
+    if not READY: csv.register_dialect("excel", delimiter=";"); READY = True
+    return csv.get_dialect("excel").delimiter
+def rates():
+    global LOADED
+    if not LOADED: RATES.extend(csv.reader(["2"])); LOADED = True
+    return RATES
+"""
+    script = """
+from library import delimiter, rates
+delimiter(), rates()
+with Pool(1) as pool: print(pool.apply(delimiter), pool.apply(rates))
+"""
+    assert lines_of(tmp_path, shared_cluster.address, PREAMBLE + script, library) == ["; [['2']]"]
+
+
 SHARED = """
 import ctypes, mmap, numpy as np, pytest, library
 from treadle.exceptions import UnsupportedError

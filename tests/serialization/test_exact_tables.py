@@ -239,12 +239,15 @@ def test_a_decimal_of_an_older_polars_is_not_given_a_precision_by_arrow():
 
 
 def test_a_polars_column_that_is_saved_can_be_read():
-    series = pl.Series([[], []], dtype=pl.Array(pl.Int8, 0))
-    try:
-        saved = treadle.put(series)
-    except treadle.exceptions.SerializationError:
-        return
-    assert treadle.get(saved).equals(series, check_dtypes=True)
+    series = pl.Series("empty", [[], None, []], dtype=pl.Array(pl.Int8, 0))
+    for column in (series, series.to_frame().to_struct("nested")):
+        assert treadle.get(treadle.put(column)).equals(column, check_dtypes=True, check_names=True)
+
+
+def test_pandas_does_not_take_two_frames_labels_for_one_index():
+    frames = treadle.get([treadle.put(pd.DataFrame({"a": [number]})) for number in range(2)])
+    frames[0].columns.name = "first"
+    assert pd.concat(frames).columns.name is None
 
 
 @pytest.mark.parametrize("kind", ["integer", "block"])

@@ -19,6 +19,7 @@ import polars as pl
 import pytest
 
 import treadle
+from treadle._serialization import pickling
 from treadle.exceptions import SerializationError
 
 pytestmark = [pytest.mark.usefixtures("job"), pytest.mark.treadle_only("Ray sends only what cloudpickle does")]
@@ -270,3 +271,10 @@ def test_a_librarys_own_unpickling_does_not_reset_the_drivers_class():
     pickled = treadle.get(treadle.remote(lambda: cloudpickle.dumps(Model())).remote())
     Model.rate = 2
     assert (cloudpickle.loads(pickled).rate, Model.rate) == (2, 2)
+
+
+def test_a_vectorizers_bytes_do_not_show_where_its_stop_words_lay():
+    text = pytest.importorskip("sklearn.feature_extraction.text")
+    first, second = (text.TfidfVectorizer(stop_words=["the"]).fit(["the tea", "more tea"]) for _ in range(2))
+    assert pickling.pickle_parts(first, None, "result")[0] == pickling.pickle_parts(second, None, "result")[0]
+    assert treadle.get(treadle.remote(lambda: first).remote()).transform(["the tea"]).nnz == 1

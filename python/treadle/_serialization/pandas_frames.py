@@ -245,11 +245,8 @@ def _own_categories(dtype: Any) -> Any:
 def _read_indexes(layout: _Layout, items: Iterator[list[Any]], count: int) -> list[Any]:
     class_name, name, inner = layout
     if class_name == "labels":
-        column, has_na, identity = inner
-        indexes = [pd.Index._simple_new(labels, name) for labels in _arrow_strings([column] * count, has_na)]
-        for index in indexes:
-            index._id = identity  # As with views of one index, pandas then knows that they are equal.
-        return indexes
+        column, has_na = inner
+        return [pd.Index._simple_new(labels, name) for labels in _arrow_strings([column] * count, has_na)]
     arrays = [range(*span) for span in next(items)] if class_name == "RangeIndex" else _read_values(inner, items)
     new = getattr(pd, class_name)._simple_new
     return [new(values, name) for values in arrays]
@@ -268,7 +265,7 @@ def _parse(schema: bytes) -> _Layout:
     match axes[0]:
         case "labels", axis_name, (text, has_na):
             pa = imports.import_module("pyarrow")
-            axes[0] = "labels", axis_name, (pa.chunked_array([json.loads(text)], pa.large_string()), has_na, object())
+            axes[0] = "labels", axis_name, (pa.chunked_array([json.loads(text)], pa.large_string()), has_na)
     return name, axes, blocks
 
 

@@ -428,7 +428,7 @@ class _ResultPickler(_Pickler):
             if issubclass(kind, _SETS) and _is_pickled_as_a_set(kind):
                 maker, (members,), *state = reduced
                 return maker, (sets.Members(members),), *state
-        return _with_items_as(list, reduced)
+        return _with_items_as(list, _without_address(kind, reduced))
 
     def _reduce_definition(self, definition: Any) -> Any:
         if _is_importable(definition):
@@ -683,6 +683,13 @@ def _with_items_as(convert: Callable[[Any], Any], reduced: Any) -> Any:
     if type(reduced) is not tuple or len(reduced) < 4 or (len(reduced) == 5 and reduced[3] is reduced[4] is None):
         return reduced
     return *reduced[:3], *(None if items is None else convert(items) for items in reduced[3:5]), *reduced[5:]
+
+
+def _without_address(kind: type, reduced: Any) -> Any:
+    """A vectorizer of scikit-learn notes the `id` of the stop words that it has checked. It can check again."""
+    if hasattr(kind, "_check_stop_words_consistency") and len(reduced) > 2 and type(reduced[2]) is dict:
+        return *reduced[:2], {name: it for name, it in reduced[2].items() if name != "_stop_words_id"}, *reduced[3:]
+    return reduced
 
 
 def _has_optional_parts(kind: type) -> bool:

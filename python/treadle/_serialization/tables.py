@@ -114,8 +114,29 @@ def _reduce_polars(value: Any) -> Any:
     if type(value) is pl.Series:
         if (strings := _as_strings(value)) is not None:
             return _cast, (_WritersRelease(), strings, value.dtype)
+        if _has_empty_arrays(value.dtype) and (rows := _as_rows(value)) is not None:
+            return _from_rows, (_WritersRelease(), value.name, rows, value.dtype)
         return _load_polars_series, (_WritersRelease(), _polars_state(_trimmed(value)), value.dtype)
     return NotImplemented
+
+
+def _has_empty_arrays(dtype: Any) -> bool:
+    """Neither Arrow nor Polars' own pickle gives back arrays that have no items."""
+    inner = [dtype.inner] if hasattr(dtype, "inner") else [field.dtype for field in getattr(dtype, "fields", ())]
+    return getattr(dtype, "size", None) == 0 or any(map(_has_empty_arrays, inner))
+
+
+def _as_rows(series: Any) -> list[Any] | None:
+    """Returns the series as Python's values, if those give the same series again."""
+    with contextlib.suppress(Exception, import_module("polars").exceptions.PanicException):
+        rows: list[Any] = series.to_list()
+        if _from_rows(None, series.name, rows, series.dtype).equals(series, check_dtypes=True):
+            return rows
+    return None
+
+
+def _from_rows(_checked: None, name: str, rows: list[Any], dtype: Any) -> Any:
+    return import_module("polars").Series(name, rows, dtype)
 
 
 class _WritersRelease:

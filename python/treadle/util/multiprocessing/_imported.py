@@ -18,6 +18,7 @@ from typing import Any, Literal
 from treadle._serialization import attributes, own_modules
 from treadle.util.multiprocessing._caches import CACHED
 from treadle.util.multiprocessing._parcels import Path, Summaries, codes_in, travels_by_value
+from treadle.util.multiprocessing._unsent import Unsent
 
 Role = Literal["value", "defined", "steps"]
 
@@ -164,6 +165,23 @@ def write(module: str, path: Path, value: object) -> None:
         setattr(holder, step, value)
     else:
         attributes.assign(holder, {step: value})
+
+
+def guards_a_librarys_set_up(module: ModuleType, flag: str, functions: list[FunctionType], changed: set[str]) -> bool:
+    """Whether a flag only says that one function has run, whose work lies in a library and so has not come along."""
+    match [it for it in set(functions) if flag in it.__code__.co_names]:
+        case [function] if changed.isdisjoint(function.__code__.co_names):
+            steps = list(dis.get_instructions(function))
+            uses = {it.opname.partition("_")[0] for it in steps if it.argval == flag}
+            named = [vars(module).get(it.argval) for it in steps if it.opname == "LOAD_GLOBAL"]
+            used = [
+                it.__name__ if type(it) is ModuleType else getattr(it, "__module__", None)
+                for it in named
+                if type(it) is not Unsent
+            ]
+            used += [it.argval for it in steps if it.opname == "IMPORT_NAME"]
+            return uses >= {"LOAD", "STORE"} and {own_modules.is_own(it) for it in used if it} == {False}
+    return False
 
 
 def is_made_on_demand(module: ModuleType, path: Path, functions: list[FunctionType]) -> bool:

@@ -66,6 +66,7 @@ class Mirror:
         variables = [it for it in self._modules[module] if given.isdisjoint(it.path)]
         functions = [it for each in variables if type(it := read(module, each.path)) is FunctionType]
         holders: set[Path] = {()}
+        before = {it.path: read(module, it.path) for it in variables if it.form != "steps"}
         for variable in variables:
             if variable.form != "steps":
                 if variable.path[:-1] in holders and self._update(module, variable, functions):
@@ -74,6 +75,11 @@ class Mirror:
                 for step in reversed(_imported.parts_of(read(module, variable.path))):
                     if step not in variable.detail and step not in given:
                         write(module, (*variable.path, step), ABSENT)
+        after = {path: it for path, own in before.items() if (it := read(module, path)) is not own}
+        for flag in [path for path, it in after.items() if it is True and before[path] is False]:
+            changed = {path[-1] for path, it in after.items() if path != flag and type(it) is not Unsent}
+            if _imported.guards_a_librarys_set_up(sys.modules[module], flag[-1], functions, changed):
+                write(module, flag, False)
 
     def _update(self, module: str, variable: Variable, functions: list[FunctionType]) -> bool:
         """Returns whether the module keeps an object of its own there, whose parts are to be updated in turn."""
