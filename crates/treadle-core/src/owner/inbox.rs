@@ -180,7 +180,8 @@ impl Owner {
             ActorFrozen { actor, epoch, is_frozen } => {
                 actors.on_frozen(ctx, objects, placement, tasks, (actor, epoch), is_frozen)
             }
-            CallsWillBeAnswered { actor, epoch } => tasks.expect_answers_from(actor, epoch),
+            CallsWillBeAnswered { actor, epoch } => tasks.expect_answers_from(actor, epoch, true),
+            CallsMayNotBeAnswered { actor, epoch } => tasks.expect_answers_from(actor, epoch, false),
             AskIfSuperseded(creator) => actors.on_asked_if_superseded(ctx, objects, tasks, node, *creator),
             Group(notice) => self.groups.on_notice(ctx, objects, placement, node, *notice),
             RenewLease { asked } => actors.on_renew_lease(ctx, node, asked),

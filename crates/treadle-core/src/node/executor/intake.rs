@@ -300,6 +300,14 @@ impl Executor {
         Some(epoch)
     }
 
+    pub fn on_asked_about_calls(&self, ctx: &mut Context, caller: OwnerId, actor: RecordId, epoch: Attempt) {
+        let answer = match self.actors.worker_of(actor, epoch) {
+            Some(_) => NodeToOwner::CallsMayNotBeAnswered { actor, epoch },
+            None => NodeToOwner::CallsWillBeAnswered { actor, epoch },
+        };
+        ctx.send_to_owner(caller, answer);
+    }
+
     pub fn renew_leases(&mut self, ctx: &mut Context) {
         self.actors.forget_dead_callers(ctx);
         self.leases.renew_only(ctx, self.actors.owners().chain(self.scheduler.creators_of_groups()).collect());

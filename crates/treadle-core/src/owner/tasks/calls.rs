@@ -45,8 +45,8 @@ impl Tasks {
     }
 
     /// This instance of the actor has ended, and its node will report on every call that it was sent.
-    pub fn expect_answers_from(&mut self, actor: RecordId, epoch: Attempt) {
-        self.calls.expect_answers_from(actor, epoch);
+    pub fn expect_answers_from(&mut self, actor: RecordId, epoch: Attempt, will_come: bool) {
+        self.calls.expect_answers_from(actor, epoch, will_come);
     }
 
     pub fn on_actor_handle_removed(&mut self, objects: &mut Objects, actor: RecordId) {
@@ -87,7 +87,7 @@ impl Tasks {
             let Some(queue) = self.calls.with_unfinished_calls(actor) else { continue };
             let action = queue.next_action(ctx, actor);
             let may_old_instance_answer =
-                self.calls.queue(actor).may_old_instance_answer(ctx, &self.in_flight, &action);
+                self.calls.queue(actor).may_old_instance_answer(ctx, actor, &self.in_flight, &action);
             if may_old_instance_answer == Some(false) {
                 self.abandon_calls_in_flight(ctx, objects, placement, actor);
             }

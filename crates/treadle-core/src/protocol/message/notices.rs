@@ -49,6 +49,8 @@ pub enum NodeToOwner {
     /// To each process that has called this instance of an actor, which has ended: says that the node will still report
     /// on every call that it was sent, however long a result takes to commit.
     CallsWillBeAnswered { actor: RecordId, epoch: Attempt },
+    /// Answers `AskAboutCalls`, if the node has not heard that the instance has ended.
+    CallsMayNotBeAnswered { actor: RecordId, epoch: Attempt },
     /// To an actor's owner: says that this instance's process has been given up on while its node runs on, or that the
     /// process has answered again.
     ActorFrozen { actor: RecordId, epoch: Attempt, is_frozen: bool },

@@ -64,6 +64,9 @@ pub enum OwnerToNode {
     /// From an actor's owner to its node: ends this instance at once, although no user has asked for that. Its process
     /// runs no more user code, and hands over what it owns.
     HaltActor { actor: RecordId, epoch: Attempt },
+    /// From a caller that has heard of this instance's end from elsewhere. Answered by `CallsWillBeAnswered` or
+    /// `CallsMayNotBeAnswered`, after every result that is on its way.
+    AskAboutCalls { actor: RecordId, epoch: Attempt },
     /// From an actor's owner to its node: kills the actor's process as if it had crashed. Once the process is gone, the
     /// node answers with `ActorEnded`, or with the failure of the actor's constructor. An instance that is exiting already
     /// is only sent `ActorKilled`.

@@ -12,7 +12,7 @@ use crate::owner::session::Context;
 use crate::protocol::failure::{Failure, KILLED, Loss, lost};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorState, OwnerToOwner, RequestId};
+use crate::protocol::message::{ActorState, OwnerToNode, OwnerToOwner, RequestId};
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{LATE_ANSWERS_WITHIN, NEWS_AFTER_A_DEATH_WITHIN};
@@ -83,6 +83,10 @@ pub struct CallQueue {
     sent_to: Option<Attempt>,
     /// An instance that has ended, and whose node has said that it will report on every call.
     answering_epoch: Option<Attempt>,
+    /// An instance whose node has been asked for that promise.
+    asked_epoch: Option<Attempt>,
+    /// An instance whose node has sent all the results that it had, and could not promise the rest.
+    unanswering_epoch: Option<Attempt>,
     /// See [`ActorCall::round`].
     round: u32,
     /// While any call is unfinished, this process keeps a ref to the actor.
@@ -221,8 +225,11 @@ impl CallQueues {
         }
     }
 
-    pub fn expect_answers_from(&mut self, actor: RecordId, epoch: Attempt) {
-        self.by_actor.entry(actor).and_modify(|queue| queue.answering_epoch = queue.answering_epoch.max(Some(epoch)));
+    pub fn expect_answers_from(&mut self, actor: RecordId, epoch: Attempt, will_come: bool) {
+        if let Some(queue) = self.by_actor.get_mut(&actor) {
+            let latest = if will_come { &mut queue.answering_epoch } else { &mut queue.unanswering_epoch };
+            *latest = (*latest).max(Some(epoch));
+        }
     }
 
     /// The transient loss that blocks a call, apart from any loss of its own inputs. `is_ready` says whether those inputs
@@ -385,6 +392,8 @@ impl CallQueue {
             unanswered_kill: None,
             sent_to: None,
             answering_epoch: None,
+            asked_epoch: None,
+            unanswering_epoch: None,
             round,
             unfinished: 0,
             in_flight: 0,
@@ -429,7 +438,8 @@ impl CallQueue {
     /// If calls are in flight to an instance that is no longer the one to call, returns whether they may yet be answered.
     pub fn may_old_instance_answer(
         &mut self,
-        ctx: &Context,
+        ctx: &mut Context,
+        actor: RecordId,
         in_flight: &InFlight,
         action: &NextAction,
     ) -> Option<bool> {
@@ -449,10 +459,17 @@ impl CallQueue {
         }
         let has_waited = ctx.now() - *self.interrupted_at.get_or_insert(ctx.now()) >= LATE_ANSWERS_WITHIN;
         let node = self.sent.iter().find_map(|&serial| Some(in_flight.of(serial).last()?.node))?;
-        Some(match action {
-            NextAction::AwaitNews | NextAction::Block(_) => ctx.health(node) < Health::Dead,
-            _ => (!has_waited || self.answering_epoch == self.sent_to) && ctx.health(node) < Health::GivenUp,
-        })
+        if matches!(action, NextAction::AwaitNews | NextAction::Block(_)) {
+            return Some(ctx.health(node) < Health::Dead);
+        }
+        // No length of time shows that results are not on their way, but the answer to a question comes behind them.
+        let will_answer = self.answering_epoch == self.sent_to;
+        if let Some(epoch) = self.sent_to.filter(|_| has_waited && !will_answer)
+            && self.asked_epoch.replace(epoch) != Some(epoch)
+        {
+            ctx.send_to_node(node, OwnerToNode::AskAboutCalls { actor, epoch });
+        }
+        Some((will_answer || self.unanswering_epoch != self.sent_to) && ctx.health(node) < Health::GivenUp)
     }
 
     pub fn take_sent(&mut self) -> VecDeque<u64> {
