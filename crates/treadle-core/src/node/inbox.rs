@@ -174,6 +174,9 @@ impl Node {
     fn on_packet(&mut self, link: Endpoint, packet: Packet) {
         let (from, now) = (packet.from, self.ctx.now());
         self.router.note_received(&self.ctx, link, &packet);
+        if let Endpoint::Owner(owner) = from {
+            self.executor.on_heard_from(now, owner);
+        }
         let delivery = self.ctx.transport.receive(now, packet);
         if delivery.round_trip {
             self.cluster.on_round_trip(&self.ctx, from);

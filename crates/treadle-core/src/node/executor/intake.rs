@@ -319,9 +319,7 @@ impl Executor {
         if !silent.is_empty() {
             self.hand_back_tasks_of(ctx, &silent);
         }
-        for (worker, is_out_of_reach) in self.actors.workers(&self.leases) {
-            self.scheduler.set_cpus_lent(worker, is_out_of_reach);
-        }
+        self.review_loans();
         self.has_offered_evictions = false;
         if self.evict_for_waiting_work(ctx) {
             self.offer_evictions(ctx);
@@ -362,8 +360,24 @@ impl Executor {
         }
     }
 
+    pub fn on_heard_from(&mut self, now: Time, owner: OwnerId) {
+        self.leases.on_heard(now, owner);
+    }
+
+    fn review_loans(&mut self) {
+        for (worker, is_out_of_reach) in self.actors.workers(&self.leases) {
+            self.scheduler.set_cpus_lent(worker, is_out_of_reach);
+        }
+    }
+
     pub fn on_lease_granted(&mut self, ctx: &mut Context, owner: OwnerId, asked: Time) {
+        let had_lapsed = self.leases.has_lapsed(owner);
         let Some(until) = self.leases.on_granted(owner, asked) else { return };
+        // The owner is about to send its queued work again, which must not take the CPUs that its own actors have lent.
+        if had_lapsed {
+            self.review_loans();
+            self.review_groups(ctx);
+        }
         self.extend_leases_of_groups(owner, until);
         self.actors.owned_by(owner).for_each(|(.., worker)| ctx.send_to_owner(worker, NodeToOwner::LeaseUntil(until)));
     }

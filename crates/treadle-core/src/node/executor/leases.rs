@@ -18,7 +18,7 @@ pub(super) struct Leases(Map<OwnerId, Lease>);
 struct Lease {
     until: Time,
     asked_at: Option<Time>,
-    /// Since when a request has been unanswered, by the running clock.
+    /// Since when a request has been unanswered and the owner unheard, by the running clock.
     unanswered_since: Option<Time>,
     /// Whether the owner has been silent for so long that it is given up on.
     has_lapsed: bool,
@@ -48,6 +48,13 @@ impl Leases {
         let lease = self.0.get_mut(&owner)?;
         (lease.until, lease.unanswered_since, lease.has_lapsed) = (asked + LEASE, None, false);
         Some(lease.until)
+    }
+
+    /// A packet has come from the owner. It is not silent, although a request or a grant may be waiting behind a backlog.
+    pub fn on_heard(&mut self, now: Time, owner: OwnerId) {
+        if let Some(since) = self.0.get_mut(&owner).and_then(|lease| lease.unanswered_since.as_mut()) {
+            *since = now;
+        }
     }
 
     /// Returns the owners that have just been found to be silent.
