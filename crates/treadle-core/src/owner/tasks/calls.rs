@@ -176,7 +176,8 @@ impl Tasks {
                     queue.skip_first();
                     self.fail(ctx, objects, placement, id, failure.clone());
                 }
-                NextAction::Send(node, epoch) => {
+                // A call that is sent to a node which turns out to be dead counts as one that may have run.
+                NextAction::Send(node, epoch) if ctx.health(node) == Health::Healthy => {
                     let group = self.table[id].template.concurrency_group;
                     if !queue.has_room_in_flight(group) && self.table[id].state() == TaskState::Queued {
                         queue.hold_first_back(group);
