@@ -57,6 +57,8 @@ struct Group {
     /// The bundles that silent nodes have, while other places are sought for them. Such a node is told to let go only once
     /// those have been found, since the group's own actors may be using the only room that there is.
     in_abeyance: Map<NodeId, Vec<u32>>,
+    /// Where each bundle that has ever been lost was last.
+    last_places: Map<u32, NodeId>,
 }
 
 fn request(ctx: &mut Context, node: NodeId, request: GroupRequest) {
@@ -84,7 +86,10 @@ impl Groups {
         let (id, nodes) = (ctx.own_record(serial), vec![None; shape.bundles.len()]);
         let view = Arc::new(GroupView { id, name, shape: shape.into(), state: GroupState::Pending, nodes });
         let followers = Set::from_iter((!ctx.is_driver()).then(|| ctx.driver_id()));
-        self.own.insert(id, Group { view, followers, hosts: Set::default(), in_abeyance: Map::default() });
+        self.own.insert(
+            id,
+            Group { view, followers, hosts: Set::default(), in_abeyance: Map::default(), last_places: Map::default() },
+        );
         self.begin_placing(ctx, id, Seniority::NO_TICKET);
         self.publish(ctx, objects, placement, id, |_| {});
         id

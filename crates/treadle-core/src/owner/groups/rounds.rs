@@ -22,7 +22,7 @@ use crate::protocol::member::{Health, Member, MemberStatus};
 use crate::protocol::message::{Explanation, PendingReason};
 use crate::protocol::resources::Resources;
 use crate::protocol::time::Time;
-use crate::protocol::timing::SUSPECT_AFTER;
+use crate::protocol::timing::{HARMLESS_PAUSE, SUSPECT_AFTER};
 use crate::{Map, Set};
 
 #[derive(Debug)]
@@ -34,6 +34,9 @@ pub(super) struct Pending {
     /// left out until the next tick.
     avoided: Set<NodeId>,
     has_checked_feasibility: bool,
+    /// Where the bundles were that nodes have given up, as they do in the creator's silence, and when the last was heard of.
+    /// The group asks for those places first. Until it has, or they have stayed out of reach, no sibling asks for them.
+    former: Option<(Plan, Time)>,
 }
 
 #[derive(Debug)]
@@ -97,6 +100,7 @@ impl Groups {
             round: None,
             avoided: Set::default(),
             has_checked_feasibility: false,
+            former: None,
         });
         self.is_dirty = true;
     }
@@ -110,11 +114,15 @@ impl Groups {
         if !mem::take(&mut self.is_dirty) || !ctx.cluster().has_membership() {
             return;
         }
-        let members = candidates(ctx, placement);
+        let mut members = candidates(ctx, placement);
+        self.return_to_former_places(ctx, &members);
+        let spoken_for = self.pending.values().flat_map(|it| &it.former).flat_map(|(plan, _)| plan.keys().copied());
+        let spoken_for = Set::from_iter(spoken_for);
+        members.retain(|member| !spoken_for.contains(&member.id));
         // A group has no chance while an earlier one of the same shape has none, and a search may have thousands of those.
         let mut stuck: Set<Arc<GroupShape>> = Set::default();
         let unsettled = self.pending.iter().filter(|(_, it)| it.round.as_ref().is_none_or(|round| round.is_waiting));
-        for id in Vec::from_iter(unsettled.map(|(&id, _)| id)) {
+        for id in Vec::from_iter(unsettled.filter(|(_, it)| it.former.is_none()).map(|(&id, _)| id)) {
             let view = self.own[&id].view.clone();
             let is_whole = view.state == GroupState::Pending;
             if is_whole && stuck.contains(&view.shape) {
@@ -124,6 +132,23 @@ impl Groups {
                 stuck.insert(view.shape.clone());
             }
         }
+    }
+
+    fn return_to_former_places(&mut self, ctx: &mut Context, members: &[Arc<Member>]) {
+        let (usable, mut returning) = (Set::from_iter(members.iter().map(|member| member.id)), Vec::new());
+        for (id, pending) in &mut self.pending {
+            let Some((plan, lost_at)) = &pending.former else { continue };
+            let view = &self.own[id].view;
+            let is_leaving =
+                |&node: &NodeId| ctx.is_dead(node) || ctx.cluster().status(node) == Some(MemberStatus::Draining);
+            let is_whole = plan.values().map(Vec::len).sum::<usize>() == view.unplaced().count();
+            if !is_whole || plan.keys().any(is_leaving) || ctx.now() - *lost_at >= HARMLESS_PAUSE {
+                pending.former = None;
+            } else if plan.keys().all(|node| usable.contains(node) && !self.own[id].in_abeyance.contains_key(node)) {
+                returning.extend(pending.former.take().map(|(plan, _)| (view.clone(), plan)));
+            }
+        }
+        returning.into_iter().for_each(|(view, plan)| self.begin_round(ctx, &view, plan));
     }
 
     /// Returns whether the group seems to have room at once.
@@ -200,7 +225,16 @@ impl Groups {
             GroupNotice::Lost { group, indices } => {
                 let kept = self.own.get_mut(&group).and_then(|group| group.in_abeyance.get_mut(&node));
                 kept.into_iter().for_each(|kept| kept.retain(|index| !indices.contains(index)));
-                self.on_lost(ctx, objects, placement, group, node, indices)
+                self.on_lost(ctx, objects, placement, group, node, indices);
+                self.note_former_places(ctx, group);
+                // A sibling's claim may have crossed this notice, and have been granted the very room.
+                let has_crossed = |(id, pending): &(&RecordId, &Pending)| {
+                    pending.asked_nodes().any(|it| it == node)
+                        && self.own[*id].last_places.values().all(|&it| it != node)
+                };
+                for sibling in Vec::from_iter(self.pending.iter().filter(has_crossed).map(|(&id, _)| id)) {
+                    self.withdraw(ctx, sibling);
+                }
             }
             GroupNotice::Vacancy(vacancy) => {
                 self.vacancies.forget(node);
@@ -276,12 +310,22 @@ impl Groups {
             // The present plan may rest on where the lost bundles were.
             self.withdraw(ctx, id);
             self.vacancies.outdate(node);
+            self.own.entry(id).and_modify(|group| group.last_places.extend(indices.iter().map(|&index| (index, node))));
             self.begin_placing(ctx, id, Seniority::FIRST_TICKET);
             self.publish(ctx, objects, placement, id, |view| {
                 view.state = GroupState::Rescheduling;
                 indices.into_iter().for_each(|index| view.nodes[index as usize] = None);
             });
         }
+    }
+
+    fn note_former_places(&mut self, ctx: &Context, id: RecordId) {
+        let (Some(group), Some(pending)) = (self.own.get(&id), self.pending.get_mut(&id)) else { return };
+        let mut plan = Plan::new();
+        for (index, _) in group.view.unplaced() {
+            group.last_places.get(&index).into_iter().for_each(|&node| plan.entry(node).or_default().push(index));
+        }
+        pending.former = Some((plan, ctx.now()));
     }
 
     /// The bundles that have found no other place stay on their node, if that answers again.
