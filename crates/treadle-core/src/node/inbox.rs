@@ -301,7 +301,9 @@ impl Node {
             OwnerToNode::Outcomes(outcomes) => subscriptions.on_outcomes(ctx, owner, outcomes.0),
             OwnerToNode::ListBarrierParticipants { id, job, first } => {
                 let workers = executor.attached_workers_of(job);
-                if let Some(endpoints) = borrow_barrier::participants(ctx, cluster.peers(), job, workers, first) {
+                if let Some(endpoints) = borrow_barrier::participants(ctx, cluster.peers(), job, workers, first)
+                    && !executor.has_undelivered_refs_of_dead_workers(ctx, job)
+                {
                     ctx.send_to_owner(owner, NodeToOwner::BarrierParticipants { id, endpoints });
                 }
             }

@@ -80,8 +80,8 @@ use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::job::JobStats;
 use crate::protocol::member::Member;
 use crate::protocol::message::{
-    AttemptReport, AttemptResult, ExplainTarget, Explanation, HistoryPage, InputIndices, InputPieces, NodeToOwner,
-    PendingReason, ReadMiss, RequestId, RetirePolicy, Sources,
+    AttemptReport, AttemptResult, ExplainTarget, Explanation, HistoryPage, InputIndices, InputPieces, Message,
+    NodeToOwner, PendingReason, ReadMiss, RequestId, RetirePolicy, Sources,
 };
 use crate::protocol::resources::{CPU, Resources};
 use crate::protocol::task::{Strategy, Template};
@@ -452,6 +452,19 @@ impl Executor {
 
     pub fn attached_workers_of(&self, job: JobId) -> impl Iterator<Item = OwnerId> {
         self.workers.iter().filter(move |(_, worker)| worker.job == job && worker.is_attached()).map(|(id, _)| id)
+    }
+
+    /// Whether a result has refs inside that nothing but its dead worker's borrows keeps alive, until its owner has it.
+    pub fn has_undelivered_refs_of_dead_workers(&self, ctx: &Context, job: JobId) -> bool {
+        let sent = ctx.transport.undelivered_messages().filter_map(|message| match message {
+            Message::NodeToOwner(NodeToOwner::AttemptEnded(report)) => Some(report),
+            _ => None,
+        });
+        sent.chain(self.results.held_reports()).any(|report| {
+            let AttemptResult::Succeeded(output) = &report.result else { return false };
+            output.nested.as_ref().is_some_and(|nested| self.workers.get(nested.worker).is_none())
+                && self.job_of(report.attempt_id.record.owner) == Some(job)
+        })
     }
 
     /// Returns whether the process is one of this node's workers, and has not been sent any task.

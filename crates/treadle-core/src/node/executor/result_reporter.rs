@@ -184,6 +184,10 @@ impl ResultReporter {
         self.queues.keys().copied()
     }
 
+    pub fn held_reports(&self) -> impl Iterator<Item = &AttemptReport> {
+        self.queues.values().flatten()
+    }
+
     pub fn tasks_awaiting_records_from(&self, worker: OwnerId) -> impl Iterator<Item = AttemptId> {
         self.awaiting_records
             .iter()
