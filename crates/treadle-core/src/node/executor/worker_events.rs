@@ -28,6 +28,9 @@ use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, SUSPECT_AFTER};
 use crate::protocol::wire::Blob;
 
+/// A stored value's report and metadata take about this much memory themselves.
+const INLINE_BEHIND_A_BACKLOG: u32 = 1024;
+
 /// These methods handle a worker that is working normally.
 impl Executor {
     /// A worker that this node started has attached, and can be sent its tasks. This does nothing unless `id` is one of
@@ -79,8 +82,10 @@ impl Executor {
             return;
         }
         let (job, kind, second_copy) = (task.job, task.batch.template.kind, task.batch.template.second_copy);
+        // Reports that wait for their owner cannot be spilled, so behind a backlog they do not carry their values.
+        let has_backlog = !ctx.transport.has_credit(attempt_id.record.owner.into());
         let storage = Storage {
-            inline_bytes: task.batch.inline_bytes,
+            inline_bytes: task.batch.inline_bytes.min(if has_backlog { INLINE_BEHIND_A_BACKLOG } else { u32::MAX }),
             second_copy,
             is_already_saved: false,
             job: Some(job),
