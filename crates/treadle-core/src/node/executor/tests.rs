@@ -323,6 +323,21 @@ fn a_crash_among_brief_tasks_blames_none_of_them_until_one_crashes_alone() {
 }
 
 #[test]
+fn a_forced_cancellation_does_not_kill_a_worker_whose_other_tasks_may_be_leaving_dependents() {
+    let mut fixture = Fixture::new();
+    fixture.submit(Batch { estimate: BRIEF, ..needing_cpus(2) }, 0..3);
+    assert_eq!(fixture.poll(), [0, 1, 2]);
+    let worker = fixture.worker_of(0);
+    fixture.executor.cancel(&mut fixture.ctx, attempt(2), true, ChildPolicy::Spared);
+    fixture.poll();
+    fixture.executor.on_worker_has_dependents(worker, true);
+    fixture.executor.on_program_stopped(&mut fixture.ctx, worker, true);
+    assert_eq!(fixture.poll(), [0]);
+    assert!(matches!(fixture.results[..], [(2, AttemptResult::Failed { failure: Failure::Cancelled { .. }, .. })]));
+    assert!(fixture.executor.workers.get(worker).is_some());
+}
+
+#[test]
 fn a_task_that_overruns_its_timeout_fails_and_its_worker_is_killed() {
     let (mut fixture, timeout) = (Fixture::new(), Duration::from_secs(1));
     fixture.submit(batch(Template { timeout: Some(timeout), ..template("slow") }), 0..1);

@@ -509,7 +509,10 @@ impl Executor {
 
     /// Stops a worker's code at once. Its process stays if it has dependents, unless the node needs its memory.
     fn stop_worker(&mut self, ctx: &mut Context, id: OwnerId) {
-        if self.workers.get(id).is_some_and(Worker::has_live_dependents) && !self.memory.is_victim(id) {
+        // The other tasks that it has been sent may be leaving dependents at this very moment.
+        let may_have_any =
+            |it: &Worker| it.has_live_dependents() || (it.sent.len() > 1 && it.actor().is_none() && !it.is_frozen());
+        if self.workers.get(id).is_some_and(may_have_any) && !self.memory.is_victim(id) {
             self.workers.halt_and_keep(ctx, id);
         } else {
             self.workers.kill_after_handover(ctx, id);
