@@ -351,7 +351,16 @@ impl Owner {
             PartlyLost { record, outcome, pieces } => objects.on_partly_lost(ctx, record, outcome, pieces),
             RecordBlocked { record, loss } => objects.on_borrowed_record_blocked(ctx, record, loss),
             RecordDelayed { record, delayed_for } => objects.on_borrowed_record_delayed(ctx, record, delayed_for),
-            Cancel { record, force, children } => _ = tasks.cancel(ctx, objects, placement, record, force, children),
+            Cancel { record, force, children } => {
+                // A borrower cannot tell a call from a task, so it has not been given the error.
+                if tasks.cancel(ctx, objects, placement, record, force, children).is_err() {
+                    _ = tasks.cancel(ctx, objects, placement, record, false, children);
+                    ctx.warn(format!(
+                        "Call {record} was cancelled without force, because an actor's method cannot be cancelled with \
+                         force=True. To end the actor, use kill()."
+                    ));
+                }
+            }
             SubmittedNothing => tasks.on_submitted_nothing(from),
             TakeTasks(transferred) => self.take_tasks(from, transferred),
             TasksTaken => inheritance.on_tasks_taken(),
