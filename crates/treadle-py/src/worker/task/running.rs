@@ -136,9 +136,41 @@ fn on_unraisable(report: Bound<'_, PyAny>) -> PyResult<()> {
 /// repeated.
 #[pyfunction]
 fn on_interrupt(_signal: i32, frame: Bound<'_, PyAny>) -> PyResult<()> {
-    if is_importing(frame)? {
+    let py = frame.py();
+    if is_importing(frame.clone())? {
         return Ok(());
     }
+    if !is_inside_asyncio(frame)? {
+        return raise_if_cancelled();
+    }
+    let event_loop = py.import("asyncio")?.call_method0("_get_running_loop")?;
+    if !event_loop.is_none() {
+        event_loop.call_method1("call_soon_threadsafe", (wrap_pyfunction!(raise_if_cancelled, py)?,))?;
+    }
+    Ok(())
+}
+
+/// Whether asyncio's own code is running, and no coroutine or callback of the task's. An exception there can lose a coroutine's
+/// wake-up, for which `asyncio.run` would then wait for ever. So the loop is given it as a callback.
+fn is_inside_asyncio(mut frame: Bound<'_, PyAny>) -> PyResult<bool> {
+    /// `inspect.CO_COROUTINE` and `inspect.CO_ASYNC_GENERATOR`.
+    const IS_ASYNC: u32 = 0x80 | 0x200;
+    let mut is_innermost = true;
+    while !frame.is_none() {
+        let code = frame.getattr("f_code")?;
+        if frame.getattr("f_globals")?.call_method1("get", ("__package__",))?.eq("asyncio")? {
+            return Ok(is_innermost || code.getattr("co_qualname")?.ne("Handle._run")?);
+        }
+        if code.getattr("co_flags")?.extract::<u32>()? & IS_ASYNC != 0 {
+            break;
+        }
+        (frame, is_innermost) = (frame.getattr("f_back")?, false);
+    }
+    Ok(false)
+}
+
+#[pyfunction]
+fn raise_if_cancelled() -> PyResult<()> {
     let should_raise =
         RUNNING.with_borrow(|task| task.as_ref().is_some_and(|task| task.get().cancellation.take_interrupt()));
     if should_raise { Err(interruption()) } else { Ok(()) }
