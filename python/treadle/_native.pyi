@@ -316,6 +316,9 @@ def wait(refs: list[_T], num_returns: int = 1, timeout: float | None = None) -> 
 def cancel(ref: ObjectRef[Any], force: bool, recursive: bool) -> None:
     """Cancels the task that makes the object. Raises `ValueError` if `force` is used on an actor's method."""
 
+def is_in_memory(ref: ObjectRef[Any]) -> bool:
+    """Whether this process has the object's value or error, so that reading it would wait for no node."""
+
 def is_ready(ref: ObjectRef[Any]) -> bool:
     """Whether the object is saved or has failed, as far as this process knows. No message is sent."""
 

@@ -11,6 +11,7 @@ from treadle import _native
 from treadle._native import ObjectRef
 from treadle._objects import callbacks
 from treadle._objects.latch import Latch
+from treadle._session import job_ending
 from treadle.exceptions import GetTimeoutError
 
 T = TypeVar("T")
@@ -114,7 +115,9 @@ def future(ref: ObjectRef[T]) -> concurrent.futures.Future[T]:
 
 def resolve(ref: ObjectRef[Any], now: Settle, later: callbacks.Callback) -> callbacks.Stop:
     """Calls `now` before returning if the value is available at once. Otherwise calls `later`, on another thread."""
-    if _native.is_ready(ref) and _settle_if_read(ref, 0, now):
+    # A read from a node may take any time, and this thread may run an event loop. An exit handler may get no other.
+    may_read_here = _native.is_in_memory(ref) or job_ending.is_in_exit_handler()
+    if may_read_here and _native.is_ready(ref) and _settle_if_read(ref, 0, now):
         return _do_nothing
     return callbacks.when_ready(ref, later)
 

@@ -143,6 +143,11 @@ impl Owner {
         self.objects.status(&self.ctx, record)
     }
 
+    /// Whether this process has the record's values, and need not read them from a node.
+    pub fn has_in_memory(&self, record: RecordId) -> bool {
+        self.objects.get(record).is_some_and(|record| record.is_in_memory())
+    }
+
     /// As [`Self::status`], but a record is `Pending` while a waiter would sit out its loss.
     pub fn status_for_waiters(&self, record: RecordId) -> Status {
         match self.status(record) {

@@ -19,7 +19,7 @@ pub fn with_stored_cause(error: Vec<u8>, cause: ObjectId) -> Vec<u8> {
     [&error, &id[..], &[id.len() as u8], STORED_CAUSE].concat()
 }
 
-pub(crate) fn stored_cause_in(error: &[u8]) -> Option<ObjectId> {
+pub fn stored_cause_in(error: &[u8]) -> Option<ObjectId> {
     let (&length, rest) = error.strip_suffix(STORED_CAUSE)?.split_last()?;
     wire::from_bytes(&rest[rest.len().checked_sub(length.into())?..]).ok()
 }

@@ -5,6 +5,8 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList};
 use treadle_core::Map;
 use treadle_core::owner::{CannotForce, Status};
+use treadle_core::protocol::failure::Failure::Raised;
+use treadle_core::protocol::failure::stored_cause_in;
 
 use super::failure::Failure;
 use super::wait;
@@ -54,6 +56,15 @@ pub fn is_ready(r#ref: &ObjectRef) -> PyResult<bool> {
     let (object, session) = r#ref.locate()?;
     Ok(session.with(|owner| {
         owner.status_for_waiters(object.record) != Status::Pending && !owner.would_sit_out_piece(object)
+    })?)
+}
+
+#[pyfunction]
+pub fn is_in_memory(r#ref: &ObjectRef) -> PyResult<bool> {
+    let (object, session) = r#ref.locate()?;
+    Ok(session.with(|owner| match owner.status(object.record) {
+        Status::Failed(failure) => !matches!(&*failure, Raised(error) if stored_cause_in(error).is_some()),
+        Status::Pending | Status::Saved => owner.has_in_memory(object.record),
     })?)
 }
 
