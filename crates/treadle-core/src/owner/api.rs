@@ -399,6 +399,9 @@ impl Owner {
         if self.actors.is_alive(actor) {
             self.start_task(actor, submission);
         }
+        if is_named {
+            self.ctx.send_to_owner(self.ctx.driver_id(), OwnerToOwner::ConfirmActorName(actor));
+        }
     }
 
     /// Call this for each actor's handle among a task's arguments, before the task is submitted. Nothing else tells a

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Owner;
-use super::actors::{InstanceEnd, Question};
+use super::actors::{InstanceEnd, NameRequest, Question};
 use super::objects::Unread;
 use super::session::{HealthChanges, Inbound};
 use super::tasks::RerunNote;
@@ -386,11 +386,9 @@ impl Owner {
             }
             KillHeard { actor, request } => tasks.on_kill_heard(actor, request),
             ResolveActorName { operation, name, claim } => {
-                ctx.send_to_owner(
-                    from,
-                    ActorNameResolved { operation, existing: actors.look_up_or_claim(name, claim) },
-                );
+                actors.on_name_request(ctx, NameRequest { asker: from, operation, name, claim })
             }
+            ConfirmActorName(actor) => actors.confirm_name(ctx, actor),
             ActorNameResolved { operation, existing } => {
                 actors.on_name_resolved(ctx, objects, placement, tasks, operation, existing)
             }

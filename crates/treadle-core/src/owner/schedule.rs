@@ -121,6 +121,7 @@ Resumption,
         TiedReruns,
         Actors,
         Loans,
+        Names,
 Groups,
         Calls,
         UnreadErrors,
@@ -440,6 +441,7 @@ impl Owner {
             Periodic::UnwantedReruns => tasks.expire_unwanted_reruns(ctx),
             Periodic::TiedReruns => tasks.review_tied_reruns(ctx, objects, placement),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
+            Periodic::Names => actors.review_name_requests(ctx),
             Periodic::Loans => actors.review_loans(ctx, objects, tasks),
             Periodic::Groups => {
                 self.groups.review(ctx, objects, placement, actors);
@@ -464,6 +466,7 @@ impl Owner {
         match step {
             Periodic::Retransmission => session.transport_needs_ticks(ctx),
             Periodic::Link => session.needs_ticks(ctx) || ctx.open_operations() > 0 || !objects.is_empty(),
+            Periodic::Names => self.actors.unconfirmed_claimants().next().is_some(),
             Periodic::Groups => self.groups.has_any(),
             Periodic::Progress => {
                 self.progress_reporter.has_news(tasks.counter())
@@ -546,6 +549,7 @@ impl Owner {
         self.advance_last_calls();
         if self.worker.has_program_stopped() {
             self.tasks.abandon_streams(&mut self.ctx, &mut self.objects);
+            self.actors.end_unsubmitted(&mut self.ctx, &mut self.objects, &mut self.placement, &mut self.tasks);
         }
         if policy == RetirePolicy::OutOfTime {
             self.end_actors_if_only_a_cycle_needs_them();
@@ -680,7 +684,7 @@ impl Owner {
         watching.extend(worker.has_program_stopped().then(|| ctx.peers_that_must_hear()).into_iter().flatten());
         let is_ending = worker.is_retiring_at_once() || worker.last_calls().is_in_its_turn();
         watching.extend(actors.awaited_processes(ctx).filter(|_| is_ending).map(Endpoint::Owner));
-        watching.extend(actors.endings().watched_workers().map(Endpoint::Owner));
+        watching.extend(actors.endings().watched_workers().chain(actors.unconfirmed_claimants()).map(Endpoint::Owner));
         watching.extend(actors.wind_down().watched_endpoints(ctx).chain(ctx.asked_processes().map(Endpoint::Owner)));
         session.send_watch_request(ctx, watching, objects.borrowers().iter());
     }

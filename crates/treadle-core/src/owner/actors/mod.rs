@@ -37,6 +37,7 @@ pub use self::end_order::FamilyGoal;
 use self::endings::Endings;
 use self::isolation::Isolation;
 use self::leases::Leases;
+pub use self::names::NameRequest;
 use self::names::{NameRegistry, NameRequests};
 use self::only_called::OnlyCalled;
 pub use self::wind_down::Question;

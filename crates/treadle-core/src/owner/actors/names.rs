@@ -3,22 +3,37 @@
 use std::mem;
 
 use super::Actors;
-use crate::Map;
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::owner::tasks::{Tasks, actor_died};
 use crate::owner::types::{Answer, Step};
 use crate::protocol::failure::{Loss, lost};
-use crate::protocol::ids::{OperationId, RecordId};
+use crate::protocol::ids::{OperationId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{NamedActor, OwnerToOwner};
+use crate::{Map, Set};
+
+const INTERRUPTED: &str = "its creation was interrupted";
 
 /// Only a driver's registry has entries. Each of the two maps is the inverse of the other.
 #[derive(Debug, Default)]
 pub(super) struct NameRegistry {
     actors: Map<String, NamedActor>,
     names: Map<RecordId, String>,
+    /// The actors that have been given a name, and whose constructors have yet to be submitted. A creator that is halted just
+    /// then never submits one, so nobody else is given such an actor.
+    unconfirmed: Set<RecordId>,
+    /// The requests for those actors' names, oldest first.
+    waiting: Vec<NameRequest>,
+}
+
+#[derive(Debug)]
+pub struct NameRequest {
+    pub asker: OwnerId,
+    pub operation: OperationId,
+    pub name: String,
+    pub claim: Option<NamedActor>,
 }
 
 /// This process's requests to the driver's registry.
@@ -46,6 +61,41 @@ impl NameRequests {
 
 /// These methods run in the driver, which keeps the registry of names and answers requests about it.
 impl Actors {
+    /// A request waits for an unconfirmed claim, unless the claimant has been given up on.
+    pub fn on_name_request(&mut self, ctx: &mut Context, request: NameRequest) {
+        let is_awaited = |it: &NamedActor| {
+            self.registry.unconfirmed.contains(&it.actor)
+                && it.actor.owner != request.asker
+                && ctx.health(it.actor.owner) < Health::GivenUp
+        };
+        if self.registry.actors.get(&request.name).is_some_and(is_awaited) {
+            return self.registry.waiting.push(request);
+        }
+        let NameRequest { asker, operation, name, claim } = request;
+        // A driver is never halted.
+        let claimant = claim.as_ref().map(|claim| claim.actor).filter(|actor| !actor.owner.is_driver());
+        let existing = self.look_up_or_claim(name, claim);
+        self.registry.unconfirmed.extend(claimant.filter(|_| existing.is_none()));
+        ctx.send_to_owner(asker, OwnerToOwner::ActorNameResolved { operation, existing });
+    }
+
+    pub fn confirm_name(&mut self, ctx: &mut Context, actor: RecordId) {
+        self.registry.unconfirmed.remove(&actor);
+        self.review_name_requests(ctx);
+    }
+
+    pub fn review_name_requests(&mut self, ctx: &mut Context) {
+        for request in mem::take(&mut self.registry.waiting) {
+            if !ctx.is_dead(request.asker) {
+                self.on_name_request(ctx, request);
+            }
+        }
+    }
+
+    pub fn unconfirmed_claimants(&self) -> impl Iterator<Item = OwnerId> {
+        self.registry.unconfirmed.iter().map(|actor| actor.owner)
+    }
+
     /// Returns the actor that has the name. If none has, the name is given to `claim`.
     pub fn look_up_or_claim(&mut self, name: String, claim: Option<NamedActor>) -> Option<NamedActor> {
         let existing = self.registry.actors.get(&name).cloned();
@@ -61,10 +111,13 @@ impl Actors {
     }
 
     pub fn remove_name(&mut self, actor: RecordId) {
+        self.registry.unconfirmed.remove(&actor);
+        self.registry.waiting.retain(|request| request.claim.as_ref().is_none_or(|claim| claim.actor != actor));
         self.registry.names.remove(&actor).and_then(|name| self.registry.actors.remove(&name));
     }
 
     pub fn remove_names_of_dead_owners(&mut self, ctx: &Context) {
+        self.registry.unconfirmed.retain(|actor| !ctx.is_dead(actor.owner));
         self.registry.names.retain(|actor, _| !ctx.is_dead(actor.owner));
         self.registry.actors.retain(|_, named| !ctx.is_dead(named.actor.owner));
     }
@@ -155,6 +208,19 @@ impl Actors {
         }
     }
 
+    /// This process's program has stopped, so it will submit no constructor for a name that it has claimed.
+    pub fn end_unsubmitted(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+        tasks: &mut Tasks,
+    ) {
+        for actor in Vec::from_iter(self.living().filter(|&actor| tasks.get(actor).is_none())) {
+            self.end(ctx, objects, placement, tasks, actor, actor_died(actor, INTERRUPTED));
+        }
+    }
+
     /// Gives up a name that was claimed for an actor whose constructor will not be submitted. Other processes may have
     /// found the actor by its name already, and must not wait for a constructor that never comes.
     fn withdraw_claim(
@@ -165,7 +231,7 @@ impl Actors {
         tasks: &mut Tasks,
         actor: RecordId,
     ) {
-        self.end(ctx, objects, placement, tasks, actor, actor_died(actor, "its creation was interrupted"));
+        self.end(ctx, objects, placement, tasks, actor, actor_died(actor, INTERRUPTED));
         objects.release(ctx, actor.span(0..1));
     }
 

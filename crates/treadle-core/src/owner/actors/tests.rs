@@ -1,15 +1,15 @@
 use std::time::Duration;
 
-use super::Actors;
 use super::isolation::Isolation;
+use super::{Actors, NameRequest};
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
-use crate::owner::samples::{inline_result, sample_node, sample_submission, sample_template};
+use crate::owner::samples::{inline_result, other_worker, sample_node, sample_submission, sample_template};
 use crate::owner::session::Context;
 use crate::owner::tasks::{TaskEvent, Tasks};
 use crate::protocol::ids::{Attempt, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::message::{ActorState, AttemptReport, NamedActor};
+use crate::protocol::message::{ActorState, AttemptReport, NamedActor, OwnerToOwner};
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{LEASE, LEASE_SLACK};
@@ -151,5 +151,31 @@ fn a_claim_whose_answer_is_never_taken_ends_its_actor() {
         }
         actors.forget_operation(ctx, objects, placement, tasks, operation);
         assert_eq!(actors.is_alive(claim.actor), is_taken);
+    }
+}
+
+#[test]
+fn nobody_is_given_an_actor_whose_creator_may_yet_be_halted_before_it_submits_the_constructor() {
+    for is_submitted in [false, true] {
+        let (mut ctx, mut actors) = (Context::sample_driver(), Actors::default());
+        let [first, second] = [1, 2].map(|number| RecordId { owner: other_worker(number), serial: 1, item: 0 });
+        for actor in [first, second] {
+            let (operation, claim) = (ctx.open_operation(), Some(NamedActor { actor, description: Blob::default() }));
+            actors.on_name_request(
+                &mut ctx,
+                NameRequest { asker: actor.owner, operation, name: "name".to_owned(), claim },
+            );
+        }
+        assert!(matches!(ctx.take_sent_to_owners()[..], [(to, _)] if to == first.owner));
+        if is_submitted {
+            actors.confirm_name(&mut ctx, first)
+        } else {
+            actors.remove_name(first)
+        }
+        actors.review_name_requests(&mut ctx);
+        let [(to, OwnerToOwner::ActorNameResolved { existing, .. })] = &ctx.take_sent_to_owners()[..] else {
+            panic!("no answer")
+        };
+        assert_eq!((*to, existing.as_ref().map(|it| it.actor)), (second.owner, is_submitted.then_some(first)));
     }
 }

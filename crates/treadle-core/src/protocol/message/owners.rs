@@ -166,6 +166,8 @@ pub enum OwnerToOwner {
     ActorIsEnding(OperationId),
     /// From an actor's owner, or a process that it has told, to the job's driver: releases the name of an actor that has ended.
     RemoveActorName(RecordId),
+    /// From a process that has been given a name to the job's driver: says that the actor's constructor has been submitted.
+    ConfirmActorName(RecordId),
     /// Asks or tells about placement groups.
     Group(Box<GroupMessage>),
     /// From an actor to the process that created it: says that it has a `__ray_shutdown__`, or actors of its own.
