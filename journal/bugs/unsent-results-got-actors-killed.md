@@ -12,11 +12,11 @@ A small result travels in its report, and nothing bounded or spilled the reports
 
 ## The fix
 
-While the channel to an owner is full, its results of over 1 KiB are stored like large ones, so they can be spilled.
+While the channel to an owner is full, its results of over 1 KiB are stored like large ones, so they can be spilled. That alone failed when the node was cut off, since their commits then waited in memory. So an actor now starts no call while its job has too many uncommitted bytes, which already held for tasks.
 
 ## The cost
 
-An owner that falls that far behind has to fetch those results.
+An owner that falls that far behind has to fetch those results. An actor whose results are large runs no faster than they are replicated.
 
 ## The test
 

@@ -379,6 +379,8 @@ impl Executor {
             self.review_groups(ctx);
         }
         self.extend_leases_of_groups(owner, until);
-        self.actors.owned_by(owner).for_each(|(.., worker)| ctx.send_to_owner(worker, NodeToOwner::LeaseUntil(until)));
+        for (.., worker) in self.actors.owned_by(owner).filter(|(.., worker)| !self.behind_commits.contains(worker)) {
+            ctx.send_to_owner(worker, NodeToOwner::LeaseUntil(until));
+        }
     }
 }

@@ -134,6 +134,9 @@ impl Executor {
             self.result_batcher.add(ctx.now(), job, report);
         } else {
             self.report_output(ctx, report, storage);
+            if kind == Kind::Method && self.results.holds_report_on(attempt_id) {
+                self.hold_actor_if_behind_commits(ctx, worker, job);
+            }
         }
     }
 
