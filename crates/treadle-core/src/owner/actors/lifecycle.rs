@@ -247,6 +247,8 @@ impl Actors {
 
     pub(super) fn stop_instance(&mut self, ctx: &mut Context, id: RecordId, force: bool) {
         if let Some((node, epoch)) = self.all.get_mut(&id).and_then(|actor| actor.instance.take()) {
+            // An instance that is being killed would begin its hook, and die in it.
+            let force = force || self.all[&id].killed == Some(epoch);
             ctx.send_to_node(node, OwnerToNode::StopActor { actor: id, epoch, force });
             if !force {
                 self.note_orderly_end(ctx, id, (node, epoch));
