@@ -76,3 +76,20 @@ def test_a_jobs_list_of_gpus_gives_no_gpu_two_holders(monkeypatch, of_node, expe
     with treadle.init(num_cpus=2, num_gpus=2, runtime_env={"env_vars": {"CUDA_VISIBLE_DEVICES": "1"}}):
         trainers = [Trainer.remote() for _ in range(2)]
         assert sorted(treadle.get([trainer.gpu.remote() for trainer in trainers])) == expected
+
+
+def test_a_folder_is_sent_although_all_of_its_files_are_ignored(shared_cluster, tmp_path):
+    write(tmp_path, {".gitignore": "*.log\nbuilt/", "logs/old/a.log": "", "out/.gitignore": "*", "built/b": ""})
+    treadle.init(shared_cluster.address, runtime_env={"working_dir": tmp_path})
+    listing = treadle.remote(lambda: sorted(map(str, Path().rglob("*"))))
+    assert treadle.get(listing.remote()) == [".gitignore", "logs", "logs/old", "out"]
+
+
+def test_a_submitted_jobs_modules_are_sent_although_its_driver_names_a_working_dir(shared_cluster, tmp_path):
+    program = (
+        "import shutil, treadle; treadle.init(runtime_env={'working_dir': 'part'}); shutil.rmtree('.py_modules')\n"
+    )
+    program += "print(treadle.get(treadle.remote(lambda: __import__('rates').ORIGIN).remote()))"
+    write(tmp_path, {"project/part/night.py": program, "rates.py": "ORIGIN = 'sent'"})
+    fields = {"working_dir": tmp_path / "project", "py_modules": [tmp_path / "rates.py"]}
+    assert "sent" in output_of(shared_cluster, "python part/night.py", **fields)

@@ -28,7 +28,7 @@ _LARGEST_NAMED = 3
 _Rules = Sequence[tuple[str, Path, IgnoreFile]]
 
 
-def pack(path: Path, *, under: str, excludes: Sequence[str]) -> bytes:
+def pack(path: Path, *, under: str, excludes: Sequence[str], obeys_ignore_files: bool = True) -> bytes:
     """Returns an archive of `path`.
 
     A folder's files are stored with the prefix `under`, and a single Python file is stored under that name. Any other
@@ -36,7 +36,8 @@ def pack(path: Path, *, under: str, excludes: Sequence[str]) -> bytes:
     """
     try:
         if path.is_dir():
-            found = _walk(path, [("excludes", path, IgnoreFile([*_NEVER_WANTED, *excludes]))], above=())
+            ignore_files = _IGNORE_FILES if obeys_ignore_files else ()
+            found = _walk(path, [("excludes", path, IgnoreFile([*_NEVER_WANTED, *excludes]))], ignore_files, above=())
             return _zip(path, ((Path(under, file.relative_to(path)).as_posix(), file) for file in found))
         if path.suffix == ".py":
             return _zip(path, [(under, path)])
@@ -80,27 +81,26 @@ def _is_left_out(path: Path, is_folder: bool, rules: _Rules) -> bool:
     return any(verdicts.values())
 
 
-def _walk(folder: Path, rules: _Rules, above: tuple[Path, ...]) -> Iterator[Path]:
-    """Yields the files and the empty folders under `folder`.
+def _walk(folder: Path, rules: _Rules, ignore_files: Sequence[str], above: tuple[Path, ...]) -> Iterator[Path]:
+    """Yields the files under `folder`, and the folders of which nothing else is sent.
 
     It follows links that form no cycle, and skips virtual environments.
     """
     real = folder.resolve()
-    if real in above or (above and (folder / "pyvenv.cfg").exists()):
+    if real in above or (above and any((folder / mark).exists() for mark in ("pyvenv.cfg", "conda-meta"))):
         return
-    for ignore in filter(Path.is_file, map(folder.joinpath, _IGNORE_FILES)):
+    for ignore in filter(Path.is_file, map(folder.joinpath, ignore_files)):
         lines = ignore.read_text("utf-8-sig", errors="replace").splitlines()
         rules = [*rules, (ignore.name, folder, IgnoreFile(lines))]
-    paths = sorted(folder.iterdir())
-    if above and not paths:
-        yield folder
-    for path in paths:
+    is_empty = True
+    for path in sorted(folder.iterdir()):
         if _is_left_out(path, is_folder := path.is_dir(), rules):
             continue
-        if is_folder:
-            yield from _walk(path, rules, (*above, real))
-        elif path.is_file():
-            yield path
+        for found in _walk(path, rules, ignore_files, (*above, real)) if is_folder else filter(Path.is_file, [path]):
+            is_empty = False
+            yield found
+    if above and is_empty:
+        yield folder
 
 
 def _zip(source: Path, files: Iterable[tuple[str, Path]]) -> bytes:
@@ -140,7 +140,8 @@ def _open(what: str, archive: bytes) -> zipfile.ZipFile:
 
 
 def _check_size(what: str, sizes: list[tuple[str, int]]) -> None:
-    advice = "Leave files out with 'excludes' or a .gitignore, and pass data with put() or through shared storage."
+    advice = "Leave files out with 'excludes', or before you submit with a .gitignore. "
+    advice += "Pass data with put() or through shared storage."
     if len(sizes) > MOST_FILES:
         raise RuntimeEnvSetupError(f"{what} has more than {MOST_FILES:,} files. {advice}")
     if (total := sum(size for _, size in sizes)) > MOST_BYTES:

@@ -74,6 +74,12 @@ class ShippedPath(str):
         return path
 
 
+class CommandsFolder(str):
+    """A folder of a submitted command. Ignore files have had their say, so its tasks get whatever it holds."""
+
+    __slots__ = ()
+
+
 class JobSetup(NamedTuple):
     """A job's settings. They travel as JSON, so that a worker on the wrong Python can still read them and say so."""
 

@@ -21,7 +21,7 @@ from typing import Any, NamedTuple
 from treadle import _native
 from treadle._runtime_env import archives
 from treadle._runtime_env.code_cache import CodeCache, Kind
-from treadle._runtime_env.job_setup import CodePackage, JobSetup, ShippedPath
+from treadle._runtime_env.job_setup import CodePackage, CommandsFolder, JobSetup, ShippedPath
 from treadle.exceptions import ObjectLostError, OwnerDiedError, RuntimeEnvSetupError, UnsupportedError
 
 _SUFFIXES = {"working_dir": (".zip",), "py_modules": (".py", ".zip", ".whl")}
@@ -110,6 +110,9 @@ def pack(runtime_env: Mapping[str, Any], setups: Sequence[JobSetup]) -> list[Pac
         for sent in inherited if isinstance(given, ShippedPath) else ():
             if (sent.source, sent.digest, sent.is_working_dir) == (given, given.digest, is_working_dir):
                 return PackedArchive(Path(given), is_working_dir, archive_of(sent), sent.aliases, sent.excludes)
+        if isinstance(given, CommandsFolder):
+            archive = archives.pack(path := Path(given), under="", excludes=excludes, obeys_ignore_files=False)
+            return PackedArchive(path, is_working_dir, archive, _aliases_of(path, archive), excludes)
         if is_working_dir:
             path = _locate("working_dir", given)
             archive = archives.pack(path, under="", excludes=[*_VIRTUAL_ENVS, *excludes])

@@ -13,6 +13,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from treadle._runtime_env import variables
+from treadle._runtime_env.job_setup import CommandsFolder
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 
@@ -77,9 +78,19 @@ def inherited_variables() -> variables.Entries:
 
 
 def laid_under(runtime_env: Mapping[str, Any]) -> Mapping[str, Any]:
-    """Adds the submitted job's packages, if there is one, to a checked `runtime_env` that overrides them."""
+    """Adds the submitted job's code and packages, if there is one, to a checked `runtime_env` that overrides them."""
     own = {name: value for name, value in runtime_env.items() if value not in (None, [], (), {})}
-    return own if own.keys() & {"pip", "uv"} else {**_fields(), "env_vars": {}, **own}
+    inherited = {} if own.keys() & {"pip", "uv"} else _fields() | {"env_vars": {}}
+    if folder := os.environ.get("TREADLE_WORKING_DIR"):
+        inherited["working_dir"] = CommandsFolder(folder)
+        if "working_dir" in own and os.path.isdir(modules := os.path.join(folder, _MODULES)):
+            inherited["py_modules"] = [CommandsFolder(modules)]  # They otherwise travel inside the folder.
+    return inherited | own
+
+
+def commands_folder(runtime_env: Mapping[str, Any]) -> str | None:
+    """Returns the `working_dir` of what `laid_under` gave, if that is the command's own folder."""
+    return str(folder) if isinstance(folder := runtime_env.get("working_dir"), CommandsFolder) else None
 
 
 def _fields() -> dict[str, Any]:

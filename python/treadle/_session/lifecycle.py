@@ -165,9 +165,6 @@ def init(
     runtime_env = runtime_env or job_config.runtime_env
     checks.runtime_env("runtime_env", runtime_env)
     runtime_env = submitted_env.laid_under(runtime_env)
-    # `treadle submit --working-dir` sets this variable.
-    if submitted_folder := None if "working_dir" in runtime_env else os.environ.get("TREADLE_WORKING_DIR"):
-        runtime_env = {"working_dir": submitted_folder, **runtime_env}
     if not isinstance(address, str | None):
         raise TypeError(f"The address must be a str such as 'host:port', 'auto' or 'local', not {address!r}.")
     with _driver.lock:
@@ -184,7 +181,7 @@ def init(
                 setup = JobSetup.of_this_process(entries, namespace, bool(log_to_driver), _as_ray, search_first)
                 setup = setup._replace(
                     is_submitted="TREADLE_SUBMISSION" in os.environ,
-                    submitted_folder=submitted_folder,
+                    submitted_folder=submitted_env.commands_folder(runtime_env),
                     life_began=None if resume is None else _resuming.start_of_script(),
                 )
                 key_path = None if key_file is None else os.fspath(key_file)
