@@ -2,6 +2,9 @@
 
 import os
 import shlex
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -93,3 +96,58 @@ def test_a_submitted_jobs_modules_are_sent_although_its_driver_names_a_working_d
     write(tmp_path, {"project/part/night.py": program, "rates.py": "ORIGIN = 'sent'"})
     fields = {"working_dir": tmp_path / "project", "py_modules": [tmp_path / "rates.py"]}
     assert "sent" in output_of(shared_cluster, "python part/night.py", **fields)
+
+
+COMPARISON = """
+import subprocess, sys, treadle
+
+def origin():
+    return __import__("rates").ORIGIN
+
+def origin_in_a_child():
+    return subprocess.check_output([sys.executable, "-Pc", "import rates; print(rates.ORIGIN, end='')"], text=True)
+
+{start}
+print(origin(), *treadle.get([treadle.remote(each).remote() for each in (origin, origin_in_a_child)]))
+"""
+
+
+@pytest.mark.parametrize("script", ["night.py", "jobs/night.py"])
+@pytest.mark.parametrize("place", [0, 1])
+def test_a_working_dir_keeps_its_place_among_the_drivers_folders(shared_cluster, tmp_path, script, place):
+    start = f"sys.path.insert({place}, '../site')\n"
+    start += f"treadle.init({shared_cluster.address!r}, runtime_env={{'working_dir': '.'}})"
+    files = {f"{folder}/rates.py": f"ORIGIN = {folder!r}" for folder in ("site", "project")}
+    write(tmp_path, files | {f"project/{script}": COMPARISON.format(start=start)})
+    said = subprocess.check_output([sys.executable, script], cwd=tmp_path / "project", text=True)
+    assert said.split() == ["project" if (script, place) == ("night.py", 1) else "site"] * 3
+
+
+def test_a_node_without_the_drivers_module_imports_no_other_in_its_place(shared_cluster, tmp_path, monkeypatch):
+    write(tmp_path, {"site/rates.py": "", "project/rates.py": "", "project/fees.py": ""})
+    for folder in ("project", "site"):
+        monkeypatch.syspath_prepend(tmp_path / folder)
+    treadle.init(shared_cluster.address, runtime_env={"working_dir": tmp_path / "project"})
+    (tmp_path / "site").rename(tmp_path / "elsewhere")
+    load = treadle.remote(lambda name: __import__(name).__name__)
+    assert treadle.get(load.remote("fees")) == "fees"
+    with pytest.raises(treadle.exceptions.RuntimeEnvSetupError, match=r"imports rates from .*site"):
+        treadle.get(load.remote("rates"))
+
+
+@pytest.mark.parametrize("module", ["rates.py", "rates/__init__.py"])
+def test_a_submitted_script_and_its_tasks_import_the_first_of_the_py_modules(shared_cluster, tmp_path, module):
+    files = {f"{folder}/{module}": f"ORIGIN = {folder!r}" for folder in ("project", "first", "second")}
+    write(tmp_path, files | {"project/night.py": COMPARISON.format(start="")})
+    modules = [tmp_path / folder / Path(module).parts[0] for folder in ("first", "second")]
+    output = output_of(shared_cluster, "python night.py", working_dir=tmp_path / "project", py_modules=modules)
+    assert "first first first" in output
+
+
+def test_a_task_may_send_its_jobs_folder_afresh(shared_cluster, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(write(tmp_path, {"rates.py": "ORIGIN = 'old'"}))
+    treadle.init(shared_cluster.address, runtime_env={"working_dir": tmp_path})
+    write(tmp_path, {"rates.py": "ORIGIN = 'newer'"})
+    origin = treadle.remote(lambda: __import__("rates").ORIGIN)
+    parent = treadle.remote(lambda: treadle.get(origin.options(runtime_env={"working_dir": tmp_path}).remote()))
+    assert treadle.get(parent.remote()) == "newer"

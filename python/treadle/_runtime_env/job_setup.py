@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
-from treadle._runtime_env import package_versions, variables
+from treadle._runtime_env import overrides, package_versions, variables
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 from treadle.exceptions import RuntimeEnvSetupError
@@ -48,17 +48,19 @@ class CodePackage(NamedTuple):
     aliases: tuple[tuple[str, str], ...]
     excludes: tuple[str, ...]
     original: str | None  # This names the same archive in the driver's memory, if it is there.
+    overridden: overrides.Overrides = ()
 
     @staticmethod
     def of(fields: Iterable[Any]) -> CodePackage:
         package = CodePackage._make(tuple(field) if isinstance(field, list) else field for field in fields)
-        return package._replace(aliases=tuple((name, part) for name, part in package.aliases))
+        return package._replace(
+            aliases=tuple((name, part) for name, part in package.aliases),
+            overridden=tuple((name, folder) for name, folder in package.overridden),
+        )
 
-    def part_at(self, path: str, *, through_links: bool = True) -> str | None:
-        """Returns the rest of `path` if it lies in this `working_dir`, or `through_links` in a linked subfolder."""
-        aliases = [(name, part) for name, part in self.aliases if through_links or not part]
-        names = [(self.source, ""), *aliases] if self.is_working_dir else []
-        return next((part + path.removeprefix(name) for name, part in names if f"{path}/".startswith(f"{name}/")), None)
+    def part_at(self, path: str) -> str | None:
+        """Returns the rest of `path` if it lies in this `working_dir`, or in a linked subfolder."""
+        return part_at(path, self.source, self.aliases) if self.is_working_dir else None
 
 
 class ShippedPath(str):
@@ -193,6 +195,10 @@ class JobSetup(NamedTuple):
             self.set_environment(copies, _warn_of_unused)
         else:
             self._install(self.requirements, copies, working_dir, code_cache)
+        if working_dir is not None:
+            # A task that packs a folder has its own copies on its path too, and those override nothing.
+            of_driver = [(name, folder) for name, folder in working_dir.overridden if folder in self.module_path]
+            overrides.refuse_if_missing(of_driver, _working_copy)
         package_versions.warn_of_differences(self.drivers_packages)
 
     def _install(
@@ -287,14 +293,15 @@ class JobSetup(NamedTuple):
         sys.path[:] = dict.fromkeys([*shipped, *extra, *self._safe(own), *later, *sys.path])
 
     def _searched_before(self, copy: str, package: CodePackage, entries: list[str]) -> list[str]:
-        """Returns what comes before the top of a package's copy, which is the copies of the driver's folders in it.
+        """Returns what comes before the top of a package's copy.
 
-        A linked folder may be a library that the driver overrides, so with one the driver's whole order is kept.
+        That is the driver's path, as far as the last folder that lies in the package or overrides one of its modules.
         """
-        sent = [entry for entry in entries if package.part_at(entry) is not None]
-        if all(package.part_at(entry, through_links=False) is not None for entry in sent):
-            return _copies_of(sent, package, copy)
-        return self._with_copies(entries[: entries.index(sent[-1]) + 1], {package: copy})
+        overriding = {folder for _, folder in package.overridden}
+        ends = [
+            end for end, entry in enumerate(entries, 1) if package.part_at(entry) is not None or entry in overriding
+        ]
+        return self._with_copies(entries[: max(ends, default=0)], {package: copy})
 
     def _with_copies(self, entries: list[str], copies: Mapping[CodePackage, str]) -> list[str]:
         """Returns the safe ones of the driver's folders, and puts the copy of each shipped one in front of it."""
@@ -391,6 +398,11 @@ def split_at_standard_library(module_path: list[str]) -> tuple[list[str], list[s
     """Splits a module path where the standard library starts. The script's folder and `PYTHONPATH` come before it."""
     before = list(itertools.takewhile(lambda entry: not _STANDARD_LIBRARY.search(entry), module_path))
     return before, module_path[len(before) :]
+
+
+def part_at(path: str, source: str, aliases: Iterable[tuple[str, str]]) -> str | None:
+    names = [(source, ""), *aliases]
+    return next((part + path.removeprefix(name) for name, part in names if f"{path}/".startswith(f"{name}/")), None)
 
 
 def _copies_of(entries: Iterable[str], package: CodePackage, copy: str) -> list[str]:

@@ -19,9 +19,16 @@ from types import ModuleType
 from typing import Any, NamedTuple
 
 from treadle import _native
-from treadle._runtime_env import archives
+from treadle._runtime_env import archives, overrides
 from treadle._runtime_env.code_cache import CodeCache, Kind
-from treadle._runtime_env.job_setup import CodePackage, CommandsFolder, JobSetup, ShippedPath
+from treadle._runtime_env.job_setup import (
+    CodePackage,
+    CommandsFolder,
+    JobSetup,
+    ShippedPath,
+    part_at,
+    split_at_standard_library,
+)
 from treadle.exceptions import ObjectLostError, OwnerDiedError, RuntimeEnvSetupError, UnsupportedError
 
 _SUFFIXES = {"working_dir": (".zip",), "py_modules": (".py", ".zip", ".whl")}
@@ -37,6 +44,16 @@ class PackedArchive(NamedTuple):
     archive: bytes
     aliases: tuple[tuple[str, str], ...]
     excludes: tuple[str, ...]
+    overridden: overrides.Overrides = ()
+
+    @staticmethod
+    def of_working_dir(source: Path, archive: bytes, excludes: tuple[str, ...]) -> PackedArchive:
+        aliases, searched = _aliases_of(source, archive), [os.path.abspath(entry) for entry in sys.path]
+        parts = {"", *(f"/{name}" for name in archives.folders_in(archive))}
+        sent = {entry for entry in searched if part_at(entry, str(source), aliases) in parts}
+        # A folder that this process does not search at all is sent for the sake of its modules, so they come first.
+        overridden = overrides.find(split_at_standard_library(searched)[0], sent, str(source)) if sent else ()
+        return PackedArchive(source, True, archive, aliases, excludes, overridden)
 
     def ship(
         self, inherited: Iterable[CodePackage], refs: dict[str, _native.ObjectRef[bytes]], is_for_job: bool
@@ -61,7 +78,9 @@ class PackedArchive(NamedTuple):
             if kept is None and (is_for_job or (has_room and not _native.identity()["is_worker"])):
                 kept = originals.add(digest, self.archive)
             original = None if kept is None else name_of(kept)
-        return CodePackage(str(self.source), self.is_working_dir, digest, name, self.aliases, self.excludes, original)
+        return CodePackage(
+            str(self.source), self.is_working_dir, digest, name, self.aliases, self.excludes, original, self.overridden
+        )
 
 
 class _Shipped:
@@ -109,16 +128,20 @@ def pack(runtime_env: Mapping[str, Any], setups: Sequence[JobSetup]) -> list[Pac
     def pack_one(given: Any, is_working_dir: bool) -> PackedArchive:
         for sent in inherited if isinstance(given, ShippedPath) else ():
             if (sent.source, sent.digest, sent.is_working_dir) == (given, given.digest, is_working_dir):
-                return PackedArchive(Path(given), is_working_dir, archive_of(sent), sent.aliases, sent.excludes)
+                return PackedArchive(
+                    Path(given), is_working_dir, archive_of(sent), sent.aliases, sent.excludes, sent.overridden
+                )
         if isinstance(given, CommandsFolder):
             archive = archives.pack(path := Path(given), under="", excludes=excludes, obeys_ignore_files=False)
-            return PackedArchive(path, is_working_dir, archive, _aliases_of(path, archive), excludes)
-        if is_working_dir:
+        elif is_working_dir:
             path = _locate("working_dir", given)
             archive = archives.pack(path, under="", excludes=[*_VIRTUAL_ENVS, *excludes])
-            return PackedArchive(path, True, archive, _aliases_of(path, archive), excludes)
-        path = _locate("py_modules", _path_of(given) if isinstance(given, ModuleType) else given)
-        return PackedArchive(path, False, archives.pack(path, under=path.name, excludes=excludes), (), excludes)
+        else:
+            path = _locate("py_modules", _path_of(given) if isinstance(given, ModuleType) else given)
+            archive = archives.pack(path, under=path.name, excludes=excludes)
+        if is_working_dir:
+            return PackedArchive.of_working_dir(path, archive, excludes)
+        return PackedArchive(path, False, archive, (), excludes)
 
     working_dir = runtime_env.get("working_dir")
     packed = [] if working_dir is None else [pack_one(working_dir, True)]

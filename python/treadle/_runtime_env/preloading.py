@@ -23,6 +23,7 @@ from typing import NamedTuple
 from treadle import _native
 from treadle._runtime_env import package_versions
 from treadle._runtime_env.job_setup import JobSetup, split_at_standard_library
+from treadle._runtime_env.overrides import modules_in
 
 # The node passes a request to its zygote in this environment variable, which the kernel limits to 128 KiB.
 _VARIABLE = "TREADLE_PRELOAD"
@@ -72,7 +73,7 @@ def _request_of(_job_id: str | None, uses_ray_data: bool) -> bytes:
     # machine.
     own_folders_here, installed_here = split_at_standard_library(sys.path)
     shipped = [package.source for package in setup.code_packages]
-    names = _modules_in([*own_folders, *own_folders_here, *shipped])
+    names = modules_in([*own_folders, *own_folders_here, *shipped])
     names.update(os.path.basename(source).removesuffix(".py") for source in shipped)
     if "PYTHONPATH" in setup.env_vars or any(
         _shadows_installed_module(name, installed + installed_here) for name in names
@@ -89,12 +90,6 @@ def _request_of(_job_id: str | None, uses_ray_data: bool) -> bytes:
     places = setup.places._replace(identities={entry: setup.places.identities.get(entry) for entry in installed})
     encoded = shared._replace(drivers_packages="", places=places).encode()
     return encoded if len(encoded) <= _LONGEST_REQUEST else b""
-
-
-def _modules_in(folders: list[str]) -> set[str]:
-    import pkgutil
-
-    return {module.name for module in pkgutil.iter_modules(folders)}
 
 
 def _shadows_installed_module(name: str, installed: list[str]) -> bool:

@@ -34,14 +34,36 @@ def pack(runtime_env: Mapping[str, Any]) -> tuple[str, bytes]:
         requirements.runtime_env() if requirements else {}
     )
     parts, whole = packages.pack(runtime_env, ()), io.BytesIO()
+    opened = [(part, zipfile.ZipFile(io.BytesIO(part.archive))) for part in parts]
+    tops = {part.source.resolve() for part in parts if part.is_working_dir}
+    # Python searches a script's own folder first, so the files that would hide `py_modules` there stay behind.
+    replaced = {
+        _module_at(name)
+        for part, archive in opened
+        if not part.is_working_dir and all((top / part.source.name).resolve() != part.source.resolve() for top in tops)
+        for name in archive.namelist()
+    } - {None}
     with zipfile.ZipFile(whole, "w") as joined:
-        for part in parts:
-            with zipfile.ZipFile(io.BytesIO(part.archive)) as opened:
-                for entry in opened.infolist():
-                    contents = opened.read(entry)
-                    entry.filename = entry.filename if part.is_working_dir else f"{_MODULES}/{entry.filename}"
+        taken: set[str] = set()
+        for part, archive in opened:
+            for entry in archive.infolist():
+                contents, name = archive.read(entry), entry.filename
+                if not (_module_at(name) in replaced if part.is_working_dir else _top_name(name) in taken):
+                    entry.filename = name if part.is_working_dir else f"{_MODULES}/{name}"
                     joined.writestr(entry, contents, compresslevel=1)
+            if not part.is_working_dir:  # Of two modules with one name, the first counts, as it does in `init`.
+                taken.update(filter(None, (_module_at(entry.orig_filename) for entry in archive.infolist())))
     return json.dumps(fields), whole.getvalue() if parts else b""
+
+
+def _top_name(path: str) -> str:
+    return path.partition("/")[0].removesuffix(".py")
+
+
+def _module_at(path: str) -> str | None:
+    """Returns the top-level module that this path in an archive defines, if any."""
+    name = _top_name(path)
+    return name if path in (f"{name}.py", f"{name}/__init__.py") else None
 
 
 def packages_folder(scratch: str) -> str:
@@ -67,7 +89,7 @@ def apply(encoded: str, scratch: str, places: Places) -> None:
     if requirements := Requirements.of(fields):
         # No other job has this folder, so what is built from its files is not used again.
         installer.activate(requirements, os.path.basename(scratch) if os.getcwd() == scratch else None)
-    shipped = filter(os.path.isdir, [scratch, os.path.join(scratch, _MODULES)])
+    shipped = filter(os.path.isdir, [os.path.join(scratch, _MODULES), scratch])
     module_path = [*shipped, os.environ.get("PYTHONPATH")]
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, module_path))
 
@@ -80,7 +102,7 @@ def inherited_variables() -> variables.Entries:
 def laid_under(runtime_env: Mapping[str, Any]) -> Mapping[str, Any]:
     """Adds the submitted job's code and packages, if there is one, to a checked `runtime_env` that overrides them."""
     own = {name: value for name, value in runtime_env.items() if value not in (None, [], (), {})}
-    inherited = {} if own.keys() & {"pip", "uv"} else _fields() | {"env_vars": {}}
+    inherited: dict[str, Any] = {} if own.keys() & {"pip", "uv"} else _fields() | {"env_vars": {}}
     if folder := os.environ.get("TREADLE_WORKING_DIR"):
         inherited["working_dir"] = CommandsFolder(folder)
         if "working_dir" in own and os.path.isdir(modules := os.path.join(folder, _MODULES)):
