@@ -14,6 +14,7 @@ A worker either gets all that the `runtime_env` of its job and its task ask for,
 | `archives` | Packs folders as reproducible zip archives, and unpacks archives safely. |
 | `code_cache` | A node's copies of each job's archives and packages, which that job's workers share. |
 | `requirements` | Reads the `pip` and `uv` fields. |
+| `requirements_files` | Reads a requirements file, with those that it includes. |
 | `local_files` | Finds the files on a node that requirements name, and describes their contents. |
 | `uv_inputs` | What uv is given and may read, and the digest by which an environment is used again. |
 | `installer` | Builds virtual environments with uv, in a cache that the nodes of a machine share. |

@@ -117,7 +117,9 @@ class Installer:
             ["pip", "install", python, "--requirement=-", *inputs.install_options],
             *([["pip", "check", python]] if check else []),
         ]
-        with _process_group() as group, _file_in_memory() as log:
+        with _process_group() as group, _file_in_memory() as log, _file_in_memory() as excluded:
+            excluded.write_text("treadle")  # A project or an included file may need it, but it is always the node's.
+            variables["UV_EXCLUDE"] = f"{excluded} {variables.get('UV_EXCLUDE', '')}".strip()
             variables |= git_logins.guard(scratch, log, variables)
             for arguments in commands:
                 with log.open("wb") as output:

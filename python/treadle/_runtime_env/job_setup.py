@@ -378,6 +378,11 @@ class JobSetup(NamedTuple):
             )
 
 
+def working_copy() -> str:
+    """Returns this worker's copy of its `working_dir`, or "" if it has none."""
+    return _working_copy
+
+
 def current_folder() -> str:
     """Returns "" if the folder has been removed."""
     try:

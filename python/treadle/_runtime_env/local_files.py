@@ -27,7 +27,7 @@ _KINDS_OF_OPTIONS: dict[Kind, str] = {
     "--build-constraint --build-constraints --exclude --excludes",
     "settings": "--config-file",
 }
-_OPTIONS = {option: kind for kind, options in _KINDS_OF_OPTIONS.items() for option in options.split()}
+OPTIONS = {option: kind for kind, options in _KINDS_OF_OPTIONS.items() for option in options.split()}
 # The variables through which uv also takes those options, each with what separates its values.
 VARIABLES = {
     "--find-links": ("UV_FIND_LINKS", ","),
@@ -109,8 +109,8 @@ class LocalFile(NamedTuple):
     def portable_lines(self, variables: Mapping[str, str], start: str) -> Iterator[str]:
         """Yields the lines of a requirements file, in a form that means the same outside that file's folder."""
         for line in _plain_text(self._lines()).splitlines():
-            option, value = _split_option(line.strip())
-            if _OPTIONS.get(option) in ("requirements", "links"):
+            option, value = split_option(line.strip())
+            if OPTIONS.get(option) in ("requirements", "links"):
                 named = _named_in([f"{option} {value}"], variables, self.path.parent, start)
                 line = next((f"{option} {file.path}" for file in named), line)
             yield line
@@ -124,7 +124,7 @@ class LocalFile(NamedTuple):
 
     def _lines(self) -> list[str]:
         is_readable = self.kind == "requirements" and os.access(self.path, os.R_OK) and self.path.is_file()
-        return self.path.read_text("utf-8-sig", "replace").splitlines() if is_readable else []
+        return read_lines(self.path) if is_readable else []
 
     def _dependencies(self) -> list[str]:
         """Lists what a wheel or a project says that it needs, with any of its extras or for its build."""
@@ -174,11 +174,11 @@ def grouped(options: Iterable[str]) -> list[list[str]]:
     """Groups a command line's words. An option that takes a path or a URL becomes a pair of its name and its value."""
     groups: list[list[str]] = []
     for word in options:
-        option, value = _split_option(word)
-        if groups and len(groups[-1]) == 1 and groups[-1][0] in _OPTIONS:
+        option, value = split_option(word)
+        if groups and len(groups[-1]) == 1 and groups[-1][0] in OPTIONS:
             groups[-1].append(word)
         else:
-            groups.append([option, value] if option in _OPTIONS and value else [word])
+            groups.append([option, value] if option in OPTIONS and value else [word])
     return groups
 
 
@@ -187,9 +187,19 @@ def expanded(text: str, variables: Mapping[str, str]) -> str:
     return re.sub(_VARIABLE, lambda name: variables.get(name[1], name[0]), text)
 
 
-def _split_option(statement: str) -> tuple[str, str]:
+def split_option(statement: str) -> tuple[str, str]:
     match = re.fullmatch(r"(--[\w-]+|-\w)[\s=]*(.*)", statement, re.DOTALL)
     return (match[1], match[2]) if match else ("", statement)
+
+
+def read_lines(file: Path) -> list[str]:
+    """Reads a requirements file in UTF-8, or in the encoding that its byte order mark names, as uv does."""
+    contents = file.read_bytes()
+    return contents.decode(json.detect_encoding(contents), "replace").splitlines()
+
+
+def statements_in(lines: Iterable[str]) -> list[str]:
+    return [line.strip() for line in _plain_text(lines).splitlines() if line.strip()]
 
 
 def _plain_text(lines: Iterable[str]) -> str:
@@ -200,8 +210,8 @@ def _plain_text(lines: Iterable[str]) -> str:
 def _named_in(lines: Iterable[str], variables: Mapping[str, str], folder: Path, start: str) -> Iterator[LocalFile]:
     """Yields what the lines of a requirements file name. That file is in `folder`."""
     for statement in re.split(r"\n|\s+(?=--\w|-\w\s)", expanded(_plain_text(lines), variables)):
-        option, value = _split_option(statement.strip())
-        kind = _OPTIONS.get(option) if option else "package"
+        option, value = split_option(statement.strip())
+        kind = OPTIONS.get(option) if option else "package"
         if kind is None or (path := _path_in(value.strip("'\""), kind, is_certain=bool(option))) is None:
             continue
         # Only some kinds of path start at the file that names them. The others start where uv runs.

@@ -4,12 +4,12 @@ from __future__ import annotations
 
 import os
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 _DEFAULT_TIMEOUT_SECONDS = 600
 # A project's requirements.txt is likely to list Treadle, but a worker can run only the Treadle that its node has.
-_TREADLE_ITSELF = re.compile(r"\s*treadle(?![\w./-])", re.IGNORECASE)
+_TREADLE_ITSELF = re.compile(r"(^|#egg=)treadle(?![\w./-])", re.IGNORECASE)
 
 # The metadata of a package that is named by a URL may name local projects. That of a package from an index may not.
 _REMOTE_PACKAGE = re.compile(r"\s*(-e\s*|[\w.-]+\s*(\[.*?\])?\s*@\s*)?(?!file:)[\w+]+://")
@@ -26,14 +26,22 @@ class Requirements(NamedTuple):
     local_digest: str = ""  # See `with_local_digest`.
 
     @staticmethod
-    def of(runtime_env: Mapping[str, Any]) -> Requirements | None:
-        """Returns what a checked `runtime_env` asks for. A requirements file is read now, on this machine."""
+    def of(runtime_env: Mapping[str, Any], inherited_folders: Sequence[str] = ()) -> Requirements | None:
+        """Returns what a checked `runtime_env` asks for. A requirements file is read now, on this machine.
+
+        `inherited_folders` are the names here of the `working_dir` that applies if `runtime_env` has none.
+        """
         field = "pip" if runtime_env.get("pip") else "uv"
         given = runtime_env.get(field) or ()
         settings = given if isinstance(given, Mapping) else {"packages": given}
-        packages = settings["packages"]
-        listed = packages if isinstance(packages, list | tuple) else _read_lines(field, packages)
-        lines = [line for line in listed if line.strip() and not _TREADLE_ITSELF.match(line)]
+        if not (packages := settings["packages"]):
+            return None
+        from treadle._runtime_env import local_files, requirements_files
+
+        if not isinstance(packages, list | tuple):
+            own = runtime_env.get("working_dir")
+            packages = requirements_files.read(field, packages, [own] if own else inherited_folders)
+        lines = [line for line in local_files.statements_in(packages) if not _TREADLE_ITSELF.search(line)]
         options = settings.get("pip_install_options") or settings.get("uv_pip_install_options") or ()
         timeout = (runtime_env.get("config") or {}).get("setup_timeout_seconds") or _DEFAULT_TIMEOUT_SECONDS
         check = bool(settings.get(f"{field}_check"))
@@ -74,11 +82,3 @@ class Requirements(NamedTuple):
         return self._replace(
             local_digest=hashlib.sha256(repr(contents).encode()).hexdigest()[:32] if any(contents) else ""
         )
-
-
-def _read_lines(field: str, path: str) -> list[str]:
-    try:
-        with open(path, encoding="utf-8") as file:
-            return file.read().splitlines()
-    except OSError as error:
-        raise ValueError(f"'{field}' must be a list of packages or the path of a requirements file: {error}") from None

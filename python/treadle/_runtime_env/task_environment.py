@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
 from treadle._runtime_env import variables
-from treadle._runtime_env.job_setup import JobSetup
+from treadle._runtime_env.job_setup import JobSetup, working_copy
 from treadle._runtime_env.requirements import Requirements
 
 if TYPE_CHECKING:
@@ -37,13 +37,15 @@ class PackedRuntimeEnv(NamedTuple):
         """Reads the files that a checked `runtime_env` names. This needs no cluster."""
         if isinstance(runtime_env, PackedRuntimeEnv):
             return runtime_env
-        archives = []
+        has_job = names_files(runtime_env) and _native.is_connected() and _native.job_setup() is not None
+        archives, setups = [], [setup_of_this_process(), JobSetup.of_this_job()] if has_job else []
         if not runtime_env.keys().isdisjoint(["working_dir", "py_modules"]):
             from treadle._runtime_env import packages
 
-            has_job = _native.is_connected() and _native.job_setup() is not None
-            archives = packages.pack(runtime_env, [setup_of_this_process(), JobSetup.of_this_job()] if has_job else ())
-        return PackedRuntimeEnv(dict(runtime_env.get("env_vars") or {}), archives, Requirements.of(runtime_env))
+            archives = packages.pack(runtime_env, setups)
+        sources = [package.source for setup in setups[:1] for package in setup.code_packages if package.is_working_dir]
+        requirements = Requirements.of(runtime_env, list(filter(None, [working_copy(), *sources])))
+        return PackedRuntimeEnv(dict(runtime_env.get("env_vars") or {}), archives, requirements)
 
     def laid_over(self, setup: JobSetup, refs: dict[str, _native.ObjectRef[bytes]], *, is_for_job: bool) -> JobSetup:
         """Ships the archives, adds their refs to `refs`, and returns `setup` with this `runtime_env` on top."""
