@@ -296,3 +296,16 @@ def test_a_full_cache_gives_up_only_what_was_built_in_it(cache, tmp_path, monkey
     treadle.init(num_cpus=1, runtime_env=needing(wheels.wheel(tmp_path, "weft", "1.0")))
     assert treadle.get(version.remote("weft")) == "1.0"
     assert [file for file in (*own, interrupted) if file.exists()] == own
+
+
+def test_options_for_one_package_reach_uv(shared_cluster, tmp_path):
+    for number in ("1.0", "2.0a1"):
+        wheels.wheel(tmp_path, "warp", number)
+    project = wheels.source_project(tmp_path / "weft", "weft", "")
+    with Path(project, "backend.py").open("a") as backend:
+        backend.write("import sys; open('src/weft.py', 'w').write(f'__version__ = {sys.prefix!r}')")
+    options = ["--no-build-isolation-package", "weft", "--prerelease-package=warp=allow"]
+    uv = {"packages": ["--no-index", f"-f {tmp_path}", "warp", project], "uv_pip_install_options": options}
+    treadle.init(shared_cluster.address, runtime_env={"uv": uv})
+    built_in, number = treadle.get(treadle.remote(lambda: (version_of("weft"), version_of("warp"))).remote())
+    assert (Path(built_in).parent.name, number) == ("environments", "2.0a1")

@@ -389,6 +389,8 @@ def test_no_command_line_shows_the_value_of_any_option_of_uvs(public, tmp_path, 
     options = ["--no-index", "-f", str(folder), "-c", f"{folder}/pins", f"--requirement={folder}/more", "-q"]
     options += [f"--reinstall-package={secret}", "--reinstall", "--refresh-package", secret, "-P", secret]
     options += ["-qU", f"-P{secret}", "--force-reinstall"]
+    options += ["--no-build-isolation-package", secret, f"--exclude-newer-package={secret}=2020-01-01"]
+    options += ["--no-editable-package", secret, f"--prerelease-package={secret}=allow"]
     options += ["--trusted-host", f"https://{secret}", f"--cache-dir={tmp_path}/{secret}", "--link-mode", "copy"]
     pip = {"packages": [wheels.slow_project(tmp_path / "slow", "warp", gate)], "pip_install_options": options}
     with treadle.init(up(SMALL), runtime_env={"pip": pip}):
@@ -398,7 +400,7 @@ def test_no_command_line_shows_the_value_of_any_option_of_uvs(public, tmp_path, 
         gate.open()
         assert treadle.get(ref) == "1.0"
     assert "--requirement=-" in seen and secret not in seen
-    for refused in (["--no-build-isolation-package", secret], [f"--extra={secret}"], ["--upgrade-package", "weft<2"]):
+    for refused in (["--group", secret], [f"--extra={secret}"], ["--upgrade-package", "weft<2"]):
         with pytest.raises(RuntimeEnvSetupError, match=f"would see the value .* '{refused[0].partition('=')[0]}'"):
             version_of_weft({"pip": {"packages": ["weft"], "pip_install_options": [*options[:3], *refused]}})
 

@@ -19,6 +19,7 @@ from treadle._runtime_env.build_settings import BuildSettings
 from treadle._runtime_env.local_files import WORKING_DIR_VARIABLE
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
+from treadle._runtime_env.variables import as_entry
 
 _SETTINGS_FILES = ("uv.toml", "pyproject.toml")
 # uv, and the programs that it starts, read settings and cached packages from these folders.
@@ -37,6 +38,7 @@ _FOR_EVERY_PACKAGE = {
     "--reinstall-package": "--reinstall",
     "--refresh-package": "--refresh",
     "--upgrade-package": "--upgrade",
+    "--no-editable-package": "--no-editable",
     "-P": "--upgrade",
 }
 # Each of these variables takes a list of an option's values, with spaces between them.
@@ -46,6 +48,9 @@ _LIST_VARIABLES = {
     "--no-sources-package": "UV_NO_SOURCES_PACKAGE",
 }
 _SINGLE_VARIABLES = {"--exclude-newer": "UV_EXCLUDE_NEWER", "--cache-dir": "UV_CACHE_DIR", "--cert": "SSL_CERT_FILE"}
+# uv has no variable for these, so they go in a file of settings. Each takes a name, or a name and `=` and a value.
+_LIST_SETTINGS = {"--no-build-isolation-package"}
+_TABLE_SETTINGS = {"--exclude-newer-package", "--prerelease-package"}
 _FLAG = re.compile(r"--[a-z-]+|-[qvn]")
 _FLAG_NAMES = {"-U": "--upgrade", "--force-reinstall": "--reinstall"}
 # An environment outlives the folder that it was built from, so it gets a copy of a project and never a link to it.
@@ -68,6 +73,7 @@ class UvInputs:
         self.lines = [_EDITABLE.sub("", line) for line in requirements.lines]
         self._build_settings = BuildSettings(options)
         self.install_options = list(self._build_settings.options)
+        self._settings: dict[str, list[str]] = {}
         self._take_names(self._take_places(self._take_binary_choices(self._build_settings.others)))
         self._check_files()
         self._hide_git_logins()
@@ -108,7 +114,19 @@ class UvInputs:
         # knows a local package by its path and its time, so that cache must not have such packages either.
         if "UV_CACHE_DIR" not in variables or any(file.kind in ("package", "links") for file in self._files):
             variables["UV_CACHE_DIR"] = str(scratch)
+        if self._settings:
+            variables["XDG_CONFIG_DIRS"] = self._write_settings(scratch / "settings", variables)
         return variables | self._build_settings.prepare(scratch, variables)
+
+    def _write_settings(self, folder: Path, variables: dict[str, str]) -> str:
+        """Poses as the system's settings, which uv merges with the user's and the project's. It reads only one such."""
+        systems = [*(variables.get("XDG_CONFIG_DIRS") or "/etc/xdg").split(os.pathsep), "/etc"]
+        is_unread = "--no-config" in self.install_options or variables.keys() & {"UV_CONFIG_FILE", "UV_NO_CONFIG"}
+        if is_unread or any(os.path.isfile(f"{each}/uv/uv.toml") for each in systems):
+            raise _would_be_seen(f"of the option '{next(iter(self._settings))}'")
+        (folder / "uv").mkdir(parents=True)
+        (folder / "uv/uv.toml").write_text("".join(_as_setting(*each) for each in self._settings.items()))
+        return as_entry(str(folder))
 
     def _take_places(self, options: list[str]) -> list[str]:
         """Moves URLs and paths to variables or the requirements, and returns the other options."""
@@ -151,6 +169,8 @@ class UvInputs:
                 self.install_options.append(f"{option}={value or next(words, '')}")
             elif option in _LIST_VARIABLES:
                 listed.setdefault(_LIST_VARIABLES[option], []).append(value or next(words, ""))
+            elif option in _LIST_SETTINGS | _TABLE_SETTINGS:
+                self._settings.setdefault(option, []).append(value or next(words, ""))
             elif option in _SINGLE_VARIABLES:
                 self._variables[_SINGLE_VARIABLES[option]] = value or next(words, "")
             elif option in _FOR_EVERY_PACKAGE and re.fullmatch(r"[\w.-]+", value or next(words, "")):
@@ -159,10 +179,7 @@ class UvInputs:
                 self._add_flag(word)
             else:
                 place = f"of the option '{option}'" if word.startswith("-") else f"after the option '{previous}'"
-                raise PermissionError(
-                    f"every user of the node would see the value {place}. Set it in a uv.toml in the working_dir, or, "
-                    "if it is a requirement, list it among the packages."
-                )
+                raise _would_be_seen(place)
         self._variables |= {name: " ".join(values) for name, values in listed.items()}
 
     def _add_flag(self, flag: str) -> None:
@@ -237,6 +254,19 @@ def _spelt_out(word: str) -> list[str]:
 def _settings_in(folders: list[Path]) -> list[Path]:
     files = [folder / name for folder in folders for name in _SETTINGS_FILES if os.access(folder / name, os.R_OK)]
     return [file for file in files if file.name == "uv.toml" or b"tool.uv" in file.read_bytes()]
+
+
+def _would_be_seen(place: str) -> PermissionError:
+    return PermissionError(
+        f"every user of the node would see the value {place}. Set it in a uv.toml in the working_dir, or, "
+        "if it is a requirement, list it among the packages."
+    )
+
+
+def _as_setting(option: str, values: list[str]) -> str:
+    """A string in JSON is one in TOML too."""
+    pairs = (f"{json.dumps(name)} = {json.dumps(value)}" for name, _, value in (each.partition("=") for each in values))
+    return f"{option[2:]} = " + (json.dumps(values) if option in _LIST_SETTINGS else f"{{{', '.join(pairs)}}}") + "\n"
 
 
 def _unsafe(path: Path, spot: str) -> str:

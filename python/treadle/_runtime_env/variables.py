@@ -7,10 +7,9 @@ import os
 import re
 import time
 from collections.abc import Callable, Mapping
-from typing import TYPE_CHECKING
 
-if TYPE_CHECKING:
-    from treadle._runtime_env.places import Places
+from treadle import _native
+from treadle._runtime_env.places import Places
 
 # Names with their unexpanded values, the inherited ones first. A replaced entry stays, as its successor may extend it.
 Entries = list[tuple[str, str]]
@@ -107,3 +106,12 @@ def set_safely(values: Mapping[str, str], places: Places, warn: Callable[[str, s
 
 def entries_of(search_path: str | None) -> list[str]:
     return [entry for entry in (search_path or "").split(os.pathsep) if entry]
+
+
+def as_entry(folder: str) -> str:
+    """Returns a name for the folder that a search path can hold. It lasts for as long as this process does."""
+    if os.pathsep not in folder:
+        return folder
+    end = f"{folder}/".index("/", folder.rindex(os.pathsep))
+    _native.note_own_descriptor(descriptor := os.open(folder[:end], os.O_PATH))
+    return f"/proc/{os.readlink('/proc/self')}/fd/{descriptor}{folder[end:]}"
