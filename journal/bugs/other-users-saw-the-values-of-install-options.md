@@ -43,5 +43,4 @@ and a few others are refused among the options. `-r` there takes only a requirem
 ## The test
 
 `test_no_command_line_shows_the_value_of_any_option_of_uvs`, in `tests/operations/test_local_strangers.py`.
-`tests/known_issues/security/other_users_see_a_repositorys_name.py` and `tests/known_issues/promise/install_option_is_refused.py` show what
-is open, and are expected to fail.
+`tests/known_issues/security/other_users_see_a_repositorys_name.py` shows what is open, and is expected to fail.

@@ -4,16 +4,18 @@ import os
 import shlex
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
 
 import treadle
-from support import ON_RAY, eventually
+from support import ON_RAY, eventually, wheels
 
 pytestmark = pytest.mark.treadle_only("these are rules of Treadle's own")
 
 if not ON_RAY:
+    from treadle.cluster_utils import Cluster
     from treadle.job_submission import JobSubmissionClient
 
 
@@ -151,3 +153,21 @@ def test_a_task_may_send_its_jobs_folder_afresh(shared_cluster, tmp_path, monkey
     origin = treadle.remote(lambda: __import__("rates").ORIGIN)
     parent = treadle.remote(lambda: treadle.get(origin.options(runtime_env={"working_dir": tmp_path}).remote()))
     assert treadle.get(parent.remote()) == "newer"
+
+
+@pytest.mark.parametrize("is_submitted", [False, True])
+def test_a_colon_in_the_nodes_folder_hides_no_code_from_a_tasks_programs(tmp_path, monkeypatch, is_submitted):
+    write(tmp_path, {"rates.py": "from weft import ORIGIN", "project/night.py": COMPARISON.format(start="")})
+    pip = ["--no-index", wheels.source_project(tmp_path / "weft", "weft", "ORIGIN = 'built'")]
+    fields = {"working_dir": tmp_path / "project", "py_modules": [tmp_path / "rates.py"], "pip": pip}
+    with tempfile.TemporaryDirectory(prefix="a:b") as home:
+        monkeypatch.setenv("TREADLE_HOME", home)
+        cluster = Cluster(initialize_head=True, head_node_args={"num_cpus": 1})
+        try:
+            if is_submitted:
+                assert "built built built" in output_of(cluster, "python night.py", **fields)
+            else:
+                with treadle.init(cluster.address, runtime_env=fields):
+                    assert treadle.get(treadle.remote(lambda: os.system("python -c 'import rates'")).remote()) == 0
+        finally:
+            cluster.shutdown()

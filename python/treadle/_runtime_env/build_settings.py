@@ -11,6 +11,8 @@ import json
 import os
 from pathlib import Path
 
+from treadle._runtime_env.variables import as_entry
+
 _FOR_ALL = ("-C", "--config-setting", "--config-settings")
 _FOR_ONE_PACKAGE = ("--config-setting-package", "--config-settings-package")
 _VARIABLE = "TREADLE_BUILD_SETTINGS"
@@ -56,7 +58,7 @@ class BuildSettings:
         (folder / "sitecustomize.py").write_text(_SITECUSTOMIZE)
         return {
             _VARIABLE: json.dumps({placeholder: text for text, placeholder in self._placeholders.items()}),
-            "PYTHONPATH": os.pathsep.join(filter(None, [str(folder), variables.get("PYTHONPATH")])),
+            "PYTHONPATH": os.pathsep.join(filter(None, [as_entry(str(folder)), variables.get("PYTHONPATH")])),
         }
 
     def _hidden(self, setting: str, names_package: bool) -> str:

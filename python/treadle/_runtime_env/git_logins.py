@@ -15,6 +15,7 @@ from pathlib import Path
 from urllib.parse import unquote
 
 from treadle._runtime_env import local_files
+from treadle._runtime_env.variables import as_entry
 
 _URL = re.compile(r"git\+(?P<scheme>https?://)(?P<login>[^/\s]+)@(?P<host>[^/\s@]+)(?P<path>/[^\s@#?;]*)?")
 _INCLUDES = re.compile(r"\s*(-r|--requirements?\b)")
@@ -44,7 +45,7 @@ def guard(scratch: Path, log: Path, variables: Mapping[str, str]) -> dict[str, s
     (folder / "git").write_text(f'#!/bin/sh\n{shlex.join(check)}\n[ $? = 1 ] && exec {shlex.quote(git)} "$@"\n')
     (folder / "git").chmod(0o700)
     return {
-        "PATH": os.pathsep.join([str(folder), *path]),
+        "PATH": os.pathsep.join([as_entry(str(folder)), *path]),
         "RUST_LOG": ",".join(filter(None, [variables.get("RUST_LOG"), "uv_git::resolver=debug"])),
     }
 

@@ -32,6 +32,7 @@ from treadle._runtime_env.folder_cache import FolderCache, digest_of, is_unfinis
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 from treadle._runtime_env.uv_inputs import UvInputs
+from treadle._runtime_env.variables import as_entry
 from treadle.exceptions import RuntimeEnvSetupError
 
 _DEFAULT_CACHE_GIB = "10"
@@ -210,5 +211,5 @@ def _use(environment: str) -> None:
     place = sys.path.index(folder) + 1
     sys.path[place:] = sorted(sys.path[place:], key=before.__contains__)
     sys.executable = os.path.join(environment, "bin", "python")
-    os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), *os.get_exec_path()])
+    os.environ["PATH"] = os.pathsep.join([as_entry(os.path.dirname(sys.executable)), *os.get_exec_path()])
     os.environ["VIRTUAL_ENV"] = environment

@@ -282,8 +282,9 @@ class JobSetup(NamedTuple):
             # A script in a subfolder imports its neighbours, and must find them in the copy too.
             shipped += [*self._searched_before(copy, package, own), copy]
         if shipped:  # Python programs that a task starts must find the shipped code too.
+            present = map(variables.as_entry, filter(os.path.exists, dict.fromkeys(shipped)))
             os.environ["PYTHONPATH"] = os.pathsep.join(
-                dict.fromkeys([*shipped, *variables.entries_of(os.environ.get("PYTHONPATH"))])
+                dict.fromkeys([*present, *variables.entries_of(os.environ.get("PYTHONPATH"))])
             )
         # A folder that the driver searches only after the standard library keeps that place.
         later = self._with_copies(installed, copies)

@@ -90,7 +90,7 @@ def apply(encoded: str, scratch: str, places: Places) -> None:
         # No other job has this folder, so what is built from its files is not used again.
         installer.activate(requirements, os.path.basename(scratch) if os.getcwd() == scratch else None)
     shipped = filter(os.path.isdir, [os.path.join(scratch, _MODULES), scratch])
-    module_path = [*shipped, os.environ.get("PYTHONPATH")]
+    module_path = [*map(variables.as_entry, shipped), os.environ.get("PYTHONPATH")]
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, module_path))
 
 

@@ -113,7 +113,7 @@ class UvInputs:
         # Unless the operator has named a cache for uv, its downloads go with the build, so that they cannot pile up. uv
         # knows a local package by its path and its time, so that cache must not have such packages either.
         if "UV_CACHE_DIR" not in variables or any(file.kind in ("package", "links") for file in self._files):
-            variables["UV_CACHE_DIR"] = str(scratch)
+            variables["UV_CACHE_DIR"] = as_entry(str(scratch))
         if self._settings:
             variables["XDG_CONFIG_DIRS"] = self._write_settings(scratch / "settings", variables)
         return variables | self._build_settings.prepare(scratch, variables)
