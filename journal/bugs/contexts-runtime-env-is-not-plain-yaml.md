@@ -12,13 +12,13 @@ Those paths are of [a subclass of `str`](contexts-runtime-env-sent-other-files.m
 
 ## The fix
 
-None was made. With plain strings, a task that is given that dict would silently run other files than were sent, which is worse than
-this error. PyYAML has no hook but a registry, and Treadle does not import it.
+PyYAML is told of the class when a program is given such a path. Plain strings would have made a task that passes the dict on
+send the files afresh.
 
 ## The cost
 
-None.
+Reading that field imports PyYAML, if it is installed and the job has sent code.
 
 ## The test
 
-`tests/known_issues/promise/contexts_runtime_env_is_not_plain_yaml.py`, which is expected to fail.
+`tests/fixed_issues/contexts_runtime_env_is_not_plain_yaml.py`.

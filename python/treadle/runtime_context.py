@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from treadle import _native
 from treadle._ids import ActorID, JobID, NodeID, PlacementGroupID, TaskID
-from treadle._runtime_env import task_environment
+from treadle._runtime_env import marked_paths, task_environment
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._session import current, lifecycle
 from treadle._submission.actor_handle import ActorHandle
@@ -139,7 +139,9 @@ class RuntimeContext:
 
     @property
     def runtime_env(self) -> RuntimeEnv:
-        return RuntimeEnv(**task_environment.setup_of_this_process().runtime_env())
+        if (setup := task_environment.setup_of_this_process()).code_packages:
+            marked_paths.make_plain_in_yaml()
+        return RuntimeEnv(**setup.runtime_env())
 
     @property
     def was_current_actor_reconstructed(self) -> bool:

@@ -10,6 +10,7 @@ A worker either gets all that the `runtime_env` of its job and its task ask for,
 | `places` | Which of a job's paths may be used on this machine, whose other users could have made them. |
 | `task_environment` | The `runtime_env` of a task or an actor, and how its children inherit it. |
 | `packages` | Stores `working_dir` and `py_modules` as objects, and fetches them on each node. |
+| `marked_paths` | Paths that stand for files already sent, or for a submitted command's folder. |
 | `overrides` | The modules of a `working_dir` that its driver takes from other folders. |
 | `archives` | Packs folders as reproducible zip archives, and unpacks archives safely. |
 | `code_cache` | A node's copies of each job's archives and packages, which that job's workers share. |

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
 from treadle._runtime_env import overrides, package_versions, variables
+from treadle._runtime_env.marked_paths import ShippedPath
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 from treadle.exceptions import RuntimeEnvSetupError
@@ -58,28 +59,12 @@ class CodePackage(NamedTuple):
             overridden=tuple((name, folder) for name, folder in package.overridden),
         )
 
+    def as_path(self) -> ShippedPath:
+        return ShippedPath.of(self.source, self.digest)
+
     def part_at(self, path: str) -> str | None:
         """Returns the rest of `path` if it lies in this `working_dir`, or in a linked subfolder."""
         return part_at(path, self.source, self.aliases) if self.is_working_dir else None
-
-
-class ShippedPath(str):
-    """A path from `get_runtime_context().runtime_env`. Like Ray's URI there, it stands for the files that were sent."""
-
-    __slots__ = ("digest",)
-    digest: str
-
-    @staticmethod
-    def of(package: CodePackage) -> ShippedPath:
-        path = ShippedPath(package.source)
-        path.digest = package.digest
-        return path
-
-
-class CommandsFolder(str):
-    """A folder of a submitted command. Ignore files have had their say, so its tasks get whatever it holds."""
-
-    __slots__ = ()
 
 
 class JobSetup(NamedTuple):
@@ -153,8 +138,8 @@ class JobSetup(NamedTuple):
         packages = self.code_packages
         fields: dict[str, Any] = {
             "env_vars": self.env_vars,
-            "working_dir": next((ShippedPath.of(package) for package in packages if package.is_working_dir), None),
-            "py_modules": [ShippedPath.of(package) for package in packages if not package.is_working_dir],
+            "working_dir": next((package.as_path() for package in packages if package.is_working_dir), None),
+            "py_modules": [package.as_path() for package in packages if not package.is_working_dir],
             "excludes": list(dict.fromkeys(pattern for package in packages for pattern in package.excludes)),
         }
         if (wanted := self.requirements) is not None:

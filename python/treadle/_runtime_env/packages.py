@@ -23,12 +23,11 @@ from treadle._runtime_env import archives, overrides
 from treadle._runtime_env.code_cache import CodeCache, Kind
 from treadle._runtime_env.job_setup import (
     CodePackage,
-    CommandsFolder,
     JobSetup,
-    ShippedPath,
     part_at,
     split_at_standard_library,
 )
+from treadle._runtime_env.marked_paths import CommandsFolder, ShippedPath
 from treadle.exceptions import ObjectLostError, OwnerDiedError, RuntimeEnvSetupError, UnsupportedError
 
 _SUFFIXES = {"working_dir": (".zip",), "py_modules": (".py", ".zip", ".whl")}

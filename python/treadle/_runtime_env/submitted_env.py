@@ -13,7 +13,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from treadle._runtime_env import variables
-from treadle._runtime_env.job_setup import CommandsFolder
+from treadle._runtime_env.marked_paths import CommandsFolder
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 
