@@ -48,21 +48,19 @@ def pack(runtime_env: Mapping[str, Any]) -> tuple[str, bytes]:
         for part, archive in opened:
             for entry in archive.infolist():
                 contents, name = archive.read(entry), entry.filename
-                if not (_module_at(name) in replaced if part.is_working_dir else _top_name(name) in taken):
-                    entry.filename = name if part.is_working_dir else f"{_MODULES}/{name}"
+                if part.is_working_dir:
+                    is_hidden = _module_at(name) in replaced
+                else:  # Of two modules with one name, the first counts, as it does in `init`.
+                    is_hidden, entry.filename = (key := _module_at(name) or name) in taken, f"{_MODULES}/{name}"
+                    taken.add(key)
+                if not is_hidden:
                     joined.writestr(entry, contents, compresslevel=1)
-            if not part.is_working_dir:  # Of two modules with one name, the first counts, as it does in `init`.
-                taken.update(filter(None, (_module_at(entry.orig_filename) for entry in archive.infolist())))
     return json.dumps(fields), whole.getvalue() if parts else b""
-
-
-def _top_name(path: str) -> str:
-    return path.partition("/")[0].removesuffix(".py")
 
 
 def _module_at(path: str) -> str | None:
     """Returns the top-level module that this path in an archive defines, if any."""
-    name = _top_name(path)
+    name = path.partition("/")[0].removesuffix(".py")
     return name if path in (f"{name}.py", f"{name}/__init__.py") else None
 
 
