@@ -12,11 +12,11 @@ A pickle makes a view a copy.
 
 ## The fix
 
-A view is sent as its base, an offset and strides. The arrays of pandas stay copies, since its frames share memory but must not see each other's writes. So do views of subclasses and of objects, and parts of a base of 1 MiB or more that is not sent itself.
+A view is sent as its base, an offset and strides. The arrays of pandas stay copies, since its frames share memory but must not see each other's writes. So do views of subclasses and of objects, and small parts of a base of 1 MiB or more that is not sent itself.
 
 ## The cost
 
-A small view carries its base. A view of a large global is read-only, as that global is.
+A view carries its base.
 
 ## The test
 

@@ -54,6 +54,7 @@ PLACES = {
         "@$_()",
     ),
     "view": ("$ = np.ones(6).reshape(2, 3); $_ = $[:, ::-2]", "@$_.tolist()", "@$[1] = new"),
+    "large array": ("$ = np.ones(1 << 18); $_ = $[:2]", "@$_.tolist()", "@$[1] = new"),
     **{
         f"cache({options})({call})": (
             f"$_ = [1]\n$ = functools.lru_cache({options})(lambda *_, **__: $_[0])"
@@ -117,6 +118,14 @@ def kinds():
     asked = sqlite3.Connection, types.GeneratorType, dict
     return [isinstance(it, kind) for it in (DB, LINES) for kind in asked]
 with Pool(1) as pool: print(pool.apply(kinds))
+""",
+    "a large array that each process writes to": """
+import numpy as np
+TOTALS = np.zeros(1 << 20)
+def add(number):
+    TOTALS[:] += number
+    return TOTALS.sum()
+with Pool(1, maxtasksperchild=1) as pool: print(pool.map(add, [1, 2, 3], 1))
 """,
     "frames": """
 import numpy as np, pandas as pd

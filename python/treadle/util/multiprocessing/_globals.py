@@ -19,6 +19,7 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 import treadle
+from treadle import _native
 from treadle._objects.resumable import is_transient
 from treadle._serialization.imports import loads
 from treadle.exceptions import ObjectLostError, UnsupportedError
@@ -37,7 +38,6 @@ from treadle.util.multiprocessing._parcels import (
     contents,
 )
 from treadle.util.multiprocessing._unsent import Unsent
-from treadle.util.multiprocessing._views import SHARED_FROM_BYTES
 
 _ONLY_A_COPY = (
     "A pool's process may be on another machine, so it has only a copy of shared memory or of a mapped file. Pass the "
@@ -178,7 +178,7 @@ class Globals:
     def _unpack(self, label: Label, pickled: bytes, buffers: list[Any]) -> Contents:
         needs = [contents[parcel] for parcel in label.needs]
         try:
-            value, objects = loads(pickled, [bytearray(it) if len(it) < SHARED_FROM_BYTES else it for it in buffers])
+            value, objects = loads(pickled, [_writable(it) for it in buffers])
             _caches.fill()
         except Exception as error:  # Unpickling runs the value's own code, which may raise anything.
             what = repr(self._slot_of[label.id][1]) if label.id in self._slot_of else "A value"
@@ -222,6 +222,12 @@ class _Outgoing:
     def __reduce__(self) -> Any:
         pickled, *buffers = _parcels.PlacingPickler(self._place_of).parts(self._value)
         return loads, (pickled, buffers)
+
+
+def _writable(buffer: Any) -> Any:
+    """A large buffer is read in place, and its pages are copied only as they are written to."""
+    view: Any = _native.writable_view(buffer)
+    return bytearray(buffer) if view is None else memoryview(view)
 
 
 def _get(refs: list[Any]) -> list[Any]:

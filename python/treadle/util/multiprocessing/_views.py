@@ -8,8 +8,8 @@ from typing import Any
 
 from treadle._serialization import file_views
 
-SHARED_FROM_BYTES = 1 << 20
-"""Larger arrays are read in place, and so are read-only, since a copy in each process would cost too much memory."""
+# A smaller view is not worth sending a base of this size for.
+_LARGE_BYTES = 1 << 20
 
 
 class Views:
@@ -20,7 +20,7 @@ class Views:
         self._of_pandas: dict[int, object] = {}
 
     def reduce(self, view: Any, is_sent: Callable[[object], bool]) -> Any:
-        """Returns None unless the object is to be made from its base. A large base must be one that `is_sent`."""
+        """Returns None unless the object is to be made from its base. `is_sent` asks about a base."""
         if (plain := getattr(sys.modules.get("numpy"), "ndarray", None)) is not type(view):
             self._of_pandas.update((id(it), it) for it in _arrays_of_pandas(view, plain))
             return None
@@ -31,7 +31,7 @@ class Views:
         is_exact = base.flags.forc and base.dtype.isnative and base.dtype.byteorder in "=|" and not base.dtype.hasobject
         if not (is_exact and base.flags.writeable and view.size):
             return None
-        if base.nbytes >= max(SHARED_FROM_BYTES, view.nbytes + 1) and not is_sent(base):
+        if view.nbytes < _LARGE_BYTES <= base.nbytes and not is_sent(base):
             return None
         offset = view.ctypes.data - base.ctypes.data
         return _view_of, (base, view.shape, view.dtype, offset, view.strides, view.flags.writeable)
