@@ -47,6 +47,38 @@ def test_what_has_been_written_is_not_read_from_the_jobs_old_copy(tmp_path: Path
     run(READ_BACK, tmp_path, START.replace("num_cpus=4", "num_cpus=2, runtime_env={'working_dir': '.'}"))
 
 
+LATE_SINK = """
+import pytest
+from daft.io.sink import DataSink, WriteResult
+from daft.recordbatch import MicroPartition
+kept = []
+
+class Sink(DataSink):
+    def __init__(self, works):
+        self.works = works
+    def schema(self):
+        return MicroPartition.from_pydict({"rows": [0]}).schema()
+    def write(self, parts):
+        yield from (WriteResult(part.to_pydict()["id"], 0, len(part)) for part in parts)
+    def finalize(self, results):
+        assert self.works
+        kept.extend(key for it in results for key in it.result)
+        return MicroPartition.from_pydict({"rows": [len(kept)]})
+
+daft.range(10, partitions=2).write_parquet("in")
+checkpoint = daft.CheckpointConfig(daft.CheckpointStore(f"file://{os.getcwd()}/checkpoint"), on="id")
+with pytest.raises(AssertionError):
+    daft.read_parquet("in", checkpoint=checkpoint).write_sink(Sink(works=False))
+for _ in range(2):
+    daft.read_parquet("in", checkpoint=checkpoint).write_sink(Sink(works=True))
+assert sorted(kept) == list(range(10))
+"""
+
+
+def test_a_checkpoint_waits_until_its_sink_has_been_finalized(tmp_path: Path) -> None:
+    run(LATE_SINK, tmp_path)
+
+
 FLIGHT = """
 top = os.getcwd()
 daft.set_execution_config(shuffle_algorithm="flight_shuffle", flight_shuffle_dirs=[top])

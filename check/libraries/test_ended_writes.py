@@ -68,7 +68,6 @@ def test_a_checkpoint_has_no_key_whose_row_the_sink_has_not_taken(top: Path) -> 
         assert [key for (key,) in database.execute("select id from sales order by id")] == list(range(ROWS))
 
 
-@pytest.mark.xfail(strict=True, reason="a data sink's keys are sealed only when the whole write has ended")
 def test_a_checkpoint_keeps_what_a_sink_took_before_it_failed(top: Path) -> None:
     (top / "lake").mkdir()
     with contextlib.closing(sqlite3.connect(top / "lake/db", isolation_level=None)) as database:

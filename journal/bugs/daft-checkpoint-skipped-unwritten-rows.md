@@ -18,7 +18,7 @@ Writing directly, as on Ray, would have doubled rows after a node's death.
 
 ## The cost
 
-A driver that is killed during the query keeps no progress, and one that is killed between a commit and its seal repeats those rows. A data sink is sealed only at its end, so a rerun repeats what it had taken before it failed. The replacement depends on how Daft encodes a plan.
+A driver that is killed during the query keeps no progress, and one that is killed between a commit and its seal repeats those rows. A data sink other than `write_sql` may keep nothing until it is finalized. So it is sealed only at its end, and a rerun repeats what it had taken before it failed. The replacement depends on how Daft encodes a plan.
 
 ## The test
 

@@ -62,6 +62,19 @@ def test_generated_frames_are_shuffled_joined_and_sorted_as_by_dasks_own_schedul
                 assert_frame_equal(ours, theirs, check_exact=True)
 
 
+def test_a_shuffle_into_fewer_partitions_casts_unlike_partitions_as_dasks_own_scheduler_does(job):
+    def one_row(number):
+        return pd.DataFrame({"key": [number], "value": [2**53 + 2 * number + 1 if number else 0.5]})
+
+    def values():
+        frame = dd.from_map(one_row, range(12), meta=one_row(1).iloc[:0])
+        return sorted(frame.shuffle("key", npartitions=3).value.astype(str).compute())
+
+    with enable_dask_on_treadle():
+        ours = values()
+    assert ours == values()
+
+
 def irregular_chunks(random, shape):
     """Some chunks may be empty."""
     cuts = [np.sort(random.integers(0, length + 1, random.integers(0, 5))) for length in shape]

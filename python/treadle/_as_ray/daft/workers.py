@@ -29,11 +29,12 @@ _CONTEXT_KEY = "treadle_query"
 
 
 class Handover(NamedTuple):
-    """The three results of `Spool.stage` for one task."""
+    """The three results of `Spool.stage` for one task, and the id of the call that gave its partitions."""
 
     files: ObjectRef[Any]
     contents: ObjectRef[Any]
     seals: ObjectRef[Any]
+    call: bytes
 
 
 # The spool of the query that this thread is writing, and a list for the handovers of its finished tasks.
@@ -190,8 +191,8 @@ def _adapt_scheduler(module: Any) -> None:
         if handle._treadle_write is None or _native.failure_of(handle.result_handle.completed()):
             return result
         worker = handle._treadle_actor
-        handover = Handover(*worker.__ray_call__.options(num_returns=3).remote(_hand_over, *handle._treadle_write))
-        for ref in handover:
+        staged = worker.__ray_call__.options(num_returns=3).remote(_hand_over, *handle._treadle_write)
+        for ref in staged:
             if await dismiss_if_silent(worker, ref):
                 return module.RayTaskResult.worker_died()
             if _native.failure_of(ref):
@@ -199,6 +200,7 @@ def _adapt_scheduler(module: Any) -> None:
                     await ref
                 except treadle.exceptions.RayActorError:
                     return module.RayTaskResult.worker_died()
+        handover = Handover._make([*staged, handle.result_handle.completed().task_id()])
         _handovers.get(handle._treadle_write[0], []).append(handover)
         return result
 

@@ -13,15 +13,16 @@ from __future__ import annotations
 import functools
 import os
 import posixpath
-import re
 import uuid
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from types import SimpleNamespace
 from typing import Any
 
 import fsspec
 
 import treadle
+from treadle._as_ray.daft.readers import escaped, local_outputs
 from treadle._as_ray.daft.spools import Checkpoint, Spool
 from treadle._as_ray.daft.workers import Handover, writing
 from treadle._output.folder import Folder, absolute, concurrently
@@ -31,32 +32,8 @@ from treadle._output.staging import Batch, Staging
 _inputs: dict[str, list[Any]] = {}
 # The checkpoints that this process has described, by their paths.
 _checkpoints: dict[str, Checkpoint] = {}
-# The folders that this process has written.
-_local_outputs: set[str] = set()
-
-
-def _adapt_readers(module: Any) -> None:
-    """Under a `working_dir`, a relative path would lead a task to the job's copy, which lacks what has been written."""
-    scan = module.ScanOperatorHandle.glob_scan
-
-    def as_written(path: str) -> str:
-        if "://" in path or path.startswith(("/", "~")) or not _local_outputs or not _has_working_dir():
-            return path
-        start = os.path.realpath(re.split(r"[^/]*[*?[{]", path)[0])
-        is_written = any(os.path.commonpath([start, output]) in (start, output) for output in [*_local_outputs])
-        return os.path.join(_escaped(os.getcwd()), path) if is_written else path
-
-    module.ScanOperatorHandle = SimpleNamespace(
-        glob_scan=lambda paths, *arguments, **options: scan([*map(as_written, paths)], *arguments, **options)
-    )
-
-
-def _has_working_dir() -> bool:
-    return treadle.is_initialized() and "working_dir" in treadle.get_runtime_context().runtime_env
-
-
-def _escaped(path: str) -> str:
-    return re.sub(r"[*?[{}\\]", r"[\g<0>]", path)
+# What is to be sealed once the data sink that this thread is writing has been finalized.
+_after_finalizing: ContextVar[list[Callable[[], None]] | None] = ContextVar("after_finalizing", default=None)
 
 
 def _adapt_checkpoints(module: Any) -> None:
@@ -67,6 +44,23 @@ def _adapt_checkpoints(module: Any) -> None:
         return describe(path, io_config)
 
     module.CheckpointStoreConfig = SimpleNamespace(object_store=describe_and_remember)
+
+
+def _adapt_frames(module: Any) -> None:
+    write_sink = module.DataFrame.write_sink
+
+    @functools.wraps(write_sink)
+    def write_and_seal(frame: Any, sink: Any) -> Any:
+        token = _after_finalizing.set(postponed := list[Callable[[], None]]())
+        try:
+            result = write_sink(frame, sink)
+        finally:
+            _after_finalizing.reset(token)
+        for seal in postponed:
+            seal()
+        return result
+
+    module.DataFrame.write_sink = write_and_seal
 
 
 def _adapt_builder(module: Any) -> None:
@@ -80,7 +74,7 @@ def _remembering_its_input(add_write: Callable[..., Any]) -> Callable[..., Any]:
             return add_write(source, *arguments, **options | changes)
 
         builder = add_again(query)
-        builder._treadle_write = query, add_again, options
+        builder._treadle_write = query, add_again, arguments, options
         return builder
 
     return add_and_remember
@@ -92,11 +86,13 @@ def _adapt_runner(module: Any) -> None:
     def run(runner: Any, builder: Any) -> Any:
         if not hasattr(builder, "_treadle_write"):
             return run_on_cluster(runner, builder)
-        query, add_write, options = builder._treadle_write
+        query, add_write, arguments, options = builder._treadle_write
         with Staging() as staging:
             if (output := _output_of(options)) and (folder := staging.callers_folder(*output)):
                 return _write_on_workers(runner, functools.partial(add_write, query), options, staging, folder)
-        return _write_here(runner, query, add_write)
+        # Another sink may keep nothing until it is finalized.
+        is_sql = any(type(it).__module__ == "daft.io._sql" for it in arguments)
+        return _write_here(runner, query, add_write, keeps_each_part=is_sql or _is_append(options))
 
     module.RayRunner.run = run
 
@@ -134,7 +130,7 @@ def _write_on_workers(
 
     spool, handovers = Spool(uuid.uuid4().hex, folder, [*_checkpoints.values()]), list[Handover]()
     if folder.is_local:
-        _local_outputs.add(os.path.realpath(folder.path))
+        local_outputs.add(os.path.realpath(folder.path))
     plan = plan_write(root_dir=spool.path, write_mode=WriteMode.Append, write_success_file=False)
     try:
         listed, metadata = _spooling(spool, handovers, lambda: runner.run(plan))
@@ -179,29 +175,58 @@ def _remove_old_files(folder: Folder, overwritten: set[str], new: set[str], io_c
     from daft.daft import io_glob
 
     def files_in(path: str) -> list[str]:
-        pattern = folder.fs.unstrip_protocol(_escaped(path)) + "/**"
+        pattern = folder.fs.unstrip_protocol(escaped(path)) + "/**"
         return [file["path"].partition("://")[2] for file in io_glob(pattern, io_config=io_config)]
 
     old = {path for paths in concurrently(files_in, list(overwritten)) for path in paths} - new
     concurrently(folder.fs.rm_file, list(old))
 
 
-def _write_here(runner: Any, query: Any, add_write: Callable[[Any], Any]) -> Any:
+def _is_append(options: dict[str, Any]) -> bool:
+    from daft.daft import WriteMode
+
+    return bool(options.get("write_mode") == WriteMode.Append and not options.get("write_success_file"))
+
+
+def _write_here(runner: Any, query: Any, add_write: Callable[[Any], Any], *, keeps_each_part: bool) -> Any:
+    """Under a checkpoint, each task's rows are written and sealed by themselves if the output allows that."""
+    from daft.runners.partitioning import LocalPartitionSet
+
+    spool, handovers = Spool(uuid.uuid4().hex, None, [*_checkpoints.values()]), list[Handover]()
+    partitions = _spooling(spool, handovers, lambda: list(runner.run_iter(query)))
+    unsealed = {task.call: task.seals for task in handovers if treadle.get(task.seals)}
+    parts: dict[bytes, list[Any]] = {}
+    for partition in partitions if unsealed and keeps_each_part else ():
+        parts.setdefault(partition.partition().task_id(), []).append(partition)
+    results = LocalPartitionSet()
+    for call, part in (parts or {b"": partitions}).items():
+        written, metadata = _stream_to_output(part, query.schema(), add_write)
+        for result in written.value.values():
+            results.set_partition(results.num_partitions(), result)
+        if call in unsealed:
+            spool.copy_to_checkpoints(treadle.get(unsealed.pop(call)))
+
+    def seal_the_rest() -> None:
+        for seals in unsealed.values():
+            spool.copy_to_checkpoints(treadle.get(seals))
+
+    if (postponed := _after_finalizing.get()) is None:
+        seal_the_rest()
+    else:
+        postponed.append(seal_the_rest)
+    return runner.put_partition_set_into_cache(results), metadata
+
+
+def _stream_to_output(partitions: list[Any], schema: Any, add_write: Callable[[Any], Any]) -> Any:
     from daft.io._generator import read_generator
     from daft.runners.native_runner import NativeRunner
 
-    key = uuid.uuid4().hex
-    spool, handovers = Spool(key, None, [*_checkpoints.values()]), list[Handover]()
-    _inputs[key] = _spooling(spool, handovers, lambda: list(runner.run_iter(query)))
+    _inputs[key := uuid.uuid4().hex] = partitions
     try:
         # Daft would run several readers at once, and so would mix the partitions of a sorted frame.
-        readers = iter([functools.partial(_read, key)])
-        written, metadata = NativeRunner().run(add_write(read_generator(readers, query.schema())._builder))
+        return NativeRunner().run(add_write(read_generator(iter([functools.partial(_read, key)]), schema)._builder))
     finally:
         del _inputs[key]
-    for task in handovers:
-        spool.copy_to_checkpoints(treadle.get(task.seals))
-    return runner.put_partition_set_into_cache(written.value), metadata
 
 
 def _read(key: str) -> Iterator[Any]:
@@ -211,7 +236,7 @@ def _read(key: str) -> Iterator[Any]:
 
 PATCHES = {
     "daft.checkpoint": _adapt_checkpoints,
-    "daft.io.common": _adapt_readers,
+    "daft.dataframe.dataframe": _adapt_frames,
     "daft.logical.builder": _adapt_builder,
     "daft.runners.ray_runner": _adapt_runner,
 }
