@@ -269,6 +269,10 @@ impl Node {
                 store.remove_orphans(PartId(reported_up_to), &attempt_ids)
             }
             OwnerToNode::Run(request) => self.runs.on_request(ctx, cluster, store, owner, *request),
+            OwnerToNode::AskToExpose(wanted) => {
+                let open = self.quarantine_gate.ask(ctx.now(), &wanted);
+                ctx.send_to_owner(owner, NodeToOwner::MayExpose(open))
+            }
             OwnerToNode::KeepsLineage => store.add_lineage_keeper(ctx, owner),
             OwnerToNode::MakeSpares { id, stripes } => {
                 replicator.make_spares(ctx, cluster.peers_mut(), owner, id, stripes)

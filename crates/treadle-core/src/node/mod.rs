@@ -15,6 +15,7 @@
 //! - `replicator`: gives each stored result two replicas, and replaces replicas that are lost.
 //! - `executor`: runs tasks and actors in workers.
 //! - `drain`: takes the node out of the cluster without losing anything.
+//! - `quarantine_gate`: which nodes may be given the work of a lost node next.
 //! - `load_meter`: what a scaler is told of the node.
 //!
 //! Only four files have an `impl Node`. This one has the public API, `inbox` routes what comes from outside,
@@ -33,6 +34,7 @@ mod incident;
 mod invitations;
 mod load_meter;
 mod memory_gauge;
+mod quarantine_gate;
 mod reader;
 mod replicator;
 mod router;
@@ -58,6 +60,7 @@ use self::executor::Executor;
 pub use self::incident::Incident;
 use self::invitations::Invitations;
 use self::load_meter::LoadMeter;
+use self::quarantine_gate::QuarantineGate;
 use self::reader::Reader;
 use self::replicator::Replicator;
 use self::router::Router;
@@ -91,6 +94,7 @@ pub struct Node {
     executor: Executor,
     drain: Drain,
     load_meter: LoadMeter,
+    quarantine_gate: QuarantineGate,
 }
 
 impl Node {
@@ -111,6 +115,7 @@ impl Node {
             executor: Executor::new(&member),
             drain: Drain::default(),
             load_meter: LoadMeter::default(),
+            quarantine_gate: QuarantineGate::default(),
             ctx: Context::new(member, seed, now),
         }
     }

@@ -214,6 +214,7 @@ impl Owner {
             }
             DiskFull { is_urgent } => tasks.make_room_on_disk(ctx, objects, node, is_urgent),
             AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),
+            MayExpose(nodes) => placement.on_nodes_opened(ctx, nodes),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
 
             ReadResult { id, result } => {

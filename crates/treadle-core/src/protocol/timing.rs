@@ -266,6 +266,10 @@ pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(8);
 /// How long a rerun that must be tried again waits for the tasks that its last try started, before it cancels them.
 pub const LEFTOVERS_LIMIT: Duration = Duration::from_secs(300);
+/// The work that was lost with a node is given to further nodes this often, so that repairs keep up if it kills those too.
+pub const QUARANTINE_STEP: Duration = Duration::from_secs(5);
+/// For this long after one owner has begun such a step, others may use the same nodes.
+pub const QUARANTINE_OPEN_FOR: Duration = Duration::from_secs(1);
 /// How long a rerun waits for the machine or the bundle that its task is tied to, before it tries elsewhere.
 pub const UNTIE_RERUN_AFTER: Duration = Duration::from_secs(5);
 /// A process that hears that its own silence blocks a borrowed record waits this long for the report to be withdrawn.

@@ -146,7 +146,9 @@ impl Placement {
     pub(super) fn add_class(&mut self, ctx: &mut Context, key: ClassKey) -> usize {
         self.classes_by_resources.entry(key.resources.clone()).or_default().push(self.classes.len());
         let mut class = SchedulingClass::default();
-        class.isolation = self.quarantine.admit(key.strategy, ctx.now(), |node| ctx.health(node) == Health::Dead);
+        class.isolation = self
+            .quarantine
+            .admit(key.strategy, ctx.now(), |node| matches!(ctx.health(node), Health::Dead | Health::Suspect));
         let (index, _) = self.classes.insert_full(key, class);
         self.update_candidates_of(ctx, index);
         index

@@ -67,7 +67,7 @@ use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
 use self::estimates::Estimates;
 pub use self::group_views::GroupViews;
 use self::locality::{preference_by_inputs, sample_inputs};
-use self::quarantine::Quarantine;
+use self::quarantine::{GateView, Quarantine};
 pub use self::quarantine::{quarantine, release_from_quarantine};
 pub use self::round::{DispatchOptions, Room};
 use self::stage::Stage;
@@ -110,6 +110,7 @@ pub struct Placement {
     /// The stages, by the number of returns that their tasks have.
     stages: Map<u32, Stage>,
     quarantine: Quarantine,
+    gate: GateView,
     groups: GroupViews,
     /// How many unfinished tasks this process had at the latest round or tick.
     unfinished_tasks: usize,
@@ -202,6 +203,13 @@ impl Placement {
             class.nodes.get_mut(&node).into_iter().for_each(|capacity| capacity.on_recalled(has_more));
             (class.is_dirty, self.is_dirty) = (true, true);
         }
+    }
+
+    pub fn on_nodes_opened(&mut self, ctx: &Context, nodes: Vec<NodeId>) {
+        for class in self.classes.values_mut().filter(|class| class.isolation.is_some() && !nodes.is_empty()) {
+            (class.is_dirty, self.is_dirty) = (true, true);
+        }
+        self.gate.on_answer(ctx.now(), nodes);
     }
 
     pub fn prefer_own_node(&mut self) {

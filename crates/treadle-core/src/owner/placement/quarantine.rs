@@ -4,6 +4,8 @@
 //! before either was replaced. So they form classes of their own, which together are given one more node every few seconds. The
 //! rule only delays, and so cannot keep a task from a node that it needs.
 //!
+//! Other owners may have lost such tasks too, so each further node must also be one that `node/quarantine_gate` has opened.
+//!
 //! After a wave, each step is a third as many nodes as were lost. If the tasks did cause the wave, the next is then a third of its
 //! size, and all that follow destroy an eighth as many objects as it did.
 
@@ -15,17 +17,18 @@ use crate::Set;
 use crate::protocol::ids::NodeId;
 use crate::protocol::task::{Strategy, Template};
 use crate::protocol::time::Time;
+use crate::protocol::timing::{QUARANTINE_STEP, TICK};
 
-const NEXT_NODE_AFTER: Duration = Duration::from_secs(5);
 const LOST_MACHINES_FOR_EACH_NODE: usize = 3;
-/// A death that was proved at once has left no time for repairs to begin. A task that has been lost before waits for
-/// `NEXT_NODE_AFTER` instead, since it is then likely to be the cause.
+/// A death that was proved at once, or a mere suspicion, has left no time for repairs to begin. A task that has been lost before waits for
+/// `QUARANTINE_STEP` instead, since it is then likely to be the cause.
 const FIRST_NODE_AFTER_DEATH: Duration = Duration::from_secs(1);
 
-/// Puts a task in quarantine, because its node has died or been given up on.
+/// Puts a task in quarantine, because its node has died or fallen silent.
 pub fn quarantine(template: &mut Arc<Template>, lost: NodeId) {
     let is_repeat = match template.strategy {
         Strategy::OnNode { soft: false, .. } => return,
+        Strategy::Quarantined { lost: earlier, .. } if earlier == lost => return,
         strategy => matches!(strategy, Strategy::Quarantined { .. }),
     };
     Arc::make_mut(template).strategy = Strategy::Quarantined { lost, is_repeat };
@@ -46,12 +49,44 @@ pub(super) struct Isolation {
     pub is_stranded: bool,
 }
 
+/// What this owner knows of the gate.
+#[derive(Debug, Default)]
+pub(super) struct GateView {
+    open: Vec<NodeId>,
+    open_until: Time,
+    ask_again_at: Time,
+    /// The node that has yet to answer, and when it was asked.
+    unanswered: Option<(NodeId, Time)>,
+}
+
+impl GateView {
+    /// A gate that does not answer holds up nothing for longer than a step.
+    pub fn is_open(&self, now: Time, node: NodeId) -> bool {
+        (now < self.open_until && self.open.contains(&node))
+            || self.unanswered.is_some_and(|(_, at)| (QUARANTINE_STEP..2 * QUARANTINE_STEP).contains(&(now - at)))
+    }
+
+    /// Returns whether to ask the gate now.
+    pub fn begin_asking(&mut self, now: Time, gate: NodeId) -> bool {
+        let is_awaited = self.unanswered.is_some_and(|(node, at)| node == gate && now - at < 2 * QUARANTINE_STEP);
+        let is_due = now >= self.ask_again_at && !is_awaited;
+        if is_due {
+            (self.unanswered, self.ask_again_at) = (Some((gate, now)), now + TICK / 2);
+        }
+        is_due
+    }
+
+    pub fn on_answer(&mut self, now: Time, open: Vec<NodeId>) {
+        (self.open, self.open_until, self.unanswered) = (open, now + 2 * TICK, None);
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Quarantine {
     /// The nodes that have been given any of the tasks since the latest loss, in that order.
     exposed: Vec<NodeId>,
     latest_loss: Option<NodeId>,
-    /// The machines that were lost within `NEXT_NODE_AFTER` of the first of them.
+    /// The machines that were lost within `QUARANTINE_STEP` of the first of them.
     wave: Set<u32>,
     wave_ends_at: Time,
     /// When the next step begins, and how many nodes the present one has exposed after its first.
@@ -63,22 +98,22 @@ pub(super) struct Quarantine {
 
 impl Quarantine {
     /// Takes in a new class, if its strategy calls for that.
-    pub fn admit(&mut self, strategy: Strategy, now: Time, is_dead: impl Fn(NodeId) -> bool) -> Option<Isolation> {
+    pub fn admit(&mut self, strategy: Strategy, now: Time, is_fresh: impl Fn(NodeId) -> bool) -> Option<Isolation> {
         let Strategy::Quarantined { lost, is_repeat } = strategy else { return None };
         let is_new_loss = self.latest_loss.replace(lost) != Some(lost);
         if is_new_loss && now >= self.wave_ends_at {
-            (self.wave, self.wave_ends_at) = (Set::default(), now + NEXT_NODE_AFTER);
+            (self.wave, self.wave_ends_at) = (Set::default(), now + QUARANTINE_STEP);
         }
         self.wave.insert(lost.machine());
         if is_new_loss && self.nodes_in_a_step() == 1 {
             // The exposed nodes have not met these tasks. One that has only just been exposed may take them too.
             self.exposed = Vec::from_iter(self.exposed.pop().filter(|&it| it != lost && now < self.next_node_at));
-            self.next_node_at = if self.exposed.is_empty() { self.next_node_at } else { now + NEXT_NODE_AFTER };
+            self.next_node_at = if self.exposed.is_empty() { self.next_node_at } else { now + QUARANTINE_STEP };
         }
-        let wait = match (is_dead(lost), is_repeat) {
+        let wait = match (is_fresh(lost), is_repeat) {
             (false, _) => Duration::ZERO,
             (true, false) => FIRST_NODE_AFTER_DEATH,
-            (true, true) => NEXT_NODE_AFTER,
+            (true, true) => QUARANTINE_STEP,
         };
         Some(Isolation { starts_at: now + wait, is_stranded: false })
     }
@@ -87,7 +122,7 @@ impl Quarantine {
         self.exposed.contains(&node)
     }
 
-    fn nodes_in_a_step(&self) -> usize {
+    pub fn nodes_in_a_step(&self) -> usize {
         (self.wave.len() / LOST_MACHINES_FOR_EACH_NODE).max(1)
     }
 
@@ -115,7 +150,7 @@ impl Quarantine {
             self.exposed.push(node);
             self.further_nodes += 1;
             if now >= self.next_node_at {
-                (self.next_node_at, self.further_nodes) = (now + NEXT_NODE_AFTER, 0);
+                (self.next_node_at, self.further_nodes) = (now + QUARANTINE_STEP, 0);
             }
         }
     }

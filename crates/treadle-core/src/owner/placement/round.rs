@@ -161,7 +161,7 @@ impl Placement {
     }
 
     /// Lists the nodes that have room in the round's current pass, in the order in which they will be filled.
-    fn begin_pass(&self, ctx: &Context, round: &mut Round) {
+    fn begin_pass(&mut self, ctx: &mut Context, round: &mut Round) {
         let ((key, class), pass) = (self.classes.get_index(round.class).expect("the index is in range"), round.pass());
         round.with_room.clear();
         if !pass.has_tasks(class) {
@@ -177,6 +177,17 @@ impl Placement {
             round.with_room.make_contiguous().sort_by_key(|&position| class.nodes[position].label_rank);
         }
         if let Some(isolation) = class.isolation {
+            let (now, is_exposed) = (ctx.now(), |node| self.quarantine.is_exposed(node));
+            let new = round.with_room.iter().map(|&it| class.node_at(it)).filter(|&node| !is_exposed(node));
+            let wanted = Vec::from_iter(new.take(self.quarantine.nodes_in_a_step()));
+            if !wanted.is_empty()
+                && self.quarantine.may_spread(now, isolation)
+                && let gate = ctx.cluster().known_nodes().filter(|&it| ctx.is_usable(it)).min().unwrap_or(ctx.node().id)
+                && self.gate.begin_asking(now, gate)
+            {
+                ctx.send_to_node(gate, OwnerToNode::AskToExpose(wanted));
+            }
+            round.with_room.retain(|&it| is_exposed(class.node_at(it)) || self.gate.is_open(now, class.node_at(it)));
             self.quarantine.restrict(ctx.now(), isolation, &mut round.with_room, |position| class.node_at(position));
         }
         if pass == Pass::IdleSteal && !round.with_room.is_empty() {

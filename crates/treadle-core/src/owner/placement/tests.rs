@@ -44,6 +44,18 @@ impl Scheduler {
         self
     }
 
+    /// Places what is queued, with a gate that opens whatever it is asked for.
+    fn place_through_gate(&mut self) -> Vec<NodeId> {
+        let mut nodes = self.place(0, &[]);
+        for (_, message) in self.ctx.take_sent_to_nodes() {
+            if let OwnerToNode::AskToExpose(wanted) = message {
+                self.placement.on_nodes_opened(&self.ctx, wanted);
+                nodes.extend(self.place(0, &[]));
+            }
+        }
+        nodes
+    }
+
     /// Queues this many more tasks, and returns the node of each task that is placed.
     fn place(&mut self, count: u64, inputs: &[ObjectId]) -> Vec<NodeId> {
         let Self { ctx, objects, placement, template } = self;
@@ -175,13 +187,14 @@ fn a_drivers_short_tasks_wait_for_their_warm_worker_but_a_workers_do_not() {
 fn the_tasks_of_a_dead_node_wait_a_moment_and_then_reach_one_more_node_every_five_seconds() {
     for (deaths, first_second) in [(1, 1), (2, 5)] {
         let mut scheduler = Scheduler::new(Strategy::Spread);
-        (0..deaths).for_each(|_| super::quarantine(&mut scheduler.template, sample_node(2)));
+        (0..deaths).rev().for_each(|ago| super::quarantine(&mut scheduler.template, sample_node(2 + 10 * ago)));
         scheduler.ctx.set_health(&[sample_node(2).into()], Health::Dead);
         let (mut used, mut first_uses) = (Set::from_iter(scheduler.place(100, &[])), Vec::new());
         for second in 1..20 {
             scheduler.ctx.pass_time(Duration::from_secs(1));
             scheduler.placement.tick_classes(&mut scheduler.ctx);
-            first_uses.extend(scheduler.place(0, &[]).into_iter().filter(|&node| used.insert(node)).map(|_| second));
+            first_uses
+                .extend(scheduler.place_through_gate().into_iter().filter(|&node| used.insert(node)).map(|_| second));
         }
         assert_eq!(first_uses, [first_second, first_second + 5, first_second + 10]);
     }
@@ -199,7 +212,7 @@ fn lost_tasks_of_different_classes_share_one_quarantine_and_a_class_with_no_expo
     for second in 1..20 {
         scheduler.ctx.pass_time(Duration::from_secs(1));
         scheduler.placement.tick_classes(&mut scheduler.ctx);
-        let new = scheduler.place(0, &[]).into_iter().filter(|&node| used.insert(node));
+        let new = scheduler.place_through_gate().into_iter().filter(|&node| used.insert(node));
         first_uses.extend(new.map(|node| (second, node == sample_node(4))));
     }
     assert_eq!(first_uses, [(1, false), (6, true), (11, false)]);

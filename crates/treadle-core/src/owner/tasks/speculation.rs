@@ -107,7 +107,12 @@ impl Tasks {
             }
             (Health::GivenUp | Health::Dead, _) => self.give_up_on_attempt(ctx, objects, placement, attempt_id, node),
             _ if attempt.is_straggler => {}
-            (_, Kind::Function) if may_run_twice => self.speculate(ctx, objects, placement, attempt_id),
+            (health, Kind::Function) if may_run_twice => {
+                if health == Health::Suspect {
+                    quarantine(&mut self.table[id].template, node);
+                }
+                self.speculate(ctx, objects, placement, attempt_id)
+            }
             (_, Kind::Function) => {
                 if has_other_node {
                     ctx.send_to_node(node, OwnerToNode::RecallIfUnstarted(attempt_id));

@@ -12,7 +12,7 @@ use crate::protocol::backlog::Waiting;
 use crate::protocol::failure::Failure;
 use crate::protocol::groups::GroupRequest;
 use crate::protocol::ids::{
-    Attempt, AttemptId, FunctionId, InputListId, JobId, ObjectId, OperationId, OwnerId, RecordId,
+    Attempt, AttemptId, FunctionId, InputListId, JobId, NodeId, ObjectId, OperationId, OwnerId, RecordId,
 };
 use crate::protocol::job::DriverReport;
 use crate::protocol::member::Member;
@@ -98,6 +98,9 @@ pub enum OwnerToNode {
     /// From a process to a holder: says that the process keeps objects only for reruns, and can free those if the
     /// holder's disk fills up. Answered by `DiskFull`, whenever that happens.
     KeepsLineage,
+    /// From an owner, to the usable node with the lowest id: asks which nodes may now be given the work of a lost node, and
+    /// proposes these. Answered by `MayExpose`.
+    AskToExpose(Vec<NodeId>),
     /// From a process whose lineage has become incomplete, to a holder: asks it to give each of the job's outputs
     /// that has one replica a spare replica, whenever there is room, until the job ends.
     WantSpares(JobId),
