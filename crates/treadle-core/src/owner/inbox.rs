@@ -212,7 +212,7 @@ impl Owner {
             Spilled { samples, has_overflowed } => {
                 self.progress_reporter.profiler.on_spilled(tasks, &samples, has_overflowed)
             }
-            DiskFull { is_urgent } => tasks.make_room_on_disk(ctx, objects, node, is_urgent),
+            DiskFull { is_urgent, is_lasting } => tasks.make_room_on_disk(ctx, objects, node, is_urgent, is_lasting),
             AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),
             MayExpose(nodes) => placement.on_nodes_opened(ctx, nodes),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),

@@ -270,6 +270,10 @@ pub const LEFTOVERS_LIMIT: Duration = Duration::from_secs(300);
 pub const QUARANTINE_STEP: Duration = Duration::from_secs(5);
 /// For this long after one owner has begun such a step, others may use the same nodes.
 pub const QUARANTINE_OPEN_FOR: Duration = Duration::from_secs(1);
+/// Until a shortage of room has lasted this long, new objects wait, and nothing that protects a saved result is given up.
+pub const SHORTAGE_LASTS_AFTER: Duration = HARMLESS_PAUSE;
+/// A shortage is over once no object has lacked room for this long.
+pub const SHORTAGE_ENDS_AFTER: Duration = Duration::from_secs(60);
 /// How long a rerun waits for the machine or the bundle that its task is tied to, before it tries elsewhere.
 pub const UNTIE_RERUN_AFTER: Duration = Duration::from_secs(5);
 /// A process that hears that its own silence blocks a borrowed record waits this long for the report to be withdrawn.

@@ -7,10 +7,11 @@ use crate::node::store::StripeId;
 use crate::protocol::ids::OwnerId;
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::time::Time;
+use crate::protocol::timing::SHORTAGE_LASTS_AFTER;
 
 #[derive(Debug, Default)]
 pub(super) struct SpareRequests {
-    /// Each request has the time at which it came, and the stripes that may still be copied.
+    /// Each request has the time from which a lack of room ends it, and the stripes that may still be copied.
     waiting: Vec<(OwnerId, RequestId, Time, Vec<StripeId>)>,
 }
 
@@ -20,7 +21,7 @@ impl SpareRequests {
     }
 
     pub fn add(&mut self, now: Time, owner: OwnerId, id: RequestId, stripes: Vec<StripeId>) {
-        self.waiting.push((owner, id, now, stripes));
+        self.waiting.push((owner, id, now + SHORTAGE_LASTS_AFTER, stripes));
     }
 
     /// Call this just after the planner has assessed the table.

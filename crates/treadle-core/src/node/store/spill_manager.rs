@@ -6,7 +6,8 @@
 //!
 //! A full disk alone costs no lineage, because other disks may have room. Only when a replica has found no room anywhere
 //! are the processes that keep objects for reruns asked to free some, and that replica is not refused until they have.
-//! They are asked only once the disk has answered a read. A disk that does not answer is stalled, and not full.
+//! They are asked only once the disk has answered a read. A disk that does not answer is stalled, and not full. While the
+//! shortage may yet pass, the replica waits, and they give up nothing that a result depends on.
 //!
 //! Metadata takes its room from the parts in memory. When it has reached its own limit, every new part is refused.
 //!
@@ -21,6 +22,7 @@
 //! only does fewer of them.
 
 use std::collections::VecDeque;
+use std::mem;
 
 use super::disk_monitor::DiskMonitor;
 use super::io_scheduler::IO_JOBS_AT_ONCE;
@@ -36,7 +38,9 @@ use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::resources::UNIT;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{DISK_UNUSABLE_AFTER, OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER};
+use crate::protocol::timing::{
+    DISK_UNUSABLE_AFTER, OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER, SHORTAGE_ENDS_AFTER, SHORTAGE_LASTS_AFTER,
+};
 use crate::{BUDGET, Map, Set};
 
 /// This is few enough that the disk stays free for reads.
@@ -85,6 +89,9 @@ pub(super) struct SpillManager {
     /// The attempts whose replicas have found no room on any node.
     in_need: Map<AttemptId, Need>,
     next_full_disk_report_at: Time,
+    /// From when the latest shortage counts as lasting, and from when as over.
+    shortage_lasts_at: Time,
+    shortage_ends_at: Time,
     write_rate: WriteRate,
     /// When some job was last beyond its share, if that was lately. For that job the disk is as good as full.
     full_for_a_job_at: Option<Time>,
@@ -266,30 +273,39 @@ impl SpillManager {
         self.in_need.values().map(|need| need.since).filter(|&since| now - since < OWNERS_MAKE_ROOM_WITHIN).min()
     }
 
-    /// Asks the keepers of lineage for room, if a replica needs it. Returns whether they were asked. A dead disk may seem
+    /// Asks the keepers of lineage for room, if a replica needs it. Returns whether they were asked in earnest. A dead disk may seem
     /// full too, and its results then need their lineage, so the disk must have been read since the need arose.
     pub fn ask_for_room(&mut self, ctx: &mut Context, disk: &DiskMonitor, beyond_share: &Set<OwnerId>) -> bool {
         let now = ctx.now();
         self.full_for_a_job_at.take_if(|at| now - *at >= DISK_UNUSABLE_AFTER);
         self.in_need.retain(|attempt_id, need| {
-            if disk.may_yet_be_read_since(need.arose_at) {
+            let is_waiting = || self.awaiting_room.iter().any(|(waiting, ..)| waiting == attempt_id);
+            if disk.may_yet_be_read_since(need.arose_at) || (now < self.shortage_lasts_at && is_waiting()) {
                 need.since = now;
             }
-            let is_waiting = || self.awaiting_room.iter().any(|(waiting, ..)| waiting == attempt_id);
             now - need.since < 2 * OWNERS_MAKE_ROOM_WITHIN && (!need.is_stalled(now, disk) || is_waiting())
         });
         let is_beyond = |attempt_id: &AttemptId| beyond_share.contains(&attempt_id.record.owner);
         let is_stuck = !disk.may_write(now) || self.in_need.keys().any(is_beyond);
         let is_due = self.may_make_room(disk) && is_stuck && now >= self.next_full_disk_report_at;
-        let since = self.in_need_since(now).filter(|&since| is_due && disk.has_been_read_since(since));
+        let is_proved =
+            |since| self.in_need.values().any(|it| it.since == since && disk.has_been_read_since(it.arose_at));
+        let since = self.in_need_since(now).filter(|&since| is_due && is_proved(since));
         let Some(since) = since else { return false };
         self.next_full_disk_report_at = now + RETRY_SPILL_AFTER;
+        if !self.lineage_keepers.is_empty()
+            && now >= mem::replace(&mut self.shortage_ends_at, now + SHORTAGE_ENDS_AFTER)
+        {
+            self.shortage_lasts_at = now + SHORTAGE_LASTS_AFTER;
+        }
+        let is_lasting = now >= self.shortage_lasts_at;
+        let is_urgent = is_lasting && now - since >= RETRY_SPILL_AFTER;
         for &keeper in &self.lineage_keepers {
             if ctx.transport.has_credit(keeper.into()) {
-                ctx.send_to_owner(keeper, NodeToOwner::DiskFull { is_urgent: now - since >= RETRY_SPILL_AFTER });
+                ctx.send_to_owner(keeper, NodeToOwner::DiskFull { is_urgent, is_lasting });
             }
         }
-        true
+        is_lasting
     }
 
     pub fn has_parts_awaiting_room(&self) -> bool {

@@ -5,9 +5,9 @@
 //! refs inside, so a rerun is never given a ref whose object has been freed.
 //!
 //! `lineage_budget` bounds the lineage. Even so it must never be the cause of a full disk, so the oldest tasks are forgotten
-//! at once when a replica finds no room anywhere. Such a task may be behind any later result, and there is no room for a
-//! checkpoint, so from then on the job's results with one replica get spare replicas.
-//! Those come too late for a machine that fails meanwhile, so the driver first moves what such results need into its own memory.
+//! once replicas have found no room anywhere for `SHORTAGE_LASTS_AFTER`. The results that rest on them get spare replicas when
+//! there is room again, and so do all the job's later results with one replica. Those come too late for a machine that fails
+//! meanwhile, so the driver first moves what it can of the tasks' arguments into its own memory.
 //!
 //! A task keeps no actor alive, because a program counts on an actor's end to free resources. So its refs to whatever may
 //! have an actor's handle inside are weak (see [`Span::weak`]). A rerun may therefore be given a handle to a dead actor.
@@ -213,16 +213,28 @@ impl Tasks {
         }
     }
 
-    /// A node's disk is full. Of the tasks that may keep something alive on it, forgets the older half, or all of them
+    /// A node's disk is full. Unless that `is_lasting`, no task is forgotten.
+    ///
+    /// Of the tasks that may keep something alive on it, forgets the older half, or all of them
     /// if `is_urgent`. A task stays if a result that has no readable replica needs it.
-    pub fn make_room_on_disk(&mut self, ctx: &mut Context, objects: &mut Objects, node: NodeId, is_urgent: bool) {
+    pub fn make_room_on_disk(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        node: NodeId,
+        is_urgent: bool,
+        is_lasting: bool,
+    ) {
         if self.kept_stages.give_way(objects) {
             self.input_lists.release_read_inputs_soon(ctx.now());
             if !is_urgent {
                 return;
             }
         }
-        let awaiting_copies = self.withdraw_arguments_of_single_copies(ctx, objects, node);
+        let awaiting_copies = self.withdraw_arguments(ctx, objects, node);
+        if !is_lasting {
+            return;
+        }
         let mut known = Map::default();
         let mut may_be_on_node = |span: &Span| {
             *known.entry(span.record).or_insert_with(|| {
@@ -253,6 +265,7 @@ impl Tasks {
         }
         if !own.is_empty() || !inherited.is_empty() {
             self.on_lineage_cut(ctx, objects);
+            self.copy_what_rests_on(ctx, objects, own.iter().chain(&inherited).copied().collect());
         }
         let of_inherited = inherited.iter().map(|&id| &self.inherited.task_and_share_of_bytes(id).0.template);
         if let Some(template) =
@@ -269,17 +282,17 @@ impl Tasks {
         inherited.into_iter().for_each(|id| self.give_up_on_inherited(ctx, objects, id));
     }
 
-    /// Frees the room that the lineage of results with one replica takes on a node, without cutting it. Returns the tasks for
+    /// Frees the room that the lineage takes on a node without cutting it, first for results with one replica.
+    /// Returns the tasks for
     /// which that has to wait for a copy.
-    fn withdraw_arguments_of_single_copies(
-        &mut self,
-        ctx: &mut Context,
-        objects: &mut Objects,
-        node: NodeId,
-    ) -> Set<RecordId> {
-        let single = self.table.iter().filter(|(id, task)| !task.template.second_copy && objects[*id].has_refs());
+    fn withdraw_arguments(&mut self, ctx: &mut Context, objects: &mut Objects, node: NodeId) -> Set<RecordId> {
+        let behind = [false, true].map(|second_copy| {
+            let wanted =
+                self.table.iter().filter(|(id, it)| it.template.second_copy == second_copy && objects[*id].has_refs());
+            self.tasks_behind(objects, wanted.map(|(id, _)| id))
+        });
         let (mut awaiting_copies, mut has_withdrawn_any) = (Set::default(), false);
-        for id in self.tasks_behind(objects, Vec::from_iter(single.map(|(id, _)| id))) {
+        for id in behind.into_iter().flatten() {
             let Some(needs) = self.lineage.get(id.serial).filter(|_| id.owner == ctx.id()) else { continue };
             let nested = if needs.holds_nested_refs { self.table[id].nested_refs() } else { &[] };
             // What the program still uses must go on being served by the nodes.

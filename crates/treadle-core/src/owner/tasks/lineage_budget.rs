@@ -6,15 +6,15 @@
 //! 1. The oldest tasks are chosen. So is every task that reads a freed result of a chosen one, since it could not be run
 //!    again anyway. A task that reads a result which is still wanted keeps that result alive from then on. So a long chain
 //!    is replaced by a checkpoint of its latest value.
-//! 2. The holders of the chosen tasks' wanted results give each a spare replica, where there is room.
+//! 2. The holders of the chosen tasks' wanted results give each a spare replica, unless a lack of room lasts.
 //! 3. The tasks are forgotten, except those behind a result that is out of reach, or whose holders have not answered.
 //!
 //! The driver cuts only those inherited tasks whose creators are dead. It asks a living creator to make the cut, since only
 //! that knows which of its later tasks will read the results. `journal/lineage-budgets.md` has the options that lost.
 
-use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{iter, mem};
 
 use super::Tasks;
 use super::state::cut::{Cut, Kind, Phase, Size};
@@ -247,6 +247,31 @@ fn ask_for_copies(ctx: &mut Context, cut: &mut Cut) {
 
 /// These methods wait for the further copies, and forget the tasks.
 impl Tasks {
+    /// These tasks are about to be forgotten with no wait. Asks for further copies of their wanted results, and of those that
+    /// were made from their results.
+    pub(super) fn copy_what_rests_on(&self, ctx: &mut Context, objects: &mut Objects, mut tasks: Set<RecordId>) {
+        let mut lists = Map::default();
+        let oldest = tasks.iter().filter(|id| id.owner == ctx.id()).map(|id| id.serial).min();
+        for serial in iter::successors(oldest, |&serial| self.lineage.next_after(Some(serial))) {
+            let id = ctx.own_record(serial);
+            let Some(list) = self.table[id].input_list() else { continue };
+            let reads_one = || self.input_lists.records(list).iter().any(|it| tasks.contains(&it.task()));
+            if *lists.entry(list).or_insert_with(reads_one) {
+                tasks.insert(id);
+            }
+        }
+        let mut cut = Cut::new(Size::default(), Kind::Own, None);
+        for id in tasks {
+            let records = match id.owner == ctx.id() {
+                true => self.streams.repeatable_items(id).chain([id]).collect(),
+                false => self.inherited.records_of(id).collect(),
+            };
+            choose(objects, &mut cut, (id, Size::default()), records);
+        }
+        ask_for_copies(ctx, &mut cut);
+        objects.unpin_later(cut.pinned);
+    }
+
     pub fn on_spares_made(&mut self, ctx: &mut Context, objects: &Objects, id: RequestId) {
         self.cut.iter_mut().for_each(|cut| _ = cut.unanswered.remove(&id));
         self.end_copying_if_done(ctx, objects);

@@ -87,8 +87,9 @@ pub enum NodeToOwner {
     MayExpose(Vec<NodeId>),
     /// To each process that has sent `KeepsLineage`, when this node's disk is full and a replica has found no room
     /// elsewhere: asks it to free what it keeps here only for reruns.
-    /// `is_urgent` means that an earlier request has not made enough room.
-    DiskFull { is_urgent: bool },
+    /// `is_urgent` means that an earlier request has not made enough room. Unless the shortage `is_lasting`, the process
+    /// should free only what no result depends on.
+    DiskFull { is_urgent: bool, is_lasting: bool },
     /// To an owner: says that this many bytes of its records have been spilled. Each record stands for its neighbours too.
     /// `has_overflowed` means that the store or the machine was short of room.
     Spilled { samples: Vec<(RecordId, u64)>, has_overflowed: bool },
