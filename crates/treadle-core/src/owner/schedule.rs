@@ -119,6 +119,7 @@ steps! {
 Resumption,
         UnwantedReruns,
         TiedReruns,
+        PacedReruns,
         Actors,
         Loans,
         Names,
@@ -440,6 +441,7 @@ impl Owner {
             }
             Periodic::UnwantedReruns => tasks.expire_unwanted_reruns(ctx),
             Periodic::TiedReruns => tasks.review_tied_reruns(ctx, objects, placement),
+            Periodic::PacedReruns => tasks.wake_reruns_that_have_room(ctx, objects),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
             Periodic::Names => actors.review_name_requests(ctx),
             Periodic::Loans => actors.review_loans(ctx, objects, tasks),
@@ -486,6 +488,7 @@ impl Owner {
             Periodic::Printing => self.printing.needs_ticks(),
             Periodic::UnwantedReruns => !tasks.unwanted_reruns().is_empty(),
             Periodic::TiedReruns => tasks.has_tied_reruns(),
+            Periodic::PacedReruns => tasks.has_reruns_waiting_for_room(),
             Periodic::Interrupts => worker.has_interrupted_tasks(),
             Periodic::UnstartedFunctions => worker.has_function_to_start(),
             Periodic::LoanToRerun => worker.has_loan_to_rerun(),

@@ -379,7 +379,7 @@ impl Recovery {
         if health == Health::Dead && search.is_some() && objects.restore_value(ctx, id) {
             return;
         }
-        if may_rerun && search.is_some() {
+        if may_rerun && search.is_some() && tasks.take_turn_to_rerun(ctx, objects, id) {
             self.reruns += 1;
             let attempt_id = objects[id].locations().map(|locations| locations.attempt_id(id));
             tasks.rerun(ctx, objects, placement, id);

@@ -162,6 +162,11 @@ impl Tasks {
             self.abandon(ctx, objects, placement, attempt_id);
         }
         placement.on_finished(ctx, id.serial, &self.table[id].template);
+        if let Some(locations) = objects[id].locations() {
+            self.table[id].result_kib = locations.bytes.div_ceil(1 << 10).try_into().unwrap_or(u32::MAX);
+        }
+        self.note_progress_of_reruns(ctx, placement, id);
+        self.end_turn_to_rerun(id);
         self.former_workers.forget(id);
         self.early_readers.forget(id.serial);
         if self.has_tied_reruns() {

@@ -28,6 +28,7 @@
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
 //! - `silent_sources`: what follows when the attempt that a stream comes from is given up on.
 //! - `leftovers`: what becomes of the tasks that a failed rerun has left running.
+//! - `rerun_pacing`: how many past stages are made again at once.
 //! - `untying`: where a rerun goes when its node or its bundle cannot take it.
 //! - `repeats`: counting the attempts that may repeat a task's effects.
 //! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
@@ -55,6 +56,7 @@ mod missed_inputs;
 mod needed;
 mod repeats;
 mod rerun_notes;
+mod rerun_pacing;
 mod results;
 mod retries;
 mod silent_groups;
@@ -138,6 +140,7 @@ pub struct Tasks {
     unwanted_reruns: UnwantedReruns,
     /// The unfinished reruns that have been queued for certain nodes or bundles, by serial.
     tied_reruns: Map<u64, untying::Stay>,
+    pacing: rerun_pacing::RerunPacing,
     former_workers: FormerWorkers,
     losers: Losers,
     leftovers: Leftovers,
@@ -184,6 +187,7 @@ impl Tasks {
             inherited: Default::default(),
             in_flight: Default::default(),
             tied_reruns: Map::default(),
+            pacing: Default::default(),
             unwanted_reruns: Default::default(),
             former_workers: Default::default(),
             leftovers: Default::default(),

@@ -163,6 +163,7 @@ impl Tasks {
             self.input_lists.restart_walk(list);
         }
         self.table.reopen(id);
+        self.note_progress_of_reruns(ctx, placement, id);
         self.table[id].repeat = Some(Repeat::LostResult);
         self.keep_dependencies_alive(ctx, objects, id);
         self.remove_from_lineage(ctx, objects, id);

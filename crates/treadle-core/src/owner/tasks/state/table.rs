@@ -36,6 +36,8 @@ pub struct Task {
     state: TaskState,
     /// The digest of the result that became the outcome. A rerun is accepted only if its result has the same digest.
     pub digest: u64,
+    /// The size of that result, if it was stored.
+    pub result_kib: u32,
     /// How many attempts have been sent.
     pub attempts: u32,
     pub retries_left: u32,
@@ -107,6 +109,7 @@ impl Task {
             inline_inputs,
             state: TaskState::Waiting,
             digest: 0,
+            result_kib: 0,
             attempts: 0,
             depth,
             is_cancelled: false,
