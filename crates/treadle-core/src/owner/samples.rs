@@ -103,7 +103,16 @@ pub fn sample_submission(template: Arc<Template>, inputs: Vec<ObjectId>) -> Subm
 /// The locations of one piece of 1 MiB, whose replicas are on these two nodes.
 pub fn stored_on(attempt: u32, [home, second]: [u32; 2]) -> Arc<ReplicaLocations> {
     let (attempt, home, striping) = (Attempt(attempt), sample_node(home), Striping::even(&[sample_node(second)], 1));
-    Arc::new(ReplicaLocations { attempt, pieces: 1, bytes: 1 << 20, home, striping, moved: Vec::new(), origin: None })
+    Arc::new(ReplicaLocations {
+        attempt,
+        pieces: 1,
+        bytes: 1 << 20,
+        largest_kib: 0,
+        home,
+        striping,
+        moved: Vec::new(),
+        origin: None,
+    })
 }
 
 pub fn inline_result(value: &'static str) -> AttemptResult {

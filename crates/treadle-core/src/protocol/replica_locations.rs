@@ -25,6 +25,8 @@ pub struct ReplicaLocations {
     pub pieces: u32,
     /// The total size of the pieces.
     pub bytes: u64,
+    /// The size of the largest piece in KiB, rounded down.
+    pub largest_kib: u32,
     /// The node that made the record, which holds the first replica of every stripe that is not in `moved`.
     pub home: NodeId,
     pub striping: Striping,

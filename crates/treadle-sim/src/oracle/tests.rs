@@ -104,8 +104,16 @@ impl Fixture {
         self.run(id, 1);
         self.oracle.finished(id, worker(1), true);
         let (striping, moved) = Default::default();
-        let locations =
-            ReplicaLocations { attempt: Attempt(0), pieces: 1, bytes: 1, home: node(1), striping, moved, origin: None };
+        let locations = ReplicaLocations {
+            attempt: Attempt(0),
+            pieces: 1,
+            bytes: 1,
+            largest_kib: 0,
+            home: node(1),
+            striping,
+            moved,
+            origin: None,
+        };
         self.oracle.owner_has_recorded(id, &Outcome::Stored(Arc::new(locations)));
         self.find_replicas(id.object(0), &[(1, true), (2, true)]);
         id.object(0)
@@ -246,8 +254,16 @@ fn damage_to_the_first_replica_during_a_commit_allows_a_loss_only_if_the_second_
         let mut fixture = Fixture::new();
         let id = fixture.at(100).function(driver());
         let (striping, moved) = Default::default();
-        let locations =
-            ReplicaLocations { attempt: Attempt(0), pieces: 1, bytes: 1, home: node(1), striping, moved, origin: None };
+        let locations = ReplicaLocations {
+            attempt: Attempt(0),
+            pieces: 1,
+            bytes: 1,
+            largest_kib: 0,
+            home: node(1),
+            striping,
+            moved,
+            origin: None,
+        };
         let attempt_id = locations.attempt_id(id);
         for intact in [true, false] {
             let replica = Replica { node: node(1), listed: true, on_disk: true, intact };

@@ -18,6 +18,8 @@ use crate::protocol::scale::Scale;
 
 /// A larger piece is read only when its task asks for it.
 const MOST_BYTES_AHEAD: u64 = 64 << 20;
+/// A batch has no more than this, even if each piece whose size is unknown is the largest of its record.
+const MOST_BYTES_AT_WORST: u64 = 4 * InputCursor::BATCH_BYTES;
 
 /// All the inputs of a task that has more than one batch to read.
 #[derive(Debug)]
@@ -65,13 +67,20 @@ impl StreamedInputs {
     pub fn next_batch(&self, scale: Scale, parts: &PartTable, cursor: InputCursor, is_ahead: bool) -> Range<usize> {
         let end = self.list.sources.0.len().min(cursor.end as usize);
         let (start, mut total, mut unmeasured) = (end.min(cursor.next as usize), 0, 0);
+        let mut at_worst = 0;
         let is_too_much = |&position: &usize| {
             let (bytes, is_exact) = self.weigh(parts, position);
             (total, unmeasured) = (total + bytes, unmeasured + u32::from(!is_exact));
+            at_worst += match &self.list.sources.0[position].1 {
+                Outcome::Stored(locations) if !is_exact => bytes.max(u64::from(locations.largest_kib) << 10),
+                _ => bytes,
+            };
             if position == start {
                 is_ahead && bytes > scale.of(MOST_BYTES_AHEAD)
             } else {
-                total > scale.of(InputCursor::BATCH_BYTES) || unmeasured > cursor.most_unmeasured
+                total > scale.of(InputCursor::BATCH_BYTES)
+                    || unmeasured > cursor.most_unmeasured
+                    || at_worst > MOST_BYTES_AT_WORST
             }
         };
         start..(start..end).find(is_too_much).unwrap_or(end)

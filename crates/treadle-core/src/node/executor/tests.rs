@@ -75,6 +75,7 @@ fn locations(bytes: u64) -> ReplicaLocations {
         attempt: Attempt(0),
         pieces: 1,
         bytes,
+        largest_kib: 0,
         home: node(0),
         striping: Default::default(),
         moved: Vec::new(),

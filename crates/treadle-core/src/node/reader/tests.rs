@@ -32,6 +32,7 @@ impl Fixture {
             attempt: Attempt(0),
             pieces: 1,
             bytes,
+            largest_kib: 0,
             home,
             striping,
             moved: Vec::new(),

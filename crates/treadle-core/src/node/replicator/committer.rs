@@ -197,10 +197,12 @@ impl Committer {
             plan => pusher.targets().striping_for(ctx, peers, store.job_of(attempt_id), pieces, &plan),
         };
         let is_of_stage = striping.is_of_stage();
+        let largest = segment.contents.iter().map(|(_, it)| it.end - it.start).max();
         let locations = ReplicaLocations {
             attempt: attempt_id.attempt,
             pieces,
             bytes,
+            largest_kib: (largest.unwrap_or(0) >> 10).try_into().unwrap_or(u32::MAX),
             home,
             striping,
             moved: Vec::new(),

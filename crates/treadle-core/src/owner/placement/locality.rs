@@ -135,6 +135,7 @@ mod tests {
                 attempt: Attempt(0),
                 pieces: 4,
                 bytes: 0,
+                largest_kib: 0,
                 home,
                 striping,
                 moved: Vec::new(),

@@ -482,8 +482,16 @@ mod tests {
         let (striping, home) = (stage.map.clone(), sample_node(1));
         let stripe = striping.nodes().position(|node| node == sample_node(3)).unwrap() as u32;
         let moved = vec![(stripe, [sample_node(4), home].into())];
-        let mut locations =
-            ReplicaLocations { attempt: Attempt(0), pieces: PIECES, bytes: 1, home, striping, moved, origin: None };
+        let mut locations = ReplicaLocations {
+            attempt: Attempt(0),
+            pieces: PIECES,
+            bytes: 1,
+            largest_kib: 0,
+            home,
+            striping,
+            moved,
+            origin: None,
+        };
         (0..MISSES_TO_AVOID).for_each(|_| stage.add_locations(ctx.now(), &mut locations));
         assert_eq!(indices_after_tick(&mut ctx, &mut stage), [40, 40, 0, 40, 0]);
         ctx.pass_time(AVOID_SINK_FOR);

@@ -95,6 +95,7 @@ enum Place<'a> {
         attempt: Attempt,
         pieces: u32,
         bytes: u64,
+        largest_kib: u32,
         home: NodeId,
         striping: usize,
         moved: Cow<'a, [(u32, Holders)]>,
@@ -120,12 +121,12 @@ impl Serialize for Sources {
         for (record, outcome) in &self.0 {
             let place = match outcome {
                 Outcome::Stored(locations) => {
-                    let ReplicaLocations { attempt, pieces, bytes, home, .. } = **locations;
+                    let ReplicaLocations { attempt, pieces, bytes, largest_kib, home, .. } = **locations;
                     let striping = *stripings_by_address
                         .entry(locations.striping.stripes().as_ptr())
                         .or_insert_with(|| stripings.insert_full(&locations.striping).0);
                     let (moved, origin) = (Cow::Borrowed(&locations.moved[..]), locations.origin.clone());
-                    Place::Stored { attempt, pieces, bytes, home, striping, moved, origin }
+                    Place::Stored { attempt, pieces, bytes, largest_kib, home, striping, moved, origin }
                 }
                 Outcome::Failed(failure) => Place::Failed(failures.insert_full(Arc::as_ptr(failure), failure).0),
                 Outcome::Values(pieces) => Place::Values(values.insert_full(Arc::as_ptr(pieces), pieces).0),
@@ -145,12 +146,13 @@ impl<'de> Deserialize<'de> for Sources {
         let Compact { owners, stripings, failures, values, entries } = Compact::deserialize(deserializer)?;
         let expand = |Entry { owner, serial, item, place }| {
             let outcome = match place {
-                Place::Stored { attempt, pieces, bytes, home, striping, moved, origin } => {
+                Place::Stored { attempt, pieces, bytes, largest_kib, home, striping, moved, origin } => {
                     let striping = stripings.get(striping)?.clone();
                     Outcome::Stored(Arc::new(ReplicaLocations {
                         attempt,
                         pieces,
                         bytes,
+                        largest_kib,
                         home,
                         striping,
                         moved: moved.into_owned(),
