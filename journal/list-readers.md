@@ -56,7 +56,6 @@ over 600 on four busy cores.
 ## What is left
 
 - A list that is read in another order, or two that are read in step, still cost a round trip for each `get`. So do a driver's.
-- Refs that the submitter has only borrowed do not count as pending, so their readers have only the node's limit.
 
 ## Measuring it again
 

@@ -127,13 +127,17 @@ impl Objects {
 
     /// Has a watcher fired when the record changes. The caller has found that the record is pending or being located.
     pub fn watch(&mut self, ctx: &Context, id: RecordId, watcher: Watcher) {
-        if id.owner != ctx.id() && matches!(self.table[id].state(), RecordState::Pending) {
-            self.table[id].set_borrowed_state(RecordState::Subscribed);
-            self.subscriptions.subscribe_to(id);
-        }
+        self.subscribe_if_borrowed(ctx, id);
         // Waits that timed out leave their watchers behind. Pruning those before the list grows keeps the list bounded.
         if self.table.add_watcher(id, watcher) {
             self.events.push_back(ObjectEvent::WatchersAtCapacity(id));
+        }
+    }
+
+    pub fn subscribe_if_borrowed(&mut self, ctx: &Context, id: RecordId) {
+        if id.owner != ctx.id() && matches!(self.table[id].state(), RecordState::Pending) {
+            self.table[id].set_borrowed_state(RecordState::Subscribed);
+            self.subscriptions.subscribe_to(id);
         }
     }
 

@@ -34,7 +34,7 @@ pub(super) enum Turn {
 }
 
 fn is_pending(objects: &Objects, span: &Span) -> bool {
-    objects.get(span.record).is_some_and(Record::is_pending) && objects.owns(span.record)
+    objects.get(span.record).is_some_and(Record::is_pending)
 }
 
 impl Tasks {
@@ -61,7 +61,7 @@ impl Tasks {
     pub(super) fn take_turn(
         &mut self,
         ctx: &mut Context,
-        objects: &Objects,
+        objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
         node: NodeId,
@@ -79,7 +79,15 @@ impl Tasks {
                 self.early_readers.note_sent(room, id.serial);
                 return Turn::Send;
             }
-            unchecked => self.early_readers.hold(id.serial, room, unchecked),
+            unchecked => {
+                self.early_readers.hold(id.serial, room, unchecked);
+                // A borrowed record seems pending until this process has asked about it.
+                let list = self.long_list(ctx, objects, &self.table[id]).unwrap_or_default().iter();
+                let borrowed = list.filter(|span| span.record.owner != ctx.id() && is_pending(objects, span));
+                for record in Vec::from_iter(borrowed.map(|span| span.record)) {
+                    objects.subscribe_if_borrowed(ctx, record);
+                }
+            }
         }
         Turn::Skip
     }
