@@ -7,7 +7,7 @@ use crate::node::cluster::Cluster;
 use crate::node::testing::{MIB, attempt, cluster_with, driver, effects, node, sent_to_owners, wait};
 use crate::protocol::ids::RecordId;
 use crate::protocol::member::Member;
-use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, DISK_SUSPECT_AFTER, GIVE_UP_AFTER, TICK};
+use crate::protocol::timing::{COLLECT_GARBAGE_EVERY, DISK_SUSPECT_AFTER, GIVE_UP_AFTER, SHORTAGE_LASTS_AFTER, TICK};
 
 const BACKUP: Role = Role::Backup { read_here: Vec::new() };
 
@@ -365,6 +365,34 @@ fn an_answer_to_a_replica_report_spares_a_part_that_was_stored_after_the_report(
     assert_eq!([0, 1].map(|serial| fixture.store.parts().of(attempt(serial)).len()), [0, 1]);
 }
 
+fn has_asked_for_room(ctx: &mut Context) -> bool {
+    sent_to_owners(ctx).iter().any(|(_, it)| matches!(it, NodeToOwner::DiskFull { .. }))
+}
+
+#[test]
+fn replicas_wait_out_a_passing_shortage_and_only_a_lasting_one_costs_lineage_or_spare_replicas() {
+    let (mut fixture, _) = Fixture::loading_from_disk();
+    wait(&mut fixture.ctx, TICK);
+    fixture.store.add_lineage_keeper(&mut fixture.ctx, driver());
+    for serial in 41..52 {
+        fixture.store.on_no_room_anywhere(&mut fixture.ctx, attempt(serial));
+        fixture.insert(attempt(serial), Role::Primary);
+    }
+    let costs_protection = |_: &u32| {
+        let (spills, loads) = fixture.make_room().into_iter().partition(|(_, job)| job.is_write());
+        fixture.finish(spills, Err(IoError::Full));
+        fixture.finish(loads, Ok(Bytes::new()));
+        let loads = fixture.make_room();
+        fixture.finish(loads, Ok(Bytes::new()));
+        wait(&mut fixture.ctx, TICK);
+        assert!(!fixture.store.parts().of(attempt(51)).is_empty());
+        let is_lasting = |(_, it): &(_, NodeToOwner)| matches!(it, NodeToOwner::DiskFull { is_lasting: true, .. });
+        sent_to_owners(&mut fixture.ctx).iter().any(is_lasting)
+            || fixture.events().iter().any(|it| matches!(it, StoreEvent::RoomNeeded))
+    };
+    assert_eq!((0..100).find(costs_protection).map(|ticks| TICK * ticks), Some(SHORTAGE_LASTS_AFTER));
+}
+
 #[test]
 fn a_replica_in_need_waits_for_a_slow_disk_to_answer_but_not_for_a_hung_one() {
     for is_hung in [false, true] {
@@ -384,7 +412,8 @@ fn a_replica_in_need_waits_for_a_slow_disk_to_answer_but_not_for_a_hung_one() {
             reads.extend(fixture.make_room());
             wait(&mut fixture.ctx, TICK);
             refused += usize::from(fixture.store.parts().of(attempt(51)).is_empty());
-            fixture.events().iter().any(|it| matches!(it, StoreEvent::RoomNeeded))
+            fixture.events();
+            has_asked_for_room(&mut fixture.ctx)
         };
         let until = fixture.ctx.now() + if is_hung { 2 * DISK_UNUSABLE_AFTER } else { DISK_UNUSABLE_AFTER - 2 * TICK };
         while fixture.ctx.now() < until {
@@ -423,7 +452,7 @@ fn a_disk_is_called_full_only_once_it_has_answered_a_read_and_costs_no_lineage_i
                     offers.extend((admission == Admission::Stalled).then_some((now + TICK, attempt_id)));
                 }
             }
-            events.iter().any(|it| matches!(it, StoreEvent::RoomNeeded))
+            has_asked_for_room(&mut fixture.ctx)
         };
         let until = fixture.ctx.now() + Duration::from_secs(seconds);
         while fixture.ctx.now() < until {
