@@ -5,7 +5,9 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use std::sync::{Mutex, MutexGuard};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use treadle_core::node::{FileId, IoError};
@@ -16,6 +18,8 @@ const RESERVE_ONE_IN: u64 = 10;
 const LARGEST_RESERVE_BYTES: u64 = 2 << 30;
 /// Nor is it more than this fraction of the most room that the node has seen, so a disk that was nearly full still takes spills.
 const ROOM_RESERVED_ONE_IN: u64 = 4;
+/// The store gives up on a read soon after this, and reads wait for the answer.
+const ANSWERS_WITHIN: Duration = Duration::from_secs(2);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct SpillQuota {
@@ -30,6 +34,14 @@ struct SpillDisk {
     /// What is being written, which the file system may still count as free.
     unwritten: AtomicU64,
     reads: AtomicU8,
+    /// The answer to a question about the disk's size that is overdue. No other question is asked until it has come.
+    overdue: Mutex<Option<Receiver<Option<Space>>>>,
+}
+
+struct Space {
+    device: u64,
+    size: u64,
+    free: u64,
 }
 
 /// How the latest probe of a disk has gone, from best to worst.
@@ -54,9 +66,10 @@ impl SpillQuota {
     pub fn new(folders: &[PathBuf], limit: Option<u64>) -> Self {
         let disk = |folder: &PathBuf| SpillDisk {
             folder: folder.clone(),
-            most_free_bytes: size_and_free_bytes(folder).map_or(0, |(_, free)| free).into(),
+            most_free_bytes: space_of(folder).map_or(0, |space| space.free).into(),
             unwritten: 0.into(),
             reads: (Reads::Work as u8).into(),
+            overdue: Mutex::default(),
         };
         Self { limit, disks: folders.iter().map(disk).collect(), usage: Mutex::default() }
     }
@@ -75,8 +88,11 @@ impl SpillQuota {
             let (total, unwritten) =
                 (self.charge(file, nth, bytes), disk.unwritten.fetch_add(bytes, Ordering::Relaxed));
             // A disk that gives no size is left to refuse the write itself, and so to say what is wrong with it.
-            let fits = self.limit.is_none_or(|it| total <= it) && disk.room().is_none_or(|it| unwritten + bytes <= it);
-            let result = if fits { write() } else { Err(IoError::Full) };
+            let result = self.space_on(disk).and_then(|space| {
+                let fits = self.limit.is_none_or(|it| total <= it)
+                    && space.is_none_or(|it| unwritten + bytes <= disk.room(&it));
+                if fits { write() } else { Err(IoError::Full) }
+            });
             disk.unwritten.fetch_sub(bytes, Ordering::Relaxed);
             match result {
                 Ok(written) => {
@@ -102,9 +118,27 @@ impl SpillQuota {
         let written = usage.total.saturating_sub(unwritten / 2);
         drop(usage);
         // Several folders may be on one file system.
-        let room_of = |disk: &SpillDisk| Some((disk.folder.metadata().ok()?.dev(), disk.room()?));
+        let room_of = |disk: &SpillDisk| self.space_on(disk).ok()?.map(|space| (space.device, disk.room(&space)));
         let room = Map::from_iter(self.disks.iter().filter_map(room_of)).into_values().reduce(u64::saturating_add);
         room.map(|room| written + room).into_iter().chain(self.limit).min()
+    }
+
+    /// A mount whose server has gone does not even give its size. One of several is therefore asked on another thread, so that
+    /// it holds up no read or write of the others.
+    fn space_on(&self, disk: &SpillDisk) -> Result<Option<Space>, IoError> {
+        if self.disks.len() == 1 {
+            return Ok(space_of(&disk.folder));
+        }
+        let overdue = || disk.overdue.lock().expect("a panic ends the process");
+        if overdue().as_ref().is_some_and(|answer| matches!(answer.try_recv(), Err(TryRecvError::Empty))) {
+            return Err(IoError::Transient);
+        }
+        let ((sender, answer), folder) = (channel(), disk.folder.clone());
+        thread::Builder::new().spawn(move || sender.send(space_of(&folder))).map_err(|_| IoError::Transient)?;
+        answer.recv_timeout(ANSWERS_WITHIN).map_err(|_| {
+            *overdue() = Some(answer);
+            IoError::Transient
+        })
     }
 
     fn next_turn(&self) -> usize {
@@ -170,20 +204,16 @@ impl SpillQuota {
 
 impl SpillDisk {
     /// Returns what is free beyond the reserve.
-    fn room(&self) -> Option<u64> {
-        let (size, free) = size_and_free_bytes(&self.folder)?;
+    fn room(&self, &Space { size, free, .. }: &Space) -> u64 {
         let most_free = self.most_free_bytes.fetch_max(free, Ordering::Relaxed).max(free);
-        Some(
-            free.saturating_sub(
-                (size / RESERVE_ONE_IN).min(LARGEST_RESERVE_BYTES).min(most_free / ROOM_RESERVED_ONE_IN),
-            ),
-        )
+        free.saturating_sub((size / RESERVE_ONE_IN).min(LARGEST_RESERVE_BYTES).min(most_free / ROOM_RESERVED_ONE_IN))
     }
 }
 
-fn size_and_free_bytes(folder: &Path) -> Option<(u64, u64)> {
+fn space_of(folder: &Path) -> Option<Space> {
     let disk = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0)?;
-    Some((disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize))
+    let device = folder.metadata().ok()?.dev();
+    Some(Space { device, size: disk.f_blocks * disk.f_frsize, free: disk.f_bavail * disk.f_frsize })
 }
 
 #[cfg(test)]
