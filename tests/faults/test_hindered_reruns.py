@@ -167,6 +167,21 @@ def test_a_rerun_that_meets_a_fault_or_a_time_limit_is_tried_again(log, hindranc
         assert get_eventually(ref) == VALUE
 
 
+def test_a_rerun_outlasts_more_lost_nodes_than_it_has_retries(log):
+    def make():
+        if log.add() in (2, 3):
+            time.sleep(600)
+        return VALUE
+
+    with connected_fleet(1) as fleet:
+        [node] = fleet.start(resources="rare=1")
+        ref = saved_only_on(node, make, resources={"rare": 1})
+        for runs in (1, 2, 3):
+            log.wait_for(runs)
+            node = fleet.restart(node)
+        assert get_eventually(ref) == VALUE
+
+
 def test_a_rerun_whose_subtasks_helper_dies_is_retried(log):
     def make():
         if log.add() == 2:

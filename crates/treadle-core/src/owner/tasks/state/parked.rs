@@ -70,6 +70,10 @@ impl ParkedTasks {
         !self.all.is_empty() && self.all.contains_key(&serial)
     }
 
+    pub fn times_put_off(&self, serial: u64) -> u32 {
+        self.all.get(&serial).map_or(0, |entry| entry.interruptions)
+    }
+
     pub fn has_expired(&self, now: Time, serial: u64) -> bool {
         self.get(serial).is_some() && now - self.all[&serial].first_parked_at >= FORGET_AFTER
     }

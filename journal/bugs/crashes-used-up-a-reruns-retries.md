@@ -1,0 +1,23 @@
+# Crashes used up a rerun's retries
+
+## How it showed
+
+A node crashed twice more while a task with one retry was run again, and the saved result was lost for good. When the driver's rerun of a silent worker's task used up its retries, reads gave errors that were not final for an hour.
+
+Found by black-box tests of reruns.
+
+## The cause
+
+A rerun that had no retry left always ended the hope of making its result.
+
+## The fix
+
+A rerun outlasts four lost nodes beyond its retries. There is a limit, since it may be what kills them. A stand-in for a silent worker is tried again after any crash of its process.
+
+## The cost
+
+A stand-in that always crashes is tried every 8 s, until its result is dropped or its creator is back or dead.
+
+## The test
+
+`test_a_rerun_outlasts_more_lost_nodes_than_it_has_retries`, and `crashed_stand_in_is_not_tried_again` among the fixed issues.
