@@ -201,7 +201,7 @@ def test_a_result_is_computed_again_after_the_end_of_an_actor_whose_handle_its_t
         eventually(lambda: fleet.total("stored_parts") == 0)
 
 
-def test_only_a_task_that_must_call_an_ended_actor_again_cannot_be_computed_again():
+def test_the_results_of_tasks_that_called_an_actor_outlast_its_end_and_a_node():
     @treadle.remote(copies=1, num_cpus=0)
     def ask(actor):
         return noise(treadle.get(actor.pid.remote()))
@@ -216,12 +216,11 @@ def test_only_a_task_that_must_call_an_ended_actor_again_cannot_be_computed_agai
         treadle.wait([asked_living, asked_ended, with_two_copies, given_the_answer], num_returns=4, fetch_local=False)
         del ended
         eventually(lambda: is_gone(ended_pid))
+        # The two results that need it get a further copy each, beside the one second copy.
+        eventually(lambda: fleet.total("stored_parts", fleet.members[:2]) == 3)
         fleet.kill(doomed)
         assert get_eventually(asked_living) == noise(living_pid)
-        assert get_eventually([with_two_copies, given_the_answer]) == [noise(ended_pid)] * 2
-        with pytest.raises(ObjectLostError) as raised:
-            treadle.get(asked_ended, timeout=30)
-        assert raised.value.is_final
+        assert get_eventually([asked_ended, with_two_copies, given_the_answer]) == [noise(ended_pid)] * 3
 
 
 def test_a_worker_whose_actors_handle_the_driver_keeps_for_reruns_holds_up_no_drain():

@@ -122,6 +122,7 @@ impl Tasks {
         id: RecordId,
         failure: Arc<Failure>,
     ) {
+        self.lineage.has_actor_ended = true;
         if self.table.get(id).is_none() {
             if objects[id].is_pending() {
                 objects.resolve(ctx, id, RecordState::Failed(failure));

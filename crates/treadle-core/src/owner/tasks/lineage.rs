@@ -12,6 +12,8 @@
 //! A task keeps no actor alive, because a program counts on an actor's end to free resources. So its refs to whatever may
 //! have an actor's handle inside are weak (see [`Span::weak`]). A rerun may therefore be given a handle to a dead actor.
 
+use std::mem;
+
 use super::Tasks;
 use super::state::held::Hold;
 use super::state::lineage::Needs;
@@ -38,7 +40,7 @@ fn is_harmless(objects: &Objects, spans: &[Span]) -> bool {
             inside.extend(nested.map(|span| span.record).take(MOST_REFS_FOLLOWED + 1));
         }
         if objects.owns(id) {
-            return !record.is_living_actor() && !record.is_pending();
+            return !record.is_living_actor() && !record.is_ended_actor() && !record.is_pending();
         }
         // An actor's record has no heir, is never stored, and is no run of puts.
         is_argument || objects.standby().get(id).is_some() || record.locations().is_some() || id.is_run_of_puts()
@@ -152,6 +154,32 @@ impl Tasks {
         objects.weaken(ctx, &weakened);
     }
 
+    /// A rerun cannot call an actor that has ended, so the results that may need one get a further copy when it ends. This
+    /// process hears only of the ends of its own actors, whose handles it can see. For any other, a result with one replica gets
+    /// its copy at once.
+    fn copy_what_rests_on_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        let mut serials = mem::take(&mut self.lineage.unreviewed);
+        if mem::take(&mut self.lineage.has_actor_ended) {
+            serials.extend(mem::take(&mut self.lineage.resting_on_actors));
+        }
+        let mut at_risk = Set::default();
+        for serial in serials {
+            let (id, Some(needs)) = (ctx.own_record(serial), self.lineage.get(serial)) else { continue };
+            let has_any =
+                |test: fn(&Record) -> bool| needs.weak.iter().any(|it| objects.get(it.record).is_some_and(test));
+            if has_any(Record::is_ended_actor)
+                || (has_any(Record::keeps_an_actor) && !self.table[id].template.second_copy)
+            {
+                at_risk.insert(id);
+            } else if has_any(Record::is_living_actor) {
+                self.lineage.resting_on_actors.insert(serial);
+            }
+        }
+        if !at_risk.is_empty() {
+            self.copy_what_rests_on(ctx, objects, at_risk);
+        }
+    }
+
     pub fn note_lost_holders(&mut self, ctx: &Context, objects: &Objects) {
         self.kept_stages.on_node_health_changed(ctx, objects);
     }
@@ -183,6 +211,7 @@ impl Tasks {
     /// What the lineage keeps alive may have been copied to further nodes since the last task finished.
     pub fn tick_lineage(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.break_cycles(ctx, objects);
+        self.copy_what_rests_on_actors(ctx, objects);
         self.tick_budgets(ctx, objects);
         self.kept_stages.tick(ctx, objects, &self.held);
         if !self.kept_stages.is_empty() || self.lineage.holding().len() > 0 || self.inherited.len() > 0 {
@@ -270,7 +299,7 @@ impl Tasks {
         let of_inherited = inherited.iter().map(|&id| &self.inherited.task_and_share_of_bytes(id).0.template);
         if let Some(template) =
             own.iter().map(|&id| &self.table[id].template).chain(of_inherited).find(|it| !it.second_copy)
-            && !std::mem::replace(&mut self.lineage.has_warned_of_single_copies, true)
+            && !mem::replace(&mut self.lineage.has_warned_of_single_copies, true)
         {
             ctx.warn(format!(
                 "A disk is full, so the arguments of finished calls of {} were dropped. With copies=1, their results cannot \

@@ -18,6 +18,11 @@ pub struct Lineage {
     asked_for_spares: Set<NodeId>,
     /// The driver has asked this worker to cut the tasks up to this serial that it has left to the driver.
     pub asked_to_cut_up_to: Option<u64>,
+    /// The tasks that were given handles of this process's own actors, all of which are alive.
+    pub resting_on_actors: BTreeSet<u64>,
+    /// The tasks that may have been given an actor's handle, and have yet to be looked at.
+    pub unreviewed: Vec<u64>,
+    pub has_actor_ended: bool,
     pub kind_cut_first: Kind,
     /// Each cut that ends lets one more permit be renewed, however far the cuts are behind.
     pub has_permit_since_cut: bool,
@@ -90,6 +95,7 @@ impl Lineage {
 
     pub fn insert(&mut self, serial: u64, needs: Needs) {
         self.holding.extend(needs.holds_any().then_some(serial));
+        self.unreviewed.extend((!needs.weak.is_empty()).then_some(serial));
         self.bytes += needs.bytes();
         self.by_serial.insert(serial, needs);
     }
@@ -97,6 +103,7 @@ impl Lineage {
     pub fn remove(&mut self, serial: u64) -> Option<Needs> {
         let needs = self.by_serial.remove(&serial)?;
         self.holding.remove(&serial);
+        self.resting_on_actors.remove(&serial);
         self.bytes -= needs.bytes();
         Some(needs)
     }

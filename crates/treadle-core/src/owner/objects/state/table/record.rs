@@ -61,6 +61,7 @@ pub(super) struct RareFields {
     /// The record has been recomputed, or has released some of the refs inside it, so an heir's copy may be out of date.
     pub has_changed_since_saved: bool,
     pub is_living_actor: bool,
+    pub is_ended_actor: bool,
     /// The record is known to stand for another process's actor, or to have an actor's handle somewhere inside.
     pub keeps_an_actor: bool,
     pub is_searched_for_actors: bool,
@@ -279,6 +280,10 @@ impl Record {
         self.rare_is(|rare| rare.is_living_actor)
     }
 
+    pub fn is_ended_actor(&self) -> bool {
+        self.rare_is(|rare| rare.is_ended_actor)
+    }
+
     pub fn is_abandoned(&self) -> bool {
         self.rare_is(|rare| rare.is_abandoned)
     }
@@ -460,7 +465,8 @@ impl Record {
     }
 
     pub fn set_living_actor(&mut self, is_alive: bool) {
-        self.rare().is_living_actor = is_alive;
+        let rare = self.rare();
+        (rare.is_living_actor, rare.is_ended_actor) = (is_alive, !is_alive);
     }
 
     pub fn mark_as_keeping_an_actor(&mut self) {
