@@ -12,7 +12,7 @@ Each owner had a quarantine of its own, and the early attempts of idempotent tas
 
 ## The fix
 
-Before an owner gives such work to a further node, it asks the usable node with the lowest id (`node/quarantine_gate.rs`). That opens the same node to all owners for a second, and the next 5 s later. An idempotent task whose node is suspect enters the quarantine too.
+Before an owner gives such work to a further node, it asks the smallest usable node (`node/quarantine_gate.rs`). That opens the same node to all owners for a second, and the next 5 s later. An idempotent task whose node is suspect enters the quarantine too.
 
 ## The cost
 

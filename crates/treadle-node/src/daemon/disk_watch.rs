@@ -19,6 +19,11 @@ use super::spill_quota::Reads;
 /// Probes the disk of the folder at this position. A probe that hangs holds up only the next probe of that disk.
 pub async fn watch(disk: Weak<Disk>, folder: usize, inbox: Inbox) -> Option<()> {
     for turn in 0.. {
+        // Needless probes would keep the pool's idle threads from ending.
+        while disk.upgrade()?.files.quota.is_empty() {
+            disk.upgrade()?.files.quota.set_reads(folder, Reads::Work);
+            sleep(DISK_PROBE_EVERY).await;
+        }
         let probed = disk.upgrade()?;
         let mut probe = spawn_blocking(move || has_failed(&probed, folder, turn));
         let has_failed = loop {

@@ -180,6 +180,10 @@ impl SpillQuota {
         in_folder.filter(|file| !being_written.contains(file)).collect()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.usage().files.is_empty()
+    }
+
     pub fn set_reads(&self, folder: usize, reads: Reads) {
         self.disks[folder].reads.store(reads as u8, Ordering::Relaxed);
     }

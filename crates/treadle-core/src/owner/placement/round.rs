@@ -182,7 +182,7 @@ impl Placement {
             let wanted = Vec::from_iter(new.take(self.quarantine.nodes_in_a_step()));
             if !wanted.is_empty()
                 && self.quarantine.may_spread(now, isolation)
-                && let gate = ctx.cluster().known_nodes().filter(|&it| ctx.is_usable(it)).min().unwrap_or(ctx.node().id)
+                && let gate = keeper_of_gate(ctx)
                 && self.gate.begin_asking(now, gate)
             {
                 ctx.send_to_node(gate, OwnerToNode::AskToExpose(wanted));
@@ -247,6 +247,12 @@ impl Placement {
             }
         }
     }
+}
+
+/// Every owner chooses the same node, and the one that is least likely to be given the work itself.
+fn keeper_of_gate(ctx: &Context) -> NodeId {
+    let usable = ctx.cluster().members().filter(|it| ctx.is_usable(it.id));
+    usable.min_by_key(|it| (it.resources.cpu, it.resources.named().count(), it.id)).map_or(ctx.node().id, |it| it.id)
 }
 
 /// Returns the pass's next task and the node for it, or `None` when the pass has run out of tasks or of room.

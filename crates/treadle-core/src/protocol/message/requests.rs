@@ -98,7 +98,7 @@ pub enum OwnerToNode {
     /// From a process to a holder: says that the process keeps objects only for reruns, and can free those if the
     /// holder's disk fills up. Answered by `DiskFull`, whenever that happens.
     KeepsLineage,
-    /// From an owner, to the usable node with the lowest id: asks which nodes may now be given the work of a lost node, and
+    /// From an owner, to the smallest usable node: asks which nodes may now be given the work of a lost node, and
     /// proposes these. Answered by `MayExpose`.
     AskToExpose(Vec<NodeId>),
     /// From a process whose lineage has become incomplete, to a holder: asks it to give each of the job's outputs
