@@ -14,14 +14,14 @@ while the other disks were full, and the next try had not succeeded when their m
 ## The fix
 
 Two documented rules meet here: lineage never causes `OutOfDiskError`, and a deterministic result is computed again. We had thought that keeping either breaks the other, but there is one more place.
-Before it cuts such a task, the driver moves its arguments into its own memory, and has their replicas deleted. It has most large arguments already. It reads a `put` back in the second between a node's first request and its urgent one. These had been rejected:
+Before it cuts such a task, the driver moves its arguments into its own memory, and has their replicas deleted. It has most large arguments already. It reads a `put` back in the first 10 s of the shortage, during which the new object waits and nothing is cut. These had been rejected:
 
 - Keeping the lineage of results with one copy would fail the new objects of programs that work today, such as a loop with `copies=1` and a large argument on a small disk.
 - Cutting such lineage last would change nothing in this case, since something else had filled the disks, and all lineage goes within two rounds.
 - Moving the arguments to the disk with room would put them beside the only copy of the result.
 - Making the further copy before the cut, as a cut for the budget does, needs the very room that is lacking.
 
-**Still cut, with a warning,** are a worker's tasks, arguments beyond the driver's budget for copies or 256 MiB, those with refs inside, and a `put` of over 16 MiB or one that the program still holds.
+**Still cut, with a warning, if the shortage lasts longer,** are a worker's tasks, arguments beyond the driver's budget for copies or 256 MiB, those with refs inside, and a `put` of over 16 MiB or one that the program still holds.
 
 ## The cost
 

@@ -21,7 +21,10 @@ a *spare* copy as soon as some node has room, so the loss of one node costs noth
 forgotten task may be behind any later result. A spare copy asks for no room, and a node that needs room deletes its spare copies
 once their other holders have agreed to do without them (`node/replicator/spares.rs`).
 
-**The rest is open.** A result is still lost for good if all of its copies are destroyed, or its only one before there is room.
+For the first 10 s of a shortage, the new object now waits and no task is forgotten. The driver meanwhile moves what arguments it can into its
+own memory, for results with two copies as well. When a task is forgotten after all, every wanted result that rests on it is marked for a spare copy.
+
+**The rest is open.** After a lasting shortage, a result whose arguments the driver could not take is still lost for good if all of its copies are destroyed, or its only one before there is room.
 The alternative is to keep the lineage and refuse the new object. That was built (469bdfc5), and it made the script pass. It was
 undone, because lineage must never be the cause of an `OutOfDiskError`: a loop that keeps small results of large arguments then
 failed for good, and took other jobs with it, although all that its program still held would fit. The tests called
@@ -30,6 +33,7 @@ the two requirements cannot both hold.
 
 ## The cost
 
+On a node where lineage is kept, the first object that finds no room waits 10 s longer for room or for `OutOfDiskError`.
 Such a job's objects with `copies=1` are copied in the background for as long as it runs. The spare copies fill disks sooner, so
 other lineage can be forgotten sooner, and a commit can wait a second or two while they are given up. The protocol has the new
 messages `WantSpares`, `OfferSpares` and `SparesAnswered`, and two more fields in `RepairOrigin`.
@@ -38,4 +42,4 @@ messages `WantSpares`, `OfferSpares` and `SparesAnswered`, and two more fields i
 
 `test_a_result_with_one_copy_outlasts_its_node_after_every_disk_has_been_full` and `test_spare_copies_give_way_to_new_results`.
 The simulator's oracle excuses only a task that holds something, and whose keeper was asked for room after it had run.
-The rest is not fixed. The promises now list it as a limit, and `tests/faults/test_limits_of_reruns.py` shows that it gives a final error.
+`a_moment_of_full_disks_ends_recomputation` is among the fixed issues. The rest is a test in `tests/faults/test_limits_of_reruns.py` that is expected to fail.

@@ -14,7 +14,12 @@ its resources.
 
 ## The fix
 
-**This bug is open. Three fixes were built, and each did more harm than it cured.**
+When an actor ends, the wanted results of the tasks that were given its handle get a further copy, and so do those made from them. A process does not
+hear of the end of another's actor, or of one whose handle is inside an object, so a result with `copies=1` then gets its copy at once. One lost node
+then costs nothing.
+
+**The rest is open:** the result is still lost if every copy goes, or its only one before the further copy is made, or if its task found the actor by name.
+Three ways to compute it again were built, and each did more harm than it cured.
 
 **Keeping the actor alive.** A finished task kept its refs to actors, so that an actor lived for as long as a result that may need it. The
 result was then computed again. But two programs that meet no fault, and that had worked, did not. One made 30 actors in turn, passed each
@@ -43,10 +48,8 @@ constant, except by running its constructor and its calls again, with the effect
 
 ## The cost
 
-None.
+Such results take the room of one more copy, while nothing else needs it.
 
 ## The test
 
-`test_only_a_task_that_must_call_an_ended_actor_again_cannot_be_computed_again` shows the final error, and that nothing else is lost: neither a result
-with two copies, nor one whose actor lives, nor one whose task was given the answer.
-The open case is not fixed. The promises now list it as a limit, and `tests/faults/test_limits_of_reruns.py` shows that it gives a final error.
+`test_the_results_of_tasks_that_called_an_actor_outlast_its_end_and_a_node`, and `test_a_result_that_needs_an_actor_which_has_ended`.

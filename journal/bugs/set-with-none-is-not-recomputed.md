@@ -61,4 +61,4 @@ with two equal strings no longer takes the fastest path.
 ## The test
 
 `tests/faults/test_repeatable_results.py`. The case that is still open is not fixed. The promises now list it as a limit, and
-`tests/faults/test_limits_of_reruns.py` shows that it gives a final error.
+`tests/faults/test_limits_of_reruns.py` has it as a test that is expected to fail.

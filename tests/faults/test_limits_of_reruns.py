@@ -1,4 +1,4 @@
-"""What the promises say cannot be computed again gives a final error once every copy is gone, and never other bytes."""
+"""A deterministic result is still there when its copies are gone, even where its rerun is hardest to provide for."""
 
 import contextlib
 import os
@@ -21,15 +21,23 @@ from faultkit import Fleet
 AT_WORK = {"resources": {"work": 1}, "copies": 1}
 
 
-def assert_is_lost_for_good(ref):
-    def is_final():
-        with pytest.raises(ObjectLostError) as raised:
-            treadle.get(ref, timeout=60)
-        return raised.value.is_final
-
-    eventually(is_final, within_s=60)
+def still_open(reason):
+    """Only a final loss is expected. Other bytes, or errors that are never final, still fail the test."""
+    return pytest.mark.xfail(raises=ObjectLostError, strict=True, reason=reason)
 
 
+def get_eventually(ref):
+    def get():
+        try:
+            return treadle.get(ref, timeout=60)
+        except ObjectLostError as error:
+            if error.is_final:
+                raise
+
+    return eventually(get, within_s=60)
+
+
+@still_open("a lasting shortage of room costs the lineage that the driver cannot keep")
 def test_a_result_whose_lineage_gave_way_on_full_disks():
     need(disk=True)
     with Fleet(object_store_memory="8MiB") as fleet:
@@ -54,9 +62,10 @@ def test_a_result_whose_lineage_gave_way_on_full_disks():
             fleet.start(resources="work=1")
             eventually(lambda: len(treadle.nodes()) == 3)
             fleet.kill(home, doomed)
-            assert_is_lost_for_good(result)
+            assert get_eventually(result) == bytes(200 * KIB)
 
 
+@still_open("lineage beyond its budget is replaced by only one further copy")
 def test_a_result_whose_lineage_was_cut_to_stay_within_its_budget():
     with Fleet(object_store_memory="8MiB") as fleet:
         [home], [doomed] = fleet.start(), fleet.start(resources="work=1")
@@ -68,7 +77,7 @@ def test_a_result_whose_lineage_was_cut_to_stay_within_its_budget():
             fleet.start(resources="work=1")
             eventually(lambda: len(treadle.nodes()) == 3)
             fleet.kill(home, doomed)
-            assert_is_lost_for_good(result)
+            assert get_eventually(result) == bytes(200 * KIB)
 
 
 def test_a_result_that_needs_an_actor_which_has_ended():
@@ -80,11 +89,12 @@ def test_a_result_that_needs_an_actor_which_has_ended():
             result = treadle.remote(**AT_WORK)(lambda it: treadle.get(it.pid.remote()) and bytes(MIB)).remote(actor)
             treadle.wait([result], fetch_local=False)
             del actor
-            eventually(lambda: is_gone(pid))
+            eventually(lambda: is_gone(pid) and fleet.total("stored_parts") == 2)
             fleet.restart(doomed, folder="none")
-            assert_is_lost_for_good(result)
+            assert get_eventually(result) == bytes(MIB)
 
 
+@still_open("the bytes of such a set depend on addresses")
 def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart():
     class Token:
         pass
@@ -105,4 +115,4 @@ def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart():
             result = treadle.remote(**AT_WORK)(link_each_to_three_others).remote()
             treadle.wait([result], fetch_local=False)
             fleet.restart(doomed, folder="none")
-            assert_is_lost_for_good(result)
+            assert len(get_eventually(result)[0]) == 3000

@@ -419,6 +419,10 @@ impl RepairPlanner {
         }
     }
 
+    pub fn is_short(&self, set: &ReplicaSet) -> bool {
+        self.shortages.contains_key(set)
+    }
+
     /// Whether these stripes lacked a replica at the last assessment, and no copy of one has been refused from `since` on.
     pub fn expects_to_copy(&self, set: &ReplicaSet, since: Time) -> bool {
         self.shortages.get(set).is_some_and(|shortage| shortage.found_no_room_at < Some(since))

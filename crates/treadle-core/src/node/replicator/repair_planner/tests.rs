@@ -1,7 +1,10 @@
 use std::time::Duration;
 
 use super::super::replica_table::tests::stripe;
+use super::super::spare_requests::SpareRequests;
 use super::*;
+use crate::node::testing::{context, driver, sent_to_owners, wait};
+use crate::protocol::timing::SHORTAGE_LASTS_AFTER;
 
 const MIB: u64 = 1 << 20;
 
@@ -293,4 +296,24 @@ fn a_refusal_says_nothing_to_a_later_request_for_copies() {
     holder.planner.note_room(holder.now, stripe, false);
     let is_expected = |since| holder.planner.expects_to_copy(&ReplicaSet::new([], true), since);
     assert_eq!([Time(0), holder.now + RETRY_REPAIR_AFTER].map(is_expected), [false, true]);
+}
+
+#[test]
+fn a_request_for_copies_waits_out_a_passing_lack_of_room_but_only_once_in_a_shortage() {
+    let (mut holder, mut ctx, mut requests) =
+        (Holder::with_dead_co_holder(1, MIB), context(), SpareRequests::default());
+    for expected in [SHORTAGE_LASTS_AFTER, RETRY_REPAIR_AFTER] {
+        let (asked_at, id) = (ctx.now(), ctx.new_request_id());
+        requests.add(asked_at, driver(), id, vec![stripe(0, 0..1)]);
+        while !requests.is_empty() {
+            wait(&mut ctx, RETRY_REPAIR_AFTER);
+            holder.now = ctx.now();
+            for (stripe, _) in holder.tick_after(Duration::ZERO) {
+                holder.planner.note_room(holder.now, &stripe, false);
+                holder.planner.finished(holder.now, &stripe, true);
+            }
+            requests.answer_if_done(&mut ctx, &holder.table, &holder.planner);
+        }
+        assert_eq!((ctx.now() - asked_at, sent_to_owners(&mut ctx).len()), (expected, 1));
+    }
 }
