@@ -183,7 +183,9 @@ def usual_calls(thread: Calls) -> Counter[str]:
         windows[-1][call] += 1
         if call == "sendmsg" and (sent := sent + 1) % 2 == 0:
             windows.append(Counter())
-    return Counter({call: statistics.median_low(it[call] for it in windows) * len(windows) for call in set().union(*windows)})
+    return Counter(
+        {call: statistics.median_low(it[call] for it in windows) * len(windows) for call in set().union(*windows)}
+    )
 
 
 def main() -> None:

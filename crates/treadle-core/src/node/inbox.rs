@@ -274,8 +274,8 @@ impl Node {
                 ctx.send_to_owner(owner, NodeToOwner::MayExpose(open))
             }
             OwnerToNode::KeepsLineage => store.add_lineage_keeper(ctx, owner),
-            OwnerToNode::MakeSpares { id, stripes } => {
-                replicator.make_spares(ctx, cluster.peers_mut(), owner, id, stripes)
+            OwnerToNode::MakeSpares { id, stripes, waits_for_room } => {
+                replicator.make_spares(ctx, cluster.peers_mut(), owner, id, stripes, waits_for_room)
             }
             OwnerToNode::WantSpares(job) => replicator.want_spares(ctx, store, job),
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),

@@ -208,7 +208,7 @@ impl Owner {
                 tasks.on_store_full(ctx);
                 objects.request_cycle_collection_of_borrowers_too(ctx);
             }
-            SparesMade(id) => tasks.on_spares_made(ctx, objects, id),
+            SparesMade { id, has_lacked_room } => tasks.on_spares_made(ctx, objects, id, has_lacked_room),
             Spilled { samples, has_overflowed } => {
                 self.progress_reporter.profiler.on_spilled(tasks, &samples, has_overflowed)
             }

@@ -108,10 +108,14 @@ fn an_object_that_may_keep_an_actor_alive_is_kept_by_a_weak_ref_for_as_long_as_t
     let (mut cluster, worker, object) = start_with_a_borrowed_object();
     cluster.owner(worker).mark_actor(object.record);
     let result = run_task(&mut cluster, worker, 3, &[], &[object]);
-    release(&mut cluster, worker, object);
+    // The result's node is lost before it has made the further copy that such a result is given.
+    cluster.run_until(|cluster| (cluster.owner(worker).status(result.record) == Status::Saved).then_some(()));
+    [worker, cluster.driver].into_iter().for_each(|process| cluster.owner(process).release(object.span()));
+    cluster.cut_off(3);
+    cluster.run_for(seconds(6));
+    destroy(&mut cluster, 3);
     assert_eq!(cluster.replicas(object).len(), 2);
 
-    destroy(&mut cluster, 3);
     run_again(&mut cluster, result);
     read(&mut cluster, worker, result);
     cluster.owner(worker).release(result.span());

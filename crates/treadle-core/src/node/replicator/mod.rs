@@ -466,10 +466,11 @@ impl Replicator {
         owner: OwnerId,
         id: RequestId,
         stripes: Vec<(AttemptId, Range<u32>)>,
+        waits_for_room: bool,
     ) {
         let stripes = Vec::from_iter(stripes.into_iter().map(|(attempt_id, indices)| StripeId { attempt_id, indices }));
         stripes.iter().for_each(|stripe| self.table.want_spare(stripe));
-        self.spare_requests.add(ctx.now(), owner, id, stripes);
+        self.spare_requests.add(ctx.now(), owner, id, stripes, waits_for_room);
         self.assess(ctx, peers);
     }
 

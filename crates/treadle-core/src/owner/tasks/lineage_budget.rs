@@ -27,7 +27,8 @@ use crate::protocol::member::Health;
 use crate::protocol::message::{LIST_LIMIT, OwnerToNode, OwnerToOwner, RequestId};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::ReplicaLocations;
-use crate::protocol::timing::PROMISED_LIMIT;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{PROMISED_LIMIT, SHORTAGE_ENDS_AFTER};
 use crate::{Map, Set};
 
 /// A cut stops choosing once it has this many results to copy, so that it soon ends and frees something.
@@ -124,7 +125,7 @@ impl Tasks {
                         Kind::Inherited => self.consider_inherited(ctx, objects, &mut cut, id),
                     }
                 }
-                None if is_second => ask_for_copies(ctx, &mut cut),
+                None if is_second => ask_for_copies(ctx, &mut cut, self.lineage.shortage_ends_at),
                 None => {
                     cut.may_have_readers = false;
                     cut.phase = Phase::Choosing { kind: kind.other(), after: None, is_second: true };
@@ -215,7 +216,8 @@ fn choose(objects: &mut Objects, cut: &mut Cut, (task, size): (RecordId, Size), 
     cut.excess = if cut.results.len() < MOST_RESULTS { cut.excess.without(size) } else { Size::default() };
 }
 
-fn ask_for_copies(ctx: &mut Context, cut: &mut Cut) {
+fn ask_for_copies(ctx: &mut Context, cut: &mut Cut, shortage_ends_at: Time) {
+    let waits_for_room = ctx.now() >= shortage_ends_at;
     for (creator, up_to) in mem::take(&mut cut.left_to_creators) {
         if ctx.has_credit(creator) {
             ctx.send_to_owner(creator, OwnerToOwner::CutLineage { up_to });
@@ -237,7 +239,7 @@ fn ask_for_copies(ctx: &mut Context, cut: &mut Cut) {
         for stripes in stripes.chunks(LIST_LIMIT) {
             let id = ctx.new_request();
             cut.unanswered.insert(id, (node, stripes.iter().map(|(attempt_id, _)| attempt_id.record).collect()));
-            ctx.send_to_node(node, OwnerToNode::MakeSpares { id, stripes: stripes.to_vec() });
+            ctx.send_to_node(node, OwnerToNode::MakeSpares { id, stripes: stripes.to_vec(), waits_for_room });
         }
     }
     let bytes: u64 = cut.results.iter().map(|(_, locations)| locations.bytes).sum();
@@ -268,11 +270,14 @@ impl Tasks {
             };
             choose(objects, &mut cut, (id, Size::default()), records);
         }
-        ask_for_copies(ctx, &mut cut);
+        ask_for_copies(ctx, &mut cut, self.lineage.shortage_ends_at);
         objects.unpin_later(cut.pinned);
     }
 
-    pub fn on_spares_made(&mut self, ctx: &mut Context, objects: &Objects, id: RequestId) {
+    pub fn on_spares_made(&mut self, ctx: &mut Context, objects: &Objects, id: RequestId, has_lacked_room: bool) {
+        if has_lacked_room {
+            self.lineage.shortage_ends_at = ctx.now() + SHORTAGE_ENDS_AFTER;
+        }
         self.cut.iter_mut().for_each(|cut| _ = cut.unanswered.remove(&id));
         self.end_copying_if_done(ctx, objects);
     }

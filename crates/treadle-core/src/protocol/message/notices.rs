@@ -96,7 +96,7 @@ pub enum NodeToOwner {
     /// To a driver: a line to show to its user.
     Warning(String),
     /// Answers `MakeSpares`, once each copy has been made, or has found no room.
-    SparesMade(RequestId),
+    SparesMade { id: RequestId, has_lacked_room: bool },
     /// Answers `FlushReports`.
     ReportsFlushed(RequestId),
     /// Answers `ListBarrierParticipants`, with the further endpoints that must answer the borrow barrier.

@@ -105,8 +105,9 @@ pub enum OwnerToNode {
     /// that has one replica a spare replica, whenever there is room, until the job ends.
     WantSpares(JobId),
     /// From a process that is about to forget the tasks behind these stripes, to one holder of each: asks it to give them
-    /// a spare replica whenever there is room. Answered by `SparesMade`.
-    MakeSpares { id: RequestId, stripes: Vec<(AttemptId, Range<u32>)> },
+    /// a spare replica whenever there is room. Answered by `SparesMade`, which a passing lack of room holds back if
+    /// `waits_for_room`.
+    MakeSpares { id: RequestId, stripes: Vec<(AttemptId, Range<u32>)>, waits_for_room: bool },
     /// From an owner to a node that may have an unreported replica. Answered at once by `ReportsFlushed`, which the
     /// channel delivers after any earlier `ReplicaReport`.
     FlushReports(RequestId),

@@ -299,12 +299,12 @@ fn a_refusal_says_nothing_to_a_later_request_for_copies() {
 }
 
 #[test]
-fn a_request_for_copies_waits_out_a_passing_lack_of_room_but_only_once_in_a_shortage() {
+fn a_request_for_copies_waits_out_a_passing_lack_of_room_if_it_asks_to() {
     let (mut holder, mut ctx, mut requests) =
         (Holder::with_dead_co_holder(1, MIB), context(), SpareRequests::default());
-    for expected in [SHORTAGE_LASTS_AFTER, RETRY_REPAIR_AFTER] {
+    for (waits_for_room, expected) in [(true, SHORTAGE_LASTS_AFTER), (false, RETRY_REPAIR_AFTER)] {
         let (asked_at, id) = (ctx.now(), ctx.new_request_id());
-        requests.add(asked_at, driver(), id, vec![stripe(0, 0..1)]);
+        requests.add(asked_at, driver(), id, vec![stripe(0, 0..1)], waits_for_room);
         while !requests.is_empty() {
             wait(&mut ctx, RETRY_REPAIR_AFTER);
             holder.now = ctx.now();

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::cut::Kind;
 use crate::Set;
 use crate::protocol::ids::{NodeId, Span};
+use crate::protocol::time::Time;
 
 #[derive(Debug, Default)]
 pub struct Lineage {
@@ -23,6 +24,8 @@ pub struct Lineage {
     /// The tasks that may have been given an actor's handle, and have yet to be looked at.
     pub unreviewed: Vec<u64>,
     pub has_actor_ended: bool,
+    /// Further copies have waited for room in vain. Until this time no others do, or each cut would take as long again.
+    pub shortage_ends_at: Time,
     pub kind_cut_first: Kind,
     /// Each cut that ends lets one more permit be renewed, however far the cuts are behind.
     pub has_permit_since_cut: bool,
