@@ -25,8 +25,8 @@ pub(super) struct Link {
     is_broken: bool,
     /// Whether the node was degraded when it last asked its drivers to move.
     is_node_degraded: bool,
-    /// Whether the node's latest health report says that the node has given up on this process.
-    is_given_up_on: bool,
+    /// What the node's latest health report says of this process itself, unless that is healthy.
+    own_health: Option<Health>,
     /// The cluster has ended this driver's job, so no node will accept the driver.
     has_job_ended: bool,
     /// The driver has asked for its job to end.
@@ -65,7 +65,7 @@ impl Link {
     /// Health reports also overtake other messages, so on a lossy link the node times those, and gives up on the driver.
     pub fn lag(&self, now: Time, is_lossy: bool) -> Lag {
         match self.report_awaited_since().filter(|&since| now - since >= GIVE_UP_AFTER) {
-            _ if is_lossy && self.is_given_up_on => Lag::Unexplained,
+            _ if is_lossy && self.own_health == Some(Health::GivenUp) => Lag::Unexplained,
             None => Lag::None,
             Some(_) if !is_lossy && now - self.lag_excused_until < GIVE_UP_AFTER => Lag::BehindUpload,
             Some(_) => Lag::Unexplained,
@@ -76,8 +76,12 @@ impl Link {
         self.unreported_since.or(self.round_trips.front().copied())
     }
 
-    pub fn set_given_up_on(&mut self, is_given_up_on: bool) {
-        self.is_given_up_on = is_given_up_on;
+    pub fn set_own_health(&mut self, health: Option<Health>) {
+        self.own_health = health;
+    }
+
+    pub fn is_suspected_by_node(&self) -> bool {
+        self.own_health >= Some(Health::Suspect)
     }
 
     pub fn begin_round_trip(&mut self, now: Time) {

@@ -157,8 +157,7 @@ impl Session {
 
     /// Replaces the list of unhealthy endpoints. Returns the endpoints whose health has changed.
     pub fn set_unhealthy(&mut self, ctx: &mut Context, report: HealthReport) -> Vec<Endpoint> {
-        self.link
-            .set_given_up_on(report.iter().any(|it| it.endpoint == ctx.id().into() && it.health == Health::GivenUp));
+        self.link.set_own_health(report.iter().find(|it| it.endpoint == ctx.id().into()).map(|it| it.health));
         let changed = ctx.cluster.set_unhealthy(ctx.now, report);
         for &recovered in changed.iter().filter(|&&endpoint| !ctx.cluster.is_reported_unhealthy(endpoint)) {
             ctx.outbox.transport_mut().forget_probes(recovered);
@@ -328,8 +327,10 @@ impl Session {
         ctx.cluster.set_own_node_health(ctx.now, health, self.link.unanswered_since());
         let has_left = ctx.cluster.status(ctx.node().id) == Some(MemberStatus::Dead);
         let is_report_late = self.link.report_awaited_since().is_some_and(|at| ctx.now - at >= LEAVE_LOSSY_LINK_AFTER);
+        // Reports overtake other messages, so they may be on time while nothing else gets through.
+        let is_held_up = is_report_late || self.link.is_suspected_by_node();
         match health {
-            Health::Healthy if is_report_late && self.packet_loss.take_turn_to_escape(ctx.now) => {
+            Health::Healthy if is_held_up && self.packet_loss.take_turn_to_escape(ctx.now) => {
                 self.look_for_another_node(ctx, MoveReason::LinkLossy)
             }
             Health::Healthy => {}
