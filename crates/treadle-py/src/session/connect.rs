@@ -80,28 +80,34 @@ pub fn connect_driver(
     settings: HashMap<String, String>,
 ) -> PyResult<()> {
     let origin = job_origin::of_this_process(py, &settings)?;
-    let (connection, key) = dial_as_driver(py, address, key_file.as_deref())?;
+    let (connection, key, dial_time) = dial_as_driver(py, address, key_file.as_deref())?;
     let driver = connection.welcome.owner.ok_or_else(|| connection_error(address, &Error::NotTreadle))?;
     let job = Job { id: JobId { driver }, origin, setup: setup.into() };
     let mut owner = Owner::driver(job, Arc::new(connection.welcome.member.clone()), seed(), clock::now());
     owner.set_memory(memory_limits::tightest());
     let given_address = (address != "auto").then(|| address.to_owned());
-    let failover = Failover::new(driver, key.clone(), given_address, connection.welcome.member.id);
+    let failover = Failover::new(driver, key.clone(), given_address, connection.welcome.member.id, dial_time);
     start(owner, connection, &key, Some(failover))
 }
 
 /// An address that has been silent may be behind a harmless pause or partition, so it is tried until any silent node would be given
-/// up on. A refusal, or any failure that comes at once, shows that the address is wrong.
-fn dial_as_driver(py: Python<'_>, address: &str, key_file: Option<&Path>) -> PyResult<(Connection, ClusterKey)> {
+/// up on. A refusal, or any failure that comes at once, shows that the address is wrong. Also returns how long the last try took.
+fn dial_as_driver(
+    py: Python<'_>,
+    address: &str,
+    key_file: Option<&Path>,
+) -> PyResult<(Connection, ClusterKey, Duration)> {
     let began = Instant::now();
     loop {
+        let dialled_at = Instant::now();
         let timeout = GIVE_UP_AFTER.saturating_sub(began.elapsed()).clamp(CONNECT_LIMIT, CONNECT_TIMEOUT);
         match py.detach(|| treadle_net::connect(address, key_file, Hello::Driver { returning: None }, timeout)) {
             Err(error) if error.may_pass() && (SUSPECT_AFTER..GIVE_UP_AFTER).contains(&began.elapsed()) => {
                 py.detach(|| thread::sleep(TICK));
                 py.check_signals()?;
             }
-            ended => return ended.map_err(|error| connection_error(address, &error)),
+            Err(error) => return Err(connection_error(address, &error)),
+            Ok((connection, key)) => return Ok((connection, key, dialled_at.elapsed())),
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::mem;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use treadle_core::Set;
 use treadle_core::protocol::ids::{NodeId, OwnerId};
@@ -26,6 +27,8 @@ pub struct Failover {
     given_address: Option<String>,
     /// The node that the driver connected to first.
     first_node: NodeId,
+    /// A tunnel may take longer to open than a node takes to answer, so this allows for what the first connection took.
+    dial_limit: Duration,
     progress: Mutex<Progress>,
 }
 
@@ -44,8 +47,15 @@ struct Progress {
 }
 
 impl Failover {
-    pub fn new(driver: OwnerId, key: ClusterKey, given_address: Option<String>, first_node: NodeId) -> Self {
-        Self { driver, key, given_address, first_node, progress: Mutex::default() }
+    pub fn new(
+        driver: OwnerId,
+        key: ClusterKey,
+        given_address: Option<String>,
+        first_node: NodeId,
+        first_dial_time: Duration,
+    ) -> Self {
+        let dial_limit = FAILOVER_DIAL_LIMIT.max(first_dial_time * 2);
+        Self { driver, key, given_address, first_node, dial_limit, progress: Mutex::default() }
     }
 
     /// Records the owner's request to move to one of these nodes, and says whether it was accepted. A request that
@@ -127,6 +137,6 @@ impl Failover {
             Some(isolation) => Hello::DriverOfIsolatedNode { returning, isolation },
             None => Hello::Driver { returning: Some(returning) },
         };
-        treadle_net::connect_with_key(address, &self.key, hello, FAILOVER_DIAL_LIMIT)
+        treadle_net::connect_with_key(address, &self.key, hello, self.dial_limit)
     }
 }

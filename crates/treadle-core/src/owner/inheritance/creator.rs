@@ -16,7 +16,7 @@ use bytes::BytesMut;
 use smallvec::SmallVec;
 
 use super::bequests::Bequests;
-use crate::owner::objects::{Objects, Record, RecordState, Watcher, inline_limit};
+use crate::owner::objects::{INLINE_BYTES, Objects, Record, RecordState, Watcher};
 use crate::owner::session::Context;
 use crate::owner::types::Bequest;
 use crate::protocol::failure::Failure;
@@ -158,7 +158,7 @@ impl Creator {
         objects: &mut Objects,
         records: Vec<RecordId>,
     ) -> Option<Vec<SavedRecord>> {
-        Some(self.collect(ctx, objects, Recipient::Handover, records, inline_limit(0))?.saved)
+        Some(self.collect(ctx, objects, Recipient::Handover, records, INLINE_BYTES)?.saved)
     }
 
     /// Collects these records and the records inside them. Returns the batch if it is complete already.
@@ -379,7 +379,7 @@ impl Creator {
         let Bequest { entries, records } = bequeath(objects, records);
         if !entries.is_empty() {
             let recipient = Recipient::Lineage(self.bequests.add(ctx, entries));
-            if let Some(batch) = self.collect(ctx, objects, recipient, records, inline_limit(0)) {
+            if let Some(batch) = self.collect(ctx, objects, recipient, records, INLINE_BYTES) {
                 self.deliver(ctx, batch);
             }
         }

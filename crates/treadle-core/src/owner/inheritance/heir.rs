@@ -55,7 +55,7 @@ impl Heir {
         if objects.standby().creators_with_unsent_messages().any(|creator| ctx.health(creator) != Health::Healthy) {
             self.check_creators(ctx, objects, takeovers);
         }
-        let inline_bytes = inline_limit(objects.bytes_in_memory());
+        let inline_bytes = inline_limit(ctx, objects.bytes_in_memory());
         for (creator, UnsentToCreator { requested, accepted }) in objects.take_unsent_to_creators() {
             if !accepted.is_empty() && !ctx.is_driver() && self.announced.insert(creator) {
                 ctx.send_inheritance(ctx.driver_id(), Inheritance::IsHeir { creator, is_heir: true });

@@ -60,7 +60,7 @@ use self::state::unavailable::UnavailableRecords;
 pub use self::state::unavailable::{DeclaredLoss, Recheck};
 pub use self::state::unread_errors::Unread;
 use self::state::unread_errors::UnreadErrors;
-pub use self::values::inline_limit;
+pub use self::values::{INLINE_BYTES, inline_limit};
 use crate::protocol::ids::{InputListId, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::message::ActorQuestion;
 use crate::protocol::time::Time;

@@ -7,7 +7,6 @@ use bytes::{Bytes, BytesMut};
 use super::Objects;
 use super::state::borrowed_refs::register_with_result_worker;
 use super::state::nested_refs::UncountedRefs;
-use super::state::puts::MOST_BYTES_IN_MEMORY;
 use super::state::table::{Record, RecordState};
 use crate::BUDGET;
 use crate::owner::session::Context;
@@ -19,14 +18,14 @@ use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::wire::Blobs;
 
-const INLINE_BYTES: u32 = 32 << 10;
+pub const INLINE_BYTES: u32 = 32 << 10;
 const INLINE_BYTES_WHEN_FULL: u32 = 256;
 /// The driver's copies of a worker's arguments travel in one message with their task.
 const MOST_TRAVELLING_BYTES: u64 = 16 << 20;
 
 /// The largest result that a process with this many bytes in its memory takes in a message. A larger result is stored.
-pub fn inline_limit(bytes_in_memory: usize) -> u32 {
-    if bytes_in_memory < MOST_BYTES_IN_MEMORY { INLINE_BYTES } else { INLINE_BYTES_WHEN_FULL }
+pub fn inline_limit(ctx: &Context, bytes_in_memory: usize) -> u32 {
+    if bytes_in_memory < ctx.value_memory_budget() { INLINE_BYTES } else { INLINE_BYTES_WHEN_FULL }
 }
 
 fn budget_for_arguments(ctx: &Context) -> u64 {
@@ -104,7 +103,8 @@ impl Objects {
     /// Whether an argument of this size may be kept in this process's memory alone.
     pub fn can_withdraw_argument(&self, ctx: &Context, bytes: u64) -> bool {
         ctx.is_driver()
-            && self.table.value_bytes() as u64 + bytes <= budget_for_arguments(ctx).min(MOST_BYTES_IN_MEMORY as u64 / 2)
+            && self.table.value_bytes() as u64 + bytes
+                <= budget_for_arguments(ctx).min(ctx.value_memory_budget() as u64 / 2)
     }
 
     /// Serves an argument from this process's own copy from now on. Returns `false` if there is none.
@@ -144,7 +144,7 @@ impl Objects {
 
     pub fn on_put_ended(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: AttemptResult) {
         let id = attempt_id.record;
-        match self.puts.on_store_ended(&self.table, id) {
+        match self.puts.on_store_ended(ctx, &self.table, id) {
             Some(piece) if matches!(result, AttemptResult::Failed { .. }) && self.awaits_outcome(id) => {
                 self.resolve(ctx, id, RecordState::Pieces(vec![piece]));
             }

@@ -82,6 +82,11 @@ impl Context {
         self.memory_bytes / 8
     }
 
+    /// Once this process has this many bytes of values in its memory, small values go to the store too, where they can spill.
+    pub fn value_memory_budget(&self) -> usize {
+        (self.memory_bytes / 8).clamp(16 << 20, 512 << 20) as usize
+    }
+
     /// The size that the stored objects may have which only finished tasks keep alive. Each has two replicas.
     pub fn lineage_store_budget(&self) -> u64 {
         self.cluster.most_store_bytes().max(self.node().store_bytes) / 2

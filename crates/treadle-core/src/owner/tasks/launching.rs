@@ -9,7 +9,7 @@ use super::list_readers::{Turn, if_long};
 use super::state::in_flight::AttemptInFlight;
 use super::state::input_lists::{InputState, Inputs};
 use super::state::table::{Task, TaskState};
-use crate::owner::objects::{Objects, Record, RecordState, inline_limit};
+use crate::owner::objects::{INLINE_BYTES, Objects, Record, RecordState, inline_limit};
 use crate::owner::placement::{DispatchOptions, Placement, ReadyTask};
 use crate::owner::session::{Context, OutgoingTask};
 use crate::owner::types::Target;
@@ -31,7 +31,7 @@ const BYTES_PER_STORED_INPUT: usize = 384;
 /// and the metadata of the others. A node can neither spill those nor learn their size beforehand.
 fn queued_bytes(objects: &Objects, task: &Task, inputs: Inputs) -> u32 {
     let size = |input: ObjectId| match objects.get(input.record) {
-        Some(record) if matches!(record.state(), RecordState::WithOwner) => inline_limit(0) as usize,
+        Some(record) if matches!(record.state(), RecordState::WithOwner) => INLINE_BYTES as usize,
         Some(record) if record.locations().is_some() => BYTES_PER_STORED_INPUT,
         record => record.and_then(|record| record.piece(input.index)).map_or(0, |piece| piece.len()),
     };
@@ -167,7 +167,7 @@ impl Tasks {
         // The purpose of a rerun is to replace replicas, so its result is stored however small it is.
         let is_rerun =
             task.template.replaces.is_some() || (task.template.kind != Kind::Actor && !objects[id].is_pending());
-        let inline_bytes = if is_rerun { 0 } else { inline_limit(objects.bytes_in_memory()) };
+        let inline_bytes = if is_rerun { 0 } else { inline_limit(ctx, objects.bytes_in_memory()) };
         let spec = TaskSpec { is_list_ready, ..task.begin_attempt(id.serial, may_spill_back) };
         self.in_flight.add(id.serial, spec.attempt, node, room, bytes);
         let (template, restarted, is_retry) =

@@ -18,8 +18,6 @@ use crate::protocol::time::Time;
 use crate::protocol::timing::BYTES_WITHIN_DEADLINE;
 
 const SMALL_PUT_BYTES: usize = 64 << 10;
-/// Once a process has this many bytes of values in its memory, small values go to the store too, where they can spill.
-pub const MOST_BYTES_IN_MEMORY: usize = 512 << 20;
 /// A run ends at either of these limits, because none of a pinned record's pieces is freed. The limits are high, because
 /// each further record of a task's puts is stored, striped and tracked separately.
 const MOST_PIECES_IN_RUN: usize = 16 << 10;
@@ -51,8 +49,8 @@ struct LargePut {
     made_at: Time,
 }
 
-fn may_keep_in_memory(table: &ObjectTable, piece_bytes: usize) -> bool {
-    piece_bytes <= SMALL_PUT_BYTES && table.value_bytes() < MOST_BYTES_IN_MEMORY
+fn may_keep_in_memory(ctx: &Context, table: &ObjectTable, piece_bytes: usize) -> bool {
+    piece_bytes <= SMALL_PUT_BYTES && table.value_bytes() < ctx.value_memory_budget()
 }
 
 impl Puts {
@@ -78,7 +76,7 @@ impl Puts {
     pub fn next_id(&self, ctx: &Context, table: &ObjectTable, piece_bytes: usize, has_refs_inside: bool) -> ObjectId {
         let new = ctx.own_record(ctx.next_serial());
         // A value with refs inside has a record to itself, so that a neighbour never keeps those refs alive.
-        if has_refs_inside || !may_keep_in_memory(table, piece_bytes) {
+        if has_refs_inside || !may_keep_in_memory(ctx, table, piece_bytes) {
             return new.object(0);
         }
         if let Some((id, ..MOST_BYTES_IN_RUN)) = self.open_run
@@ -122,7 +120,7 @@ impl Puts {
         if id.is_run_of_puts() {
             (self.open_run, self.rest_of_block) = (Some((id, piece.len())), BytesMut::new());
             table.set_state(ctx, id, RecordState::Pieces(vec![piece]));
-        } else if may_keep_in_memory(table, piece.len()) {
+        } else if may_keep_in_memory(ctx, table, piece.len()) {
             table.set_state(ctx, id, RecordState::Value(piece));
         } else {
             table[id].set_wants_one_replica(!second_copy);
@@ -177,10 +175,10 @@ impl Puts {
     }
 
     /// Returns the value, if it may stay in memory instead.
-    pub fn on_store_ended(&mut self, table: &ObjectTable, id: RecordId) -> Option<Bytes> {
+    pub fn on_store_ended(&mut self, ctx: &Context, table: &ObjectTable, id: RecordId) -> Option<Bytes> {
         let put = self.storing.remove(&id)?;
         self.storing_bytes -= put.piece.len() as u64;
-        (put.is_optional && table.value_bytes() < MOST_BYTES_IN_MEMORY).then_some(put.piece)
+        (put.is_optional && table.value_bytes() < ctx.value_memory_budget()).then_some(put.piece)
     }
 
     /// Stops waiting for the node, and returns the values that were on their way to it.
