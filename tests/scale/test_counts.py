@@ -23,7 +23,7 @@ LIMITS = {
     "polars": {"system_calls": 0.63, "bytes_copied": 4_000, "python_calls": 16},
     "pandas": {"system_calls": 0.95, "bytes_copied": 7_200, "python_calls": 65},
 }
-# A busy machine stretches a run, so the calls that a node makes by the clock are limited by the second and not by the piece.
+# A busy machine stretches a run, so the calls that a node makes by the clock are limited by the second.
 MOST_CLOCK_CALLS_PER_S = 5_000
 
 
