@@ -14,7 +14,8 @@ The second and third teeth were the same. The test looked only after step 1,500,
 
 ## The fix
 
-The test has a cluster of its own, whose budget is 512 MiB. Its work and its limit are the same, but it now looks after every step.
+The test keeps its cluster, its work and its limit, and waits for the cut that is under way. A second test has a cluster whose budget is 512 MiB, and looks after every step.
+For a while only the second existed, which had made the failing test's budget smaller.
 
 ## The cost
 
@@ -22,4 +23,4 @@ None. The product is unchanged.
 
 ## The test
 
-That test.
+That test, and `test_the_closures_of_finished_tasks_never_pass_their_budget`.

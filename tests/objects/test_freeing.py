@@ -226,27 +226,40 @@ def test_a_return_that_was_freed_is_made_again_though_nobody_wants_its_sibling(r
     assert treadle.get(READERS[reader](freed), timeout=10) == bytes(SIZE)
 
 
-@pytest.mark.disruptive
-@pytest.mark.treadle_only("this is about Treadle's limit on lineage")
-def test_the_closures_of_finished_tasks_do_not_pile_up(cluster):
-    """The stores have 1 GiB, so the driver may keep 512 MiB of closures, besides the first 64 MiB."""
+def chain_of_closures():
+    """After each step, yields a function that says how much the driver has grown."""
 
     def private_bytes():
         memory = psutil.Process().memory_info()
         return memory.rss - memory.shared
 
-    treadle.shutdown()
-    for _ in range(2):
-        cluster.add_node(num_cpus=1, object_store_memory=512 * MIB)
-    cluster.wait_for_nodes()
-    treadle.init(address=cluster.address)
     state, before = treadle.put(bytes(160 * KIB)), private_bytes()
     for step in range(1500):
         # A value of under a mebibyte is kept in the driver's own memory, where it is easy to measure.
         batch = step.to_bytes(4) * (200 * KIB)
         state = treadle.remote(lambda state, batch=batch: batch[:4] + state[4:]).remote(state)
         assert treadle.get(state)[:4] == step.to_bytes(4)
-        assert private_bytes() - before < 700 * MIB
+        yield lambda: private_bytes() - before
+
+
+@pytest.mark.disruptive
+@pytest.mark.treadle_only("this is about Treadle's limit on lineage")
+def test_the_closures_of_finished_tasks_do_not_pile_up():
+    *_, growth = chain_of_closures()
+    # A cut may still be copying its results.
+    eventually(lambda: growth() < 700 * MIB)
+
+
+@pytest.mark.disruptive
+@pytest.mark.treadle_only("this is about Treadle's limit on lineage")
+def test_the_closures_of_finished_tasks_never_pass_their_budget(cluster):
+    """The stores have 1 GiB, so the driver may keep 512 MiB of closures, besides the first 64 MiB."""
+    treadle.shutdown()
+    for _ in range(2):
+        cluster.add_node(num_cpus=1, object_store_memory=512 * MIB)
+    cluster.wait_for_nodes()
+    treadle.init(address=cluster.address)
+    assert max(growth() for growth in chain_of_closures()) < 700 * MIB
 
 
 @pytest.mark.parametrize("retries", [0, 2])
