@@ -27,7 +27,9 @@ The claim is that every value which a life sees could have been seen by one undi
    that depends on it, unless the task says `resume=True`. Nor has an attempt whose worker has
    [read a file that the run may have written](bugs/resume-kept-a-reader-of-a-rewritten-file.md) or has
    [a module that the key leaves out](bugs/resume-missed-a-module-that-only-workers-find.md), or
-   [a task's second attempt](bugs/resume-adopted-a-retry-that-skipped-its-write.md).
+   [a task's second attempt](bugs/resume-adopted-a-retry-that-skipped-its-write.md), or one whose worker has
+   [heard from an actor, a subtask or a child](bugs/resume-kept-what-a-worker-had-cached.md). An entry counts only while
+   [the paths that its worker had looked at](bugs/resume-missed-what-a-later-life-changed.md) are as they were.
 7. Whatever has no sure digest (an actor's result, a stream's item, a value with refs inside) makes its consumers miss.
 
 What the argument cannot cover is in [the manual](../docs/resume.md): outside inputs, and the network.

@@ -26,8 +26,7 @@ A task is not adopted if its worker has opened, listed, examined or missed a pat
 | Count the reads of unwatched tasks too | One reader with `resume=True` would bar all later stages on its worker. |
 | Record what each task saw, and compare in the next life | It needs no clocks. But the paths are those of nodes that may be gone, and the ledger would grow with them. |
 
-**Still open** is a clock that is behind the driver's, since nothing can ask a file server for its time without writing there. A folder that is moved into place and then written to is taken for an old one.
-So is a new folder of which a task asks only whether it exists, if its file system keeps no time of birth.
+That left a clock that is behind the driver's, and a folder that is moved into place and then written to. So the last option [was built after all](resume-missed-what-a-later-life-changed.md).
 
 Three things went wrong on the way. Python does not retry `stat` after a signal, so `os.path.exists` could have said False of a file that is there: those calls now block signals. Of 16 uses of common libraries,
 Dask's import was barred because it searches with the backport `importlib_metadata`, and `inspect.stack()` because it looks for a file named `<string>`. Both are now excused, and so is a name missing from `/etc`, which the allocators of Polars and Arrow look for.

@@ -14,8 +14,8 @@ Each of those examines the place that it writes to, which is new. That counted a
 
 What an attempt that wrote files has only listed, examined or missed is not held against later attempts. A file that it has opened for reading still is, and so is all that any other attempt has seen.
 
-**That leaves a gap:** a task that both writes and leaves such a listing in a global, for a later task. Giving writers their own workers would close it, but nothing says beforehand
-which functions write, and retiring a worker after each would cost a fork and its imports for every output file.
+That left a gap: a task that both writes and leaves such a listing in a global. Those looks are now [compared in the next life](resume-missed-what-a-later-life-changed.md),
+so a writer that looks for its file before it writes it does cost its worker's later tasks their adoption again.
 
 ## The cost
 

@@ -610,7 +610,16 @@ class TableBatches:
 def note_start_of_life(began: float, code_cache: str) -> None:
     """Says when the script of this worker's run was started. Looking at a newer file keeps tasks from being adopted."""
 
-def search_for_modules(search: Callable[[], Any]) -> Any:
+def record_sightings(code_cache: str, nodes_own: list[str]) -> None:
+    """Has this worker record what it finds at each path, except under those of `nodes_own`."""
+
+def check_sightings(on_ready: Callable[[], object]) -> None:
+    """Compares paths with what earlier lives' workers found there, until the session ends, and then raises.
+
+    It calls `on_ready` once it has taken hold of the current session.
+    """
+
+def excusing_looks(call: Callable[[], Any]) -> Any:
     """Makes a call whose lookups of paths count against no task."""
 
 def without_signals(call: Callable[[], Any]) -> Any:

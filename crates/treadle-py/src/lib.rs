@@ -28,6 +28,7 @@ mod heap;
 mod hooks;
 mod interpreter;
 mod partitions;
+mod path_states;
 mod refs;
 mod session;
 mod sync;
@@ -57,7 +58,7 @@ mod _native {
         },
         observability::{explain, history, listing, record_metric},
         printed_lines::PrintedLinesReceiver,
-        resuming::{adoption_of, open_run},
+        resuming::{adoption_of, check_sightings, open_run},
         stream::Stream,
         table_batches::TableBatches,
         template::{Function, Template},
@@ -86,8 +87,8 @@ mod _native {
     };
     #[pymodule_export]
     use crate::worker::{
-        effects::new_files::{note_start_of_life, search_for_modules},
         effects::{EffectWatch, note_own_descriptor, without_signals},
+        effects::{excuses::excusing_looks, new_files::note_start_of_life, sightings::record_sightings},
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},
         serve::{report_failed_ending, serves_last_call},

@@ -5,13 +5,17 @@ The extension decides what is adopted. `descriptions` hashes functions and value
 
 from __future__ import annotations
 
+import contextlib
 import os
 import sys
+import threading
 import time
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native
+from treadle._threads import DaemonThread
+from treadle.exceptions import RayError
 
 if TYPE_CHECKING:
     from treadle._resuming.descriptions import Describer
@@ -49,8 +53,17 @@ def begin_life(name: str, *, is_embedded: bool) -> None:
     code.name_classes_after(name)
     _describer = describer
     os.environ[_HELD] = f"{os.getpid()} {name}"
+    if finished_tasks:
+        is_ready = threading.Event()
+        DaemonThread(lambda: _check_sightings(is_ready), "treadle-resume").start()
+        is_ready.wait()
     if earlier_lives:
         _say(f"This is life {earlier_lives + 1} of the run {name!r}, with {finished_tasks} finished tasks on record.")
+
+
+def _check_sightings(is_ready: threading.Event) -> None:
+    with contextlib.suppress(RayError):  # The session has ended.
+        _native.check_sightings(is_ready.set)
 
 
 def end_life() -> None:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import linecache
 import operator
 import os
 import sys
@@ -15,6 +16,9 @@ from treadle import _native
 # Every search for a module or a package lists the script's folder, where a run often writes. What is found there is
 # judged by `known_modules` instead.
 _SEARCHERS = frozenset({"importlib.metadata", "importlib_metadata"})
+# Each machine has its own packages, settings and credentials, so the driver's say nothing about a worker's.
+_NODES_OWN = ("/etc", "/lib", "/lib64", "/run/secrets", "/var/run/secrets", "~/.aws", "~/.azure", "~/.config")
+_PARTS_OF_A_PREFIX = ("bin", "etc", "lib", "lib64", "share", "ssl", "pyvenv.cfg")
 
 
 class _Lookup:
@@ -28,16 +32,33 @@ class _Lookup:
         call = functools.partial(_native.without_signals, functools.partial(self._function, *args, **kwargs))
         caller = sys._getframe().f_back
         is_search = self._is_search or (caller is not None and caller.f_globals.get("__name__") in _SEARCHERS)
-        return _native.search_for_modules(call) if is_search else call()
+        return _native.excusing_looks(call) if is_search else call()
 
     def __reduce__(self) -> tuple[Any, ...]:
         return operator.getitem, ((self._function,), 0)
 
 
-def prepare() -> None:
-    for name in ("access", "listdir", "lstat", "readlink", "scandir", "stat"):
+def _excusing_source(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Tracebacks and warnings quote the script, and a fix to one of its stages must not cost the others."""
+
+    @functools.wraps(function)
+    def look(filename: object = None, *args: Any, **kwargs: Any) -> Any:
+        call = functools.partial(function, filename, *args, **kwargs)
+        return _native.excusing_looks(call) if str(filename).endswith(".py") else call()
+
+    return look
+
+
+def prepare(code_cache: str) -> None:
+    roots = {"/usr", "/usr/local", sys.prefix, sys.base_prefix}
+    installed = [os.path.join(root, part) for root in roots for part in _PARTS_OF_A_PREFIX]
+    of_treadle = os.path.dirname(_native.__file__)
+    _native.record_sightings(code_cache, [*map(os.path.expanduser, _NODES_OWN), *installed, of_treadle])
+    for name in ("access", "chdir", "listdir", "lstat", "readlink", "scandir", "stat"):
         setattr(os, name, wrapper := _Lookup(function := getattr(os, name)))
         for able in (os.supports_dir_fd, os.supports_effective_ids, os.supports_fd, os.supports_follow_symlinks):
             if function in able:
                 able.add(wrapper)
+    for name in ("checkcache", "updatecache"):
+        setattr(linecache, name, _excusing_source(getattr(linecache, name)))
     PathFinder.find_spec = _Lookup(PathFinder.find_spec, is_search=True)  # type: ignore[method-assign]

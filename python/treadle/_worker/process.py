@@ -125,7 +125,7 @@ class _Worker:
             install_as_ray()
         if setup.life_began is not None:
             _native.note_start_of_life(setup.life_began, self._code_cache.path)
-            lookups.prepare()
+            lookups.prepare(self._code_cache.path)
             known_modules.note_start(self._code_cache.path)
         self._resource_variables = _ResourceVariables(setup, self._node_gpus)
         return self._resource_variables

@@ -21,7 +21,7 @@ use super::types::{
     Answer, Assignment, Backpressure, CannotForce, Ending, Hints, Output, Status, Step, Submission, UnreadLimits,
     Verdict, Waited,
 };
-use crate::protocol::effects::SideEffect;
+use crate::protocol::effects::{SideEffect, Sighting};
 use crate::protocol::failure::Failure;
 use crate::protocol::groups::{GroupQuestion, GroupShape};
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
@@ -318,7 +318,7 @@ impl Owner {
     }
 
     pub(super) fn start_task(&mut self, id: RecordId, mut submission: Submission) {
-        self.note_effect(SideEffect::CalledTreadle);
+        self.worker.intake().note_doubt(SideEffect::CalledTreadle);
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
         let parent = submission.parent;
         let rerun = parent.and_then(|it| worker.rerun_served_by(it));
@@ -417,6 +417,7 @@ impl Owner {
 
     /// Asks the job's driver for the actors' names. The answer is `Names`, or `Failed` if the driver is lost.
     pub fn list_actor_names(&mut self) -> Step {
+        self.worker.intake().note_doubt(SideEffect::CalledTreadle);
         let Self { ctx, objects, placement, tasks, actors, .. } = self;
         let operation = actors.list_names(ctx);
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
@@ -431,6 +432,7 @@ impl Owner {
     /// Looks a name up at the job's driver. If the name is free, it is given to `claim`. The answer is a `Name`, or `Failed`
     /// if the driver is lost.
     pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step {
+        self.worker.intake().note_doubt(SideEffect::CalledTreadle);
         let Self { ctx, objects, placement, tasks, actors, .. } = self;
         let operation = actors.resolve_name(ctx, objects, name, claim);
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
@@ -515,6 +517,14 @@ impl Owner {
     /// owner cannot see before it calls `finish`.
     pub fn note_effect(&mut self, effect: SideEffect) {
         self.worker.note_effect(effect);
+    }
+
+    /// Takes what this worker has seen since it last said, or why that cannot be told. Call this before `finish`.
+    pub fn note_sightings(&mut self, latest: Result<Vec<Sighting>, SideEffect>) {
+        match latest {
+            Ok(latest) => self.worker.intake().note_sightings(latest),
+            Err(why) => self.worker.intake().note_doubt(why),
+        }
     }
 
     /// Answers `Effect::InstallPackages`. The error is an exception, as Python encoded it.
@@ -670,6 +680,15 @@ impl Owner {
         let (resumption, operation) = Resumption::open(&mut self.ctx, RunName { user, name });
         self.resumption = Some(resumption.into());
         self.send_watch_request();
+        Step::Pending(operation)
+    }
+
+    /// Takes whether each sighting of the last answer still holds. The next `SightingsToCheck` comes when a task needs it. The
+    /// driver of a resumed run must keep asking, since no task whose worker had seen anything is decided otherwise.
+    pub fn check_sightings(&mut self, holds: &[bool]) -> Step {
+        let operation = self.ctx.open_operation();
+        self.if_resumable(|it, below| it.on_checked(below, holds, operation));
+        self.route_component_events();
         Step::Pending(operation)
     }
 

@@ -117,7 +117,14 @@ pub fn stored_on(attempt: u32, [home, second]: [u32; 2]) -> Arc<ReplicaLocations
 
 pub fn inline_result(value: &'static str) -> AttemptResult {
     let body = OutputBody::Inline(Segment::single(Bytes::from(value)));
-    AttemptResult::Succeeded(TaskOutput { body, digest: 0, nested: None, rerun_note: None, effect: None })
+    AttemptResult::Succeeded(TaskOutput {
+        body,
+        digest: 0,
+        nested: None,
+        rerun_note: None,
+        effect: None,
+        sightings: None,
+    })
 }
 
 pub fn stored_result(locations: Arc<ReplicaLocations>, digest: u64) -> AttemptResult {
@@ -127,5 +134,6 @@ pub fn stored_result(locations: Arc<ReplicaLocations>, digest: u64) -> AttemptRe
         nested: None,
         rerun_note: None,
         effect: None,
+        sightings: None,
     })
 }

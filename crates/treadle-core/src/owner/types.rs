@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::outage::Outage;
-use crate::protocol::effects::SideEffect;
+use crate::protocol::effects::{SideEffect, Sighting};
 use crate::protocol::failure::{Failure, Interruption, Loss};
 use crate::protocol::frame::Frame;
 use crate::protocol::groups::GroupView;
@@ -92,6 +92,7 @@ pub enum Verdict {
     Undecided,
     NewCall,
     InputChanged,
+    PathChanged,
     ResultGone,
     InputInDoubt,
     Effect(SideEffect),
@@ -108,7 +109,7 @@ pub enum Verdict {
 impl Verdict {
     /// Whether a later life could adopt a task that has finished with this verdict.
     pub(crate) fn is_in_ledger(self) -> bool {
-        matches!(self, Self::Adopted | Self::NewCall | Self::InputChanged | Self::ResultGone)
+        matches!(self, Self::Adopted | Self::NewCall | Self::InputChanged | Self::PathChanged | Self::ResultGone)
     }
 
     /// A sentence for people.
@@ -121,6 +122,7 @@ impl Verdict {
                 "no earlier life saved a call with this function, modules, environment, options and arguments"
             }
             Self::InputChanged => "an input is not what it was in the earlier life",
+            Self::PathChanged => "the driver cannot see that the files which its worker had looked at are unchanged",
             Self::ResultGone => "its earlier result has been freed or lost, and is needed",
             Self::InputInDoubt => {
                 "it depends on an actor, a generator, a value with refs inside, or a task that may have had an effect"
@@ -238,6 +240,8 @@ pub enum Answer {
         earlier_lives: usize,
         finished_tasks: usize,
     },
+    /// What the workers of earlier lives had found at some paths.
+    SightingsToCheck(Vec<Sighting>),
     /// The process that was asked is dead or silent.
     Unanswered(Loss),
 }

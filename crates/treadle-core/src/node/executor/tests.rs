@@ -62,6 +62,7 @@ fn succeeded(pieces: u32) -> AttemptResult {
         nested: None,
         rerun_note: None,
         effect: None,
+        sightings: None,
     })
 }
 
@@ -288,7 +289,14 @@ fn a_shortage_of_memory_holds_tasks_back_for_fewer_uncommitted_results() {
         let body = OutputBody::Inline(crate::protocol::segment::Segment::single(vec![0; 16 << 20].into()));
         fixture.report(
             0,
-            AttemptResult::Succeeded(TaskOutput { body, digest: 0, nested: None, rerun_note: None, effect: None }),
+            AttemptResult::Succeeded(TaskOutput {
+                body,
+                digest: 0,
+                nested: None,
+                rerun_note: None,
+                effect: None,
+                sightings: None,
+            }),
         );
         fixture.submit(needing_cpus(1), 1..2);
         assert_eq!(fixture.poll().len(), started);

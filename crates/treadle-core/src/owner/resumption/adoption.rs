@@ -1,19 +1,20 @@
 //! Decides whether a task that an earlier life has finished is adopted, or runs.
 //!
-//! Such a task is held back as a *candidate*. It is *matched* once its inputs have the digests that they had then. If its result
-//! is all there it is then adopted. If not, it only promises its digest, by which its consumers are matched in their turn.
+//! Such a task is held back as a *candidate*. It is *matched* once its inputs have the digests that they had then, and the paths
+//! that its worker had looked at are as they were. If its result is all there it is then adopted. If not, it only promises its
+//! digest, by which its consumers are matched in their turn.
 //!
 //! A candidate that rests on promises waits until it is *due*. Every candidate behind it is then *bound* to its promise. Until
 //! then any of them may still run and give another value, which costs its consumers their match and nothing else.
 
 use super::inputs::{Contents, TaskInputs, Visit};
 use super::ledger::SavedResult;
-use super::notes::{Candidate, Note};
+use super::notes::{Candidate, Check, Note};
 use super::{Below, Resumption};
 use crate::Set;
 use crate::owner::objects::{RecordState, Watcher};
 use crate::owner::types::Verdict;
-use crate::protocol::ids::{RecordId, Span};
+use crate::protocol::ids::{OperationId, RecordId, Span};
 use crate::protocol::piece::{self, IdHash};
 use crate::ref_counts::RefCounts;
 
@@ -109,6 +110,19 @@ impl Resumption {
             }
             Contents::Known { .. } | Contents::Unknown => return self.run(below, id, Verdict::InputChanged),
         };
+        let candidate = self.candidate(id).expect("it was one just now");
+        match candidate.check {
+            Check::Needed(horizon) => {
+                candidate.check = Check::Requested;
+                if !self.checks.request(below.ctx, id, horizon) {
+                    self.run(below, id, Verdict::PathChanged);
+                }
+                return;
+            }
+            Check::Requested => return,
+            Check::Failed => return self.run(below, id, Verdict::PathChanged),
+            Check::Passed => {}
+        }
         let pieces = below.tasks.get(id).expect("it is unfinished").template.returns.pieces();
         // The script may only wait for a task that has effects, and must not go on before it is sure that they stand.
         let is_vouched_for = self.notes[&id].is_vouched_for;
@@ -130,6 +144,15 @@ impl Resumption {
             below.objects.count_as_ready(id);
         }
         self.on_decided(id);
+    }
+
+    pub fn on_checked(&mut self, below: &mut Below, holds: &[bool], next: OperationId) {
+        for (id, has_passed) in self.checks.end(below.ctx, holds, next) {
+            if let Some(candidate) = self.candidate(id) {
+                candidate.check = if has_passed { Check::Passed } else { Check::Failed };
+                self.work.push_back(Work::Examine(id));
+            }
+        }
     }
 
     fn withdraw_promise(&mut self, id: RecordId) {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::keys::{Key, hash};
 use crate::Map;
 use crate::owner::session::Context;
+use crate::protocol::effects::{Horizon, Sightings};
 use crate::protocol::ids::{NodeId, RecordId};
 use crate::protocol::message::{LIST_LIMIT, OwnerToNode};
 use crate::protocol::piece;
@@ -28,6 +29,9 @@ const PAGE_EVERY: Duration = Duration::from_millis(10);
 /// Keepers cannot spill a ledger, so it ends at this size, which is about a million entries.
 const MOST_BYTES: usize = 64 << 20;
 
+/// A page with this much of sightings goes at once.
+const SIGHTINGS_OF_A_PAGE: usize = 64 << 10;
+
 /// One execution of a call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
@@ -37,6 +41,8 @@ pub(super) struct Entry {
     /// The record to which the result's pieces are bound.
     pub origin: RecordId,
     pub result: SavedResult,
+    /// What its worker had seen by then, if anything.
+    pub horizon: Option<Horizon>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +57,7 @@ struct Page {
     stripings: Vec<Striping>,
     /// Each entry without its striping, and the number of that.
     entries: Vec<(Key, Entry, usize)>,
+    sightings: Vec<Sightings>,
 }
 
 #[derive(Debug, Default)]
@@ -58,6 +65,7 @@ pub(super) struct Ledger {
     pages: Vec<Blob>,
     bytes: usize,
     open_page: Page,
+    bytes_of_open_sightings: usize,
     next_page_at: Time,
     stripings: IndexSet<Striping, FxBuildHasher>,
     keepers: Vec<NodeId>,
@@ -89,14 +97,25 @@ impl Ledger {
         }
     }
 
+    pub fn append_sightings(&mut self, ctx: &mut Context, sightings: &Sightings) {
+        if !self.is_full() && !sightings.latest.is_empty() {
+            self.open_page.sightings.push(sightings.clone());
+            self.bytes_of_open_sightings += sightings.bytes();
+            if self.bytes_of_open_sightings >= SIGHTINGS_OF_A_PAGE {
+                self.send_page(ctx);
+            }
+        }
+    }
+
     pub fn page_due_at(&self) -> Option<Time> {
-        (!self.open_page.entries.is_empty()).then_some(self.next_page_at)
+        (!self.open_page.entries.is_empty() || !self.open_page.sightings.is_empty()).then_some(self.next_page_at)
     }
 
     pub fn send_page(&mut self, ctx: &mut Context) {
-        if self.open_page.entries.is_empty() {
+        if self.page_due_at().is_none() {
             return;
         }
+        self.bytes_of_open_sightings = 0;
         let page = Blob::from(wire::to_bytes(&mem::take(&mut self.open_page)));
         self.keepers.iter().for_each(|&node| send(ctx, node, RunRequest::KeepPage(self.pages.len(), page.clone())));
         (self.bytes, self.next_page_at) = (self.bytes + page.len(), ctx.now() + PAGE_EVERY);
@@ -128,11 +147,12 @@ pub(super) fn send(ctx: &mut Context, node: NodeId, request: RunRequest) {
     ctx.send_to_node(node, OwnerToNode::Run(request.into()));
 }
 
-/// Adds an earlier life's entries to `entries`, in place of any that have the same keys.
-pub(super) fn read(pages: &[Blob], entries: &mut Map<Key, Entry>) {
+/// Adds an earlier life's entries to `entries`, in place of any that have the same keys, and its sightings to `sightings`.
+pub(super) fn read(pages: &[Blob], entries: &mut Map<Key, Entry>, sightings: &mut Vec<Sightings>) {
     let mut stripings = Vec::new();
     for page in pages.iter().map_while(|page| wire::from_bytes::<Page>(page).ok()) {
         stripings.extend(page.stripings);
+        sightings.extend(page.sightings);
         for (key, mut entry, number) in page.entries {
             if let SavedResult::Stored(locations) = &mut entry.result {
                 let Some(striping) = stripings.get(number) else { return };

@@ -10,7 +10,7 @@
 //!
 //! **Where a new rule goes.** This file says what enters the `ledger`, and `adoption` what is taken from it. `keys` and `inputs`
 //! hash a call, `opening` begins a life, and `holdings` knows what is left of each result. `replicas` has what nodes report of those
-//! results, and `retention` keeps the ones that a later life would need.
+//! results, and `retention` keeps the ones that a later life would need. `sightings` compares the files that workers had seen.
 
 mod adoption;
 mod divergences;
@@ -22,6 +22,7 @@ mod notes;
 mod opening;
 mod replicas;
 mod retention;
+mod sightings;
 mod tally;
 
 use std::collections::VecDeque;
@@ -34,9 +35,10 @@ use self::holdings::Holdings;
 use self::inputs::{Contents, InputSummaries, TaskInputs, Visit};
 use self::keys::{EqualCalls, Key, hash};
 use self::ledger::{Entry, Ledger, SavedResult};
-use self::notes::{Candidate, Note, Notes};
+use self::notes::{Candidate, Check, Note, Notes};
 use self::opening::Opening;
 use self::retention::Retention;
+use self::sightings::Checks;
 use self::tally::Tally;
 use super::objects::Objects;
 use super::placement::Placement;
@@ -82,6 +84,7 @@ pub struct Resumption {
     /// The earlier lives' entries for the calls that this life has not made so far.
     earlier: Map<Key, Entry>,
     holdings: Holdings,
+    checks: Checks,
     /// The earlier lives' results that may yet be adopted, and the records that the adopted ones have become.
     unclaimed: Map<RecordId, Arc<ReplicaLocations>>,
     adopted_as: Map<RecordId, RecordId>,
@@ -110,6 +113,7 @@ impl Resumption {
             retention: Default::default(),
             earlier: Default::default(),
             holdings: Default::default(),
+            checks: Default::default(),
             unclaimed: Default::default(),
             adopted_as: Default::default(),
             candidates: 0,
@@ -131,7 +135,10 @@ impl Resumption {
     fn advance_opening(&mut self, Below { ctx, objects, .. }: &mut Below) {
         let Some(opening) = self.opening.take_if(|it| it.advance(ctx, &mut self.run)) else { return };
         let operation = opening.operation;
-        (self.earlier, self.holdings) = opening.into_findings();
+        let sightings;
+        (self.earlier, sightings, self.holdings) = opening.into_findings();
+        sightings.iter().for_each(|it| self.ledger.append_sightings(ctx, it));
+        self.checks = Checks::new(sightings);
         for entry in self.earlier.values() {
             if let SavedResult::Stored(locations) = &entry.result {
                 self.unclaimed.insert(entry.origin, locations.clone());
@@ -181,6 +188,8 @@ impl Resumption {
         if !below.tasks.is_unfinished(id) {
             return;
         }
+        // Nothing says what an actor or a generator has done by the time that it is heard from.
+        self.checks.may_have_changed_copies |= call.is_none();
         let Some(call) = call else { return self.demand_inputs(below, id) };
         let Call { fingerprint, is_vouched_for, nested_inputs } = *call;
         self.notes.insert(id, Note { is_vouched_for, nested_inputs, ..Note::new(None, Verdict::NewCall) });
@@ -205,7 +214,8 @@ impl Resumption {
         }
         // An entry is true whether or not this life uses it.
         self.ledger.append(below.ctx, key, entry.clone());
-        note.candidate = Some(Candidate { entry, left, is_matched: false, is_due: false }.into());
+        let check = entry.horizon.map_or(Check::Passed, Check::Needed);
+        note.candidate = Some(Candidate { entry, left, is_matched: false, is_due: false, check }.into());
         self.candidates += 1;
         self.work.push_back(Work::Examine(id));
     }
@@ -224,6 +234,12 @@ impl Resumption {
     /// promise is turned into a failure.
     pub fn before_attempt_ends(&mut self, below: &mut Below, report: &mut AttemptReport) -> Option<Box<Finished>> {
         let (id, mut finished) = (report.attempt_id.record, None);
+        let output = if let AttemptResult::Succeeded(output) = &report.result { Some(output) } else { None };
+        self.checks.may_have_changed_copies |= output.is_none_or(|it| it.effect.is_some());
+        // The worker's later results rest on these, whatever becomes of this one.
+        if let Some(sightings) = output.and_then(|it| it.sightings.as_deref()) {
+            self.ledger.append_sightings(below.ctx, sightings);
+        }
         if id.item > 0 || !below.tasks.in_flight().contains(report.attempt_id) {
             return None;
         }
@@ -277,7 +293,13 @@ impl Resumption {
                     SavedResult::Small((0..).map_while(|index| segment.piece(index)).map(Vec::from).collect())
                 }
             };
-            Ok(Entry { inputs, digest: output.digest, origin: id, result })
+            Ok(Entry {
+                inputs,
+                digest: output.digest,
+                origin: id,
+                result,
+                horizon: output.sightings.as_ref().map(|it| it.horizon),
+            })
         });
         Finished { id, digest: output.nested.is_none().then_some(output.digest), is_sure: inputs.is_ok(), entry }
     }

@@ -4,6 +4,7 @@ use super::keys::Key;
 use super::ledger::Entry;
 use crate::Map;
 use crate::owner::types::Verdict;
+use crate::protocol::effects::Horizon;
 use crate::protocol::ids::RecordId;
 use crate::ref_counts::RefCounts;
 
@@ -38,6 +39,16 @@ pub(super) struct Candidate {
     pub is_matched: bool,
     /// It must be adopted or run: somebody needs its value, or nobody ever will.
     pub is_due: bool,
+    pub check: Check,
+}
+
+/// Whether this life has found the paths as the entry's worker had.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Check {
+    Needed(Horizon),
+    Requested,
+    Failed,
+    Passed,
 }
 
 impl Note {

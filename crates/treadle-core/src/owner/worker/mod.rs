@@ -13,6 +13,7 @@
 //! (for its reader) or `item_window` (for its node).
 
 mod descendants;
+mod intake;
 mod item_window;
 mod last_calls;
 mod queue;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::descendants::Descendants;
+use self::intake::Intake;
 use self::item_window::ItemWindow;
 use self::last_calls::LastCalls;
 use self::queue::TaskQueue;
@@ -35,7 +37,7 @@ use super::objects::{Objects, Record};
 use super::reads::RereadResult;
 use super::session::Context;
 use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimits};
-use crate::protocol::effects::SideEffect;
+use crate::protocol::effects::{SideEffect, Sightings};
 use crate::protocol::failure::Failure;
 use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId, Span};
@@ -95,6 +97,7 @@ pub struct Worker {
     tasks_started: u64,
     last_started_at: Time,
     last_calls: LastCalls,
+    intake: Intake,
     retirement: Retirement,
     /// Only unacknowledged messages have kept this worker from exiting.
     awaits_acknowledgements: bool,
@@ -531,6 +534,10 @@ impl Worker {
         }
     }
 
+    pub fn intake(&mut self) -> &mut Intake {
+        &mut self.intake
+    }
+
     pub fn note_error_item(&mut self, task: RecordId, item: ErrorItem) {
         self.running.entry(task).and_modify(|running| running.error_item = Some(item));
     }
@@ -555,8 +562,15 @@ impl Worker {
         running.item_window.count_item(output.segment.contents.bytes());
         let attempt_id =
             AttemptId { record: RecordId { item: running.yielded_items, ..task }, attempt: running.attempt };
-        let result =
-            succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes, Some(SideEffect::Unknown));
+        let result = succeeded(
+            ctx,
+            objects,
+            inheritance,
+            attempt_id,
+            output,
+            running.inline_bytes,
+            (Some(SideEffect::Unknown), None),
+        );
         report(ctx, attempt_id, result);
     }
 
@@ -589,7 +603,8 @@ impl Worker {
         let is_unreadable = matches!(ending, Ending::Unreadable);
         let result = match ending {
             Ending::Returned(output) => {
-                succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes, running.effect)
+                let account = self.intake.account_for(ctx.id(), running.effect);
+                succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes, account)
             }
             Ending::Blocked { error, retryable, by, has_started } if running.may_be_retried || !has_started => {
                 AttemptResult::Interrupted { error, retryable, by: Box::new(by), has_started }
@@ -1008,7 +1023,7 @@ fn succeeded(
     attempt_id: AttemptId,
     Output { segment, digest, nested, rerun_note }: Output,
     inline_bytes: u32,
-    effect: Option<SideEffect>,
+    (effect, sightings): (Option<SideEffect>, Option<Box<Sightings>>),
 ) -> AttemptResult {
     let nested = (!nested.is_empty()).then(|| {
         let spans: Vec<_> = nested.iter().flat_map(|(_, spans)| spans).copied().collect();
@@ -1017,5 +1032,12 @@ fn succeeded(
         let records = inheritance.records_for_result(ctx, objects, attempt_id, returned, inline_bytes);
         Box::new(NestedRefs { worker: ctx.id(), by_piece: nested, records })
     });
-    AttemptResult::Succeeded(TaskOutput { digest, body: OutputBody::Inline(segment), nested, rerun_note, effect })
+    AttemptResult::Succeeded(TaskOutput {
+        digest,
+        body: OutputBody::Inline(segment),
+        nested,
+        rerun_note,
+        effect,
+        sightings,
+    })
 }

@@ -2,14 +2,17 @@
 
 use std::ffi::{CStr, OsStr, c_long};
 use std::fs::File;
+use std::io::Write;
+use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
 
-use treadle_core::protocol::effects::SideEffect;
+use treadle_core::protocol::effects::{Look, SideEffect};
 
 use self::Call::*;
-use super::new_files::{self, Look};
+use super::{excuses, new_files, sightings};
+use crate::path_states::{LISTENERS_MARK, PATH_MAX};
 
 /// What a call does. The numbers are positions among its arguments.
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +41,7 @@ pub enum Call {
 
 /// How the C library names the locks of `multiprocessing`. Importing joblib makes one, and so does any progress bar of tqdm.
 pub const SEMAPHORES: &str = "/dev/shm/sem.";
-const WRITING_FLAGS: u32 = (libc::O_WRONLY | libc::O_RDWR | libc::O_CREAT | libc::O_TRUNC) as u32;
+const WRITING_FLAGS: i32 = libc::O_WRONLY | libc::O_RDWR | libc::O_CREAT | libc::O_TRUNC;
 /// Every call from this number on is opaque, so that a later kernel's new calls are.
 pub const FIRST_UNREVIEWED: u32 = 452;
 /// The families of `ioctl` for terminals and sockets, and for the GPU and RDMA devices, which are used only once they have
@@ -54,6 +57,7 @@ pub const WATCHED: &[(c_long, Call)] = &[
     (libc::SYS_faccessat, LookUp { path: 1, flags: None }),
     (libc::SYS_faccessat2, LookUp { path: 1, flags: Some(3) }),
     (libc::SYS_readlinkat, LookUp { path: 1, flags: None }),
+    (libc::SYS_chdir, LookUp { path: 0, flags: None }),
     (libc::SYS_mkdirat, MakeFolder { path: 1 }),
     (libc::SYS_unlinkat, Change { paths: &[1] }),
     (RENAMEAT, Change { paths: &[1, 3] }),
@@ -157,21 +161,20 @@ impl Classifier {
             self.name(call.args[at], &mut [0; _]).is_some_and(|it| test(as_path(it)))
         };
         let is_harmless = match WATCHED.iter().find(|it| it.0 == c_long::from(call.nr)).map_or(Opaque, |it| it.1) {
-            Open { path } if call.args[path + 1] as u32 & WRITING_FLAGS == 0 => {
-                return self.note_look(thread, call, path, Look::Contents);
-            }
-            LookUp { path, .. } => return self.note_look(thread, call, path, Look::Existence),
-            Open { path } => path_is(path, &|it| it == Path::new("/dev/null") || self.holds_no_data(it)),
+            Open { path } => self.note_opening(thread, call, path, call.args[path + 1] as i32),
             OpenHow => {
                 let mut flags = [0; 8];
-                if self.memory.read_exact_at(&mut flags, call.args[2]).is_ok()
-                    && u64::from_ne_bytes(flags) & u64::from(WRITING_FLAGS) == 0
-                {
-                    return self.note_look(thread, call, 1, Look::Contents);
-                }
-                false
+                self.memory.read_exact_at(&mut flags, call.args[2]).is_ok()
+                    && self.note_opening(thread, call, 1, u64::from_ne_bytes(flags) as i32)
             }
-            MakeFolder { path } => path_is(path, &|it| self.is_for_bytecode(it)),
+            LookUp { path, .. } => {
+                self.note_look(thread, call, path, Look::Existence, false);
+                true
+            }
+            MakeFolder { path } => {
+                self.note_look(thread, call, path, Look::Existence, true);
+                path_is(path, &|it| self.is_for_bytecode(it))
+            }
             Change { paths } => paths.iter().all(|&path| path_is(path, &|it| self.holds_no_data(it))),
             ChangeAnything => false,
             Ioctl | Opaque => return Some(SideEffect::Unknown),
@@ -179,17 +182,37 @@ impl Classifier {
         (!is_harmless).then_some(SideEffect::WroteFile)
     }
 
-    /// Reading is no effect. If the path is not the first argument, it follows the folder that it starts from.
-    fn note_look(&self, thread: u32, call: &libc::seccomp_data, path: usize, look: Look) -> Option<SideEffect> {
-        let is_cache =
-            |path: &Path| self.is_among_bytecode(path) || self.is_for_bytecode(path) || self.holds_no_data(path);
-        if let Some(name) = self.name(call.args[path], &mut [0; _]).filter(|it| !is_cache(as_path(it))) {
-            new_files::on_look(thread, if path == 0 { libc::AT_FDCWD } else { call.args[0] as _ }, name, look);
+    /// Returns whether it is harmless. A file that is opened for writing may be read as well, as a database is.
+    fn note_opening(&self, thread: u32, call: &libc::seccomp_data, path: usize, flags: i32) -> bool {
+        let has = |wanted| flags & wanted == wanted;
+        if has(libc::O_CREAT | libc::O_EXCL) {
+            self.note_look(thread, call, path, Look::Existence, true);
+        } else if !has(libc::O_WRONLY) && !has(libc::O_TRUNC) && !has(libc::O_TMPFILE) {
+            self.note_look(thread, call, path, Look::Contents, false);
         }
-        None
+        flags & WRITING_FLAGS == 0
+            || (self.name(call.args[path], &mut [0; _]).map(as_path))
+                .is_some_and(|it| it == Path::new("/dev/null") || self.holds_no_data(it))
     }
 
-    fn name<'a>(&self, address: u64, bytes: &'a mut [u8; libc::PATH_MAX as usize]) -> Option<&'a CStr> {
+    /// If the path is not the first argument, it follows the folder that it starts from.
+    fn note_look(&self, thread: u32, call: &libc::seccomp_data, path: usize, look: Look, is_claim: bool) {
+        let is_cache =
+            |path: &Path| self.is_among_bytecode(path) || self.is_for_bytecode(path) || self.holds_no_data(path);
+        let counts = |name: &&CStr| !is_cache(as_path(name)) && !excuses::covers_call(thread, name.to_bytes());
+        if let Some(name) = self.name(call.args[path], &mut [0; _]).filter(counts) {
+            let folder = if path == 0 { libc::AT_FDCWD } else { call.args[0] as _ };
+            match absolute(folder, name.to_bytes(), &mut [0; _]) {
+                Some(path) if excuses::covers_path(path) => {}
+                path => {
+                    new_files::on_look(path, look);
+                    path.into_iter().for_each(|path| sightings::on_look(path, look, is_claim));
+                }
+            }
+        }
+    }
+
+    fn name<'a>(&self, address: u64, bytes: &'a mut [u8; PATH_MAX]) -> Option<&'a CStr> {
         let length = self.memory.read_at(bytes, address).ok()?;
         CStr::from_bytes_until_nul(&bytes[..length]).ok()
     }
@@ -214,4 +237,24 @@ impl Classifier {
         self.is_among_bytecode(file)
             && [file, &file.with_extension("")].iter().any(|it| it.extension().is_some_and(|it| it == "pyc"))
     }
+}
+
+fn absolute<'a>(folder: RawFd, name: &'a [u8], bytes: &'a mut [u8; PATH_MAX - 1]) -> Option<&'a Path> {
+    if name.starts_with(b"/") {
+        return Some(Path::new(OsStr::from_bytes(name)));
+    }
+    let mut link = [0; 32];
+    match folder {
+        libc::AT_FDCWD => write!(&mut link[..], "/proc/self/cwd").ok()?,
+        _ => write!(&mut link[..], "/proc/self/fd/{folder}").ok()?,
+    }
+    // SAFETY: the link's name ends with a zero, and the call writes no more than the length that it is given.
+    let length = unsafe {
+        let (link, target) = (link.as_ptr(), bytes.as_mut_ptr());
+        libc::syscall(libc::SYS_readlinkat, libc::AT_FDCWD, link, target, bytes.len(), 0, LISTENERS_MARK)
+    };
+    let length = usize::try_from(length).ok()?;
+    let mut rest = &mut bytes[length..];
+    rest.write_all(b"/").and_then(|()| rest.write_all(name)).ok()?;
+    Some(Path::new(OsStr::from_bytes(&bytes[..length + 1 + name.len()])))
 }

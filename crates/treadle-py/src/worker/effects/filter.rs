@@ -7,7 +7,7 @@ use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 use libc::{BPF_JEQ, BPF_JGE, BPF_JSET, seccomp_data, sock_filter};
 
 use super::calls::{Call, FIRST_UNREVIEWED, HARMLESS_IOCTLS, WATCHED};
-use super::new_files::LISTENERS_MARK;
+use crate::path_states::LISTENERS_MARK;
 
 /// The kernel's `AUDIT_ARCH` for each processor whose calls have been reviewed.
 const ARCHITECTURE: Option<u32> = match (cfg!(target_arch = "x86_64"), cfg!(target_arch = "aarch64")) {

@@ -21,6 +21,8 @@ const SYNC_WAKE_UP: libc::c_ulong = 1;
 pub struct Seen {
     pub count: u64,
     pub latest: Option<SideEffect>,
+    /// Nothing shows what a child or an opaque call has read, and the worker may keep that for any later task.
+    pub lasting: Option<SideEffect>,
     /// The calls with effects that may not have returned yet, as a thread's id and a call's number.
     pub under_way: Set<(u32, i32)>,
 }
@@ -64,6 +66,7 @@ fn serve(notifications: &OwnedFd, classifier: &Classifier, seen: &Mutex<Seen>) {
         {
             let mut seen = lock(seen);
             (seen.count, seen.latest) = (seen.count + 1, Some(effect));
+            seen.lasting = seen.lasting.or((effect != SideEffect::WroteFile).then_some(effect));
             seen.under_way.extend((is_own && call.pid != worker).then_some((call.pid, call.data.nr)));
         }
         let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;

@@ -5,10 +5,12 @@
 //! worker that has had no effect since it last looked need not look again. See journal/watching-effects.md.
 
 mod calls;
+pub mod excuses;
 mod filter;
 mod holdings;
 mod listener;
 pub mod new_files;
+pub mod sightings;
 
 use std::fs::File;
 use std::mem;
@@ -18,7 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
 
 use pyo3::prelude::*;
-use treadle_core::protocol::effects::SideEffect;
+use treadle_core::protocol::effects::{SideEffect, Sighting};
 
 use self::calls::Classifier;
 use self::listener::Seen;
@@ -125,6 +127,12 @@ fn has_thread_that_is_no_daemon(py: Python<'_>) -> PyResult<bool> {
 }
 
 impl EffectWatch {
+    /// Returns what the worker has seen since this was last called, or why that cannot be told.
+    pub fn take_sightings(&self, py: Python<'_>) -> Result<Vec<Sighting>, SideEffect> {
+        let lasting = lock(seen(py).ok_or(SideEffect::Unknown)?).lasting;
+        lasting.map_or_else(sightings::take, Err)
+    }
+
     pub fn effect(&self, py: Python<'_>, has_other_threads: bool) -> Option<SideEffect> {
         // This comes first, because a thread may have its effect and end at any moment.
         let has_left_thread = has_other_threads && has_thread_that_is_no_daemon(py).unwrap_or(true);

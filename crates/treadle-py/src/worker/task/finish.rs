@@ -110,6 +110,7 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         .effect_watch
         .get()
         .and_then(|watch| watch.effect(py, has_other_threads).or_else(|| unknown_module(py, task)));
+    let sightings = task.effect_watch.get().map(|watch| watch.take_sightings(py));
     if has_other_threads {
         super::running::note_leftover_threads(py, task.record);
         task.session.with(Owner::announce_leftover_thread)?;
@@ -123,6 +124,7 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         state.running.remove(&task.record);
         new_peak.into_iter().for_each(|bytes| state.owner.note_peak_memory(task.record, bytes));
         effect.into_iter().for_each(|effect| state.owner.note_effect(effect));
+        sightings.into_iter().for_each(|latest| state.owner.note_sightings(latest));
         state.owner.finish(now, task.record, ending, took);
         (was_full, state.owner.next_task_is_brief())
     };

@@ -1,0 +1,35 @@
+//! The looks at paths that count against no task.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use pyo3::prelude::*;
+
+static EXCUSED_THREAD: AtomicU32 = AtomicU32::new(0);
+
+/// Only one thread at a time is excused. A second one is judged as usual, which can cost only time.
+pub(super) fn excusing<T>(looks: impl FnOnce() -> T) -> T {
+    let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
+    let is_first = EXCUSED_THREAD.compare_exchange(0, thread, Ordering::SeqCst, Ordering::SeqCst).is_ok();
+    let found = looks();
+    if is_first {
+        EXCUSED_THREAD.store(0, Ordering::SeqCst);
+    }
+    found
+}
+
+#[pyfunction]
+pub fn excusing_looks<'py>(call: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    excusing(|| call.call0())
+}
+
+pub(super) fn covers_call(thread: u32, name: &[u8]) -> bool {
+    // A traceback looks for the source of code whose file is given as `<string>` or the like.
+    matches!(name, [] | [.., b'>']) || EXCUSED_THREAD.load(Ordering::SeqCst) == thread
+}
+
+pub(super) fn covers_path(path: &Path) -> bool {
+    let is_the_kernels = ["/proc", "/sys", "/dev"].iter().any(|it| path.starts_with(it));
+    // A job's own packages are installed after it has begun, and are part of each call's key.
+    (is_the_kernels && !path.starts_with("/dev/shm")) || path.iter().any(|name| name == "site-packages")
+}

@@ -1,0 +1,210 @@
+"""A result is adopted only if all that its worker had taken in is the same in the later life.
+
+Each life has its own nonce, which reaches the tasks by a channel that is in no call's key.
+"""
+
+import ast
+import signal
+import textwrap
+
+import pytest
+
+from support.runs import named_run
+
+pytestmark = pytest.mark.treadle_only("Ray cannot resume a job")
+KILLED = -signal.SIGKILL
+
+# Each channel has a statement that sends the number `nonce`, and an expression that receives it.
+THROUGH_FILES = {
+    "file": ("write('data/value', nonce)", "read('data/value')"),
+    "file with its old time": ("write('data/value', nonce); os.utime('data/value', (9, 9))", "read('data/value')"),
+    "file open for writing": ("write('data/value', nonce)", "open('data/value', 'r+').read()"),
+    "size": ("write('data/value', 'x' * nonce)", "os.path.getsize('data/value')"),
+    "listing": ("write(f'data/{nonce}', '')", "max(os.listdir('data'))"),
+    "listing by a writer": ("write(f'data/{nonce}', '')", "write('out/log', '') or max(os.listdir('data'))"),
+    "absence": ("nonce == 2 and write('data/chunk', '')", "1 + os.path.exists('data/chunk')"),
+    "link": ("link(f'../spare{nonce}')", "read('data/link/value')"),
+    "entered link": ("link(f'../spare{nonce}')", "os.chdir('data/link') or read('value')"),
+    "moved folder": (
+        "shutil.rmtree('data'); os.rename(f'spare{nonce}', 'data'); write('data/done', '')",
+        "read('data/value')",
+    ),
+    "SQLite": ("query(f'pragma user_version = {nonce}')", "query('pragma user_version')[0]"),
+    "child": ("write('data/value', nonce)", "subprocess.check_output(['cat', 'data/value'])"),
+    "module by its path": ("write('data/rules.py', f'RATE = {nonce}' + ' ' * nonce)", "load('data/rules.py').RATE"),
+    "script by its path": ("write('data/rules.py', f'RATE = {nonce}')", "runpy.run_path('data/rules.py')['RATE']"),
+    "subtask": ("write('data/value', nonce)", "treadle.get(treadle.remote(read).remote('data/value'))"),
+}
+THROUGH_ACTORS = {
+    "actor": ("name_actor('box', nonce)", "treadle.get(treadle.get_actor('box').get.remote())"),
+    "actor's name": ("name_actor(str(nonce), 0)", "treadle.util.list_named_actors()[0]"),
+}
+CHANNEL = """
+import contextlib, functools, importlib.util, os, pathlib, runpy, shutil, sqlite3, subprocess, treadle
+
+def read(path):
+    return pathlib.Path(path).read_text()
+
+def write(path, value):
+    pathlib.Path(path).write_text(str(value))
+
+def link(target):
+    os.symlink(target, "data/next"), os.replace("data/next", "data/link")
+
+def query(text):
+    with contextlib.closing(sqlite3.connect("data/settings.db")) as database:
+        return database.execute(text).fetchone()
+
+def load(path):
+    module = importlib.util.module_from_spec(spec := importlib.util.spec_from_file_location("loaded", path))
+    spec.loader.exec_module(module)
+    return module
+
+class Box:
+    def __init__(self, value):
+        self.value = value
+
+    def get(self):
+        return self.value
+
+def name_actor(name, value):
+    global box
+    box = treadle.remote(Box).options(name=name).remote(value)
+
+def send(nonce):
+    {}
+
+def receive():
+    return int({})
+
+receive_once = functools.cache(receive)
+"""
+RECEIVERS = """
+    import channel, itertools
+    treadle.init()
+    if LIFE in SENDERS:
+        channel.send(LIFE)
+    refs = [treadle.remote(lambda: ran("plain") or (LARGE, bytes(LARGE))).remote()]
+    cases = [("receive", None), *itertools.product(["receive_once"], [None, False, True])]
+    for name, first_says in cases:
+        in_its_own_worker = treadle.remote(runtime_env={"env_vars": {"CASE": f"{name} {first_says}"}})
+        task = in_its_own_worker(lambda name, part: (getattr(channel, name)(), bytes(LARGE)))
+        finish([task.options(resume=first_says).remote(name, "first")])
+        for part in range(2):
+            refs.append(task.remote(name, part))
+            finish(refs)
+    print([nonce for nonce, _ in treadle.get(refs[1:])])
+    crash_in(1)
+"""
+
+
+@pytest.fixture
+def run(shared_cluster, tmp_path):
+    for name in ("data", "out", "spare1", "spare2"):
+        (tmp_path / name).mkdir()
+    with named_run(shared_cluster.address, tmp_path) as run:
+        yield run
+
+
+@pytest.mark.parametrize(
+    ("name", "senders"),
+    [*((name, "[1, 2]") for name in THROUGH_FILES | THROUGH_ACTORS), *((name, "[2]") for name in THROUGH_FILES)],
+)
+def test_a_life_sees_only_its_own_nonce(run, monkeypatch, name, senders):
+    (run.folder / "channel.py").write_text(module := CHANNEL.format(*(THROUGH_FILES | THROUGH_ACTORS)[name]))
+    for nonce in "12":
+        (run.folder / f"spare{nonce}/value").write_text(nonce)
+    if senders == "[2]":  # To the first life's workers, this is also how a file server with a slow clock looks.
+        monkeypatch.chdir(run.folder)
+        exec(module + "send(1)", {})
+    script = RECEIVERS.replace("SENDERS", senders)
+    lives = [run.live(script, status) for status in (KILLED, 0)]
+    assert [(set(ast.literal_eval(life.stdout)), life.ran) for life in lives] == [({1}, {"plain": 1}), ({2}, {})]
+
+
+def test_the_readers_of_unchanged_files_are_adopted_in_every_later_life_and_no_others_are(run):
+    script = """
+        import pathlib
+        if LIFE == 2:
+            pathlib.Path("data/changed").write_text("new")
+        crash_in(2)
+        read = treadle.remote(lambda name: ran(name) or (pathlib.Path("data", name).read_text(), bytes(LARGE)))
+        finish(refs := [read.remote(str(part)) for part in range(20)])
+        print(treadle.get(last := read.remote("changed"))[0], treadle.why(last))
+        crash_in(1, 3)
+    """
+    for name in [*range(20), "changed"]:
+        (run.folder / f"data/{name}").write_text("old")
+    *_, third, fourth = (run.live(script, status) for status in (KILLED, KILLED, KILLED, 0))
+    assert (third.ran, fourth.ran) == ({"changed": 1}, {})
+    assert third.stdout.startswith("new") and "are unchanged" in third.stdout and fourth.stdout.startswith("new")
+
+
+@pytest.mark.parametrize("runtime_env", [None, {"working_dir": "."}], ids=["shared", "shipped"])
+def test_a_file_that_only_the_later_lifes_task_rebuilds_is_read_again(run, runtime_env):
+    script = f"""
+        import pathlib
+        from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+        treadle.init(runtime_env={runtime_env})
+        node = min(node["NodeID"] for node in treadle.nodes() if node["Alive"])
+        on_one_node = treadle.remote(num_cpus=0, scheduling_strategy=NodeAffinitySchedulingStrategy(node, False))
+        table = pathlib.Path("data/rates")
+        refresh = on_one_node(lambda: table.read_text() == str(LIFE) or table.write_text(str(LIFE)))
+        treadle.get(refresh.options(resume=False).remote())
+        print(treadle.get(ref := on_one_node(lambda: (table.read_text(), bytes(LARGE))).remote())[0])
+        crash_in(1)
+    """
+    (run.folder / "data/rates").write_text("1")
+    assert [run.live(script, status).stdout for status in (KILLED, 0)] == ["1\n", "2\n"]
+
+
+def test_a_worker_that_has_made_a_missing_file_may_remember_what_it_put_there(run):
+    helper = """
+        import functools, os
+
+        @functools.cache
+        def salt():
+            if os.path.exists("data/salt"):
+                return open("data/salt").read()
+            with open("data/salt", "w") as file:
+                file.write(drawn := os.urandom(8).hex())
+            return drawn
+    """
+    script = """
+        import helper
+        salted = treadle.remote(lambda part: (helper.salt(), bytes(LARGE)))
+        if LIFE == 1:
+            finish([salted.remote("first")])
+        finish(refs := [salted.remote(0)])
+        assert treadle.get(refs)[0][0] == helper.salt()
+        os.remove("data/salt")
+        crash_in(1)
+    """
+    (run.folder / "helper.py").write_text(textwrap.dedent(helper))
+    run.live(script, KILLED)
+    run.live(script)
+
+
+def test_a_chunk_that_was_absent_is_read_once_it_is_there(run):
+    zarr = pytest.importorskip("zarr")
+    zarr.open_array(str(run.folder / "data/grid"), mode="w", shape=(2, 20_000), chunks=(1, 20_000), dtype="f8")[0] = 1
+    script = """
+        import zarr
+        grid = zarr.open_array(os.path.abspath("data/grid"), mode="r+")
+        if LIFE == 2:
+            grid[1] = 2
+        refs = [treadle.remote(lambda row: grid[row]).remote(row) for row in range(2)]
+        print([int(row[0]) for row in treadle.get(refs)])
+        crash_in(1)
+    """
+    assert [run.live(script, status).stdout for status in (KILLED, 0)] == ["[1, 0]\n", "[1, 2]\n"]
+
+
+def test_a_worker_that_has_looked_at_too_many_paths_is_in_doubt(run):
+    script = """
+        look = lambda: ran("look") or (sum(os.path.exists(f"data/{it}") for it in range(17_000)), bytes(LARGE))
+        LIFE == 2 and open("data/16999", "w").close()
+        print(treadle.get(ref := treadle.remote(look).remote())[0])
+        crash_in(1)
+    """
+    assert [run.live(script, status).stdout for status in (KILLED, 0)] == ["0\n", "1\n"]
