@@ -208,3 +208,14 @@ def test_a_worker_that_has_looked_at_too_many_paths_is_in_doubt(run):
         crash_in(1)
     """
     assert [run.live(script, status).stdout for status in (KILLED, 0)] == ["0\n", "1\n"]
+
+
+def test_a_result_with_one_copy_does_not_stand_in_for_one_with_two(run):
+    script = """
+        make = treadle.remote(lambda name: ran(name) or bytes(LARGE))
+        calls = [make.options(copies=copies) if LIFE == 1 else make for copies in (1, 2)]
+        finish(refs := [call.remote(name) for call, name in zip(calls, ["one", "two"])])
+        crash_in(1)
+    """
+    run.live(script, KILLED)
+    assert run.live(script).ran == {"one": 1}

@@ -26,7 +26,7 @@ from treadle._runtime_env.job_setup import CodePackage, JobSetup
 from treadle._serialization import code, pickling
 
 # These say how often, how long and with how much memory a task may be tried, which is what one changes after a failure.
-_IGNORED_OPTIONS = {"copies", "idempotent", "max_retries", "memory", "retry_exceptions", "timeout"}
+_IGNORED_OPTIONS = {"idempotent", "max_retries", "memory", "retry_exceptions", "timeout"}
 
 
 class _Pickler(pickling._ResultPickler):
@@ -84,6 +84,7 @@ class Describer:
             self._environments[environment] = _describe_setup(setup), modules
         settings, modules = self._environments[environment]
         of_modules = modules and modules.digest(self._named_modules.copy())
+        options = {"copies": 2, **options}  # Nodes keep as many copies as a result was made with.
         names = sorted(options.keys() - _IGNORED_OPTIONS - {"runtime_env"})
         chosen = [(name, options[name]) for name in names]
         return self.of_value((function, chosen, settings, self._installed_code.result(), of_modules), [])
