@@ -158,6 +158,19 @@ def test_a_file_that_only_the_later_lifes_task_rebuilds_is_read_again(run, runti
     assert [run.live(script, status).stdout for status in (KILLED, 0)] == ["1\n", "2\n"]
 
 
+def test_the_readers_of_untouched_shipped_files_are_adopted(run):
+    script = """
+        treadle.init(runtime_env={"working_dir": "."})
+        read = lambda: ran("read") or (os.listdir("data"), open("./data/rates").read(), bytes(LARGE))
+        print(treadle.get(ref := treadle.remote(read).remote())[:2])
+        crash_in(1)
+    """
+    (run.folder / "data/rates").write_text("1")
+    run.live(script, KILLED)
+    life = run.live(script)
+    assert (life.ran, life.stdout) == ({}, "(['rates'], '1')\n")
+
+
 def test_a_worker_that_has_made_a_missing_file_may_remember_what_it_put_there(run):
     helper = """
         import functools, os

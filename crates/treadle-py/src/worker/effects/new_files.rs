@@ -18,11 +18,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use pyo3::prelude::*;
 use treadle_core::protocol::effects::Look;
+use treadle_net::copies;
 
 use crate::path_states::{self, kind};
-
-/// 1 January 2001, the date that `archives.unpack` gives to all that it makes.
-const DAY_OF_UNPACKING: std::ops::Range<i64> = 978_307_200..978_393_600;
 
 static LIFE: OnceLock<Life> = OnceLock::new();
 static HAS_SEEN_ANY: AtomicBool = AtomicBool::new(false);
@@ -82,6 +80,14 @@ impl Life {
         })
     }
 
+    fn is_as_unpacked(&self, path: &Path, found: &libc::statx) -> bool {
+        let Ok(mut in_copy) = path.strip_prefix(&self.code_cache).map(Path::components) else { return false };
+        in_copy.next();
+        let is_folder = kind(found) == libc::S_IFDIR;
+        let (in_copy, size) = if is_folder { (Path::new(""), 0) } else { (in_copy.as_path(), found.stx_size) };
+        found.stx_mtime.tv_sec == copies::unpacked_time(in_copy, size)
+    }
+
     /// This goes by the time at which the inode changed, which no program can set.
     fn is_new(&self, path: &Path, found: &libc::statx, look: Look) -> bool {
         let seconds = |time: libc::statx_timestamp| time.tv_sec as f64 + f64::from(time.tv_nsec) / 1e9;
@@ -98,9 +104,7 @@ impl Life {
                     && !self.code_cache.starts_with(path)
                     && (was_made || (was_moved(found) && status(path, 0).is_none_or(|it| was_moved(&it))))
             }
-            libc::S_IFDIR | libc::S_IFREG | libc::S_IFLNK => {
-                !(is_shipped && DAY_OF_UNPACKING.contains(&found.stx_mtime.tv_sec))
-            }
+            libc::S_IFDIR | libc::S_IFREG | libc::S_IFLNK => !self.is_as_unpacked(path, found),
             _ => false,
         }
     }
