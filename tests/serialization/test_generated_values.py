@@ -194,6 +194,36 @@ def test_a_class_registers_itself_once(hook):
     assert_arrives(looks, lambda looks: [look() for look in looks])
 
 
+def test_a_hook_may_need_what_only_the_class_statement_had():
+    source = """
+        BY_CODE = {}
+        class Base:
+            def __init_subclass__(kind, code): BY_CODE[code] = kind.name
+        class Child(Base, code=1): name = "child"
+        def look(): return Child.name, BY_CODE
+    """
+    assert_arrives(script(source)["look"], lambda look: look())
+
+
+def test_two_members_that_were_given_one_value_stay_two():
+    class Level(enum.Enum):
+        def __init__(self, code, label):
+            self._value_, self.label = code, label
+
+        LOW, LEAST = (1, "low"), (1, "least")
+
+    assert_arrives(Level, lambda kind: [(it.name, it.value, it.label) for it in kind])
+
+
+def test_a_mapping_that_is_its_own_dict_stays_so():
+    class Record(dict):
+        def __init__(self, **items):
+            super().__init__(items)
+            self.__dict__ = self
+
+    assert_arrives(Record(rate=2), lambda it: (it.rate, vars(it) is it))
+
+
 def test_a_hook_still_registers_its_class_in_the_readers_own_modules():
     source = """
         import copyreg

@@ -46,7 +46,11 @@ def _make_unless_known(make: Callable[..., type], *arguments: Any) -> type:
     if not (hooked := class_hooks.with_hooks(meta, bases, _copies.__contains__)):
         return make(*arguments)
     with class_hooks.undone(hooked, _copies.__contains__):
-        made = make(*arguments)
+        try:
+            made = make(*arguments)
+        except Exception:  # A hook may need the keywords of the class statement, or members that are yet to come.
+            with class_hooks.passed_over(hooked):
+                made = make(*arguments)
     if not is_enum:
         _hooked.add(made)
     return made

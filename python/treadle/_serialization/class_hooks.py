@@ -31,6 +31,19 @@ def undone(hooked: list[type], is_copy: Callable[[type], bool]) -> Iterator[None
                 write(holder, before)
 
 
+@contextlib.contextmanager
+def passed_over(hooked: list[type]) -> Iterator[None]:
+    """Takes away the `__init_subclass__` of these classes for the time of the block."""
+    hooks = {kind: vars(kind)["__init_subclass__"] for kind in hooked if "__init_subclass__" in vars(kind)}
+    for kind in hooks:
+        type.__delattr__(kind, "__init_subclass__")
+    try:
+        yield
+    finally:
+        for kind, hook in hooks.items():
+            type.__setattr__(kind, "__init_subclass__", hook)
+
+
 def with_hooks(meta: type, bases: tuple[type, ...], is_copy: Callable[[type], bool]) -> list[type]:
     """Returns the copies whose code runs when a class is derived from these bases."""
     classes = [getattr(base, "__origin__", base) for base in bases]

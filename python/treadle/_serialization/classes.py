@@ -47,7 +47,7 @@ def _slots(kind: type) -> Any:
 
 def reduce_cached_property(member: Any) -> Any:
     """Before Python 3.12 it has a lock, which its constructor makes."""
-    return type(member), (None,), {name: it for name, it in vars(member).items() if name != "lock"}
+    return type(member), (member.func,), {name: it for name, it in vars(member).items() if name != "lock"}
 
 
 def reduce_marker(marker: object) -> Any:

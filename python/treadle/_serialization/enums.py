@@ -42,7 +42,10 @@ def completed(kind: Any, reduced: Any, may_send: Callable[[object], bool], *, is
                 incomplete.add(name)
     values = {name: member._value_ for name, member in named.items()}
     if (_has_own_constructor(kind) or type(kind) is not type(kind.__bases__[-1])) and _can_make_members(kind):
-        make, values = make_enum, {name: (it, _payload(named[name]), name in incomplete) for name, it in values.items()}
+        make, values = (
+            make_enum,
+            {name: (it, _payload(named[name]), name in incomplete, named[name]._name_) for name, it in values.items()},
+        )
         arguments = *arguments[:-1], type(kind)
     gained = cached, _further_values(kind)
     if is_in_result:  # Its bytes must not show what earlier tasks have looked up.
@@ -89,12 +92,13 @@ def make_enum(
     remaining = iter(members.values())
 
     def new(kind: Any, *_: object) -> Any:
-        value, payload, _is_incomplete = next(remaining)
+        value, payload, _is_incomplete, first_name = next(remaining)
         if base := contents.container_base(kind):
             contents.fill(member := base.__new__(kind), payload)
         else:
             member = (contents.immutable_base(kind) or object).__new__(kind, *payload)
-        object.__setattr__(member, "_value_", value)
+        # Python makes aliases of equal values, but `__init__` may have given one value to two members.
+        object.__setattr__(member, "_value_", value if issubclass(kind, enum.Flag) else first_name)
         return member
 
     namespace = meta.__prepare__(name, bases)
@@ -103,11 +107,15 @@ def make_enum(
     kind = meta.__new__(meta, name, bases, namespace)
     for key in vars(kind).keys() & {"__new_member__", "_new_member_", "_use_args_", "__init__"}:
         delattr(kind, key)
-    for key, (value, _, is_incomplete) in members.items():
+    kind._value2member_map_.clear()
+    for key, (value, _, is_incomplete, _) in members.items():
         if is_incomplete:  # A base's constructor may make what could not be sent.
             with contextlib.suppress(Exception):
+                kind[key]._value_ = value
                 kind[key].__init__(*(value if type(value) is tuple else (value,)))
-            kind[key]._value_ = value
+        object.__setattr__(kind[key], "_value_", value)
+        with contextlib.suppress(TypeError):  # Python searches for a value that cannot be hashed.
+            kind._value2member_map_.setdefault(value, kind[key])
     kind.__module__, kind.__qualname__ = module, qualname
     return cloudpickle._lookup_class_or_track(class_id, kind)
 

@@ -91,6 +91,8 @@ def _may_change_contents(kind: Any) -> bool:
     if issubclass(kind, dict | list | set | deque):
         if (author := _author(kind, _MAKING_HOOKS)) not in _CONTAINERS:
             return False
+        if _may_be_its_own_dict(kind):
+            return True
         channel = _author(kind, _CHANNELS if author is object else _CHANNELS | {"__init__", "update"})
         return package_of(channel) not in ("builtins", "collections") and not any(
             type(vars(it).get("__new__")) is type(object.__new__) and it not in (dict, list, *_CONTAINERS)
@@ -103,6 +105,17 @@ def _may_change_contents(kind: Any) -> bool:
     if author is not base and not (is_named_tuple and "_fields" in vars(author) and _is_plain(kind)):
         return False
     return kind.__new__ is not author.__new__
+
+
+def _may_be_its_own_dict(kind: Any) -> bool:
+    """A mapping may set `self.__dict__ = self`, and pickle would part its attributes from its items."""
+    return (
+        issubclass(kind, dict) and type(kind.__init__) is FunctionType and "__dict__" in kind.__init__.__code__.co_names
+    )
+
+
+def _be_own_dict(value: Any, _state: object) -> None:
+    object.__setattr__(value, "__dict__", value)
 
 
 def _padded(reduced: Any) -> Any:
@@ -127,6 +140,8 @@ def _with_exact_contents(value: Any, reduced: Any, may_send: Callable[[object], 
     setting = value.maxlen if isinstance(value, deque) else None
     if isinstance(value, defaultdict):
         setting = vars(defaultdict)["default_factory"].__get__(value)
+    if kind.__dictoffset__ and vars(value) is value and _author(kind, _STATE_HOOKS) is object:
+        state, set_state = True, _be_own_dict
     if make is kind:
         make, arguments = contents.make_container, (kind, *arguments)
     return make, arguments, (stored, setting, shown, state, set_state), None, None, _set_contents_and_state
