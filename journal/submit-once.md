@@ -39,6 +39,9 @@ add a second to a job that gains nothing by it.
 
 ## What was tried on it
 
+`tests/faults/test_generated_job_faults.py` submits ids through several nodes at once, and kills, drains or pauses one of them a few milliseconds later. `JOB_FAULT_SEEDS` sets
+the number of schedules. None of 40 broke a rule. In at least two, a node died after it had recorded a job and before it had a standby, and a client that had attached waited two minutes for its 75.
+
 The black-box check's first workload had lives of 15 s, and in ten faults none was struck, since faults are about 25 s apart. Its jobs now last for four faults. In
 ten kills, drains and partitions, ten jobs had 17 lives. Two pairs overlapped, each in a partition of 38 s, and the earlier life was last seen about 1 s after the heal.
 

@@ -12,12 +12,12 @@ A census worked out from the present membership which nodes had the history. Aft
 
 ## The fix
 
-Before a command with an id begins, every node notes that start, in memory and as an empty file. A node that joins is given the list. A census refuses an id if it finds a start whose record no node has, unless a full history has dropped it.
+Before a command with an id begins, every node notes that start, in memory and as an empty file. It notes a success too, since a keeper that died early has an old copy of the record. A node that joins is given the list. A census refuses an id if it finds a start whose record no node has, unless a full history has dropped it, or a success that no record shows.
 
 ## The cost
 
-One more message to each node, and one synced file on each, for every start of an id. An id whose record is lost for good stays refused, where it used to run again.
+One more message to each node, and one synced file on each, for every start and every success of an id. An id whose record is lost for good stays refused, where it used to run again.
 
 ## The test
 
-The first two tests in `tests/faults/test_ids_under_faults.py`.
+The first three tests in `tests/faults/test_ids_under_faults.py`.

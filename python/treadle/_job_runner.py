@@ -110,8 +110,11 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", os.defpath)])
         if submission.runtime_env is not None:
             submitted_env.apply(submission.runtime_env, scratch, Places(submission.client_user, {}))
-        variables["TREADLE_COMMAND_BEGAN"] = str(time.clock_gettime(_CLOCK_OF_FILE_TIMES))
         sleep = functools.partial(_sleep_while_wanted, woken, parent_gone, stopped, tenure, notices)
+        while not tenure.holds():  # The node may have been paused since it gave the word to begin.
+            if not sleep(None):
+                return _SIGNAL_BASE + signal.SIGTERM
+        variables["TREADLE_COMMAND_BEGAN"] = str(time.clock_gettime(_CLOCK_OF_FILE_TIMES))
         status = _wait(_spawn(command, variables), sleep)
         if status is None:
             return _SIGNAL_BASE + signal.SIGTERM

@@ -158,13 +158,15 @@ class JobSubmissionClient:
 
     def stop_job(self, job_id: str) -> bool:
         """Stops a job, and returns whether it had not yet ended."""
+        # A lost job counts as failed, but may be running behind a partition. So it is stopped all the same.
+        had_ended = self.get_job_status(job_id).is_terminal()
         try:
             self._run("stop", "--", job_id)
         except RuntimeError:
             if self.get_job_status(job_id).is_terminal():
                 return False
             raise
-        return True
+        return not had_ended
 
     def delete_job(self, job_id: str) -> bool:
         raise UnsupportedError(f"Treadle does not support deleting a job. To end it, call stop_job({job_id!r}).")
@@ -180,14 +182,14 @@ class JobSubmissionClient:
 
     def get_job_logs(self, job_id: str) -> str:
         """Returns the end of the job's output, of which the history keeps 64 KiB."""
-        return self._run("logs", "--output", _ALL_LINES, f"--job={job_id}")
+        return self._run("logs", "--output", "--verbatim", _ALL_LINES, f"--job={job_id}")
 
     async def tail_job_logs(self, job_id: str) -> AsyncIterator[str]:
         """Yields what `get_job_logs` would return, and then the job's further output until it ends.
 
         If the reader has fallen so far behind that some output was missed, this raises `RuntimeError` at the end.
         """
-        command = ["logs", *self._options, "--output", "--follow", _ALL_LINES, f"--job={job_id}"]
+        command = ["logs", *self._options, "--output", "--verbatim", "--follow", _ALL_LINES, f"--job={job_id}"]
         pipe, decoder = subprocess.PIPE, codecs.getincrementaldecoder("utf-8")()
         process = await asyncio.create_subprocess_exec(
             _daemon.PROGRAM, *command, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe

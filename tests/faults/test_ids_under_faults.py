@@ -24,14 +24,17 @@ def state_of(node, observer):
     return next((row["state"] for row in observer.membership() if row["node_id"] == node.node_id), "dead")
 
 
+def has_record(node, name):
+    return any(f'"{name}"'.encode() in file.read_bytes() for file in node.folder.glob("job-history/*.redb"))
+
+
 def keepers_and_others(fleet, folder):
     """Starts seven nodes. Returns the three that keep the history, and four that have no record of the job `old`."""
     nodes = [fleet.start(dir=fleet.folder / f"node-{nth}")[0] for nth in range(7)]
     eventually(lambda: all([it["state"] for it in node.membership()] == ["alive"] * 7 for node in nodes), WITHIN_S)
 
     def having(name):
-        files = {node: node.folder.glob("job-history/*.redb") for node in nodes}
-        return {node for node in nodes if any(f'"{name}"'.encode() in file.read_bytes() for file in files[node])}
+        return {node for node in nodes if has_record(node, name)}
 
     # A job's own node has its record too.
     for nth in range(2):
@@ -39,7 +42,7 @@ def keepers_and_others(fleet, folder):
     keepers = eventually(lambda: len(it := having("probe-0") & having("probe-1")) == 3 and list(it), WITHIN_S)
     run(*payment(keepers[0], folder, "old"))
     others = [node for node in nodes if node not in keepers]
-    eventually(lambda: all(len(list(it.folder.glob("job-history/started-*"))) == 3 for it in others), WITHIN_S)
+    eventually(lambda: all(len(list(it.folder.glob("job-history/started-*"))) == 6 for it in others), WITHIN_S)
     return keepers, others
 
 
@@ -55,6 +58,25 @@ def test_an_id_does_not_run_again_before_its_history_is_back_after_a_restart(tmp
         fleet.restart(keepers[0])
         eventually(lambda: attempt(*payment(first, tmp_path, "old")).returncode == 0, WITHIN_S)
     assert (tmp_path / "old").read_text() == (tmp_path / "new").read_text() == "paid\n"
+
+
+def test_an_old_copy_of_a_record_does_not_let_an_id_run_again_after_a_restart(tmp_path):
+    with Fleet() as fleet:
+        (writer, stale, third), others = keepers_and_others(fleet, tmp_path)
+        *submit, script = payment(writer, tmp_path, "pay")
+        run("submit", "--no-wait", *submit[1:], f"until [ -e {tmp_path}/go ]; do sleep 0.05; done; {script}")
+        fleet.kill(stale)
+        (tmp_path / "go").touch()
+        run(*payment(writer, tmp_path, "pay"))
+        witness = next(node for node in others if not has_record(node, "pay"))
+        eventually(lambda: len(list(witness.folder.glob("job-history/started-*"))) == 8, WITHIN_S)
+        for node in [*others, writer, third]:
+            node.freeze()
+        for node in [*others, writer, third]:
+            fleet.kill(node)
+        first, _ = fleet.restart(witness), fleet.restart(stale)
+        assert attempt(*payment(first, tmp_path, "pay")).returncode in (0, 75)
+    assert (tmp_path / "pay").read_text() == "paid\n"
 
 
 def test_a_new_id_starts_although_the_first_keepers_of_the_history_are_silent(tmp_path):

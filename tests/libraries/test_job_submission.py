@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from support import ON_RAY, eventually
-from support.command import run, up
+from support.command import attempt, run, up
 from support.wheels import wheel
 
 pytestmark = [pytest.mark.treadle_only("it needs `treadle up`"), pytest.mark.usefixtures("down")]
@@ -95,3 +95,12 @@ def test_the_client_is_there_under_rays_name():
         subprocess.check_output([sys.executable, "-c", f"{program}; print(it.__module__)"])
         == b"treadle.job_submission\n"
     )
+
+
+def test_stopping_a_job_that_was_lost_says_that_it_had_ended():
+    staying = up()
+    leaving = up("--join", staying)
+    job = JobSubmissionClient(leaving).submit_job(entrypoint="sleep 600")
+    attempt("drain", "--timeout=0", leaving)
+    client = JobSubmissionClient(staying)
+    assert (client.get_job_status(job), client.stop_job(job)) == (JobStatus.FAILED, False)

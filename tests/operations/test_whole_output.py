@@ -42,6 +42,13 @@ def test_a_follower_that_has_missed_output_raises(tmp_path):
         tail_after_a_pause(300_000, 0, tmp_path)
 
 
+def test_a_client_gets_a_jobs_lines_as_they_were_printed():
+    client = JobSubmissionClient(up())
+    job = client.submit_job(entrypoint=r"printf 'a,b\r\n\033[1mone\rtwo\n'")
+    eventually(lambda: client.get_job_status(job).is_terminal())
+    assert client.get_job_logs(job) == "a,b\r\n\033[1mone\rtwo\n"
+
+
 def test_a_drain_waits_until_the_submitter_has_the_output_of_a_finished_job():
     staying = up()
     leaving = up("--join", staying)

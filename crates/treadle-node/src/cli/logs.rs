@@ -49,6 +49,9 @@ pub struct Logs {
     /// Print a JSON object on each line
     #[arg(long)]
     json: bool,
+    /// Leave the control characters in a job's lines as they are, for a reader that is no terminal.
+    #[arg(long, hide = true, requires = "job")]
+    verbatim: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -141,7 +144,7 @@ impl JobOutput {
 
     /// Returns the last `most` of the lines that have not been taken yet. If more output will be read, a line that the
     /// job has not finished is left for later.
-    fn take_lines(&mut self, most: usize, is_following: bool) -> Vec<Line> {
+    fn take_lines(&mut self, most: usize, is_following: bool) -> Vec<String> {
         let position = self.position.unwrap_or(0);
         let mut new = self.job.details.as_ref().map(|it| it.output.range(position, usize::MAX)).unwrap_or_default();
         if is_following && self.job.may_be_running {
@@ -157,10 +160,9 @@ impl JobOutput {
         }
         // If earlier output is missing, the first line has probably lost its beginning.
         let outputs = earlier_lives.into_iter().flat_map(|details| &details.earlier_output).chain([&new]);
-        let lines: Vec<&str> = outputs.flat_map(|it| it.text.lines().skip(usize::from(it.start > position))).collect();
-        // A progress bar redraws itself after each carriage return, so only its last state is worth a line.
-        let line = |text: &&str| Line::from_iter([("message".to_owned(), text.rsplit('\r').next().into())]);
-        lines[lines.len().saturating_sub(most)..].iter().map(line).collect()
+        let lines: Vec<&str> =
+            outputs.flat_map(|it| it.text.split_terminator('\n').skip(usize::from(it.start > position))).collect();
+        lines[lines.len().saturating_sub(most)..].iter().map(|&line| line.to_owned()).collect()
     }
 }
 
@@ -206,7 +208,7 @@ impl Logs {
             lines.sort_by(|a, b| field(a, "timestamp").cmp(field(b, "timestamp")));
             lines.drain(lines.len().saturating_sub(most)..).try_for_each(|line| self.print(line))?;
             if let Some(job_output) = &mut job_output {
-                job_output.take_lines(most, self.follow).into_iter().try_for_each(|line| self.print(line))?;
+                job_output.take_lines(most, self.follow).iter().try_for_each(|line| self.print_output(line))?;
             }
             if !self.follow
                 || job_output.as_ref().is_some_and(|it| !it.job.may_be_running && !it.job.awaits_next_life())
@@ -291,6 +293,15 @@ impl Logs {
         let tail = link.log(log, reader.cursor)?;
         reader.link = self.follow.then_some(link);
         Ok(tail)
+    }
+
+    fn print_output(&self, line: &str) -> Result<(), Error> {
+        if self.verbatim {
+            return say(line);
+        }
+        // A progress bar redraws itself after each carriage return, so only its last state is worth a line.
+        let last_state = line.strip_suffix('\r').unwrap_or(line).rsplit('\r').next();
+        self.print(Line::from_iter([("message".to_owned(), last_state.into())]))
     }
 
     fn print(&self, mut line: Line) -> Result<(), Error> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use treadle_core::job_history::{JobRecord, Life, Stamp, choose_replicas};
+use treadle_core::job_history::{JobRecord, JobState, Life, Stamp, choose_replicas};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_core::protocol::time::Time;
@@ -151,12 +151,16 @@ impl Census {
         choose_replicas(&self.membership).iter().any(|it| self.sightings.get(&it.id).is_some_and(|it| it.has_read_disk))
     }
 
-    /// Whether a command of the subject is known to have been started, and no node has its record although one should.
+    /// Whether a command of the subject is known to have been started, and no node has its record although one should,
+    /// or is known to have succeeded, and no record says so.
     pub fn lacks_a_record(&self) -> bool {
         let sightings = || self.sightings.values();
-        let found = Set::from_iter(sightings().flat_map(|sighting| &sighting.records).map(|record| record.id));
+        let records = || sightings().flat_map(|sighting| &sighting.records);
+        let found = Set::from_iter(records().flat_map(|it| [(it.id, false), (it.id, it.state == JobState::Succeeded)]));
         let is_full_since = sightings().filter_map(|sighting| sighting.is_full_since).max();
-        sightings().flat_map(|it| &it.starts).any(|it| !found.contains(&it.record) && Some(it.at) > is_full_since)
+        sightings().flat_map(|it| &it.starts).any(|it| {
+            !found.contains(&(it.record, it.has_succeeded)) && (it.has_succeeded || Some(it.at) > is_full_since)
+        })
     }
 }
 

@@ -1,4 +1,5 @@
-//! Has every node remember that a command with an `--id` was started, in memory and as an empty file in the history's folder.
+//! Has every node remember that a command with an `--id` was started, and that it succeeded, in memory and as empty files in
+//! the history's folder.
 //!
 //! Only a few nodes have the job's record, and no membership can say whether those are present: after a restart of the whole
 //! cluster it lists only the nodes that are back. So a census knows that it lacks a record if it finds a start without one.
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use treadle_core::job_history::{JobRecord, Stamp, digest_of_id};
+use treadle_core::job_history::{JobRecord, JobState, Stamp, digest_of_id};
 use treadle_core::protocol::ids::JobId;
 
 use super::database::{Error, PAUSE_AFTER_FAILURE};
@@ -20,29 +21,41 @@ use super::routed::{self, TIME_TO_ANSWER};
 use super::{Context, JobRequest, LONGEST_WAIT_FOR_DISK, empty_files};
 
 const PREFIX: &str = "started-";
-/// The history has no room for more records than this.
-const MOST_STARTS: usize = 2000;
+/// This is two for each record that the history has room for.
+const MOST_STARTS: usize = 4000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Start {
     pub at: Stamp,
     pub record: JobId,
     digest_of_id: u64,
+    /// A start is noted a second time when it succeeds, since a copy of its record from before that proves nothing.
+    pub has_succeeded: bool,
 }
 
 impl Start {
     pub fn of(record: &JobRecord) -> Option<Self> {
         let digest_of_id = digest_of_id(record.submission_id.as_ref()?);
-        Some(Self { at: record.started_at, record: record.id, digest_of_id })
+        Some(Self {
+            at: record.started_at,
+            record: record.id,
+            digest_of_id,
+            has_succeeded: record.state == JobState::Succeeded,
+        })
     }
 
     fn name(&self) -> String {
-        format!("{}-{}-{}", self.at.0, self.record, self.digest_of_id)
+        format!("{}-{}-{}-{}", self.at.0, self.record, self.digest_of_id, self.has_succeeded)
     }
 
     fn parse(name: &str) -> Option<Self> {
-        let [at, record, digest] = Vec::from_iter(name.split('-')).try_into().ok()?;
-        Some(Self { at: Stamp(at.parse().ok()?), record: JobId::parse(record)?, digest_of_id: digest.parse().ok()? })
+        let [at, record, digest, has_succeeded] = Vec::from_iter(name.split('-')).try_into().ok()?;
+        Some(Self {
+            at: Stamp(at.parse().ok()?),
+            record: JobId::parse(record)?,
+            digest_of_id: digest.parse().ok()?,
+            has_succeeded: has_succeeded.parse().ok()?,
+        })
     }
 }
 
@@ -92,7 +105,15 @@ impl Starts {
     }
 }
 
-pub async fn save_everywhere(context: &Arc<Context>, starts: Vec<Start>) {
+/// Tells every node what this node's record of the command says now, if that has an id.
+pub async fn publish(context: &Arc<Context>, command: JobId) {
+    let start = context.jobs.recorder.borrow().table().get(command).and_then(|record| Start::of(record));
+    if let Some(start) = start {
+        save_everywhere(context, vec![start]).await;
+    }
+}
+
+async fn save_everywhere(context: &Arc<Context>, starts: Vec<Start>) {
     let others = routed::ask_all_others(context, JobRequest::SaveStarts(starts.clone()), TIME_TO_ANSWER);
     tokio::join!(context.jobs.starts.save(&starts), others);
 }
@@ -100,9 +121,9 @@ pub async fn save_everywhere(context: &Arc<Context>, starts: Vec<Start>) {
 /// Tells every node of the starts that only this node's records show, as after a backup of its file was restored.
 pub async fn publish_those_of_old_records(context: Arc<Context>) {
     context.jobs.starts.await_loaded().await;
-    let known = BTreeSet::from_iter(context.jobs.starts.all().iter().map(|start| start.record));
+    let known = BTreeSet::from_iter(context.jobs.starts.all().iter().map(|start| (start.record, start.has_succeeded)));
     let mut found = Vec::from_iter(context.jobs.recorder.borrow().table().records().filter_map(|it| Start::of(it)));
-    found.retain(|start| !known.contains(&start.record));
+    found.retain(|start| !known.contains(&(start.record, start.has_succeeded)));
     if !found.is_empty() {
         save_everywhere(&context, found).await;
     }

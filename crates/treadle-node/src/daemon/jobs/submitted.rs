@@ -23,7 +23,7 @@ use super::census::Subject;
 use super::leftovers::{LOSS_PREFIX, Loss, Lost};
 use super::receipts::{Receipts, Statement};
 use super::runner::{self, Notices, Runner};
-use super::starts::{self, Start};
+use super::starts;
 use super::submission::{MOST_RUNNING, Submission, SubmitError};
 use super::tenure::Tenure;
 use super::{Config, Context, is_leaving, now_ms, replication};
@@ -277,10 +277,7 @@ impl Launch {
         };
         // A census must find the record even if the command takes its machine down.
         await_durable(&context, job).await;
-        let start = context.jobs.recorder.borrow().table().get(job).and_then(|record| Start::of(record));
-        if let Some(start) = start {
-            starts::save_everywhere(&context, vec![start]).await;
-        }
+        starts::publish(&context, job).await;
         let (mut tenure, ended) = (Tenure::new(&context, subject, job, self.life), self.ended());
         match tenure.begin().await {
             Some(first_end) => _ = ends_at.send_replace(first_end),
@@ -355,6 +352,9 @@ impl Supervisor {
         let (jobs, exit_status) = (&self.context.jobs, ending.exit_status);
         jobs.update(|recorder| recorder.on_command_ended(now_ms(), self.job, state, ending));
         await_durable(&self.context, self.job).await;
+        if state == JobState::Succeeded {
+            starts::publish(&self.context, self.job).await;
+        }
         self.handle.live.send_modify(|live| live.ending = Some((state, exit_status)));
         tokio::select! {
             () = self.handle.await_submitter(0) => {}
