@@ -2,16 +2,17 @@
 //!
 //! Such a task waits until its competitors have ended, and no other task of its job starts while it waits or runs. Other
 //! jobs are held back too only if their tasks get the same task killed a second time. A blocked or frozen task is never
-//! waited for and holds nothing back, because it may need other tasks to run first.
+//! waited for and holds nothing back, because it may need other tasks to run first. Nor does a task hold back its own
+//! subtasks or its competitors', which may be awaited in a way that does not show.
 //!
 //! A competitor may run for hours. So after its first kill, a task waits only until its remaining competitors are negligible.
 //!
 //! Actors are not competitors, since they do not end, and calls to actors are never held back.
 
-use crate::Map;
 use crate::node::executor::tasks::{Task, TaskTable};
 use crate::node::executor::worker_pool::{Worker, WorkerPool};
 use crate::protocol::ids::{AttemptId, JobId};
+use crate::{Map, Set};
 
 /// A task that keeps meeting new competitors fails when it has been retried this often.
 const MOST_RETRIES: u32 = 8;
@@ -88,7 +89,13 @@ impl SoloRetries {
                 tasks[*attempt_id].worker().is_none()
                     && retry.competition(tasks, workers).is_some_and(|bytes| bytes >= retry.negligible)
             };
-            (*attempt_id != queued && is_running(tasks, workers, *attempt_id)) || is_waiting()
+            let is_in_the_way =
+                || is_running(tasks, workers, *attempt_id) && !works_for(workers, queued, |it| it == *attempt_id);
+            let helps_competitor = || {
+                queued != *attempt_id
+                    && works_for(workers, queued, |it| it != queued && retry.competitors.contains_key(&it))
+            };
+            is_in_the_way() || (is_waiting() && !helps_competitor())
         })
     }
 
@@ -98,6 +105,20 @@ impl SoloRetries {
             assert!(holds_its_job, "a solo retry has ended, or does not hold back its own job: {attempt_id:?}");
         }
     }
+}
+
+/// Whether `task` is one of the ancestors, or was submitted by one or by what that has submitted, as far as this node's workers show.
+fn works_for(workers: &WorkerPool, task: AttemptId, is_ancestor: impl Fn(AttemptId) -> bool) -> bool {
+    let (mut to_visit, mut submitters) = (vec![task], Set::default());
+    while let Some(task) = to_visit.pop() {
+        if is_ancestor(task) {
+            return true;
+        }
+        if submitters.insert(task.record.owner) {
+            to_visit.extend(workers.get(task.record.owner).into_iter().flat_map(|worker| &worker.sent));
+        }
+    }
+    false
 }
 
 fn is_running(tasks: &TaskTable, workers: &WorkerPool, attempt_id: AttemptId) -> bool {
