@@ -206,6 +206,12 @@ impl MemoryMonitor {
         active.filter_map(|(id, it)| Some((task_to_blame(it, tasks)?, self.used_by(id)))).collect()
     }
 
+    /// Whether a victim that cannot fit here may fit on another node of this size, since actors or waiting tasks take much here.
+    pub fn was_crowded_out(&self, victim: OwnerId, kill: &MemoryKill) -> bool {
+        let others = self.used.iter().filter(|(id, _)| **id != victim && !self.leaving.contains_key(id));
+        kill.is_within_limit() && others.map(|(_, bytes)| bytes).sum::<u64>() > kill.bytes / NEGLIGIBLE_RATIO
+    }
+
     pub fn is_victim(&self, worker: OwnerId) -> bool {
         self.leaving.get(&worker).is_some_and(|it| it.kill.is_some())
     }

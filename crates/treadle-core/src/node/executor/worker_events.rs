@@ -549,7 +549,11 @@ impl Executor {
     ) {
         if !memory_kill.is_some_and(|kill| self.retry_if_it_may_fit(ctx, worker, task, kill)) {
             let retryable = self.tasks[task].has_yielded && memory_kill.is_some_and(|kill| self.may_fit(task, kill));
-            let result = AttemptResult::Failed { failure: failure.clone(), retryable };
+            let (failure, may_move) = (failure.clone(), self.tasks[task].may_be_rerun_here());
+            let result = match may_move && memory_kill.is_some_and(|kill| self.memory.was_crowded_out(worker, kill)) {
+                true => AttemptResult::NodeUnfit { failure, retryable },
+                false => AttemptResult::Failed { failure, retryable },
+            };
             self.end_task_with(ctx, AttemptReport { borrower: Some(worker), ..AttemptReport::new(task, result) });
         }
     }

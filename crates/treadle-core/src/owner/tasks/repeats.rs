@@ -17,6 +17,7 @@ pub(super) fn repeat_after(report: &AttemptReport) -> Option<Repeat> {
         AttemptResult::Failed { failure: Failure::Raised(_), .. } => Some(Repeat::Exception),
         // A task that a drain has halted is handed back too, but with the name of its worker.
         AttemptResult::NotStarted => report.borrower.map(|_| Repeat::LostAttempt),
+        AttemptResult::NodeUnfit { failure: Failure::OutOfMemory { .. }, .. } => Some(Repeat::LostAttempt),
         AttemptResult::NoWorker
         | AttemptResult::NodeUnfit { .. }
         | AttemptResult::InputMissing(_)

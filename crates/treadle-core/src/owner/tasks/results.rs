@@ -122,6 +122,7 @@ impl Tasks {
             result,
             AttemptResult::Failed { failure: Failure::Raised(_) | Failure::WorkerCrashed { .. }, .. }
                 | AttemptResult::Failed { failure: Failure::OutOfMemory { .. }, retryable: false }
+                | AttemptResult::NodeUnfit { failure: Failure::OutOfMemory { .. }, .. }
         );
         if may_be_this_attempts_alone && self.may_other_attempt_succeed(ctx, id) {
             return;
@@ -162,10 +163,13 @@ impl Tasks {
                 Arc::make_mut(&mut task.template).timeout = Some(limit.saturating_mul(2));
                 self.put_off_rerun(ctx, objects, placement, id);
             }
-            (AttemptResult::Failed { failure: Failure::OutOfMemory { .. }, .. }, _)
-                if kind == Kind::Function
-                    && task.retries_left > 0
-                    && move_to_larger_node(ctx, task, id.serial, node) =>
+            (
+                AttemptResult::Failed { failure: Failure::OutOfMemory { .. }, .. }
+                | AttemptResult::NodeUnfit { failure: Failure::OutOfMemory { .. }, .. },
+                _,
+            ) if kind == Kind::Function
+                && task.template.retries > 0
+                && move_to_larger_node(ctx, task, id.serial, node) =>
             {
                 self.try_again(ctx, objects, placement, id);
             }
@@ -201,7 +205,9 @@ impl Tasks {
             }
             (AttemptResult::ActorGone { .. }, None) => self.events.push_back(TaskEvent::ConstructorExited(id)),
             (AttemptResult::NodeUnfit { failure, retryable }, _) => {
-                task.spillbacks = task.spillbacks.saturating_add(1);
+                // A task that was killed for memory may have run for long, so it gets only a few such tries.
+                let cost = if matches!(failure, Failure::OutOfMemory { .. }) { MOST_HAND_BACKS / 8 } else { 1 };
+                task.spillbacks = task.spillbacks.saturating_add(cost);
                 let may_move = matches!(task.template.strategy, Strategy::OnNode { soft: true, .. })
                     || placement.has_other_node(&task.template, node);
                 if may_move && task.spillbacks < MOST_HAND_BACKS {
