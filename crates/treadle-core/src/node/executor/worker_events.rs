@@ -409,6 +409,9 @@ impl Executor {
             self.drop_prefetched_inputs();
         }
         self.scheduler.set_memory_short(ctx, sample.are_workers_near_their_limit());
+        if self.workers.set_headroom(sample.headroom()) {
+            self.scheduler.mark_dirty();
+        }
         self.judge_shrunk_workers(ctx, sample);
         for &(worker, bytes) in &sample.workers {
             let only_task = self.workers.get(worker).map(|it| &it.sent).filter(|sent| sent.len() == 1);
@@ -423,6 +426,8 @@ impl Executor {
         relief.idle_workers.into_iter().for_each(|id| self.workers.retire(ctx, id, RetirePolicy::WhenUnneeded));
         let Some((id, kill)) = relief.victim else { return };
         ctx.counters.workers_killed_for_memory += 1;
+        // The victim's task needs a new worker, in the room that it leaves.
+        self.workers.set_headroom(kill.bytes);
         if sample.is_machine_short() && kill.may_fit_alone {
             let now = ctx.now();
             ctx.memory.want(now, kill.bytes);

@@ -20,7 +20,7 @@ use crate::protocol::resources::GPU;
 use crate::protocol::task::{Function, Kind, Template, Tenure};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    DISK_UNUSABLE_AFTER, HARMLESS_PAUSE, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER,
+    DISK_UNUSABLE_AFTER, HARMLESS_PAUSE, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER, TICK,
 };
 use crate::protocol::wire::Blob;
 use crate::{Map, Set};
@@ -28,6 +28,8 @@ use crate::{Map, Set};
 const MOST_WORKERS: usize = 8192;
 /// This many workers may be starting at once, in addition to one for each CPU.
 const EXTRA_STARTS: usize = 8;
+/// What a worker is expected to take by the time that its first task runs.
+const NEW_WORKER_BYTES: u64 = 16 << 20;
 /// A worker is told to forget its functions when it has this many of them, or this many bytes of them.
 const MOST_FUNCTIONS: usize = 1024;
 const MOST_FUNCTION_BYTES: usize = 256 << 20;
@@ -45,6 +47,9 @@ pub(super) struct WorkerPool {
     starting: usize,
     /// When a worker last attached, or was started while no other worker was starting.
     start_progress_at: Time,
+    /// How many more workers the latest sample of memory has room for, if there has been one.
+    room_for_starts: Option<usize>,
+    last_start_at: Time,
     /// The workers whose unsent tasks may have become ready to send.
     dirty: Vec<OwnerId>,
     /// The workers that are running a short task, and have not been sent the next task.
@@ -342,7 +347,15 @@ impl WorkerPool {
     }
 
     pub fn may_start(&self, ctx: &Context) -> bool {
-        self.starting < ctx.cpus() + EXTRA_STARTS && self.count() < MOST_WORKERS
+        // A shortage only slows the starts down, since the running tasks may be waiting for the queued ones.
+        let has_memory = self.room_for_starts != Some(0) || ctx.now() - self.last_start_at >= TICK;
+        has_memory && self.starting < ctx.cpus() + EXTRA_STARTS && self.count() < MOST_WORKERS
+    }
+
+    /// Takes in how much more the workers may use. Returns whether starts were being held back.
+    pub fn set_headroom(&mut self, bytes: u64) -> bool {
+        let room = ((bytes / NEW_WORKER_BYTES) as usize).saturating_sub(self.starting);
+        self.room_for_starts.replace(room) == Some(0)
     }
 
     pub fn start(&mut self, ctx: &mut Context, job: JobId, template: &Template) -> OwnerId {
@@ -355,6 +368,7 @@ impl WorkerPool {
         if self.starting == 0 {
             self.start_progress_at = ctx.now();
         }
+        (self.room_for_starts, self.last_start_at) = (self.room_for_starts.map(|it| it.saturating_sub(1)), ctx.now());
         self.started += 1;
         self.starting += 1;
         ctx.counters.workers_started += 1;
