@@ -9,9 +9,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Assignment, Call, Ending, Output, Status, Step, Submission, Target};
-use treadle_core::protocol::effects::EffectPolicy;
+use treadle_core::protocol::effects::{EffectPolicy, Sighting};
 use treadle_core::protocol::failure::Failure;
-use treadle_core::protocol::ids::{RecordId, Span};
+use treadle_core::protocol::ids::{OperationId, RecordId, Span};
 use treadle_core::protocol::piece::{self, Header, IdHash};
 use treadle_core::protocol::segment::Segment;
 use treadle_core::protocol::task::{Function, Returns, Strategy, Template};
@@ -30,6 +30,8 @@ struct Stage {
     is_random: bool,
     is_small: bool,
     is_vouched_for: bool,
+    /// Each task finds its version in a file, and not among its arguments.
+    reads_files: bool,
     /// How often each task's arguments have been edited.
     versions: [u64; WIDTH as usize],
 }
@@ -49,6 +51,7 @@ struct Run {
     executions: Vec<Place>,
     /// The tasks from this place on never end.
     stuck_from: Place,
+    check: Option<OperationId>,
 }
 
 fn verified(pieces: &[Bytes], ids: IdHash) -> Vec<Ancestry> {
@@ -60,18 +63,49 @@ fn verified(pieces: &[Bytes], ids: IdHash) -> Vec<Ancestry> {
 
 impl Run {
     fn new(stages: Vec<Stage>) -> Self {
-        let (places, seen, draws, executions) = Default::default();
-        Self { cluster: Cluster::start(NODES), stages, places, seen, draws, executions, stuck_from: (usize::MAX, 0) }
+        let (places, seen, draws, executions, check) = Default::default();
+        Self {
+            cluster: Cluster::start(NODES),
+            stages,
+            places,
+            seen,
+            draws,
+            executions,
+            check,
+            stuck_from: (usize::MAX, 0),
+        }
     }
 
     /// Returns how many tasks the earlier lives have recorded.
     fn begin_life(&mut self, machine: usize) -> usize {
         self.cluster.start_driver(machine);
-        (self.seen, self.executions, self.places) = Default::default();
+        (self.seen, self.executions, self.places, self.check) = Default::default();
         self.cluster.run_for(seconds(1));
         let step = self.cluster.owner(self.cluster.driver).open_run("nightly".to_owned());
         let Answer::RunOpened { finished_tasks, .. } = self.answer(step) else { panic!("the run did not open") };
+        self.await_check(&[]);
         finished_tasks
+    }
+
+    fn await_check(&mut self, holds: &[bool]) {
+        let Step::Pending(check) = self.cluster.owner(self.cluster.driver).check_sightings(holds) else {
+            panic!("a check did not wait")
+        };
+        self.check = Some(check);
+    }
+
+    fn file_of(&self, (stage, position): Place) -> Sighting {
+        let text = self.stages[stage].versions[position as usize];
+        Sighting::Source { path: vec![stage as u8, position as u8], text }
+    }
+
+    fn serve_check(&mut self) {
+        let Some(check) = self.check else { return };
+        if let Some(Answer::SightingsToCheck(sightings)) = self.cluster.owner(self.cluster.driver).take_answer(check) {
+            let places = (0..self.stages.len()).flat_map(|stage| (0..WIDTH).map(move |position| (stage, position)));
+            let files = Vec::from_iter(places.map(|place| self.file_of(place)));
+            self.await_check(&Vec::from_iter(sightings.iter().map(|it| files.contains(it))));
+        }
     }
 
     fn pieces(&self, stage: usize) -> u32 {
@@ -83,11 +117,11 @@ impl Run {
             Some(own) if own.count() == 1 => vec![own.first()],
             _ => before.iter().map(|span| span.record.object(position)).collect(),
         };
-        let (Stage { versions, is_vouched_for, .. }, pieces) = (self.stages[stage], self.pieces(stage));
+        let (Stage { versions, is_vouched_for, reads_files, .. }, pieces) = (self.stages[stage], self.pieces(stage));
         let (strategy, effects) = (Strategy::Spread, EffectPolicy::Watched);
         let template = Arc::new(Template { strategy, effects, ..self.cluster.template(0, Returns::Fixed(pieces)) });
-        let fingerprint =
-            Ok(u128::from(versions[position as usize]) << 64 | (stage as u128) << 32 | u128::from(position));
+        let version = if reads_files { 0 } else { versions[position as usize] };
+        let fingerprint = Ok(u128::from(version) << 64 | (stage as u128) << 32 | u128::from(position));
         let submission = Submission {
             target: Target::Function(Arc::new(Function { id: template.function, code: Default::default() })),
             template,
@@ -148,6 +182,8 @@ impl Run {
         while let Some((worker, task)) = self.cluster.try_to_start_an_attempt() {
             if let Some(&place) = self.places.get(&task.task).filter(|&&place| place < self.stuck_from) {
                 let (output, now) = (self.execute(place, &task), self.cluster.now);
+                let sightings = Vec::from_iter(self.stages[place.0].reads_files.then(|| self.file_of(place)));
+                self.cluster.owner(worker).note_sightings(Ok(sightings));
                 self.cluster.owner(worker).finish(now, task.task, Ending::Returned(output), TICK);
             }
         }
@@ -163,6 +199,7 @@ impl Run {
             }
             let (waited, driver) = (self.cluster.now - started_at, self.cluster.owner(self.cluster.driver));
             assert!(waited < seconds(120), "the script hangs: {driver:?}");
+            self.serve_check();
             self.step();
         }
     }
@@ -219,7 +256,10 @@ impl Run {
                     0 => self.get(&refs[position as usize..])?,
                     1 => self.get(&before[..before.len().min(1)])?,
                     2..6 => self.wait(&refs),
-                    6..8 => self.step(),
+                    6..8 => {
+                        self.serve_check();
+                        self.step();
+                    }
                     _ => {}
                 }
                 if self.places.len() == crash_at {
@@ -328,6 +368,15 @@ fn results_are_repaired_while_their_run_has_no_driver_and_expire_after_an_hour()
 
 #[test]
 fn no_life_of_a_random_script_sees_a_mixture() {
+    live_random_scripts(false);
+}
+
+#[test]
+fn no_life_of_a_random_script_sees_a_file_as_it_was_before() {
+    live_random_scripts(true);
+}
+
+fn live_random_scripts(reads_files: bool) {
     let (mut spared, seeds) = (0, std::env::var("RESUME_SEEDS").unwrap_or("0..60".to_owned()));
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
@@ -335,7 +384,7 @@ fn no_life_of_a_random_script_sees_a_mixture() {
         let rng = &mut fastrand::Rng::with_seed(seed);
         let stage = |_| {
             let [is_shuffled, is_random, is_small, is_vouched_for] = [2, 3, 6, 6].map(|one_in| rng.u8(..one_in) == 0);
-            Stage { is_shuffled, is_random, is_small, is_vouched_for, ..Stage::default() }
+            Stage { is_shuffled, is_random, is_small, is_vouched_for, reads_files, ..Stage::default() }
         };
         let mut run = Run::new((0..4).map(stage).collect());
         let (is_random, mut is_spoilt) = (run.stages.iter().any(|it| it.is_random), false);
