@@ -4,12 +4,16 @@ Each life has its own nonce, which reaches the tasks by a channel that is in no 
 """
 
 import ast
+import os
+import shutil
 import signal
 import textwrap
 
 import pytest
 
+from support import eventually
 from support.runs import named_run
+from treadle._resuming import installed_code
 
 pytestmark = pytest.mark.treadle_only("Ray cannot resume a job")
 KILLED = -signal.SIGKILL
@@ -232,3 +236,14 @@ def test_a_result_with_one_copy_does_not_stand_in_for_one_with_two(run):
     """
     run.live(script, KILLED)
     assert run.live(script).ran == {"one": 1}
+
+
+def test_an_installed_file_that_is_replaced_by_an_older_one_shows(tmp_path, monkeypatch):
+    (older := tmp_path / "older.py").write_text("VALUE = 0")
+    (metadata := tmp_path / "site-packages/settings-1.0.dist-info").mkdir(parents=True)
+    (module := metadata.with_name("settings.py")).write_text("VALUE = 1")
+    (record := metadata / "RECORD").write_text(f"settings.py,{installed_code._hash_as_recorded(module)},9\n")
+    monkeypatch.setattr("sys.path", [str(metadata.parent)])
+    before = installed_code.digest()
+    eventually(lambda: os.stat(shutil.copy2(older, module)).st_ctime_ns > record.stat().st_ctime_ns)
+    assert installed_code.digest() != before

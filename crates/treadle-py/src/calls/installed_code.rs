@@ -6,8 +6,8 @@
 use std::ffi::OsStr;
 use std::fs::{self, Metadata};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
@@ -22,8 +22,18 @@ const MOST_THREADS: usize = 8;
 struct File {
     /// The path from `site-packages`.
     name: Vec<u8>,
-    size: u64,
-    modified: Option<SystemTime>,
+    status: Metadata,
+}
+
+impl File {
+    /// A copy may keep its source's time, but not that of its inode. That says nothing of a file that environments share, since
+    /// each new link changes it.
+    fn is_no_newer_than(&self, record: &Metadata) -> bool {
+        let (written, changed) =
+            (|it: &Metadata| (it.mtime(), it.mtime_nsec()), |it: &Metadata| (it.ctime(), it.ctime_nsec()));
+        written(&self.status) <= written(record)
+            && (self.status.nlink() > 1 || changed(&self.status) <= changed(record))
+    }
 }
 
 /// `hash_file` is given a path, and returns the file's hash in the form that a `RECORD` has.
@@ -50,7 +60,7 @@ fn hash(name: &[u8], content: &[u8]) -> u128 {
 fn scan(folder: &Path) -> (u128, Vec<Vec<u8>>) {
     let records: Vec<_> = entries(folder).par_iter().filter_map(|it| record_in(&it.path())).collect();
     let parse = || {
-        let lines = records.iter().flat_map(|(text, at)| text.lines().map(move |line| (line, *at)));
+        let lines = records.iter().flat_map(|(text, at)| text.lines().map(move |line| (line, at)));
         FxHashMap::from_iter(lines.filter_map(|(line, at)| {
             let (rest, size) = line.rsplit_once(',')?;
             let (name, content) = rest.rsplit_once(',')?;
@@ -61,7 +71,7 @@ fn scan(folder: &Path) -> (u128, Vec<Vec<u8>>) {
     let (mut sum, mut unrecorded) = (0_u128, Vec::new());
     for file in files {
         match recorded.get(&file.name[..]) {
-            Some(&(content, size, at)) if size == file.size && file.modified.is_some_and(|it| it <= at) => {
+            Some(&(content, size, at)) if size == file.status.len() && file.is_no_newer_than(at) => {
                 sum = sum.wrapping_add(hash(&file.name, content.as_bytes()));
             }
             _ => unrecorded.push(file.name),
@@ -75,9 +85,9 @@ fn entries(folder: &Path) -> Vec<fs::DirEntry> {
     fs::read_dir(folder).into_iter().flatten().flatten().collect()
 }
 
-fn record_in(metadata: &Path) -> Option<(String, SystemTime)> {
+fn record_in(metadata: &Path) -> Option<(String, Metadata)> {
     let path = (metadata.extension()? == "dist-info").then(|| metadata.join("RECORD"))?;
-    Some((fs::read_to_string(&path).ok()?, path.metadata().ok()?.modified().ok()?))
+    Some((fs::read_to_string(&path).ok()?, path.metadata().ok()?))
 }
 
 fn files_in(folder: &Path, prefix: &[u8]) -> Vec<File> {
@@ -87,7 +97,7 @@ fn files_in(folder: &Path, prefix: &[u8]) -> Vec<File> {
         let is_link = entry.file_type().is_ok_and(|it| it.is_symlink());
         let found: Option<Metadata> = if is_link { entry.path().metadata() } else { entry.metadata() }.ok();
         match found {
-            Some(it) if it.is_file() => files.push(File { name, size: it.len(), modified: it.modified().ok() }),
+            Some(it) if it.is_file() => files.push(File { name, status: it }),
             _ if NOT_CODE.iter().any(|it| name.ends_with(it.as_bytes())) => {}
             // A package may be a link. Deeper links could form a cycle.
             Some(it) if it.is_dir() && (!is_link || prefix.is_empty()) => {
