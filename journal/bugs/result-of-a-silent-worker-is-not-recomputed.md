@@ -42,4 +42,4 @@ a returned result stay until the creator is back or is known to be dead.
 `test_the_end_of_a_returned_chain_is_computed_again_while_its_creators_machine_is_silent`,
 `test_returned_items_are_computed_again_while_their_creators_machine_is_silent`, and `staged_faults/reruns.rs` for a creator
 that comes back or dies, a reader that is a worker, and refs inside.
-The open case is `tests/fixed_issues/crashed_stand_in_is_not_tried_again.py`.
+A stand-in that crashes is in `tests/fixed_issues/crashed_stand_in_is_not_tried_again.py`.

@@ -7,7 +7,7 @@ use crate::node::store::StripeId;
 use crate::protocol::ids::OwnerId;
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::time::Time;
-use crate::protocol::timing::SHORTAGE_LASTS_AFTER;
+use crate::protocol::timing::{RETRY_REPAIR_AFTER, SHORTAGE_LASTS_AFTER};
 
 #[derive(Debug, Default)]
 pub(super) struct SpareRequests {
@@ -22,7 +22,7 @@ impl SpareRequests {
     }
 
     pub fn add(&mut self, now: Time, owner: OwnerId, id: RequestId, stripes: Vec<StripeId>, waits_for_room: bool) {
-        let since = if waits_for_room { now + SHORTAGE_LASTS_AFTER } else { now };
+        let since = if waits_for_room { now + SHORTAGE_LASTS_AFTER } else { now.earlier_by(RETRY_REPAIR_AFTER) };
         self.waiting.push((owner, id, since, stripes, false));
     }
 

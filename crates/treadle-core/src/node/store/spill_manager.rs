@@ -264,7 +264,13 @@ impl SpillManager {
             && (self.has_dormant_runs || !(self.lineage_keepers.is_empty() && self.jobs_with_spares.is_empty()))
     }
 
+    /// All the full nodes hear of a need together, so their shortages begin together, and a replica does not wait at each in turn.
     pub fn note_need(&mut self, now: Time, attempt_id: AttemptId) {
+        if !self.lineage_keepers.is_empty()
+            && now >= mem::replace(&mut self.shortage_ends_at, now + SHORTAGE_ENDS_AFTER)
+        {
+            self.shortage_lasts_at = now + SHORTAGE_LASTS_AFTER;
+        }
         self.in_need.entry(attempt_id).or_insert(Need { arose_at: now, since: now });
     }
 
@@ -293,11 +299,6 @@ impl SpillManager {
         let since = self.in_need_since(now).filter(|&since| is_due && is_proved(since));
         let Some(since) = since else { return false };
         self.next_full_disk_report_at = now + RETRY_SPILL_AFTER;
-        if !self.lineage_keepers.is_empty()
-            && now >= mem::replace(&mut self.shortage_ends_at, now + SHORTAGE_ENDS_AFTER)
-        {
-            self.shortage_lasts_at = now + SHORTAGE_LASTS_AFTER;
-        }
         let is_lasting = now >= self.shortage_lasts_at;
         let is_urgent = is_lasting && now - since >= RETRY_SPILL_AFTER;
         for &keeper in &self.lineage_keepers {
