@@ -286,7 +286,8 @@ impl SpillManager {
         self.full_for_a_job_at.take_if(|at| now - *at >= DISK_UNUSABLE_AFTER);
         self.in_need.retain(|attempt_id, need| {
             let is_waiting = || self.awaiting_room.iter().any(|(waiting, ..)| waiting == attempt_id);
-            if disk.may_yet_be_read_since(need.arose_at) || (now < self.shortage_lasts_at && is_waiting()) {
+            let may_pass = now < self.shortage_lasts_at && disk.has_been_read_since(need.arose_at);
+            if disk.may_yet_be_read_since(need.arose_at) || (may_pass && is_waiting()) {
                 need.since = now;
             }
             now - need.since < 2 * OWNERS_MAKE_ROOM_WITHIN && (!need.is_stalled(now, disk) || is_waiting())
