@@ -12,9 +12,9 @@ A killed process was only named, since it might be an idle pool's.
 
 ## The fix
 
-It fails the job if its worker had finished all its tasks, unless the job has `--kill-leftovers`. A pool's processes are known by the semaphores that they share, and do not count.
+It fails the job if it is older than every unfinished task of its worker, unless the job has `--kill-leftovers`. A pool's processes are known by the semaphores that they share, and do not count.
 
-**Still open** are a `multiprocessing` child of a worker that has a lock or a queue, which passes for a pool's, and a process whose worker is ended during a later task. Both are only named.
+**Still open** are a `multiprocessing` child of a worker that has a lock or a queue, which passes for a pool's, and a process whose worker is ended during a task that was sent to it before, or within 10 ms after, that process's start. Both are only named.
 
 ## The cost
 

@@ -1,10 +1,17 @@
-"""Names processes in the notices that say what a job waits for, and what was killed."""
+"""Names and dates processes, for the notices that say what a job waits for, and what was killed."""
 
 import contextlib
+import os
 from collections.abc import Sequence
 from pathlib import Path
 
 _MOST_NAMED = 5
+
+
+def start_of_process(pid: int | str) -> float:
+    """Returns a time by which the process had started, in seconds of `CLOCK_BOOTTIME`."""
+    ticks = int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19]) + 1  # The kernel rounds down.
+    return ticks / os.sysconf("SC_CLK_TCK")
 
 
 def name_processes(pids: Sequence[int]) -> str:

@@ -113,6 +113,7 @@ while not os.path.exists(f"{project}/began"):
         pytest.param(
             "treadle.get(far.remote('sleep 600 &')); os.system(f'treadle drain {far_address}')", 75, id="drain"
         ),
+        pytest.param("treadle.get(far.remote('sleep 600 & sleep 0.1'))" + UNFINISHED, 75, id="before a task given up"),
         pytest.param(PROCESS.format("fork"), 75, id="forked process"),
         pytest.param(PROCESS.format("spawn"), 75, id="spawned process"),
         pytest.param(POOL.format("fork"), 0, id="forked pool"),

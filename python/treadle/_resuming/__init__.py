@@ -14,6 +14,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native
+from treadle._process_names import start_of_process
 from treadle._threads import DaemonThread
 from treadle.exceptions import RayError
 
@@ -103,9 +104,7 @@ def start_of_script() -> float:
     """
     if began := os.environ.get("TREADLE_COMMAND_BEGAN"):
         return float(began)
-    with open("/proc/self/stat", "rb") as status:
-        ticks = int(status.read().rpartition(b")")[2].split()[19]) + 1  # The kernel rounds down.
-    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
+    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + start_of_process("self")
 
 
 def _say(text: str) -> None:

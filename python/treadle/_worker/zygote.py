@@ -1,6 +1,6 @@
 """The process that workers are forked from: `python -P -m treadle._worker.zygote SOCKET KEY_FILE NODE_ID`.
 
-The node writes `fork N` and `kill N` to the zygote's standard input, and reads `killed N PROCESSES`,
+The node writes `fork N` and `kill N` to the zygote's standard input, and reads `killed N START PROCESSES`,
 `killed-pool N PROCESSES`, `exit N REASON` and `stopped N` from the zygote's descriptor 3. The zygote never starts a
 thread, so a child never inherits a lock that is held. A node may have several zygotes, which differ in the libraries
 that they have imported (see `_runtime_env.preloading`).
@@ -23,7 +23,7 @@ import traceback
 from collections.abc import Iterator
 from typing import NamedTuple, NoReturn
 
-from treadle._process_names import name_processes
+from treadle._process_names import name_processes, start_of_process
 from treadle._runtime_env import preloading
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._session.lifecycle import install_as_ray
@@ -180,8 +180,13 @@ def _end_leftovers(ended_workers: dict[int, _Child]) -> None:
     reports = []
     for child in ended_workers.values():
         if pids := left.get(child.number):
-            is_a_pool = child.may_have_a_pool and all(map(descendants.is_in_a_pool, pids))
-            reports.append(f"{'killed-pool' if is_a_pool else 'killed'} {child.number} {name_processes(pids)}\n")
+            if child.may_have_a_pool and all(map(descendants.is_in_a_pool, pids)):
+                reports.append(f"killed-pool {child.number} {name_processes(pids)}\n")
+            else:
+                start = 0.0
+                with contextlib.suppress(OSError):  # Another user's process may be hidden.
+                    start = min(map(start_of_process, pids))
+                reports.append(f"killed {child.number} {int(start * 1e6)} {name_processes(pids)}\n")
     for pid in ended_workers:
         descendants.kill_group(pid)
     for report in reports:

@@ -241,9 +241,9 @@ impl Node {
         self.executor.submitted_jobs().find(|&(its_job, _)| its_job == job).map(|(_, command)| command)
     }
 
-    /// Whether the worker has reported the end of every attempt that it was given.
-    pub fn is_between_tasks(&self, worker: OwnerId) -> bool {
-        self.executor.is_between_tasks(worker)
+    /// When the worker was sent the first of the attempts whose ends it has not reported, by the shell's clock.
+    pub fn busy_since(&self, worker: OwnerId) -> Option<Time> {
+        self.executor.busy_since(worker)
     }
 
     pub fn jobs_with_replicas(&self) -> Vec<JobId> {

@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 use treadle_core::Set;
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::{NodeId, OwnerId};
+use treadle_core::protocol::time::Time;
 use treadle_core::protocol::wire::Blob;
 
 use super::Config;
@@ -211,8 +212,10 @@ impl Supervisor {
         let (verb, worker) = (words.next()?, OwnerId { home: self.node, number: words.next()?.parse().ok()? });
         match verb {
             "stopped" => self.inbox.send(Event::WorkerStopped(worker)).await,
-            "killed" | "killed-pool" => {
-                self.leftovers.on_processes_killed(worker, words.next()?, verb == "killed-pool", &self.inbox).await
+            "killed-pool" => self.leftovers.on_processes_killed(worker, words.next()?, None, &self.inbox).await,
+            "killed" => {
+                let (start, names) = words.next()?.split_once(' ')?;
+                self.leftovers.on_processes_killed(worker, names, Some(Time(start.parse().ok()?)), &self.inbox).await
             }
             "exit" => self.report(worker.number, words.next()?).await,
             _ => return None,

@@ -434,8 +434,10 @@ impl Executor {
         !self.jobs.is_empty()
     }
 
-    pub fn is_between_tasks(&self, id: OwnerId) -> bool {
-        self.workers.get(id).is_some_and(|worker| worker.sent.is_empty() && worker.killed_to_stop.is_none())
+    pub fn busy_since(&self, id: OwnerId) -> Option<Time> {
+        let worker = self.workers.get(id)?;
+        let unfinished = worker.sent.iter().chain(worker.killed_to_stop.as_ref().map(|(attempt_id, _)| attempt_id));
+        unfinished.map(|&attempt_id| self.tasks.get(attempt_id).map_or(Time::default(), |task| task.sent_at)).min()
     }
 
     pub fn submitted_jobs(&self) -> impl Iterator<Item = (JobId, JobId)> {

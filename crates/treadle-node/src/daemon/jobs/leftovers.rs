@@ -21,6 +21,7 @@ use treadle_core::job_history::choose_replicas;
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
+use treadle_core::protocol::time::Time;
 
 use super::copy_search::{find_written, names_of_copies};
 use super::receipts::Custodian;
@@ -111,7 +112,7 @@ pub struct Leftovers {
 struct State {
     job_of_worker: Map<OwnerId, JobId>,
     /// What was killed with the workers whose last frames have yet to be read, unless it was a pool.
-    killed_with: Map<OwnerId, String>,
+    killed_with: Map<OwnerId, (Time, String)>,
     /// The jobs that have had a worker here, and whose copies have not yet been removed.
     jobs: Map<JobId, Stage>,
     /// Those of them that are part of a submitted job have one of these.
@@ -157,11 +158,11 @@ impl Leftovers {
     }
 
     /// The processes of a task that was cut short are no loss, since that task fails, is run again or was given up.
-    pub fn on_worker_ended(&self, worker: OwnerId, was_between_tasks: bool) {
+    pub fn on_worker_ended(&self, worker: OwnerId, busy_since: Option<Time>) {
         let (mut job, mut killed) = (None, None);
         self.state.send_modify(|it| (job, killed) = (it.job_of_worker.remove(&worker), it.killed_with.remove(&worker)));
         let Some(job) = job else { return };
-        if let Some(names) = killed.filter(|_| was_between_tasks) {
+        if let Some((_, names)) = killed.filter(|(start, _)| busy_since.is_none_or(|since| *start <= since)) {
             self.pass_on(self.loss(job, Lost::Work(names)));
         }
         self.advance(job, |stage| match stage {
@@ -178,10 +179,11 @@ impl Leftovers {
         );
     }
 
-    pub async fn on_processes_killed(&self, worker: OwnerId, names: &str, is_a_pool: bool, inbox: &Inbox) {
+    /// `start` is when the first of them started, or `None` if they were a pool.
+    pub async fn on_processes_killed(&self, worker: OwnerId, names: &str, start: Option<Time>, inbox: &Inbox) {
         let Some(job) = self.state.borrow().job_of_worker.get(&worker).copied() else { return };
-        if !is_a_pool {
-            self.state.send_modify(|state| _ = state.killed_with.insert(worker, names.to_owned()));
+        if let Some(start) = start {
+            self.state.send_modify(|state| _ = state.killed_with.insert(worker, (start, names.to_owned())));
         }
         let loss = self.record(job, Lost::Processes(names.to_owned())).await;
         if !self.is_embedded {
