@@ -798,10 +798,11 @@ def set_concurrency(limits: Sequence[int]) -> None:
 def current_task() -> Task | None:
     """Returns the task that this thread is running, or else its coroutine's task, or else the main thread's task."""
 
-def ancestry() -> list[tuple[str, bytes, bytes, bool]]:
+def ancestry() -> list[tuple[str, bytes, bytes, bool, bool]]:
     """Returns the attempts that this thread works for, outermost first.
 
-    Each is its task, its owner, itself, and whether the task may be retried after an exception.
+    Each is its task, its owner, itself, whether it is a function that may be retried after an exception, and whether
+    it is an actor's call or constructor.
     """
 
 def this_process() -> bytes:

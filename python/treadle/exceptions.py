@@ -176,6 +176,13 @@ class DuplicateAttemptError(RayError):
     """
 
 
+class AmbiguousPutError(RayError):
+    """A `Queue` went out of reach in the last step of a put. The put goes on, so do not repeat it.
+
+    The item is added once the queue can be reached. If this process ends before then, it may or may not be added.
+    """
+
+
 class ObjectRefStreamEndOfStreamError(RayError):
     """The generator ended before it yielded this item."""
 

@@ -19,6 +19,7 @@ from support.metrics import stored_bytes
 from support.processes import is_gone
 from support.tasks import Keeper
 from treadle.util.queue import Empty, Queue
+from treadle.util.queue._tickets import TakeTicket, read_blocking
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 pytestmark = pytest.mark.treadle_only("Ray's queue loses these items")
@@ -196,7 +197,7 @@ def test_a_task_that_is_cancelled_has_consumed_its_items(fleet, gate):
 def test_a_queue_forgets_the_tasks_that_cannot_run_again(fleet):
     queue, take = Queue(), treadle.remote(lambda queue: queue.get())
     queue.put_nowait_batch(range(51))
-    treadle.get(Keeper.remote().call.remote(lambda _: setattr(queue, "_tell", lambda *_: None) or queue.get()))
+    treadle.get(Keeper.remote().call.remote(lambda _: setattr(TakeTicket, "_tell", lambda *_: None) or queue.get()))
     assert sorted(treadle.get([take.remote(queue) for _ in range(50)])) == list(range(1, 51))
     eventually(lambda: in_actor(queue, lambda it: not any(v for v in vars(it).values() if isinstance(v, dict | set))))
 
@@ -372,11 +373,14 @@ def test_a_ticket_is_given_back_once_although_the_queue_is_out_of_reach():
         (answer := concurrent.futures.Future()).set_exception(treadle.exceptions.ActorUnreachableError("silent"))
         return SimpleNamespace(future=lambda: answer)
 
-    calls, queue = [], object.__new__(Queue)
-    queue.actor = SimpleNamespace(give_back=SimpleNamespace(remote=give_back))
-    with pytest.raises(KeyboardInterrupt), queue._ticket("give_back") as ticket:
-        raise KeyboardInterrupt
-    assert calls == [ticket]
+    async def interrupt():
+        async with ticket:
+            raise KeyboardInterrupt
+
+    calls, ticket = [], TakeTicket(SimpleNamespace(give_back=SimpleNamespace(remote=give_back)), read_blocking)
+    with pytest.raises(KeyboardInterrupt):
+        interrupt().send(None)
+    assert calls == [ticket.name]
 
 
 def test_a_tasks_concurrent_reads_are_served_in_order(fleet):

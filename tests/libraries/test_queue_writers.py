@@ -14,6 +14,7 @@ from support.fleets import connected_fleet
 from support.processes import freeze
 from support.tasks import Keeper
 from treadle.util.queue import Queue
+from treadle.util.queue._tickets import PutTicket
 
 pytestmark = pytest.mark.treadle_only("Ray's queue adds these items twice")
 
@@ -90,36 +91,37 @@ def test_the_put_of_a_call_that_is_cancelled_adds_nothing_and_holds_nobody_up(fl
     assert drained(queue) == ["tick"]
 
 
-def stage_only(producer, queue, item):
-    """Returns the ticket of a put whose last message has yet to be sent."""
-
-    def put(tickets):
-        queue._tell = lambda _, ticket: tickets.append(ticket)
+def put_without_the_last_message(producer, queue, item):
+    def put(_):
+        PutTicket._tell = lambda *_: None
         queue.put(item)
-        return tickets[-1]
 
-    return treadle.get(producer.call.remote(put))
+    treadle.get(producer.call.remote(put))
 
 
 def test_a_put_that_has_returned_is_not_lost_or_overtaken_although_its_producer_dies(fleet):
     queue, producer = Queue(), Keeper.remote()
-    stage_only(producer, queue, "item")
+    put_without_the_last_message(producer, queue, "item")
     queue.put("end")
     treadle.kill(producer)
     assert [queue.get_nowait(), queue.get_nowait()] == ["item", "end"]
 
 
 def test_a_silent_producer_holds_readers_up_only_until_it_is_given_up_on_and_may_still_withdraw(fleet):
-    queue, producer = Queue(), Keeper.remote()
-    raised, returned = stage_only(producer, queue, "raised"), stage_only(producer, queue, "returned")
+    queue, producer = Queue(maxsize=4), Keeper.remote()
+    process = treadle.get(producer.call.remote(lambda _: treadle._native.this_process()))
+    assert all(treadle.get([queue.actor.stage.remote(it.encode(), process, it) for it in ("raised", "late")]))
+    put_without_the_last_message(producer, queue, "returned")
     freeze(pid := treadle.get(producer.pid.remote()))
     try:
         queue.put("another's")
-        assert drained(queue) == ["another's"]
+        assert drained(queue) == ["returned", "another's"]
+        queue.put_nowait_batch(range(4))
+        assert drained(queue) == list(range(4))
     finally:
         os.kill(pid, signal.SIGCONT)
-    treadle.get([queue.actor.withdraw.remote(raised), queue.actor.publish.remote(returned)])
-    assert drained(queue) == ["returned"]
+    treadle.get([queue.actor.withdraw.remote(b"raised"), queue.actor.publish.remote(b"late")])
+    assert drained(queue) == ["late"]
 
 
 def test_a_put_whose_item_is_pending_does_not_hold_up_an_earlier_one(fleet):

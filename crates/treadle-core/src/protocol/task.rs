@@ -111,6 +111,11 @@ impl Template {
         self.kind == Kind::Function && self.retries > 0
     }
 
+    /// Whether the owner may be asked which of the task's attempts has counted.
+    pub fn has_fates(&self) -> bool {
+        self.kind == Kind::Function || self.retries > 0
+    }
+
     pub fn watches_effects(&self) -> bool {
         self.effects != EffectPolicy::Ignored && self.kind == Kind::Function
     }

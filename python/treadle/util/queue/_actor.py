@@ -29,7 +29,7 @@ _LONGEST_PAUSE_S = 60.0
 _RECORD_BYTES = 1024
 
 # The attempts on whose behalf a reader is running, as `_native.ancestry` gives them.
-Ancestry = Sequence[tuple[str, bytes, bytes, bool]]
+Ancestry = Sequence[tuple[str, bytes, bytes, bool, bool]]
 
 
 @dataclass(slots=True)
@@ -37,6 +37,7 @@ class _Put:
     items: list[Any]
     producer: bytes
     staged_at: float = field(default_factory=time.monotonic)
+    may_have_returned: bool = False
     is_published: bool = False
 
 
@@ -46,6 +47,8 @@ class _Take:
     source: Source
     process: bytes
     taken_at: float = field(default_factory=time.monotonic)
+    may_have_returned: bool = False
+    was_asked_after: bool = False
 
 
 @dataclass(slots=True)
@@ -61,7 +64,7 @@ class _QueueActor:
         self._items = Items()
         # Items become readable in the order in which they were staged, so that none overtakes a put that has returned.
         self._staged: dict[bytes, _Put] = {}
-        # The puts of producers that were given up on. They may yet go either way, but hold nobody up.
+        # The unreturned puts of producers that were given up on. They hold nobody up, and take no room.
         self._set_aside: dict[bytes, _Put] = {}
         self._reserved = 0
         # The items that were taken and may not have reached their reader, by the reader's ticket.
@@ -128,23 +131,34 @@ class _QueueActor:
         self._start_chore("sweep", self._sweep)
         return True
 
+    def presume(self, ticket: bytes, has_returned: bool) -> bool:
+        """Notes what to presume of a put or a get if its caller says no more. Returns false if it is too late."""
+        if has_returned and ticket in self._set_aside and self._has_room_for(len(self._set_aside[ticket].items)):
+            self._stage_again(ticket)
+        call = self._staged.get(ticket) or self._taken.get(ticket)
+        if call is None or (isinstance(call, _Put) and call.is_published):
+            return False
+        call.may_have_returned = has_returned
+        return True
+
     def publish(self, ticket: bytes) -> None:
         if ticket in self._set_aside:
-            self._staged[ticket] = self._set_aside.pop(ticket)
+            self._stage_again(ticket)  # Its producer was told not to repeat it, so it goes in even with no room.
         if ticket in self._staged:
             self._staged[ticket].is_published = True
             self._release_published()
 
     def withdraw(self, ticket: bytes) -> None:
-        if put := self._staged.pop(ticket, None) or self._set_aside.pop(ticket, None):
+        if put := self._staged.pop(ticket, None):
             self._reserved -= len(put.items)
             self._release_published()
-        else:
+        elif not self._set_aside.pop(ticket, None):
             self._void.add(ticket)
 
     async def take(self, ticket: bytes, process: bytes, count: int, reader: Ancestry) -> list[Any] | None:
         async with self._turns.setdefault(tuple(reader), asyncio.Lock()):
             await self._admit(reader)
+            await self._recover_from_gone_readers(besides=process)
             # What is left of an attempt that has raised must take nothing, since the retry would not be given that.
             if self._source_for(reader).available() >= count > 0:
                 await self._ask_about(task for task, it in self._attempts_of(reader) if _is_in_doubt(it))
@@ -163,9 +177,20 @@ class _QueueActor:
     def give_back(self, ticket: bytes) -> None:
         if take := self._taken.pop(ticket, None):
             take.source.put_back(take.items)
+            self._note_returns_to(take.source)
             self._note_change()
         else:
             self._void.add(ticket)
+
+    def _note_returns_to(self, source: Source) -> None:
+        while isinstance(source, Attempt):
+            if source.ledger.may_give_back:
+                self._contested.add(source.ledger.task)
+            source = source.ledger.source
+
+    def _stage_again(self, ticket: bytes) -> None:
+        self._staged[ticket] = put = self._set_aside.pop(ticket)
+        self._reserved += len(put.items)
 
     def _is_void(self, ticket: bytes) -> bool:
         was_void = ticket in self._void
@@ -197,16 +222,31 @@ class _QueueActor:
         """Waits for the puts that may have returned, and for the items that retried tasks may have left unread."""
         pending = list(self._staged)
         await self._admit(reader)
+        await self._recover_from_gone_readers()
         await self._ask_about(self._contested - {task for task, *_ in reader})
         await self._wait_until(lambda: not any(ticket in self._staged for ticket in pending), None)
 
+    async def _recover_from_gone_readers(self, besides: bytes = b"") -> None:
+        """A `take` may arrive after its reader has died. Its items must be back before anyone is given later ones."""
+        tickets = [name for name, it in self._taken.items() if it.source is self._items and it.process != besides]
+
+        def are_settled() -> bool:
+            takes = filter(None, map(self._taken.get, tickets))
+            doubtful = {it.process for it in takes if not it.may_have_returned and not it.was_asked_after}
+            for process in doubtful:
+                self._start_chore(process, self._ask, process, [])
+            return not doubtful
+
+        await self._wait_until(are_settled, None)
+
     def _attempts_of(self, reader: Ancestry) -> list[tuple[str, Attempt]]:
         found: list[tuple[str, Attempt]] = []
-        for task, owner, name, may_retry_errors in reader:
-            if (task, owner, name, may_retry_errors) in self._creators:
+        for task, owner, name, may_retry_errors, is_in_actor in reader:
+            if (task, owner, name, may_retry_errors, is_in_actor) in self._creators:
                 continue
             if task not in self._tasks:
-                self._tasks[task] = _Task(Ledger(found[-1][1] if found else self._items, may_retry_errors))
+                source = found[-1][1] if found else self._items
+                self._tasks[task] = _Task(Ledger(task, source, may_retry_errors, is_in_actor))
                 self._start_chore("sweep", self._sweep)
             if name not in (ledger := self._tasks[task].ledger).attempts:
                 ledger.add(name, owner)
@@ -220,7 +260,7 @@ class _QueueActor:
 
     def _source_for(self, reader: Ancestry) -> Source:
         attempts = [attempt for _, attempt in self._attempts_of(reader)]
-        if any(attempt.fate in (Fate.RAISED, Fate.LOST) for attempt in attempts):
+        if any(attempt.is_refused for attempt in attempts):
             raise DuplicateAttemptError(
                 "This reader was started by an attempt that has failed or been given up on, so the queue keeps its "
                 "items for that task's retry. To outlive the attempt, a reader must be a named actor."
@@ -252,24 +292,38 @@ class _QueueActor:
             self._has_orphaned_items |= any(it.ledger.end for _, _, it in attempts)
         for (_, _, attempt), (fate, prospect) in zip(attempts, answers, strict=False):
             attempt.ledger.learn(attempt, Fate(fate), Prospect(prospect))
+        # The retry is given these, so they must not come back a second time when their reader is found dead.
+        self._give_back_unreturned(lambda take: isinstance(take.source, Attempt) and take.source.fate is Fate.LOST)
         for task, _, attempt in attempts:
             if task in self._tasks and (ledger := self._tasks[task].ledger) is attempt.ledger:
                 ledger.close_if_decided(may_lend=not self._has_orphaned_items)
                 (self._contested.add if ledger.may_give_back else self._contested.discard)(task)
-        if state == "dead":
-            self._taken = {ticket: take for ticket, take in self._taken.items() if take.process != process}
+                self._note_returns_to(ledger.source)
+        for take in self._taken.values():
+            take.was_asked_after |= take.process == process
         if state != "alive":
             self._give_up_on_puts(process, is_dead=state == "dead")
+            self._give_back_unreturned(lambda take: take.process == process)
+        if state == "dead":
+            self._taken = {ticket: take for ticket, take in self._taken.items() if take.process != process}
         self._note_change()
 
+    def _give_back_unreturned(self, is_given_up: Callable[[_Take], bool]) -> None:
+        for ticket, take in reversed(list(self._taken.items())):
+            if not take.may_have_returned and is_given_up(take):
+                self.give_back(ticket)
+
     def _give_up_on_puts(self, producer: bytes, *, is_dead: bool) -> None:
-        for ticket, put in (self._set_aside | self._staged).items():
+        for ticket, put in list(self._staged.items()):
             if put.producer != producer or put.is_published:
                 continue
-            if is_dead:
-                self.publish(ticket)  # The put may have returned.
-            elif ticket in self._staged:
+            if put.may_have_returned:
+                put.is_published = True
+            else:
                 self._set_aside[ticket] = self._staged.pop(ticket)
+                self._reserved -= len(put.items)
+        if is_dead:
+            self._set_aside = {ticket: put for ticket, put in self._set_aside.items() if put.producer != producer}
         self._release_published()
 
     async def _sweep(self) -> None:

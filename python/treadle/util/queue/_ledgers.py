@@ -137,14 +137,14 @@ class Attempt:
         return self.is_running and self.position < self.ledger.log.first
 
     def available(self) -> int:
-        if self._has_counted():
+        if self._is_bypassed():
             return self.ledger.source.available()
         unread = len(self.returned) + self.ledger.end - self.position
         return unread if self.ledger.is_closed else unread + self.ledger.source.available()
 
     def take(self, count: int) -> list[Any]:
         ledger = self.ledger
-        if self._has_counted():
+        if self._is_bypassed():
             return ledger.source.take(count)
         returned = min(count, len(self.returned))
         stop = self.position + count - returned
@@ -156,17 +156,24 @@ class Attempt:
         return self.returned.take(returned) + logged
 
     def put_back(self, items: list[Any]) -> None:
-        is_past_them = self._has_counted() or self.fate is Fate.RAISED
+        is_past_them = self._is_bypassed() or self.fate is Fate.RAISED
         (self.ledger.source if is_past_them else self.returned).put_back(items)
 
-    def _has_counted(self) -> bool:
-        """What such an attempt has left running reads for itself."""
+    @property
+    def is_refused(self) -> bool:
+        return self.fate in (Fate.RAISED, Fate.LOST) and not self._is_bypassed()
+
+    def _is_bypassed(self) -> bool:
+        """Whether what the attempt has left running reads for itself. An actor keeps what a failed call started."""
+        if self.fate is Fate.RAISED:
+            return self.ledger.is_in_actor
         return self.fate is Fate.COUNTED and self.ledger.is_closed
 
 
 class Ledger:
-    def __init__(self, source: Source, may_retry_errors: bool) -> None:
-        self.source, self.may_retry_errors = source, may_retry_errors
+    def __init__(self, task: str, source: Source, may_retry_errors: bool, is_in_actor: bool) -> None:
+        self.task = task
+        self.source, self.may_retry_errors, self.is_in_actor = source, may_retry_errors, is_in_actor
         self.log = Log()
         self.end = 0
         self.attempts: dict[bytes, Attempt] = {}
@@ -178,15 +185,20 @@ class Ledger:
 
     @property
     def may_give_back(self) -> bool:
-        """Whether an attempt is known that may not count."""
+        """Whether an attempt is known that may not count, or that has been given items back."""
         attempts = self.attempts.values()
-        return not self.is_closed and (len(attempts) > 1 or any(it.fate is not Fate.RUNNING for it in attempts))
+        return not self.is_closed and (
+            len(attempts) > 1 or any(it.fate is not Fate.RUNNING or it.returned for it in attempts)
+        )
 
     def add(self, name: bytes, owner: bytes) -> None:
         self.attempts[name] = attempt = Attempt(self, owner)
         self._start_over(attempt)
 
     def learn(self, attempt: Attempt, fate: Fate, prospect: Prospect) -> None:
+        if self.is_in_actor and prospect is not Prospect.UNDECIDED:
+            # A constructor that runs again after it has finished repeats no result. It reads on, as after an error.
+            fate, prospect = Fate.RAISED if fate is Fate.REPEATING else fate, Prospect.OVER
         if fate in (Fate.RUNNING, Fate.REPEATING) and not attempt.is_running:
             return  # A later answer has overtaken this one.
         attempt.is_rerun |= fate is Fate.REPEATING

@@ -266,7 +266,7 @@ impl Tasks {
         if let Some(actor) = task.target.actor() {
             self.calls.withdraw(actor, attempt_id);
         }
-        if task.template.kind == Kind::Function {
+        if task.template.has_fates() {
             self.losers.add(attempt_id);
         }
         self.pin_arguments(ctx, objects, attempt_id, node.into());

@@ -101,7 +101,7 @@ impl Tasks {
             }
             self.act_on_result(ctx, objects, placement, node, attempt_id, result);
         }
-        let is_undecided = |task: &Task| task.template.kind == Kind::Function && objects[id].is_pending();
+        let is_undecided = |task: &Task| task.template.has_fates() && objects[id].is_pending();
         if let Some(fate) = fate.filter(|_| self.table.get(id).is_some_and(is_undecided)) {
             self.losers.insert(attempt_id, fate);
         }

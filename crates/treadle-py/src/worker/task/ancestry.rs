@@ -3,7 +3,7 @@
 //! A function or an unnamed actor descends from the code that submitted it. A named actor descends from nothing, since every
 //! attempt can find it. A call descends from what its actor does, except for an attempt whose rival has made the call. What
 //! any thread submits descends from the running task, so that a retry misses nothing that a thread has taken. Only
-//! the tasks that may run twice are listed. The list travels with a task's arguments.
+//! the tasks, calls and constructors that may run twice are listed. The list travels with a task's arguments.
 //!
 //! So does the fact that the code is a *last call*: that it works for a program that is ending.
 
@@ -33,8 +33,10 @@ pub(super) struct Ancestor {
     attempt_id: AttemptId,
     /// A node runs an attempt that was killed for lack of memory again under the same id, in another worker.
     worker: OwnerId,
-    /// False only if the task is sure not to be retried after an exception.
+    /// For a function, this is false only if it is sure not to be retried after an exception.
     may_retry_errors: bool,
+    /// Whether it is a call or a constructor, whose actor may keep what it has started.
+    is_in_actor: bool,
     /// The gone worker's task that the driver is running again as one of its own.
     replaces: Option<RecordId>,
 }
@@ -81,13 +83,20 @@ fn this_worker(task: &Task) -> PyResult<OwnerId> {
 }
 
 fn ancestors_of(task: Option<&Task>) -> PyResult<Vec<Ancestor>> {
-    let Some(task) = task.filter(|task| task.template.kind != Kind::Actor) else { return Ok(lock(&OF_ACTOR).clone()) };
-    let mut ancestors = lock(&task.ancestors).clone();
+    let Some(task) = task else { return Ok(lock(&OF_ACTOR).clone()) };
+    let mut ancestors = lock(if task.template.kind == Kind::Actor { &OF_ACTOR } else { &task.ancestors }).clone();
     if task.template.kind == Kind::Method {
         let of_caller = mem::replace(&mut ancestors, lock(&OF_ACTOR).clone());
+        // The actor that has made this one may keep it, and then it works for whichever call of that actor is using it.
+        let is_callers = |it: &Ancestor| it.is_in_actor && it.worker == task.record.owner;
+        if ancestors.iter().any(is_callers) {
+            ancestors.retain(|it| !is_callers(it));
+            ancestors.extend(of_caller.iter().copied().rfind(is_callers));
+        }
         ancestors.retain(|ancestor| of_caller.iter().all(|other| other == ancestor || other.task() != ancestor.task()));
     }
-    if task.template.may_be_rerun() {
+    if task.template.retries > 0 {
+        let is_in_actor = task.template.kind != Kind::Function;
         if ancestors.len() == MOST_ANCESTORS {
             ancestors.remove(MOST_ANCESTORS / 2);
         }
@@ -96,7 +105,8 @@ fn ancestors_of(task: Option<&Task>) -> PyResult<Vec<Ancestor>> {
             attempt_id,
             worker: this_worker(task)?,
             // The exceptions to retry are among the details, which only Python can read.
-            may_retry_errors: !task.template.details.is_empty(),
+            may_retry_errors: !is_in_actor && !task.template.details.is_empty(),
+            is_in_actor,
             replaces: task.template.replaces.map(|replaced| replaced.record),
         });
     }
@@ -112,21 +122,21 @@ pub fn of_child(py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
     Ok((is_for_an_ending || !ancestors.is_empty()).then(|| wire::to_bytes(&(ancestors, is_for_an_ending))))
 }
 
-/// The terms on which what this thread submits has its resources: it is superseded as soon as any of its ancestors is.
+/// The terms on which what this thread submits has its resources: it is superseded as soon as any function above it is.
 pub fn tenure_of_child(py: Python<'_>) -> PyResult<Tenure> {
-    let ancestors = ancestors_of(current_task(py)?.as_ref().map(Py::get))?.into_iter();
+    let ancestors = ancestors_of(current_task(py)?.as_ref().map(Py::get))?.into_iter().filter(|it| !it.is_in_actor);
     let creators = ancestors.map(|Ancestor { attempt_id, worker, .. }| Creator { attempt_id, worker, is_actor: false });
     Ok(Tenure { creators: creators.collect(), ..Tenure::default() })
 }
 
-/// An attempt's task, its owner, itself, and whether it may be retried after an exception.
-type Described = (String, Vec<u8>, Vec<u8>, bool);
+/// An attempt's task, its owner, itself, `may_retry_errors` and `is_in_actor`.
+type Described = (String, Vec<u8>, Vec<u8>, bool, bool);
 
 #[pyfunction]
 pub fn ancestry(py: Python<'_>) -> PyResult<Vec<Described>> {
     let describe = |it: Ancestor| {
         let (owner, name) = (wire::to_bytes(&it.attempt_id.record.owner), wire::to_bytes(&(it.attempt_id, it.worker)));
-        (it.task().to_string(), owner, name, it.may_retry_errors)
+        (it.task().to_string(), owner, name, it.may_retry_errors, it.is_in_actor)
     };
     Ok(ancestors_of(current_task(py)?.as_ref().map(Py::get))?.into_iter().map(describe).collect())
 }

@@ -1,4 +1,4 @@
-//! The attempts at functions whose results have not counted. Their children may outlive both them and their tasks.
+//! The attempts whose results have not counted. Their children may outlive both them and their tasks.
 
 use std::collections::BTreeMap;
 

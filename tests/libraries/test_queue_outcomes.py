@@ -1,0 +1,101 @@
+"""A call of a `Queue` that has raised has not happened, whatever becomes of its caller, unless its error says so."""
+
+import asyncio
+import itertools
+import os
+import signal
+
+import pytest
+
+import treadle
+from support import eventually
+from support.fleets import connected_fleet
+from support.processes import freeze, is_gone
+from support.tasks import Keeper
+from treadle.exceptions import ActorUnreachableError, AmbiguousPutError
+from treadle.util.queue import Queue, _tickets
+
+pytestmark = pytest.mark.treadle_only("Ray's queue loses and doubles these items")
+
+
+@pytest.fixture(autouse=True)
+def fleet():
+    with connected_fleet(1, cpus=2) as fleet:
+        yield fleet
+
+
+def interrupt(caller, call, step, cause, is_heard_again):
+    """Returns the error of a call whose wait for that step's answer fails, although the queue has taken the step."""
+
+    def run(_):
+        def get_by(ref, _deadline):
+            answer = treadle.get(ref)
+            if next(steps) != step:
+                return answer
+            error = ActorUnreachableError() if cause == "fault" else asyncio.CancelledError()
+            error._interruption = b""
+            raise error
+
+        steps, _tickets.get_by = itertools.count(1), get_by
+        if not is_heard_again:
+            _tickets._Ticket._tell = lambda *_: None
+        try:
+            call()
+        except BaseException as error:
+            return type(error), getattr(error, "__notes__", [])
+
+    return treadle.get(caller.call.remote(run))
+
+
+CERTAIN = pytest.mark.parametrize(("step", "cause"), [(1, "fault"), (1, "cancellation"), (2, "cancellation")])
+ERRORS = {"fault": ActorUnreachableError, "cancellation": asyncio.CancelledError}
+
+
+@CERTAIN
+def test_a_put_that_raised_adds_nothing_although_its_caller_is_killed(step, cause):
+    queue, caller = Queue(), Keeper.remote()
+    assert interrupt(caller, lambda: queue.put("raised"), step, cause, is_heard_again=False) == (ERRORS[cause], [])
+    treadle.kill(caller)
+    queue.put("end")
+    assert queue.get(timeout=60) == "end"
+    assert queue.empty()
+
+
+@CERTAIN
+def test_a_get_that_raised_takes_nothing_although_its_caller_is_killed(step, cause):
+    queue, caller = Queue(), Keeper.remote()
+    queue.put_nowait_batch(["first", "second"])
+    assert interrupt(caller, queue.get, step, cause, is_heard_again=False) == (ERRORS[cause], [])
+    pid = treadle.get(caller.pid.remote())
+    treadle.kill(caller)
+    eventually(lambda: is_gone(pid))
+    assert [queue.get_nowait(), queue.get_nowait()] == ["first", "second"]
+    assert queue.empty()
+
+
+def test_a_get_that_raised_takes_nothing_although_its_caller_stays_silent():
+    queue, caller = Queue(), Keeper.remote()
+    queue.put("item")
+    interrupt(caller, queue.get, 1, "fault", is_heard_again=False)
+    freeze(pid := treadle.get(caller.pid.remote()))
+    try:
+        assert queue.get(timeout=60) == "item"
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def test_a_put_that_meets_a_fault_in_its_last_step_says_so_and_adds_its_item_once():
+    queue, caller = Queue(), Keeper.remote()
+    assert interrupt(caller, lambda: queue.put("item"), 2, "fault", is_heard_again=True) == (AmbiguousPutError, [])
+    assert queue.get(timeout=60) == "item"
+    assert queue.empty()
+
+
+def test_a_get_that_meets_a_fault_in_its_last_step_says_so_and_gives_its_item_back():
+    queue, caller = Queue(), Keeper.remote()
+    queue.put("item")
+    kind, [note] = interrupt(caller, queue.get, 2, "fault", is_heard_again=True)
+    assert kind is ActorUnreachableError
+    assert "not known" in note
+    assert queue.get(timeout=60) == "item"
+    assert queue.empty()
