@@ -14,7 +14,7 @@ from treadle._objects.operations import wait
 from treadle._objects.resumable import Resumable, is_transient, until_final
 from treadle._objects.timed_reads import get_by
 from treadle._submission.actor_handle import ActorHandle
-from treadle.exceptions import ObjectLostError
+from treadle.exceptions import ActorDiedError, ObjectLostError
 
 __all__ = ["ActorPool"]
 
@@ -25,11 +25,17 @@ class _Call(NamedTuple):
     actor: ActorHandle[Any]
     refs: Any  # One ref, or a list of refs if the method has several returns.
 
+    def is_on(self, actor_id: str | None) -> bool:
+        """A call may also fail with the death of another actor, whose result it needed."""
+        return isinstance(self.actor, ActorHandle) and self.actor._actor_id.hex() == actor_id
+
 
 class ActorPool:
     """Runs one call at a time on each of `actors`, and queues the rest in this process.
 
     An actor counts as busy until its result has been taken. The pool is for use from one thread.
+
+    An actor that has died leaves the pool. While no actor is left, each queued item's result is an `ActorDiedError`.
     """
 
     def __init__(self, actors: Iterable[ActorHandle[Any]]) -> None:
@@ -37,6 +43,7 @@ class ActorPool:
         self._queued: deque[tuple[Callable[[Any, Any], Any], Any]] = deque()
         # The calls whose results have not been taken, oldest first. The key is the call's first ref.
         self._started: dict[ObjectRef[Any], _Call] = {}
+        self._last_death: ActorDiedError | None = None
 
     def map(self, fn: Callable[[Any, V], Any], values: Iterable[V]) -> Iterator[Any]:
         """Submits `fn(actor, value)` for each value, and returns an iterator over the results, in order.
@@ -52,12 +59,14 @@ class ActorPool:
     def _map(self, fn: Callable[[Any, V], Any], values: Iterable[V], take: Callable[[], Any]) -> Iterator[Any]:
         while self._started:
             self._finish(next(iter(self._started)))
+        if self._last_death is not None:
+            self._queued.clear()
         for value in values:
             self.submit(fn, value)
         return Resumable(self._results(take))
 
     def _results(self, take: Callable[[], Any]) -> Generator[Any, None, None]:
-        while self._started:
+        while self.has_next():
             yield (yield from until_final(take))
 
     def submit(self, fn: Callable[[Any, V], Any], value: V) -> None:
@@ -66,8 +75,8 @@ class ActorPool:
         self._start_queued()
 
     def has_next(self) -> bool:
-        """Whether any call has started whose result has not been taken."""
-        return bool(self._started)
+        """Whether any call has started, or has no actor left to run it, whose result has not been taken."""
+        return bool(self._started or (self._queued and self._last_death))
 
     def get_next(self, timeout: float | None = None, ignore_if_timedout: bool = False) -> Any:
         """Returns the result of the oldest call.
@@ -97,6 +106,9 @@ class ActorPool:
         self._start_queued()
 
     def _take(self, candidates: list[ObjectRef[Any]], timeout: float | None, discard_on_timeout: bool) -> Any:
+        if not candidates and self._queued and (death := self._last_death):
+            self._queued.popleft()
+            raise ActorDiedError(f"The pool has no actor left to run this item, so push one. {death}", death.actor_id)
         if not candidates:
             raise StopIteration("No more results to get.")
         began = time.monotonic()
@@ -118,7 +130,11 @@ class ActorPool:
         try:
             result = get_by(self._started[first_ref].refs, deadline)
         except Exception as error:
-            if not is_transient(error):
+            if isinstance(error, ActorDiedError) and self._started[first_ref].is_on(error.actor_id):
+                del self._started[first_ref]
+                # The error's own traceback would keep the pool's actors alive.
+                self._last_death = ActorDiedError(str(error), error.actor_id)
+            elif not is_transient(error):
                 self._finish(first_ref)
             raise
         self._finish(first_ref)
