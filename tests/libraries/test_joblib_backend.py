@@ -120,3 +120,14 @@ def test_a_keyword_that_the_backend_would_ignore_is_refused(keywords):
     with pytest.raises(UnsupportedError, match=next(iter(keywords))):
         joblib.Parallel(n_jobs=2, **keywords)([joblib.delayed(abs)(-1)])
     assert joblib.Parallel(n_jobs=2, initializer=None, max_nbytes=None)([joblib.delayed(abs)(-1)]) == [1]
+
+
+@pytest.mark.parametrize(
+    "options", [{"max_nbytes": None}, {"max_nbytes": "2M"}, {"mmap_mode": "c"}, {"mmap_mode": None}]
+)
+@pytest.mark.usefixtures("parallel")
+def test_a_call_can_change_an_array_that_joblib_would_have_copied(options):
+    array = np.zeros(1 << 18)
+    calls = (joblib.delayed(lambda it, index: write(it, index) or it.sum())(array, index) for index in range(2))
+    assert joblib.Parallel(2, batch_size=1, **options)(calls) == [1, 1]
+    assert not array.any()

@@ -6,6 +6,7 @@ Call `register_treadle()`, and then use `joblib.parallel_config("treadle")`.
 from __future__ import annotations
 
 import contextlib
+import math
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -21,9 +22,9 @@ from treadle.exceptions import UnsupportedError
 
 __all__ = ["TreadleBackend", "register_ray", "register_treadle"]
 
-# From this size, joblib's own backends share an array read-only instead of copying it.
-_SHARED_FROM_BYTES = 1 << 20
-# These keywords of `Parallel` would change what a call does. Its others only tune joblib's own backends.
+# Beyond this size, joblib's own backends by default share an array read-only instead of copying it.
+_MOST_COPIED_BYTES = 1 << 20
+# These keywords of `Parallel` would change what a call does, in ways that this backend cannot follow.
 _REFUSED_KEYWORDS = {"initializer", "env", *TaskOptions.__annotations__}
 
 
@@ -51,6 +52,7 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
         self._options = options
         self._executor = treadle.Executor(**options)
         self._shared: dict[int, _Shared] = {}
+        self._most_copied_bytes: float = _MOST_COPIED_BYTES
 
     def configure(self, n_jobs: int | None = 1, parallel: object = None, **keywords: Any) -> int:
         if refused := sorted(name for name in keywords.keys() & _REFUSED_KEYWORDS if keywords[name] is not None):
@@ -58,6 +60,8 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
                 f"Treadle's backend cannot take {', '.join(refused)} from Parallel. Give a task's options to "
                 "parallel_config. For an initializer, use treadle.util.multiprocessing.Pool."
             )
+        limit, mode = keywords.get("max_nbytes", _MOST_COPIED_BYTES), keywords.get("mmap_mode", "r")
+        self._most_copied_bytes = math.inf if limit is None or mode in (None, "c") else max(limit, _MOST_COPIED_BYTES)
         workers: int = super().configure(n_jobs, parallel, **keywords)
         return workers
 
@@ -104,7 +108,7 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
 
     def _share(self, value: object) -> object:
         size = getattr(value, "nbytes", 0)
-        if not isinstance(size, int) or size < _SHARED_FROM_BYTES:
+        if not isinstance(size, int) or size <= self._most_copied_bytes:
             return value
         if not type(value).__weakrefoffset__:
             return value
