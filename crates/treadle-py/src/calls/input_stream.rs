@@ -3,7 +3,7 @@
 //! It holds one batch of verified pieces, while the node reads the next. A read that raises leaves it where it was, so the task
 //! may ask again after a transient error.
 
-use pyo3::exceptions::{PyRuntimeError, PyStopIteration, PyTypeError, PyValueError};
+use pyo3::exceptions::{PyRuntimeError, PyStopAsyncIteration, PyStopIteration, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use treadle_core::owner::{Answer, Outage, Owner, Step};
 use treadle_core::protocol::ids::Span;
@@ -94,7 +94,7 @@ impl InputStream {
         refill(py, &mut unread)?;
         let session = unread.session().clone();
         // Frames that are decoded together share objects, and which ones arrive together differs in a rerun.
-        unread.batch.decode_next_of(py, &session, 1).transpose().map_err(|error| not_the_end(py, error))
+        unread.batch.decode_or_keep(py, &session).map_err(|error| not_the_end(py, error))
     }
 
     fn __length_hint__(&self, py: Python<'_>) -> PyResult<usize> {
@@ -122,8 +122,8 @@ impl InputStream {
 }
 
 /// A `StopIteration` from a value's own unpickling code must not pass for the end of the stream.
-fn not_the_end(py: Python<'_>, error: PyErr) -> PyErr {
-    if !error.is_instance_of::<PyStopIteration>(py) {
+pub(super) fn not_the_end(py: Python<'_>, error: PyErr) -> PyErr {
+    if !error.is_instance_of::<PyStopIteration>(py) && !error.is_instance_of::<PyStopAsyncIteration>(py) {
         return error;
     }
     let wrapped = PyRuntimeError::new_err("Unpickling a value of the stream raised StopIteration.");

@@ -2,11 +2,11 @@
 //!
 //! How many pieces the node sends at a time depends on faults, so they are grouped again here, by their sizes alone.
 
-use std::{iter, mem};
+use std::iter;
 
 use pyo3::prelude::*;
 
-use super::input_stream::InputStream;
+use super::input_stream::{InputStream, not_the_end};
 use crate::session;
 use crate::values::partitioned::{self, Group};
 use crate::values::piece_list::PieceList;
@@ -36,7 +36,12 @@ impl TableBatches {
             let Some(received) = self.stream.get().next_batch(py)? else { break };
             self.received = received;
         }
-        let (pieces, session) = (mem::take(&mut self.group).pieces, session::connect::current(py)?);
-        (!pieces.is_empty()).then(|| partitioned::merge(py, &session, pieces.into_iter())).transpose()
+        if self.group.pieces.is_empty() {
+            return Ok(None);
+        }
+        let (pieces, session) = (self.group.pieces.iter().map(|it| it.clone_ref(py)), session::connect::current(py)?);
+        let table = partitioned::merge(py, &session, pieces).map_err(|error| not_the_end(py, error))?;
+        self.group = Group::default();
+        Ok(Some(table))
     }
 }

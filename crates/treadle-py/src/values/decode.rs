@@ -45,6 +45,12 @@ impl VerifiedPiece {
         Self::identify(py, piece).filter(|(id, _)| *id == IdHash::default()).map(|(_, checked)| checked)
     }
 
+    /// The two share their memory.
+    pub fn clone_ref(&self, py: Python<'_>) -> Self {
+        let copy = self.copy.as_ref().map(|copy| copy.clone_ref(py));
+        Self { body: self.body.clone(), copy, buffers: self.buffers.clone(), ..*self }
+    }
+
     /// Wraps a value that lies inside a piece which has already been verified, and made private.
     fn inside_another(py: Python<'_>, tag: Tag, body: Bytes) -> Self {
         let copy = (tag == Tag::Bytes).then(|| PyBytes::new(py, &body).unbind());

@@ -126,6 +126,13 @@ impl PieceList {
         self.decoded.next().map(|value| Ok(value.into_bound(py)))
     }
 
+    /// Decodes the next piece by itself, and removes it only if that succeeds. No value may be left from [`Self::decode_next`].
+    pub fn decode_or_keep<'py>(&mut self, py: Python<'py>, session: &Session) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let value = self.pieces.as_slice().first().map(|piece| piece.decode(py, session)).transpose()?;
+        self.take(py);
+        Ok(value)
+    }
+
     /// Removes the next piece without decoding it. No value may be left from [`Self::decode_next`].
     pub fn take(&mut self, py: Python<'_>) -> Option<VerifiedPiece> {
         let piece = self.pieces.next()?;
