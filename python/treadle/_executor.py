@@ -9,7 +9,8 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from typing import Any, ParamSpec, TypeVar, Unpack
 
 from treadle import _native, _options
@@ -38,6 +39,13 @@ _is_exiting = False
 _Call = tuple[Callable[..., object], dict[int | str, object]]
 
 
+@dataclass(frozen=True)
+class _Exited:
+    """Stands for a call's `SystemExit`, which would end the worker, and so count as a crash and be retried."""
+
+    code: object
+
+
 @remote
 def _call(drift: Drift | None, call: _Call, places: list[int | str], /, *values_of_refs: object) -> object:
     function, arguments = call
@@ -45,7 +53,10 @@ def _call(drift: Drift | None, call: _Call, places: list[int | str], /, *values_
     args = [value for place, value in arguments.items() if isinstance(place, int)]
     kwargs = {place: value for place, value in arguments.items() if isinstance(place, str)}
     with contextlib.nullcontext() if drift is None else drift.applied():
-        return Copied(function(*args, **kwargs))
+        try:
+            return Copied(function(*args, **kwargs))
+        except SystemExit as request:
+            return _Exited(request.code)
 
 
 class _Future(futures.Future[T]):
@@ -70,11 +81,19 @@ class _Future(futures.Future[T]):
                 _cancel_task(ref)
             return True
 
+    def cancel_if_unstarted(self) -> None:
+        """The future stays pending until it is known whether the call had started, and if so until that has ended."""
+        if (ref := self._ref) is not None:
+            with contextlib.suppress(RayError):  # The job has ended, and the task with it.
+                _native.cancel_if_unstarted(ref)
+
     def settle(self, value: Any, error: BaseException | None) -> None:
         with self.in_hand():
             if isinstance(error, ObjectLostError) and is_transient(error) and (ref := self._ref) is not None:
                 error.object_refs = [ref]
                 error.add_note("The future keeps this error, but its call goes on. Its ref is in `object_refs`.")
+            if type(value) is _Exited:
+                value, error = None, SystemExit(value.code)
             super().settle(value, error)
 
     @contextlib.contextmanager
@@ -142,6 +161,30 @@ def _cancel_task(ref: ObjectRef[Any]) -> None:
         _native.cancel(ref, False, True)
 
 
+@dataclass(frozen=True, slots=True)
+class _SparedFuture:
+    """A future for the standard `map`, which counts on `cancel` to spare a call that has started."""
+
+    future: _Future[Any]
+
+    def cancel(self) -> None:
+        if isinstance(sys.exception(), KeyboardInterrupt):
+            self.future.cancel()  # Ctrl-C interrupts the workers of a process pool too.
+        else:
+            self.future.cancel_if_unstarted()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.future, name)
+
+
+@dataclass(frozen=True)
+class _Sparing(concurrent.futures.Executor):
+    executor: Any
+
+    def submit(self, fn: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        return _SparedFuture(self.executor.submit(fn, *args, **kwargs))
+
+
 class Executor(concurrent.futures.Executor):
     """Runs each submitted call as a task. The options are those of `remote`.
 
@@ -197,6 +240,12 @@ class Executor(concurrent.futures.Executor):
                 future.cancel()
                 raise
         return future
+
+    def map(
+        self, fn: Callable[..., T], *iterables: Iterable[Any], timeout: float | None = None, **options: Any
+    ) -> Iterator[T]:
+        """If the iterator raises or is dropped, the calls that have started finish, and the others are cancelled."""
+        return _Sparing(self).map(fn, *iterables, timeout=timeout, **options)
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Refuses further calls. With `wait`, returns once all calls and their callbacks have. The job goes on."""

@@ -319,6 +319,9 @@ def cancel(ref: ObjectRef[Any], force: bool, recursive: bool) -> None:
 def is_in_memory(ref: ObjectRef[Any]) -> bool:
     """Whether this process has the object's value or error, so that reading it would wait for no node."""
 
+def cancel_if_unstarted(ref: ObjectRef[Any]) -> None:
+    """Cancels the task unless it has started. If it has, it runs to its end, but is not retried."""
+
 def is_ready(ref: ObjectRef[Any]) -> bool:
     """Whether the object is saved or has failed, as far as this process knows. No message is sent."""
 

@@ -281,12 +281,19 @@ def _execute_under(drivers_settings: settings.Captured, prefix: bytes, rest: lis
         return _execute(Program(*program), [*exchanges.values(), *arguments[len(columns) :]], is_write=is_write)
 
 
+class _ExitError(Exception):
+    """Stands for a task's `SystemExit`, which would end the worker, and so count as a crash and be retried."""
+
+
 def _execute(program: Program, inputs: Sequence[Any], *, is_write: bool) -> Any:
     if "dask.dataframe" in sys.modules:
         import_module("treadle._dask.hashing")
         import_module("treadle._dask.filters")
     with attempting() as attempt:
-        result = program.run(inputs)
+        try:
+            result = program.run(inputs)
+        except SystemExit as request:
+            raise _ExitError(request.code) from request
     if is_write:
         return (result, attempt.staged), attempt.contents
     # A generator cannot be stored, and a task that returns one has its items taken for the task's results.
@@ -337,8 +344,10 @@ class _PendingTasks:
             try:
                 if _native.failure_of(ref):
                     treadle.get(ref)
-            except RayTaskError:
+            except RayTaskError as error:
                 if retry is None:
+                    if isinstance(error.cause, _ExitError):
+                        raise SystemExit(*error.cause.args) from error
                     raise
                 sequel = retry
             sequel()

@@ -351,6 +351,14 @@ impl Owner {
         result
     }
 
+    /// Cancels a task that has not started. One that has runs to its end, but is not retried.
+    pub fn cancel_if_unstarted(&mut self, record: RecordId) {
+        self.note_effect(SideEffect::CalledTreadle);
+        let Self { ctx, objects, placement, tasks, .. } = self;
+        _ = tasks.cancel(ctx, objects, placement, record, false, ChildPolicy::Unwanted);
+        self.route_component_events();
+    }
+
     /// Asks a process what has become of some attempts at its tasks. With no attempts, this asks only whether it lives. The
     /// answer is `Fates` or `Unanswered`.
     pub fn ask_about_attempts(&mut self, owner: OwnerId, attempts: Vec<(AttemptId, OwnerId)>) -> Step {

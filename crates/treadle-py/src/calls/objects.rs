@@ -52,6 +52,14 @@ pub fn cancel(r#ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
 }
 
 #[pyfunction]
+pub fn cancel_if_unstarted(r#ref: &ObjectRef) -> PyResult<()> {
+    let (object, session) = r#ref.locate()?;
+    session.with(|owner| owner.cancel_if_unstarted(object.record))?;
+    session.flush_soon();
+    Ok(())
+}
+
+#[pyfunction]
 pub fn is_ready(r#ref: &ObjectRef) -> PyResult<bool> {
     let (object, session) = r#ref.locate()?;
     Ok(session.with(|owner| {
