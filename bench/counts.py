@@ -41,7 +41,7 @@ OTHERS = "openat,close,statx,fstat,unlink,mmap,munmap,memfd_create"
 WAITING = "futex,ppoll,epoll_wait,epoll_pwait,timerfd_settime,sched_yield,restart_syscall,read,write"
 
 # A node samples its machine and exchanges heartbeats by the clock, so these calls grow with a run's time.
-BY_THE_CLOCK = re.compile(r'[<"](/proc/|/sys/|UDP)')
+BY_THE_CLOCK = re.compile(r'[<"](/proc/(?!self/fd)|/sys/|UDP)')
 
 Calls = list[tuple[str, str, str]]  # The name, the arguments and the result of each.
 

@@ -12,7 +12,8 @@ A name was free again as soon as the cluster did not list it.
 
 ## The fix
 
-A name is taken for as long as its stop command runs. That command is killed with the scaler, whose successor would not know of it. What the command has itself put in the background is not.
+A name is taken for as long as its stop command runs. That command is killed with the scaler, whose successor would not know of it.
+The first version used a parent-death signal, and an independent test showed that a script's children outlived that. The whole process group is now killed.
 
 ## The cost
 

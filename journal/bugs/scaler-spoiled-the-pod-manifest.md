@@ -12,7 +12,8 @@ The manifest was read as YAML 1.2, and kubectl reads YAML 1.1.
 
 ## The fix
 
-It is read with a library that knows that version's octal numbers, booleans and merge keys. Files of labels use the same library, which also skips a byte order mark.
+It is read with a library that knows that version's octal numbers, booleans and merge keys.
+Files of labels were moved to that library too, and moved back: it cannot keep the text of a value such as `null`.
 
 ## The cost
 

@@ -13,6 +13,7 @@ The membership came from the first node that answered, and a machine that it had
 ## The fix
 
 A plan that stops or forgets anything is made again after every node, silent ones too, has been asked for its members. If any does not answer, only machines that have drained, have ended or are still queued are stopped.
+A machine whose stop has to wait is replaced, and counts towards `--max`. The first version did neither, as an independent test showed.
 Asking every node at every look would cost the square of the cluster's size each second.
 
 ## The cost

@@ -78,4 +78,4 @@ def run(script: Path, flags: list[str]) -> None:
     print(printed)
     if status != 0 and "BUG:" in printed:
         raise BugShownError(script.stem)
-    assert status == 0, f"{script.stem} did not get as far as its bug"
+    assert status == 0 and "ok:" in printed, f"{script.stem} did not get as far as its bug"

@@ -1,6 +1,5 @@
 //! Reads a node's labels from `--labels`, `--labels-file` and `--zone`.
 
-use std::collections::BTreeMap;
 use std::fs;
 
 use treadle_core::protocol::labels::{Labels, NODE_ID_LABEL, ZONE_LABEL, check_label};
@@ -25,9 +24,8 @@ pub fn zone(name: &str) -> Result<String, String> {
 }
 
 fn from_yaml(text: &str) -> Result<Labels, String> {
-    let labels: BTreeMap<String, Option<String>> =
-        serde_saphyr::from_str(text).map_err(|error| format!("write YAML, such as `zone: a`: {error}"))?;
-    checked(labels.into_iter().map(|(key, value)| (key, value.unwrap_or_default())).collect())
+    let labels = serde_norway::from_str(text.trim_start_matches('\u{feff}'));
+    checked(labels.map_err(|error| format!("write YAML, such as `zone: a`: {error}"))?)
 }
 
 fn checked(labels: Labels) -> Result<Labels, String> {
@@ -49,8 +47,8 @@ mod tests {
         assert_eq!(from_text(r#"{"a.io/zone": "1", "spot": ""}"#), expected);
         assert_eq!(from_yaml("a.io/zone: '1'  # A comment.\nspot: ''"), expected);
         assert_eq!(from_yaml("\u{feff}a.io/zone: 1\r\nspot:\r\n"), expected);
-        assert_eq!(from_yaml(""), Ok(Labels::new()));
-        assert_eq!(from_yaml("a: 010\nb: true\nc: 1.50"), from_text("a=010,b=true,c=1.50"));
+        assert_eq!(from_yaml("---\n"), Ok(Labels::new()));
+        assert_eq!(from_yaml("a: 010\nb: true\nc: null"), from_text("a=010,b=true,c=null"));
         assert_eq!(from_text(""), Ok(Labels::new()));
         for bad in ["zone", "zone=a=b", "=a", r#"{"zone": 1}"#, "ray.io/node-id=1"] {
             assert!(from_text(bad).is_err(), "{bad}");

@@ -1,14 +1,12 @@
 //! The commands with which machines are started, stopped and listed.
 
 use std::io::{Seek, Write};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, fs, io};
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::process::{Signal, set_parent_process_death_signal};
 use serde_json::{Value, json};
 
 use super::planner::{Listed, Listing};
@@ -80,9 +78,6 @@ impl BackEnd {
             Self::Commands { stop, .. } => command(&["sh", "-c", stop]),
         };
         stop.env(MACHINE_VARIABLE, machine);
-        // The next scaler would not know of this command, and might give the name to a new machine while it was running.
-        // SAFETY: between the fork and the exec, this makes one system call.
-        unsafe { stop.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         stop
     }
 

@@ -12,7 +12,7 @@ mod tests;
 
 use std::os::unix::process::CommandExt;
 use std::path::{self, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -109,7 +109,9 @@ impl Scale {
         say_meanwhile(format_args!("Keeping {} to {} nodes, with machines called {}N.", self.min, self.max, pool.0));
         let planner = Planner::new(self.policy(pool.clone()), self.offer());
         let key_file = self.cluster.key_file.and_then(|file| path::absolute(file).ok());
-        Scaler { pool, planner, survey, back_end, key_file, commands: Vec::new(), was_partial: false }.run()
+        let stop_group = group_that_ends_with_this_process()
+            .map_err(|error| Error::BackEnd { program: "sh".into(), cause: error.to_string() })?;
+        Scaler { stop_group, pool, planner, survey, back_end, key_file, commands: Vec::new(), was_partial: false }.run()
     }
 
     fn policy(&self, pool: Pool) -> Policy {
@@ -135,7 +137,14 @@ fn pool_name(text: &str) -> Result<String, String> {
     is_valid.then(|| text.to_owned()).ok_or_else(rule)
 }
 
+/// Starts the leader of a process group, which kills the group once its input is closed.
+fn group_that_ends_with_this_process() -> io::Result<Child> {
+    Command::new("sh").args(["-c", "read _; kill -KILL 0"]).stdin(Stdio::piped()).process_group(0).spawn()
+}
+
 struct Scaler {
+    /// Stops run in this process group. The next scaler would not know of them, and might give their names to new machines.
+    stop_group: Child,
     pool: Pool,
     planner: Planner,
     survey: Survey,
@@ -226,7 +235,8 @@ impl Scaler {
     fn launch(&mut self, action: &Action, command: io::Result<Command>) {
         let key_file = self.key_file.as_ref().map(|file| ("TREADLE_KEY_FILE", file));
         // Ctrl-C must stop only the scaler, and not a node that a command runs.
-        match command.and_then(|mut command| command.envs(key_file).process_group(0).spawn()) {
+        let group = if matches!(action, Action::Stop(..)) { self.stop_group.id() as i32 } else { 0 };
+        match command.and_then(|mut command| command.envs(key_file).process_group(group).spawn()) {
             Ok(child) => self.commands.push((action.clone(), child)),
             Err(error) => self.on_failed(action, error),
         }

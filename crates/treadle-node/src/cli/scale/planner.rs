@@ -94,7 +94,7 @@ pub struct Planner {
     unwanted: Sustained,
     /// The machines that have no node yet, and since when each has been out of its back end's queue.
     starting: BTreeMap<String, Time>,
-    /// The machines that have been told to stop, and when to tell each again.
+    /// The machines that are to stop, and when next to tell each.
     stopping: BTreeMap<String, Time>,
     /// The machines that a failed start may have made, which their back end cannot tell, each with when that start failed.
     half_started: BTreeMap<String, Time>,
@@ -144,7 +144,7 @@ impl Look {
 
     fn may_have_unseen_node(&self, machine: &str) -> bool {
         let has_drained =
-            self.members.get(machine).is_some_and(|all| all.iter().any(|it| self.drained.contains(&it.0)));
+            self.members.get(machine).is_some_and(|all| all.iter().all(|it| self.drained.contains(&it.0)));
         self.is_partial && !has_drained && !matches!(self.listed(machine), Some(Listed::Queued | Listed::Ended))
     }
 }
@@ -213,18 +213,18 @@ impl Planner {
             }
         }
         let timeout = self.policy.start_timeout;
-        let is_overdue = |machine: &str, since| now - since >= timeout && !look.may_have_unseen_node(machine);
+        let is_overdue = |since| now - since >= timeout;
         self.half_started.retain(|it, _| {
             look.listing.is_none() && !look.members.contains_key(it) && !self.starting.contains_key(it)
         });
-        stops.extend(self.half_started.extract_if(.., |it, since| is_overdue(it, *since)).map(|it| (it.0, NOT_JOINED)));
+        stops.extend(self.half_started.extract_if(.., |_, since| is_overdue(*since)).map(|it| (it.0, NOT_JOINED)));
         for (machine, since) in std::mem::take(&mut self.starting) {
             if look.members.contains_key(&machine) {
                 self.failed_at = None;
             } else if look.has_ended(&machine) {
                 self.failed_at = Some(now);
                 actions.push(Action::ReportFailure(machine));
-            } else if is_overdue(&machine, since) {
+            } else if is_overdue(since) {
                 self.failed_at = Some(now);
                 stops.push((machine, NOT_JOINED));
             } else {
@@ -256,11 +256,12 @@ impl Planner {
         // Machines whose nodes are draining or silent do no work, but may still cost money.
         let absent =
             look.members.values().flatten().filter(|it| it.1 != MemberStatus::Dead && !look.is_working(it.0)).count();
+        let unstopped = self.stopping.values().filter(|&&at| at <= now).count();
         let room = self
             .policy
             .limits
             .max
-            .saturating_sub(look.usage.size() + absent + look.absent_unmanaged + self.starting.len());
+            .saturating_sub(look.usage.size() + absent + unstopped + look.absent_unmanaged + self.starting.len());
         // After a failure, single machines test whether starting works again.
         let may_test = |failed_at| usize::from(now - failed_at >= RETRY_AFTER && self.starting.is_empty());
         let count = wanted.min(room).min(self.failed_at.map_or(usize::MAX, may_test));
@@ -282,10 +283,13 @@ impl Planner {
         let is_there = look.listing.is_none() || !matches!(look.listed(machine), None | Some(Listed::Stopping));
         let is_due =
             self.stopping.get(machine).is_none_or(|&again_at| now >= again_at) && !look.being_stopped.contains(machine);
-        (is_there && is_due && !look.has_node(machine) && !look.may_have_unseen_node(machine)).then(|| {
-            self.starting.remove(machine);
-            self.stopping.insert(machine.to_owned(), if look.listing.is_some() { now + RETRY_AFTER } else { NEVER });
-            Action::Stop(machine.to_owned(), why)
-        })
+        if !is_there || !is_due || look.has_node(machine) {
+            return None;
+        }
+        let must_wait = look.may_have_unseen_node(machine);
+        let again_at = if look.listing.is_some() { now + RETRY_AFTER } else { NEVER };
+        self.starting.remove(machine);
+        self.stopping.insert(machine.to_owned(), if must_wait { now } else { again_at });
+        (!must_wait).then(|| Action::Stop(machine.to_owned(), why))
     }
 }

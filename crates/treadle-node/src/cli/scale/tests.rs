@@ -190,6 +190,13 @@ fn a_machine_that_may_have_joined_unseen_is_stopped_only_once_every_node_has_ans
 }
 
 #[test]
+fn machines_whose_stops_must_wait_are_replaced_within_the_greatest_size() {
+    let (mut planner, partial) = (planner(0), Look { is_partial: true, ..look(&[Dead, Dead], 2, None) });
+    let steps = [0, 600, 700, 1300, 1400].map(|it| plan(&mut planner, it, &partial));
+    assert_eq!(steps, ["start m3", "", "start m4", "", ""]);
+}
+
+#[test]
 fn a_name_is_not_given_out_again_while_its_stop_is_running() {
     let (mut planner, wanting) = (planner(0), look(&[], 2, None));
     assert_eq!([0, 600].map(|it| plan(&mut planner, it, &wanting)), ["start m1", "stop m1"]);

@@ -10,7 +10,7 @@ use super::abridging::abridge;
 use crate::Set;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
-use crate::protocol::ids::{InputListId, NodeId, RecordId};
+use crate::protocol::ids::{InputListId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{OwnerToNode, Sources};
 use crate::protocol::outcome::Outcome;
@@ -19,6 +19,8 @@ use crate::protocol::wire::{self, DeduplicatedBlob};
 
 /// A shorter list costs less to send again than to keep and compare.
 const COMPARE_FROM_RECORDS: usize = 256;
+/// A node must take in a whole list whatever memory it has, whereas it fetches other inputs only as it has room.
+const MOST_BYTES_OF_VALUES: usize = 32 << 20;
 
 #[derive(Debug, Default)]
 pub struct ListCopies {
@@ -73,7 +75,8 @@ impl ListCopies {
             self.told = None;
             self.misses.iter_mut().for_each(|misses| misses.unabridged = Edition::default());
         }
-        let present = || Sources(records.iter().map(|&record| (record, objects.outcome_of(record))).collect());
+        let me = ctx.id();
+        let present = || sources_of(me, objects, records);
         let encode = |sources: &Sources| DeduplicatedBlob(wire::to_bytes(sources).into());
         let common = self.common.encoded.get_or_insert_with(|| {
             let mut sources = present();
@@ -101,12 +104,24 @@ impl ListCopies {
     }
 }
 
+fn sources_of(me: OwnerId, objects: &Objects, records: &[RecordId]) -> Sources {
+    let mut bytes = 0;
+    let source = |&record: &RecordId| {
+        let outcome = objects.outcome_of(record);
+        bytes += outcome.value_bytes();
+        let is_fetched = bytes > MOST_BYTES_OF_VALUES && record.owner == me && matches!(outcome, Outcome::Value(_));
+        (record, if is_fetched { Outcome::WithOwner } else { outcome })
+    };
+    Sources(records.iter().map(source).collect())
+}
+
 /// Only a record's owner knows its holders' health, so a borrowed record must not have changed at all.
 fn is_still_good(ctx: &Context, objects: &Objects, told: &Sources) -> bool {
     told.0.iter().all(|(record, told)| match (told, objects.outcome_of(*record)) {
         (Outcome::Stored(told), Outcome::Stored(now)) if objects.owns(*record) => {
             leads_to_every_stripe(ctx, told, &now)
         }
+        (Outcome::WithOwner, Outcome::Value(_)) if record.owner == ctx.id() => true,
         (told, now) => *told == now,
     })
 }
