@@ -207,10 +207,11 @@ def test_a_chunk_that_was_absent_is_read_once_it_is_there(run):
     zarr.open_array(str(run.folder / "data/grid"), mode="w", shape=(2, 20_000), chunks=(1, 20_000), dtype="f8")[0] = 1
     script = """
         import zarr
-        grid = zarr.open_array(os.path.abspath("data/grid"), mode="r+")
+        grid = lambda mode: zarr.open_array("data/grid", mode=mode)
         if LIFE == 2:
-            grid[1] = 2
-        refs = [treadle.remote(lambda row: grid[row]).remote(row) for row in range(2)]
+            grid("r+")[1] = 2
+        read = treadle.remote(lambda row: grid("r")[row])
+        refs = [read.remote(row) for row in range(2)]
         print([int(row[0]) for row in treadle.get(refs)])
         crash_in(1)
     """
