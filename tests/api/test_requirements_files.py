@@ -57,3 +57,32 @@ def test_a_package_may_depend_on_treadle(version_from, tmp_path):
 def test_a_file_includes_the_one_beside_it(version_from, option, fields):
     files = {"report/all.txt": f"weft\n{option} pins.txt", "report/pins.txt": "weft==2.0", "pins.txt": "weft==1.0"}
     assert version_from(files, **fields) == "2.0"
+
+
+@pytest.mark.parametrize("spelling", ["-i {}", "--index-url={}", "-i '{}' --no-binary other"])
+def test_two_files_may_spell_one_index_differently(version_from, tmp_path, spelling):
+    index = tmp_path.as_uri()
+    files = {"all.txt": f"{spelling.format(index)}\n-r base.txt", "base.txt": f"--index-url {index}\nweft==2.0"}
+    assert version_from(files) == "2.0"
+
+
+@pytest.mark.parametrize("fields", [{}, {"working_dir": "."}])
+@pytest.mark.parametrize("folder", ["ticket #2", "c#"])
+def test_a_file_may_lie_in_a_folder_with_a_hash_sign(version_from, tmp_path, folder, fields):
+    for number in ("4.0", "5.0"):
+        wheels.wheel(tmp_path / "project" / folder / "wheels", "weft", number)
+    (tmp_path / "project" / folder / "pins.txt").write_text("weft<5")
+    assert version_from({f"{folder}/all.txt": "-f wheels\n-c pins.txt\nweft"}, **fields) == "4.0"
+
+
+@pytest.mark.usefixtures("version_from")
+def test_the_check_counts_the_nodes_treadle(shared_cluster, tmp_path):
+    def installed(number, requires):
+        pip = {"packages": ["--no-index", wheels.wheel(tmp_path, "weft", number, requires=requires)], "pip_check": True}
+        version = treadle.remote(lambda: __import__("weft").__version__)
+        return treadle.get(version.options(runtime_env={"pip": pip}).remote())
+
+    with treadle.init(shared_cluster.address):
+        assert installed("4.0", f"treadle=={treadle.__version__}") == "4.0"
+        with pytest.raises(treadle.exceptions.RuntimeEnvSetupError, match="treadle>=999"):
+            installed("5.0", "treadle>=999")

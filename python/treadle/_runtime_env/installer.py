@@ -26,7 +26,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 
-from treadle import _libc
+from treadle import _libc, _native
 from treadle._runtime_env import git_logins, local_files, package_versions
 from treadle._runtime_env.folder_cache import FolderCache, digest_of, is_unfinished
 from treadle._runtime_env.places import Places
@@ -123,7 +123,8 @@ class Installer:
             variables["UV_EXCLUDE"] = f"{excluded} {variables.get('UV_EXCLUDE', '')}".strip()
             variables |= git_logins.guard(scratch, log, variables)
             for arguments in commands:
-                with log.open("wb") as output:
+                is_check = arguments[:2] == ["pip", "check"]
+                with log.open("wb") as output, _treadle_listed_in(folder) if is_check else contextlib.nullcontext():
                     # A build may compile on every core, so `nice` keeps it from starving the node and other jobs.
                     done = subprocess.run(
                         [self._nice, self._uv, *arguments, *inputs.common_options],
@@ -159,6 +160,17 @@ class Installer:
             if total > self._most_bytes or is_unfinished(name):
                 self._cache.remove(name)
                 total -= sizes[name]
+
+
+@contextlib.contextmanager
+def _treadle_listed_in(environment: Path) -> Iterator[None]:
+    """Has uv count the node's Treadle as installed, since that is the one which the packages will get."""
+    record = Path(_site_folder(str(environment)), f"treadle-{_native.VERSION}.dist-info")
+    record.mkdir(exist_ok=True)
+    (record / "METADATA").write_text(f"Metadata-Version: 2.1\nName: treadle\nVersion: {_native.VERSION}\n")
+    (record / "WHEEL").write_text("Wheel-Version: 1.0\nTag: py3-none-any\n")
+    yield
+    shutil.rmtree(record)
 
 
 @contextlib.contextmanager

@@ -15,7 +15,7 @@ import zipfile
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
-from urllib.parse import unquote, urlsplit
+from urllib.parse import quote, unquote, urlsplit
 
 Kind = Literal["package", "links", "index", "requirements", "settings"]
 
@@ -112,7 +112,7 @@ class LocalFile(NamedTuple):
             option, value = split_option(line.strip())
             if OPTIONS.get(option) in ("requirements", "links"):
                 named = _named_in([f"{option} {value}"], variables, self.path.parent, start)
-                line = next((f"{option} {file.path}" for file in named), line)
+                line = next((f"{option} {in_statement(str(file.path))}" for file in named), line)
             yield line
 
     def _pyproject(self) -> dict[str, Any]:
@@ -190,6 +190,13 @@ def expanded(text: str, variables: Mapping[str, str]) -> str:
 def split_option(statement: str) -> tuple[str, str]:
     match = re.fullmatch(r"(--[\w-]+|-\w)[\s=]*(.*)", statement, re.DOTALL)
     return (match[1], match[2]) if match else ("", statement)
+
+
+def in_statement(path: str) -> str:
+    """Spells a path for a requirements file, where only a URL can hold a `#` that starts no comment."""
+    if "#" not in path:
+        return path
+    return "file://" + quote(os.path.join(f"${{{WORKING_DIR_VARIABLE}}}", path), safe="/${}")
 
 
 def read_lines(file: Path) -> list[str]:

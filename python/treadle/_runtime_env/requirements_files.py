@@ -3,10 +3,13 @@
 from __future__ import annotations
 
 import os
+import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from treadle._runtime_env import local_files
+
+_INDEX = re.compile(r"""(?:^|\s)(?:-i|--index-url)[\s=]+['"]?(.+?)['"]?(?=\s+--?\w|$)""")
 
 
 def read(field: str, path: str, sent: Sequence[str]) -> list[str]:
@@ -24,6 +27,10 @@ def _statements_in(file: Path, tops: list[Path], above: tuple[Path, ...]) -> Ite
     if file.resolve() in above:
         return
     for statement in local_files.statements_in(local_files.read_lines(file)):
+        if statement.startswith("-") and (index := _INDEX.search(statement)):
+            yield f"--index-url {index[1]}"  # With one spelling, `read` finds the repeats.
+            if not (statement := statement.replace(index[0], "", 1).strip()):
+                continue
         option, value = local_files.split_option(statement)
         kind, value = local_files.OPTIONS.get(option), value.strip("'\"")
         beside = file.parent / value
@@ -33,7 +40,7 @@ def _statements_in(file: Path, tops: list[Path], above: tuple[Path, ...]) -> Ite
         elif option in ("-r", "--requirement") and beside.is_file() and beside.suffix != ".toml":
             yield from _statements_in(beside, tops, (*above, file.resolve()))
         else:
-            yield f"{option} {_name_on_nodes(beside, tops)}"
+            yield f"{option} {local_files.in_statement(_name_on_nodes(beside, tops))}"
 
 
 def _name_on_nodes(path: Path, tops: list[Path]) -> str:
