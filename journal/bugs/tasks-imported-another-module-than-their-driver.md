@@ -15,7 +15,7 @@ and Python puts a script's folder before both.
 ## The fix
 
 Workers keep the driver's order. The driver notes the shipped modules that it overrides, and a node that lacks the overriding
-folder refuses to import those. A submission leaves out the files that would hide its `py_modules`.
+folder refuses to import those. A submitted command searches its `py_modules` first.
 
 ## The cost
 

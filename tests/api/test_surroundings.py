@@ -171,3 +171,58 @@ def test_a_colon_in_the_nodes_folder_hides_no_code_from_a_tasks_programs(tmp_pat
                     assert treadle.get(treadle.remote(lambda: os.system("python -c 'import rates'")).remote()) == 0
         finally:
             cluster.shutdown()
+
+
+@pytest.mark.parametrize("name", ["PYTHONPATH", "PYTHONUSERBASE"])
+def test_a_command_is_told_of_an_unused_folder_that_it_has_yet_to_make(shared_cluster, name):
+    missing = f"/tmp/{os.urandom(8).hex()}"
+    assert f"{missing} is not used" in "".join(output_of(shared_cluster, "true", env_vars={name: missing}))
+
+
+def test_a_submitted_script_may_have_the_name_of_one_of_its_py_modules(shared_cluster, tmp_path):
+    start = "print(sys.modules['sitecustomize'].ORIGIN)"
+    files = {"project/rates.py": COMPARISON.format(start=start), "project/sitecustomize.py": "ORIGIN = 'own'"}
+    write(tmp_path, files | {"rates/__init__.py": "ORIGIN = 'sent'"})
+    fields = {"working_dir": tmp_path / "project", "py_modules": [tmp_path / "rates"]}
+    assert {"own", "sent sent sent"} <= set(output_of(shared_cluster, "python rates.py", **fields))
+
+
+def test_a_task_with_its_own_working_dir_keeps_the_submitted_modules(shared_cluster, tmp_path):
+    program = """if True:
+        import treadle
+        def origin():
+            task = treadle.remote(lambda: __import__("rates").ORIGIN)
+            return treadle.get(task.options(runtime_env={"working_dir": "step"}).remote())
+        treadle.init()
+        print(origin(), treadle.get(treadle.remote(origin).remote()))
+    """
+    write(tmp_path, {"job/night.py": program, "job/step/rates.py": "ORIGIN = 'old'", "rates.py": "ORIGIN = 'sent'"})
+    fields = {"working_dir": tmp_path / "job", "py_modules": [tmp_path / "rates.py"]}
+    assert "sent sent" in output_of(shared_cluster, "python night.py", **fields)
+
+
+def test_an_appended_working_dir_hides_nothing_that_is_installed(shared_cluster, tmp_path, monkeypatch):
+    names = ["colorsys", "iniconfig", "rates"]
+    write(tmp_path, {f"{name}.py": "IS_SENT = True" for name in names})
+    monkeypatch.setattr(sys, "path", [*sys.path, str(tmp_path)])
+    treadle.init(shared_cluster.address, runtime_env={"working_dir": tmp_path})
+    is_sent = treadle.remote(lambda name: hasattr(__import__(name), "IS_SENT"))
+    assert treadle.get([is_sent.remote(name) for name in names]) == [False, False, True]
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_a_module_of_a_namespace_package_is_overridden_too(shared_cluster, tmp_path, monkeypatch, is_missing):
+    files = ["site/conf/eu/rates.py", "project/conf/eu/rates.py", "project/conf/eu/fees.py"]
+    write(tmp_path, {name: f"ORIGIN = {Path(name).parts[0]!r}" for name in files})
+    for folder in ("project", "site"):
+        monkeypatch.syspath_prepend(tmp_path / folder)
+    treadle.init(shared_cluster.address, runtime_env={"working_dir": tmp_path / "project"})
+    if is_missing:
+        (tmp_path / "site").rename(tmp_path / "elsewhere")
+    origin = treadle.remote(lambda name: __import__(f"conf.eu.{name}", fromlist=["ORIGIN"]).ORIGIN)
+    assert treadle.get(origin.remote("fees")) == "project"
+    if is_missing:
+        with pytest.raises(treadle.exceptions.RuntimeEnvSetupError, match=r"imports conf\.eu\.rates from .*site"):
+            treadle.get(origin.remote("rates"))
+    else:
+        assert treadle.get(origin.remote("rates")) == "site"

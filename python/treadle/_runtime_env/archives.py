@@ -72,6 +72,18 @@ def folders_in(archive: bytes) -> set[str]:
     return {str(path) for folder in innermost for path in (folder, *folder.parents)} - {"."}
 
 
+def subfolder(archive: bytes, name: str) -> bytes:
+    """Returns an archive of what lies in one of this one's folders."""
+    buffer = io.BytesIO()
+    with zipfile.ZipFile(io.BytesIO(archive)) as whole, zipfile.ZipFile(buffer, "w") as part:
+        for entry in whole.infolist():
+            top, _, rest = entry.filename.partition("/")
+            if top == name and rest:
+                contents, entry.filename = whole.read(entry), rest
+                part.writestr(entry, contents, compresslevel=1)
+    return buffer.getvalue()
+
+
 def _is_left_out(path: Path, is_folder: bool, rules: _Rules) -> bool:
     """As in git, a file overrules those of the same name in the folders above. It overrules no other source."""
     verdicts = {}

@@ -181,10 +181,18 @@ class JobSetup(NamedTuple):
         else:
             self._install(self.requirements, copies, working_dir, code_cache)
         if working_dir is not None:
-            # A task that packs a folder has its own copies on its path too, and those override nothing.
-            of_driver = [(name, folder) for name, folder in working_dir.overridden if folder in self.module_path]
-            overrides.refuse_if_missing(of_driver, _working_copy)
+            self._enforce_overrides(working_dir)
         package_versions.warn_of_differences(self.drivers_packages)
+
+    def _enforce_overrides(self, working_dir: CodePackage) -> None:
+        def is_sent(folder: str) -> bool:
+            is_copy = f"{folder}/".startswith(f"{_working_copy}/")
+            return is_copy or bool(_copies_of([folder], working_dir, _working_copy))
+
+        # A task that packs a folder has its own copies on its path too, and those override nothing.
+        of_driver = {name: folder for name, folder in working_dir.overridden if folder in self.module_path}
+        own, installed = split_at_standard_library(self.module_path)
+        overrides.enforce(of_driver, {*installed} - {*own}, is_sent)
 
     def _install(
         self,

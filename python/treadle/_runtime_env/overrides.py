@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import os
 import sys
-from collections.abc import Container, Iterable, Mapping
-from importlib.machinery import PathFinder
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from importlib.machinery import ModuleSpec, PathFinder
 
 from treadle.exceptions import RuntimeEnvSetupError
 
@@ -18,33 +19,46 @@ def modules_in(folders: Iterable[str]) -> set[str]:
     return {module.name for module in pkgutil.iter_modules(folders)}
 
 
-def find(entries: list[str], sent: Container[str], top: str) -> Overrides:
-    """`entries` are the driver's folders before the standard library. Workers search the folder `top` after those."""
-    sent_later = modules_in([top])
-    found: dict[str, str] = {}
-    for entry in reversed(entries):
-        if entry in sent:
-            sent_later |= (names := modules_in([entry]))
-            found = {name: folder for name, folder in found.items() if name not in names}
-        else:
-            found |= dict.fromkeys(sent_later & modules_in([entry]), entry)
-    return tuple(sorted(found.items()))
+def find(entries: Iterable[str], sent: Container[str]) -> Overrides:
+    """`entries` are the driver's folders, in the order in which it searches them."""
+    return tuple(sorted(_overridden("", {entry: entry for entry in entries}, sent)))
 
 
-def refuse_if_missing(overrides: Iterable[tuple[str, str]], copy: str) -> None:
-    """Makes an import fail if, for lack of the driver's folder here, it would give the module in `copy`."""
-    specs = ((PathFinder.find_spec(name), folder) for name, folder in overrides)
-    if missing := {spec.name: folder for spec, folder in specs if spec and (spec.origin or "").startswith(f"{copy}/")}:
-        sys.meta_path.insert(0, _Refusal(missing))
+def _overridden(prefix: str, folders: Mapping[str, str], sent: Container[str]) -> Iterator[tuple[str, str]]:
+    """`folders` has each entry's part of one package, which without an `__init__.py` may lie in several."""
+    in_copy = [folder for entry, folder in folders.items() if entry in sent]
+    if len(in_copy) == len(folders):
+        return
+    subfolders = (name for folder in in_copy for name in next(os.walk(folder), ("", [], []))[1])
+    for name in modules_in(in_copy).union(filter(str.isidentifier, subfolders)):
+        specs = {entry: spec for entry, folder in folders.items() if (spec := PathFinder.find_spec(name, [folder]))}
+        first = next((entry for entry, spec in specs.items() if spec.origin), None)
+        if first is None:
+            yield from _overridden(f"{prefix}{name}.", {entry: f"{folders[entry]}/{name}" for entry in specs}, sent)
+        elif first not in sent:
+            yield prefix + name, first
 
 
-class _Refusal:
-    def __init__(self, folders: Mapping[str, str]) -> None:
-        self._folders = folders
+def enforce(folders: Mapping[str, str], installed: Container[str], is_sent: Callable[[str], bool]) -> None:
+    """Keeps this process from importing the sent module under any name that the driver takes from another folder.
 
-    def find_spec(self, name: str, _path: object = None, _target: object = None, /) -> None:
-        if name in self._folders:
-            raise RuntimeEnvSetupError(
-                f"The driver imports {name} from {self._folders[name]}, which this node cannot use, and the "
-                "working_dir has another module of that name. Send the driver's in py_modules."
-            )
+    If that folder is among the driver's `installed` ones, the node's own installation may stand in for it.
+    """
+    if folders:
+        sys.meta_path.insert(sys.meta_path.index(PathFinder), _Finder(folders, installed, is_sent))
+
+
+class _Finder:
+    def __init__(self, folders: Mapping[str, str], installed: Container[str], is_sent: Callable[[str], bool]) -> None:
+        self._folders, self._installed, self._is_sent = folders, installed, is_sent
+
+    def find_spec(self, name: str, path: Sequence[str] | None = None, _target: object = None, /) -> ModuleSpec | None:
+        if name not in self._folders or (usual := PathFinder.find_spec(name, path)) is None:
+            return None
+        other = PathFinder.find_spec(name, [entry for entry in path or sys.path if not self._is_sent(str(entry))])
+        if other and other.origin and (other.origin == usual.origin or self._folders[name] in self._installed):
+            return other
+        raise RuntimeEnvSetupError(
+            f"The driver imports {name} from {self._folders[name]}, which this node cannot use, and the "
+            "working_dir has another module of that name. Send the driver's in py_modules."
+        )

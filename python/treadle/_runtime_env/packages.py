@@ -50,8 +50,13 @@ class PackedArchive(NamedTuple):
         aliases, searched = _aliases_of(source, archive), [os.path.abspath(entry) for entry in sys.path]
         parts = {"", *(f"/{name}" for name in archives.folders_in(archive))}
         sent = {entry for entry in searched if part_at(entry, str(source), aliases) in parts}
+        own, installed = split_at_standard_library(searched)
+        while installed and installed[-1] not in sent:
+            installed.pop()
+        # Workers search the top before the standard library, unless this process has given it a place.
+        top = [] if any(part_at(entry, str(source), aliases) == "" for entry in sent) else [str(source)]
         # A folder that this process does not search at all is sent for the sake of its modules, so they come first.
-        overridden = overrides.find(split_at_standard_library(searched)[0], sent, str(source)) if sent else ()
+        overridden = overrides.find([*own, *top, *installed], {*sent, *top}) if sent else ()
         return PackedArchive(source, True, archive, aliases, excludes, overridden)
 
     def ship(

@@ -10,16 +10,22 @@ import json
 import os
 import sys
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from treadle._runtime_env import variables
 from treadle._runtime_env.marked_paths import CommandsFolder
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 
+if TYPE_CHECKING:
+    from treadle._runtime_env.job_setup import JobSetup
+    from treadle._runtime_env.packages import PackedArchive
+
 _VARIABLE = "TREADLE_RUNTIME_ENV"
 # The subfolder of the archive that has the `py_modules`.
 _MODULES = ".py_modules"
+# This field is set if the `working_dir` has another module under the name of one of those.
+_CLASH = "modules_clash"
 
 
 def pack(runtime_env: Mapping[str, Any]) -> tuple[str, bytes]:
@@ -30,31 +36,33 @@ def pack(runtime_env: Mapping[str, Any]) -> tuple[str, bytes]:
     from treadle._runtime_env import packages
 
     requirements = Requirements.of(runtime_env)
-    fields = {"env_vars": dict(runtime_env.get("env_vars") or {})} | (
+    fields: dict[str, Any] = {"env_vars": dict(runtime_env.get("env_vars") or {})} | (
         requirements.runtime_env() if requirements else {}
     )
     parts, whole = packages.pack(runtime_env, ()), io.BytesIO()
     opened = [(part, zipfile.ZipFile(io.BytesIO(part.archive))) for part in parts]
     tops = {part.source.resolve() for part in parts if part.is_working_dir}
-    # Python searches a script's own folder first, so the files that would hide `py_modules` there stay behind.
     replaced = {
-        _module_at(name)
+        _module_at(name) or name
         for part, archive in opened
         if not part.is_working_dir and all((top / part.source.name).resolve() != part.source.resolve() for top in tops)
         for name in archive.namelist()
-    } - {None}
+        if name.endswith(".py")
+    }
     with zipfile.ZipFile(whole, "w") as joined:
         taken: set[str] = set()
         for part, archive in opened:
             for entry in archive.infolist():
                 contents, name = archive.read(entry), entry.filename
-                if part.is_working_dir:
-                    is_hidden = _module_at(name) in replaced
-                else:  # Of two modules with one name, the first counts, as it does in `init`.
-                    is_hidden, entry.filename = (key := _module_at(name) or name) in taken, f"{_MODULES}/{name}"
+                key = _module_at(name) or name
+                if not part.is_working_dir:
+                    if key in taken:  # Of two modules with one name, the first counts, as it does in `init`.
+                        continue
                     taken.add(key)
-                if not is_hidden:
-                    joined.writestr(entry, contents, compresslevel=1)
+                    entry.filename = f"{_MODULES}/{name}"
+                elif key in replaced:
+                    fields[_CLASH] = True
+                joined.writestr(entry, contents, compresslevel=1)
     return json.dumps(fields), whole.getvalue() if parts else b""
 
 
@@ -87,7 +95,9 @@ def apply(encoded: str, scratch: str, places: Places) -> None:
     if requirements := Requirements.of(fields):
         # No other job has this folder, so what is built from its files is not used again.
         installer.activate(requirements, os.path.basename(scratch) if os.getcwd() == scratch else None)
-    shipped = filter(os.path.isdir, [os.path.join(scratch, _MODULES), scratch])
+    shipped = list(filter(os.path.isdir, [os.path.join(scratch, _MODULES), scratch]))
+    if _CLASH in fields:
+        shipped.insert(0, os.path.join(os.path.dirname(__file__), "modules_first"))
     module_path = [*map(variables.as_entry, shipped), os.environ.get("PYTHONPATH")]
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, module_path))
 
@@ -108,6 +118,21 @@ def laid_under(runtime_env: Mapping[str, Any]) -> Mapping[str, Any]:
     return inherited | own
 
 
+def modules_inside(setup: JobSetup) -> list[PackedArchive]:
+    """Returns the submitted `py_modules` as an archive of their own, if they travel in the `working_dir` of `setup`."""
+    from pathlib import Path
+
+    from treadle._runtime_env import archives, packages
+
+    return [
+        packages.PackedArchive(
+            Path(package.source, _MODULES), False, archives.subfolder(packages.archive_of(package), _MODULES), (), ()
+        )
+        for package in setup.code_packages
+        if package.source == setup.submitted_folder and f"/{_MODULES}" in map(package.part_at, setup.module_path)
+    ]
+
+
 def commands_folder(runtime_env: Mapping[str, Any]) -> str | None:
     """Returns the `working_dir` of what `laid_under` gave, if that is the command's own folder."""
     return str(folder) if isinstance(folder := runtime_env.get("working_dir"), CommandsFolder) else None
@@ -115,4 +140,5 @@ def commands_folder(runtime_env: Mapping[str, Any]) -> str | None:
 
 def _fields() -> dict[str, Any]:
     fields: dict[str, Any] = json.loads(os.environ.get(_VARIABLE, "{}"))
+    fields.pop(_CLASH, None)
     return fields

@@ -12,7 +12,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
-from treadle._runtime_env import variables
+from treadle._runtime_env import submitted_env, variables
 from treadle._runtime_env.job_setup import JobSetup, working_copy
 from treadle._runtime_env.requirements import Requirements
 
@@ -51,9 +51,12 @@ class PackedRuntimeEnv(NamedTuple):
         """Ships the archives, adds their refs to `refs`, and returns `setup` with this `runtime_env` on top."""
         replaced = {archive.is_working_dir for archive in self.archives}
         kept = [package for package in setup.code_packages if package.is_working_dir not in replaced]
+        added = self.archives
+        if replaced == {True} and not kept and str(added[0].source) != setup.submitted_folder:
+            added = [*added, *submitted_env.modules_inside(setup)]
         return setup._replace(
             env_entries=variables.merged(setup.env_entries, self.env_vars),
-            code_packages=[*kept, *(archive.ship(setup.code_packages, refs, is_for_job) for archive in self.archives)],
+            code_packages=[*kept, *(archive.ship(setup.code_packages, refs, is_for_job) for archive in added)],
             requirements=self.requirements or setup.requirements,
         )
 

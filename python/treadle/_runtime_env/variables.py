@@ -78,7 +78,7 @@ def _names_in(text: str) -> set[str]:
 def set_safely(values: Mapping[str, str], places: Places, warn: Callable[[str, str], None] | None = None) -> None:
     """Sets this process's variables, without the places for code in them that another user could change.
 
-    `warn` is given each such place that exists, and where it could be changed.
+    `warn` is given each such place, even one that the job has yet to make, and where it could be changed.
     """
 
     def is_safe(name: str, entry: str) -> bool:
@@ -86,8 +86,8 @@ def set_safely(values: Mapping[str, str], places: Places, warn: Callable[[str, s
         if entry in entries_of(os.environ.get(name)) or (name == "LD_PRELOAD" and "/" not in entry):
             return True
         spot = places.weak_spot_of_named(entry or ".")
-        if spot is not None and warn is not None and os.path.exists(entry):
-            warn(entry, spot)
+        if spot is not None and warn is not None:
+            warn(entry or ".", spot)
         return spot is None
 
     for name, value in values.items():
@@ -99,8 +99,10 @@ def set_safely(values: Mapping[str, str], places: Places, warn: Callable[[str, s
         os.environ[name] = value
     if values.keys() & {"HOME", "PYTHONUSERBASE"}:  # Python runs the .pth files in the user's own site-packages.
         base = os.environ.get("PYTHONUSERBASE") or os.path.expanduser("~/.local")
-        if places.weak_spot_of_named(base) is not None:
+        if (spot := places.weak_spot_of_named(base)) is not None:
             os.environ["PYTHONNOUSERSITE"] = "1"
+            if warn is not None:
+                warn(base, spot)
     time.tzset()
 
 
