@@ -19,7 +19,7 @@ The command's folder is packed without its ignore files' rules, and its modules 
 
 ## The cost
 
-Ignored files that a command makes before `init` count towards the archive's limit.
+Ignored files that a command makes before `init` are sent, as far as the archive has room.
 
 ## The test
 

@@ -14,6 +14,7 @@ import sys
 import zipfile
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from types import CodeType, FunctionType
 from typing import Any
 
@@ -21,8 +22,9 @@ from treadle import _native
 from treadle._native import ObjectRef
 from treadle._resuming import installed_code
 from treadle._resuming.modules import OwnModules, names_in_code, script_path
-from treadle._runtime_env import packages
+from treadle._runtime_env import archives, local_files, packages
 from treadle._runtime_env.job_setup import CodePackage, JobSetup
+from treadle._runtime_env.uv_inputs import settings_in
 from treadle._serialization import code, pickling
 
 # These say how often, how long and with how much memory a task may be tried, which is what one changes after a failure.
@@ -101,7 +103,7 @@ def _describe_setup(setup: JobSetup) -> str:
         working_dir = setup.runtime_env().get("working_dir")
         requirements = requirements.with_local_digest(working_dir, setup.env_vars, has_every_node=lambda: True)
     versions = [_native.VERSION, setup.python, sorted(setup.drivers_packages.split()), requirements]
-    shipped = [(package.is_working_dir, _describe_package(package)) for package in setup.code_packages]
+    shipped = [(package.is_working_dir, _describe_package(package, setup)) for package in setup.code_packages]
     return json.dumps([versions, shipped, _describe_folder(setup), setup.env_entries, setup.hash_seed, setup.as_ray])
 
 
@@ -115,12 +117,30 @@ def _describe_folder(setup: JobSetup) -> str | None:
     return setup.folder
 
 
-def _describe_package(package: CodePackage) -> str:
-    """The script is left out, since its functions travel by value. A fix to one then keeps the results of others."""
-    if not (script := package.part_at(script_path())):
+def _describe_package(package: CodePackage, setup: JobSetup) -> str:
+    """The script is left out, since its functions travel by value. A fix to one then keeps the results of others.
+
+    So is what the command wrote in ignored files, such as its log, since no task that looks at those is adopted.
+    """
+    script = package.part_at(script_path()) or ""
+    if not script and package.source != setup.submitted_folder:
         return package.digest
-    digest = hashlib.blake2b()
+    parts, skips_ignored = set(), not _may_install_from(package, setup)
     with zipfile.ZipFile(io.BytesIO(packages.archive_of(package))) as archive:
-        for name in sorted(set(archive.namelist()) - {script.lstrip("/")}):
-            digest.update(json.dumps(name).encode() + hashlib.blake2b(archive.read(name)).digest())
-    return digest.hexdigest()
+        of_ignored = archives.folders_of_ignored(archive.infolist())
+        for entry in archive.infolist():
+            name, folder = entry.filename, os.path.dirname(entry.filename)
+            if skips_ignored and archives.is_ignored(entry):
+                parts.add((f"{folder}/" if folder in of_ignored else name, "ignored"))
+            elif name != script.lstrip("/"):
+                parts.add((name, hashlib.blake2b(archive.read(entry)).hexdigest()))
+    return hashlib.blake2b(json.dumps(sorted(parts)).encode()).hexdigest()
+
+
+def _may_install_from(package: CodePackage, setup: JobSetup) -> bool:
+    """No worker records which files the installer reads."""
+    if (wanted := setup.requirements) is None:
+        return False
+    variables = {**os.environ, **setup.env_vars, local_files.WORKING_DIR_VARIABLE: package.source}
+    named = local_files.named_by(wanted.lines, wanted.options, variables, package.source)
+    return bool(named or settings_in([Path(package.source)]))

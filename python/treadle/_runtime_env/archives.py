@@ -7,11 +7,13 @@ or that could write outside its folder, is refused both when it is packed and wh
 from __future__ import annotations
 
 import io
+import itertools
 import os
 import shutil
 import stat
+import warnings
 import zipfile
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path, PurePosixPath
 
 from treadle import _native
@@ -23,6 +25,13 @@ MOST_FILES = 50_000
 _NEVER_WANTED = (".git", "__pycache__")
 _IGNORE_FILES = (".gitignore", ".rayignore")
 _LARGEST_NAMED = 3
+# This counts folders too, and the files of which only the names are sent.
+_MOST_NAMES = 1_000_000
+_CODE = (".py", ".pyc", ".so")
+# These comments mark the entries of files that a submitted command has made, and that an ignore file names.
+_IGNORED, _WITHHELD = b"treadle: ignored", b"treadle: withheld"
+# A withheld file is a link to this. No name may be so long, so libraries raise, where they would skip a missing file.
+_NOWHERE = "This ignored file was too large to send. Pass it with put() or through shared storage.".ljust(256, ".")
 
 # Each rule has the name of its source, a folder, and the gitignore patterns that apply under that folder.
 _Rules = Sequence[tuple[str, Path, IgnoreFile]]
@@ -32,15 +41,20 @@ def pack(path: Path, *, under: str, excludes: Sequence[str], obeys_ignore_files:
     """Returns an archive of `path`.
 
     A folder's files are stored with the prefix `under`, and a single Python file is stored under that name. Any other
-    file must be a zip archive already, and is returned unchanged.
+    file must be a zip archive already, and is returned unchanged. Unless it `obeys_ignore_files`, the files
+    that those name are sent as far as there is room.
     """
     try:
         if path.is_dir():
-            ignore_files = _IGNORE_FILES if obeys_ignore_files else ()
-            found = _walk(path, [("excludes", path, IgnoreFile([*_NEVER_WANTED, *excludes]))], ignore_files, above=())
-            return _zip(path, ((Path(under, file.relative_to(path)).as_posix(), file) for file in found))
+            rules = [("excludes", path, IgnoreFile([*_NEVER_WANTED, *excludes]))]
+            found, marks = _list(path, rules, _IGNORE_FILES), {}
+            if not obeys_ignore_files:
+                _check_size(str(path), [(str(it.relative_to(path)), it.stat().st_size) for it in found if it.is_file()])
+                wanted, found = set(found), _list(path, rules, ())
+                marks = _mark_ignored(path, found, wanted)
+            return _zip(path, [(Path(under, file.relative_to(path)).as_posix(), file) for file in found], marks)
         if path.suffix == ".py":
-            return _zip(path, [(under, path)])
+            return _zip(path, [(under, path)], {})
         _check_size(str(path), [(path.name, path.stat().st_size)])
         archive = path.read_bytes()
         _open(str(path), archive).close()
@@ -50,19 +64,34 @@ def pack(path: Path, *, under: str, excludes: Sequence[str], obeys_ignore_files:
 
 
 def unpack(archive: bytes, folder: str) -> None:
-    """Creates only plain files and folders, never links, so that no entry can lead a later one outside `folder`."""
+    """Creates no link that leads anywhere, so that no entry can lead a later one outside `folder`."""
     with _open("The archive", archive) as opened:
         os.makedirs(folder)
         for entry in opened.infolist():
             target = Path(folder, entry.filename)
             (target if entry.is_dir() else target.parent).mkdir(parents=True, exist_ok=True)
-            if not entry.is_dir():
+            if entry.comment == _WITHHELD:
+                target.symlink_to(_NOWHERE)
+            elif not entry.is_dir():
                 with opened.open(entry) as source, target.open("wb") as copy:
                     shutil.copyfileobj(source, copy)
                 target.chmod(_mode(entry.external_attr >> 16))
-                os.utime(target, (_native.unpacked_time(str(target.relative_to(folder)), entry.file_size),) * 2)
+                time = _native.unpacked_time(str(target.relative_to(folder)), entry.file_size)
+                os.utime(target, (time + is_ignored(entry),) * 2)
+        of_ignored = folders_of_ignored(opened.infolist())
     for parent, _, _ in os.walk(folder):
-        os.utime(parent, (_native.unpacked_time("", 0),) * 2)
+        os.utime(parent, (_native.unpacked_time("", 0) + (os.path.relpath(parent, folder) in of_ignored),) * 2)
+
+
+def is_ignored(entry: zipfile.ZipInfo) -> bool:
+    """Such a file is dated a second later, so a named run's worker takes it for new. Keys then need not cover it."""
+    return entry.comment in (_IGNORED, _WITHHELD)
+
+
+def folders_of_ignored(entries: Sequence[zipfile.ZipInfo]) -> set[str]:
+    """Returns the subfolders whose own files are all ignored. They are dated as those files are."""
+    with_others = {os.path.dirname(entry.filename) for entry in entries if not is_ignored(entry)}
+    return {os.path.dirname(entry.filename) for entry in entries} - with_others - {""}
 
 
 def folders_in(archive: bytes) -> set[str]:
@@ -82,6 +111,41 @@ def subfolder(archive: bytes, name: str) -> bytes:
                 contents, entry.filename = whole.read(entry), rest
                 part.writestr(entry, contents, compresslevel=1)
     return buffer.getvalue()
+
+
+def _mark_ignored(folder: Path, found: Iterable[Path], wanted: set[Path]) -> dict[Path, bytes]:
+    """Returns the comments of the ignored files that a command has made. The largest are withheld if need be."""
+    statuses = {file: file.stat() for file in found if file.is_file()}
+    made = {
+        file: status.st_size
+        for file, status in statuses.items()
+        if file not in wanted
+        and status.st_mtime != _native.unpacked_time(str(file.relative_to(folder)), status.st_size)
+    }
+    files, size = len(statuses) - len(made), sum(status.st_size for status in statuses.values()) - sum(made.values())
+    marks, withheld = {file: _IGNORED for file in made if file.suffix not in _CODE}, []
+    for file in sorted(made, key=lambda file: (file in marks, made[file])):
+        files, size = files + 1, size + made[file]
+        if files > MOST_FILES or size > MOST_BYTES:
+            withheld.append(file)
+    if withheld:
+        warnings.warn(
+            f"The job's archive has no room for {len(withheld):,} of its ignored files, such as "
+            f"{withheld[-1].relative_to(folder)}. A task that opens one gets the error 'File name too long'. "
+            "Pass data with put() or through shared storage.",
+            stacklevel=1,
+        )
+    return marks | dict.fromkeys(withheld, _WITHHELD)
+
+
+def _list(folder: Path, rules: _Rules, ignore_files: Sequence[str]) -> list[Path]:
+    """Stops as soon as the list is sure to be refused."""
+    found, files = [], 0
+    for path in itertools.islice(_walk(folder, rules, ignore_files, above=()), _MOST_NAMES + 1):
+        found.append(path)
+        if ignore_files and (files := files + path.is_file()) > MOST_FILES:
+            break
+    return found
 
 
 def _is_left_out(path: Path, is_folder: bool, rules: _Rules) -> bool:
@@ -106,7 +170,7 @@ def _walk(folder: Path, rules: _Rules, ignore_files: Sequence[str], above: tuple
         rules = [*rules, (ignore.name, folder, IgnoreFile(lines))]
     is_empty = True
     for path in sorted(folder.iterdir()):
-        if _is_left_out(path, is_folder := path.is_dir(), rules):
+        if _is_left_out(path, is_folder := os.path.isdir(path), rules):
             continue
         for found in _walk(path, rules, ignore_files, (*above, real)) if is_folder else filter(Path.is_file, [path]):
             is_empty = False
@@ -115,9 +179,9 @@ def _walk(folder: Path, rules: _Rules, ignore_files: Sequence[str], above: tuple
         yield folder
 
 
-def _zip(source: Path, files: Iterable[tuple[str, Path]]) -> bytes:
-    listed = [named for named, _ in zip(files, range(MOST_FILES + 1), strict=False)]
-    _check_size(str(source), [(name, file.stat().st_size) for name, file in listed])
+def _zip(source: Path, listed: list[tuple[str, Path]], marks: Mapping[Path, bytes]) -> bytes:
+    sizes = [(name, file.stat().st_size) for name, file in listed if not file.is_dir() and marks.get(file) != _WITHHELD]
+    _check_size(str(source), sizes, len(listed))
     buffer = io.BytesIO()
     with zipfile.ZipFile(buffer, "w") as archive:
         for name, file in listed:
@@ -126,7 +190,9 @@ def _zip(source: Path, files: Iterable[tuple[str, Path]]) -> bytes:
                 continue
             entry = zipfile.ZipInfo(name)  # Every entry gets the same default date.
             entry.external_attr = (stat.S_IFREG | _mode(file.stat().st_mode)) << 16
-            archive.writestr(entry, file.read_bytes(), zipfile.ZIP_DEFLATED, compresslevel=1)
+            entry.comment = marks.get(file, b"")
+            contents = b"" if entry.comment == _WITHHELD else file.read_bytes()
+            archive.writestr(entry, contents, zipfile.ZIP_DEFLATED, compresslevel=1)
     return buffer.getvalue()
 
 
@@ -147,13 +213,17 @@ def _open(what: str, archive: bytes) -> zipfile.ZipFile:
                 "Make it again with relative paths and no links."
             )
     # Checking the declared sizes is enough, because `zipfile` never reads an entry past its declared size.
-    _check_size(what, [(entry.filename, entry.file_size) for entry in opened.infolist()])
+    files = (it for it in opened.infolist() if it.file_size or not (it.is_dir() or it.comment == _WITHHELD))
+    _check_size(what, [(entry.filename, entry.file_size) for entry in files], len(opened.infolist()))
     return opened
 
 
-def _check_size(what: str, sizes: list[tuple[str, int]]) -> None:
-    advice = "Leave files out with 'excludes', or before you submit with a .gitignore. "
-    advice += "Pass data with put() or through shared storage."
+def _check_size(what: str, sizes: list[tuple[str, int]], names: int = 0) -> None:
+    advice = "Leave files out with 'excludes' or a .gitignore, and pass data with put() or through shared storage."
+    if names > _MOST_NAMES:
+        raise RuntimeEnvSetupError(
+            f"{what} has more than {_MOST_NAMES:,} files and folders. Leave whole folders out with 'excludes'."
+        )
     if len(sizes) > MOST_FILES:
         raise RuntimeEnvSetupError(f"{what} has more than {MOST_FILES:,} files. {advice}")
     if (total := sum(size for _, size in sizes)) > MOST_BYTES:

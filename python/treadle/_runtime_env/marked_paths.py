@@ -37,6 +37,6 @@ def make_plain_in_yaml() -> None:
 
 
 class CommandsFolder(str):
-    """A folder of a submitted command. Ignore files have had their say, so its tasks get whatever it holds."""
+    """A folder of a submitted command. Ignore files have had their say, so its tasks get all that fits."""
 
     __slots__ = ()

@@ -225,9 +225,9 @@ class UvInputs:
     def _choose_settings(self) -> tuple[list[str], list[Path]]:
         """Returns the options that say where uv looks for a project's settings, and the files that it will find."""
         if self._working_dir_digest is not None:
-            return [], _settings_in([self._folder])
+            return [], settings_in([self._folder])
         if self._weak_spot_above(self._folder) is None:
-            return [], _settings_in([self._folder, *self._folder.parents])
+            return [], settings_in([self._folder, *self._folder.parents])
         own = self._folder / "uv.toml"
         if own.is_file() and self._places.weak_spot_of_named(str(own)) is None:
             self._variables.setdefault("UV_CONFIG_FILE", str(own))
@@ -251,7 +251,7 @@ def _spelt_out(word: str) -> list[str]:
     return [_FLAG_NAMES.get(each, each) for each in words]
 
 
-def _settings_in(folders: list[Path]) -> list[Path]:
+def settings_in(folders: list[Path]) -> list[Path]:
     files = [folder / name for folder in folders for name in _SETTINGS_FILES if os.access(folder / name, os.R_OK)]
     return [file for file in files if file.name == "uv.toml" or b"tool.uv" in file.read_bytes()]
 
