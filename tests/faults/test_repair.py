@@ -5,7 +5,7 @@ import socket
 import time
 import urllib.error
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -52,7 +52,8 @@ def test_nodes_drain_while_the_driver_is_paused(fleet):
     assert repair.drain_behind_a_paused_driver(fleet, count=100, size=256 * KIB, drains=3)["lost"] == 0
 
 
-def test_a_drain_does_not_wait_out_its_timeout_for_a_paused_driver_to_take_a_result(fleet, tmp_path):
+@pytest.mark.parametrize("has_time", [True, False])
+def test_a_drain_keeps_a_paused_drivers_result_until_its_timeout_and_no_longer(fleet, tmp_path, has_time):
     first, second = fleet.start(2)
     gate = Gate(tmp_path / "gate")
     program = f"""
@@ -67,13 +68,19 @@ def test_a_drain_does_not_wait_out_its_timeout_for_a_paused_driver_to_take_a_res
         treadle.init(address={first.address!r})
         say(treadle.get(work.remote()))
     """
-    with driver(program) as waiting:
+    with driver(program) as waiting, ThreadPoolExecutor() as threads:
         gate.wait_for(1)
         with paused(waiting.process):
             gate.open()
-            done = repair.drain(second, "--timeout=600", within_s=30)
-        assert done.returncode == 0 and "1 result that a driver or worker has not acknowledged" in done.stderr
-        assert waiting.hear() == "42"
+            if has_time:
+                drain = threads.submit(repair.drain, second, "--timeout=600", within_s=60)
+                # The node gives up on the driver meanwhile.
+                assert not wait([drain], timeout=30).done
+            else:
+                wait([drain := threads.submit(repair.drain, second, "--timeout=15", within_s=30)])
+        assert drain.result().returncode == 0 and waiting.hear() == "42"
+        assert ("1 result that a driver or worker has not acknowledged" in drain.result().stderr) != has_time
+        assert not has_time or len(gate.arrivals()) == 1
 
 
 def test_a_drain_does_not_wait_for_a_paused_driver_that_already_has_what_a_worker_returned(fleet):
