@@ -1,8 +1,21 @@
 //! `treadle submit --stop-on-signal`.
 
+use std::sync::Mutex;
 use std::{mem, process, ptr, thread};
 
 use super::Error;
+
+/// This is held while the job is being stopped. The TLS library aborts if a thread uses it while the process exits.
+static STOPPING: Mutex<()> = Mutex::new(());
+
+/// Dropping this waits for a stop that is under way, and lets no other begin.
+pub struct Armed;
+
+impl Drop for Armed {
+    fn drop(&mut self) {
+        mem::forget(STOPPING.lock());
+    }
+}
 
 /// The signals with which a command is told to end, while they are held back.
 pub struct StopSignals(libc::sigset_t);
@@ -37,14 +50,16 @@ impl StopSignals {
 
     /// Calls `stop` on another thread when the first signal comes. Later signals have no effect, since a supervisor may send one
     /// to this process and one to its group.
-    pub fn on_first(self, stop: impl FnOnce() -> Result<(), Error> + Send + 'static) {
+    pub fn on_first(self, stop: impl FnOnce() -> Result<(), Error> + Send + 'static) -> Armed {
         thread::spawn(move || {
             // SAFETY: both pointers are valid for the call.
             unsafe { libc::sigwait(&self.0, &mut 0) };
+            let _stopping = STOPPING.lock();
             if let Err(error) = stop() {
                 tell!("error: {error}");
                 process::exit(error.exit_status().into());
             }
         });
+        Armed
     }
 }

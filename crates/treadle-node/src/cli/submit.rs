@@ -152,11 +152,10 @@ impl Submit {
         };
         drop(others);
         announce(job, &node.member().address(), how, self.stop_on_signal);
-        if let Some(signals) = stop_signals {
+        let _armed = stop_signals.map(|signals| {
             let history = history.clone();
-            signals
-                .on_first(move || stop(job, history).map_err(|cause| Error::CannotStop { job, cause: cause.into() }));
-        }
+            signals.on_first(move || stop(job, history).map_err(|cause| Error::CannotStop { job, cause: cause.into() }))
+        });
         if self.no_wait {
             return write_out(format!("{job}\n").as_bytes()).map_err(|cause| Error::OutputLost { job, cause });
         }
