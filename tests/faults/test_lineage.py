@@ -168,10 +168,13 @@ def test_a_result_is_computed_again_from_an_input_that_has_an_actors_handle_insi
         log.add()
         seed, progress = settings["seed"], settings["progress"]
         treadle.get((treadle.get(progress)[0] if isinstance(progress, treadle.ObjectRef) else progress).pid.remote())
-        return noise(seed if isinstance(seed, bytes) else treadle.get(seed))
+        return noise(seed if isinstance(seed, bytes) else treadle.get(seed)) * 10
 
-    with connected_fleet(3) as fleet:
-        home, _, doomed = fleet.members
+    # Such a result may get a further copy. It does not fit on the node that survives, so every copy is lost.
+    with connected_fleet(1, object_store_memory="1MiB", spill_limit="1MiB") as fleet:
+        roomy = {"object_store_memory": "100MiB", "spill_limit": "100MiB"}
+        [home], [other, doomed] = list(fleet.members), fleet.start(2, **roomy)
+        eventually(lambda: len(treadle.nodes()) == 3)
         keeper, there = pinned(Keeper, home).remote(), preferring(doomed, read)
 
         def submit(keeper):
@@ -183,8 +186,9 @@ def test_a_result_is_computed_again_from_an_input_that_has_an_actors_handle_insi
         pid, results = submit(keeper) if caller == "the driver" else treadle.get(parent.remote(keeper))
         eventually(lambda: caller != "a worker that is gone" or is_gone(pid))
         time.sleep(1)  # The inputs would be freed in this time.
-        fleet.kill(doomed)
-        assert get_eventually(results) == [noise(LARGE)] * len(results)
+        fleet.kill(other, doomed)
+        fleet.start(**roomy)
+        assert get_eventually(results) == [noise(LARGE) * 10] * len(results)
         assert len(log.lines()) >= 2 * len(results)
 
 

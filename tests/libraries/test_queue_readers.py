@@ -588,10 +588,10 @@ def test_a_short_reader_keeps_its_items_when_a_long_one_is_cut_and_that_one_read
         assert treadle.get([short, long], timeout=30) == [0, 41]
 
 
-def test_the_rerun_of_a_gone_workers_task_fails_and_takes_no_other_items(fleet):
+def test_the_rerun_of_a_gone_workers_task_fails_and_takes_no_other_items():
     @treadle.remote(copies=1)
     def load(queue):
-        return list(iter(queue.get, "end")), bytes(300 * KIB)
+        return list(iter(queue.get, "end")), bytes(3000 * KIB)
 
     @treadle.remote(max_calls=1, max_retries=0, resources={"reader": 1})
     def start(queue, there):
@@ -599,12 +599,14 @@ def test_the_rerun_of_a_gone_workers_task_fails_and_takes_no_other_items(fleet):
         treadle.wait([ref], fetch_local=False)
         return ref
 
-    queue = Queue()
-    queue.put_nowait_batch([0, "end", 1])
-    [node] = fleet.start()
-    eventually(lambda: len(treadle.nodes()) == 2)
-    ref = treadle.get(start.remote(queue, NodeAffinitySchedulingStrategy(node.node_id, soft=True)))
-    eventually(lambda: in_actor(queue, lambda it: not it._tasks))
-    node.kill()
-    assert ref.future().exception(60).is_final
-    assert drained(queue) == [1]
+    # The result's further copy does not fit on the node that survives.
+    with connected_fleet(1, cpus=2, resources="reader=1", object_store_memory="1MiB", spill_limit="1MiB") as fleet:
+        queue = Queue()
+        queue.put_nowait_batch([0, "end", 1])
+        [node] = fleet.start(object_store_memory="100MiB", resources="other=1")
+        eventually(lambda: len(treadle.nodes()) == 2)
+        ref = treadle.get(start.remote(queue, NodeAffinitySchedulingStrategy(node.node_id, soft=True)))
+        eventually(lambda: in_actor(queue, lambda it: not it._tasks))
+        node.kill()
+        assert ref.future().exception(60).is_final
+        assert drained(queue) == [1]
