@@ -33,6 +33,8 @@ theme:
 
 markdown_extensions:
   - pymdownx.highlight
+  - pymdownx.snippets:
+      check_paths: true
   - pymdownx.superfences
 
 plugins:

@@ -12,11 +12,12 @@ An owner kept up to 512 MiB of small values, whatever its memory.
 
 ## The fix
 
-It keeps an eighth of its memory, between 16 and 512 MiB, and stores the rest.
+A driver keeps an eighth of its memory, between 16 and 512 MiB, and stores the rest.
+The first version held workers to their share too. An independent test found that an actor's 100,000 small puts then took 20 s, and not one.
 
 ## The cost
 
-A process with under 4 GiB begins to store small values sooner.
+A driver with under 4 GiB begins to store small values sooner, and each small put is then about fifty times as slow.
 
 ## The test
 

@@ -1,4 +1,4 @@
-//! One sequence for each kind of failure that the seeds still find. docs/known-issues.md describes them. Each test
+//! One sequence for each kind of failure that the seeds still find. The README lists them. Each test
 //! is expected to fail, and moves to another file when its bug is fixed.
 
 use treadle_core::node::{Event, MemorySample};

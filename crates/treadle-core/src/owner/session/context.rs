@@ -84,7 +84,9 @@ impl Context {
 
     /// Once this process has this many bytes of values in its memory, small values go to the store too, where they can spill.
     pub fn value_memory_budget(&self) -> usize {
-        (self.memory_bytes / 8).clamp(16 << 20, 512 << 20) as usize
+        // A worker may use far more than its share of its node's memory, and its node acts before the kernel does.
+        let share = if self.is_driver() { self.memory_bytes / 8 } else { u64::MAX };
+        share.clamp(16 << 20, 512 << 20) as usize
     }
 
     /// The size that the stored objects may have which only finished tasks keep alive. Each has two replicas.
