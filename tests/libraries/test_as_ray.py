@@ -210,15 +210,23 @@ def test_dafts_sinks_write_in_the_calling_process_although_daft_was_imported_fir
         """,
         "runners/native_runner": """
             class NativeRunner:
-                value = "written here"
+                value = {0: "written here"}
                 def run(self, builder):
                     query, to = builder.source
                     [read] = query.source  # Daft would mix the rows of several readers.
                     to += read()
                     return self, None
         """,
+        "daft": "class WriteMode: Append = 'append'",
+        "runners/partitioning": """
+            class LocalPartitionSet(dict):
+                set_partition, num_partitions = dict.__setitem__, dict.__len__
+        """,
         "runners/ray_runner": """
             generate_query_name = None
+
+            class DistributedPhysicalPlan:
+                from_logical_plan_builder = None
 
             class RayPartitionSet:
                 to_dask_dataframe = None
@@ -243,7 +251,7 @@ def test_dafts_sinks_write_in_the_calling_process_although_daft_was_imported_fir
 
         print(RayRunner().run(query), RayRunner().run(write), written, sep="\\n")
     """)
-    assert printed == ["run on the cluster", "('written here', None)", "['rows', 'rows']"]
+    assert printed == ["run on the cluster", "({0: 'written here'}, None)", "['rows', 'rows']"]
 
 
 def test_daft_replaces_a_silent_worker_and_its_limits_refuse_that_worker_first(run, tmp_path):
@@ -311,7 +319,8 @@ def test_daft_replaces_a_silent_worker_and_its_limits_refuse_that_worker_first(r
         treadle.kill = lambda actor: print("killed", actor is silent)  # Until the fault ends, the worker goes on.
         treadle._native.failure_of = lambda ref: types.SimpleNamespace(loss="actor_silent")
         (worker := flotilla.RaySwordfishActorHandle()).actor_handle = silent
-        asyncio.run(worker.submit_task(None)._get_result())
+        task = types.SimpleNamespace(context=lambda: {"query_id": "query"})
+        asyncio.run(worker.submit_task(task)._get_result())
         print(treadle.get([silent.claim.remote(counter), healthy.claim.remote(counter)]))
         print(flotilla.start_ray_workers(["healthy", "silent"]))
         assert flotilla.get_head_node_id() == treadle.get_runtime_context().get_node_id()
