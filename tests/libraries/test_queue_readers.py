@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import gc
 import os
 import sys
 import threading
@@ -610,3 +611,13 @@ def test_the_rerun_of_a_gone_workers_task_fails_and_takes_no_other_items():
         node.kill()
         assert ref.future().exception(60).is_final
         assert drained(queue) == [1]
+
+
+def test_an_actor_that_was_an_item_ends_once_its_reader_cannot_run_again(fleet):
+    queue, actor = Queue(), Keeper.remote()
+    in_actor(queue, lambda _: gc.disable())  # An idle actor may never collect.
+    pid = treadle.get(actor.pid.remote())
+    queue.put(actor)
+    del actor
+    treadle.get(treadle.remote(lambda: bool(queue.get())).remote())
+    eventually(lambda: is_gone(pid))

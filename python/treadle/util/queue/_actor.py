@@ -330,7 +330,9 @@ class _QueueActor:
         while self._tasks or self._staged or self._set_aside or self._taken:
             await asyncio.sleep(_SWEEP_S)
             now = time.monotonic()
-            self._tasks = {name: task for name, task in self._tasks.items() if task.ledger.is_needed}
+            for name in [name for name, task in self._tasks.items() if not task.ledger.is_needed]:
+                # The cycle through its attempts would keep the items until the garbage collector next ran.
+                self._tasks.pop(name).ledger.attempts.clear()
             self._keep_to_budget()
             due = [name for name, task in self._tasks.items() if task.due_at <= now]
             for task in (self._tasks[name] for name in due):
