@@ -52,8 +52,6 @@ impl SpillFiles {
         write: impl Fn(&Path) -> Result<T, IoError>,
     ) -> Result<T, IoError> {
         self.quota.spend((file, size), || {
-            // A cleaner of old files may have removed the folder. If it cannot be made, the write says why.
-            let _ = fs::create_dir(self.quota.folder_of(file));
             let path = self.path(file);
             write(&path).inspect_err(|_| _ = fs::remove_file(&path))
         })

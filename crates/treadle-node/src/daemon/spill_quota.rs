@@ -2,7 +2,8 @@
 //! The files stay within the node's limit, if it has one, and leave a reserve
 //! of their disk free, since users' own files and the job history are often on the same disk.
 
-use std::os::unix::fs::MetadataExt;
+use std::fs::DirBuilder;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
@@ -30,6 +31,8 @@ pub struct SpillQuota {
 
 struct SpillDisk {
     folder: PathBuf,
+    /// The device that had the folder when the node started.
+    device: Option<u64>,
     most_free_bytes: AtomicU64,
     /// What is being written, which the file system may still count as free.
     unwritten: AtomicU64,
@@ -66,6 +69,7 @@ impl SpillQuota {
     pub fn new(folders: &[PathBuf], limit: Option<u64>) -> Self {
         let disk = |folder: &PathBuf| SpillDisk {
             folder: folder.clone(),
+            device: space_of(folder).map(|space| space.device),
             most_free_bytes: space_of(folder).map_or(0, |space| space.free).into(),
             unwritten: 0.into(),
             reads: (Reads::Work as u8).into(),
@@ -91,7 +95,11 @@ impl SpillQuota {
             let result = self.space_on(disk).and_then(|space| {
                 let fits = self.limit.is_none_or(|it| total <= it)
                     && space.is_none_or(|it| unwritten + bytes <= disk.room(&it));
-                if fits { write() } else { Err(IoError::Full) }
+                if !fits {
+                    return Err(IoError::Full);
+                }
+                disk.restore_folder();
+                write()
             });
             disk.unwritten.fetch_sub(bytes, Ordering::Relaxed);
             match result {
@@ -207,6 +215,14 @@ impl SpillQuota {
 }
 
 impl SpillDisk {
+    /// A cleaner of old files may have removed the folder. What lies under an unmounted disk is not the node's to use.
+    fn restore_folder(&self) {
+        if self.folder.parent().and_then(|it| it.metadata().ok()).is_some_and(|it| Some(it.dev()) == self.device) {
+            // If the folder is still missing, the write says so.
+            let _ = DirBuilder::new().mode(0o700).create(&self.folder);
+        }
+    }
+
     /// Returns what is free beyond the reserve.
     fn room(&self, &Space { size, free, .. }: &Space) -> u64 {
         let most_free = self.most_free_bytes.fetch_max(free, Ordering::Relaxed).max(free);

@@ -16,6 +16,7 @@ use crate::Set;
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
+use crate::protocol::groups::GroupView;
 use crate::protocol::ids::{NodeId, RecordId};
 use crate::protocol::labels::NODE_ID_LABEL;
 use crate::protocol::member::Health;
@@ -46,12 +47,22 @@ fn lost_nodes(ctx: &Context, template: &Template) -> Option<Vec<NodeId>> {
         Strategy::OnNode { node, soft: false } => vec![node],
         _ => template.label_selector.named_nodes()?.into_iter().filter_map(parse).collect(),
     };
-    // A node that is in trouble itself gives up on nodes that others can still read from.
-    let lost_from = if ctx.is_usable(ctx.node().id) { Health::GivenUp } else { Health::Dead };
+    // A silent node may return with what the task needs, and a failure elsewhere would lose the result for good.
     let is_lost = |&node: &NodeId| {
-        ctx.health(node) >= lost_from || ctx.cluster().member_state(node).is_none_or(|it| it.has_begun_to_drain())
+        ctx.health(node) == Health::Dead || ctx.cluster().member_state(node).is_none_or(|it| it.has_begun_to_drain())
     };
     (ctx.cluster().has_membership() && !ctx.has_no_node() && nodes.iter().all(is_lost)).then_some(nodes)
+}
+
+/// Returns a bundle's node if it was chosen for more than CPUs, since the bundle's tasks may need that without saying so.
+fn particular_node(group: &GroupView, index: Option<u32>) -> Option<NodeId> {
+    let (index, shape) = (index.unwrap_or(0) as usize, &group.shape);
+    let bundle = shape.bundles.get(index)?;
+    let is_particular = !bundle.label_selector.is_empty()
+        || bundle.resources.has_named()
+        || shape.preferred_node.is_some()
+        || shape.domain_label.is_some();
+    group.nodes.get(index).copied().flatten().filter(|_| is_particular)
 }
 
 fn successor_of(ctx: &Context, lost: &[NodeId]) -> Option<NodeId> {
@@ -89,12 +100,14 @@ impl Tasks {
             let moves = if placement.groups().is_removed(choice.group) { is_inside } else { is_over };
             let mut moved = moves.then(|| Template::clone(template))?;
             mem::swap(&mut moved.resources.bundle, &mut moved.left_bundle);
+            let group = placement.groups().get(choice.group).filter(|_| is_inside);
+            let node = group.and_then(|it| particular_node(it, choice.index));
+            moved.strategy = node.map_or(Strategy::Default, |node| Strategy::OnNode { node, soft: true });
             return Some(moved);
         }
         let lost = lost_nodes(ctx, template)?;
         let successor = successor_of(ctx, &lost);
-        // A node that has been given up on has been waited for already.
-        let moves = successor.is_some() || is_over || lost.iter().all(|&it| ctx.health(it) == Health::GivenUp);
+        let moves = successor.is_some() || is_over;
         let mut moved = moves.then(|| Template::clone(template))?;
         moved.strategy = successor.map_or(Strategy::Default, |node| Strategy::OnNode { node, soft: true });
         for requirements in &mut moved.label_selector.alternatives {

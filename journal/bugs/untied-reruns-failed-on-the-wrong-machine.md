@@ -1,0 +1,24 @@
+# Untied reruns failed on the wrong machine
+
+## How it showed
+
+A rerun left a node that was only paused, or a bundle that was only busy. It failed on a machine that lacked its data, and its result was lost.
+
+Found by an independent test of the fixes to reruns.
+
+## The cause
+
+[Untying](reruns-failed-for-a-node-or-a-group-that-had-gone.md) took 15 s of silence for a loss, and dropped a bundle's labels with the bundle.
+
+## The fix
+
+A rerun leaves only a node that is dead or leaving. Outside a bundle that asked for more than CPUs, it stays on that bundle's node.
+**Still open:** a rerun's subtask is untied even from a node that the first run had found dead.
+
+## The cost
+
+A result whose task is tied to a vanished machine gives errors that are not final until that node is forgotten or restarted.
+
+## The test
+
+`tests/fixed_issues/rerun_leaves_a_paused_node_that_it_is_tied_to.py`, and `tests/fixed_issues/rerun_leaves_a_busy_bundle_for_a_machine_that_cannot_run_it.py`.
