@@ -39,6 +39,49 @@ def test_only_tasks_that_would_repeat_each_others_draws_are_refused(make):
     assert [draw(shared).compute(), shared.random()] == [twin.random() for _ in range(3)][1:]
 
 
+@pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])
+def test_a_generator_that_a_task_has_made_is_drawn_from_by_one_task_only(make):
+    draw = dask.delayed(lambda generator: generator.random())
+    made, held = dask.delayed(make)(0), dask.delayed(lambda: {"a": make(0), "b": make(0)})()
+    passed_on = [dask.delayed(lambda it: it["a"])(held) for _ in range(2)]
+    for repeating in ([draw(made), draw(made)], [*passed_on, *map(draw, passed_on)]):
+        with pytest.raises(UnsupportedError, match="same numbers"):
+            dask.compute(repeating)
+    step = dask.delayed(lambda generator: (generator.random(), generator))
+    first = step(made)
+    for right in ([draw(held["a"]), draw(held["b"])], [first[0], step(first[1])[0]]):
+        assert dask.compute(right) == dask.compute(right) == dask.compute(right, scheduler="sync")
+    assert type(dask.compute(made, first)[1][1]) is type(make(0))
+
+
+@pytest.mark.parametrize("make", [np.random.default_rng, np.random.RandomState, random.Random])
+def test_tasks_may_share_a_generator_that_each_seeds_before_it_draws(make):
+    def simulate(generator, seed):
+        if isinstance(generator, np.random.Generator):
+            generator.bit_generator.state = make(seed).bit_generator.state
+        else:
+            generator.seed(seed)
+        return generator.random()
+
+    for shared in (make(0), dask.delayed(make)(0)):
+        runs = [dask.delayed(simulate)(shared, seed) for seed in range(4)]
+        assert list(dask.compute(*runs)) == [make(seed).random() for seed in range(4)]
+
+
+@pytest.mark.parametrize("make", [np.random.RandomState, random.Random])
+def test_seeding_does_not_excuse_an_earlier_draw(make):
+    shared = make(0)
+    with pytest.raises(UnsupportedError, match="same numbers"):
+        dask.compute([dask.delayed(lambda seed: (shared.random(), shared.seed(seed)))(seed) for seed in (1, 2)])
+
+
+@pytest.mark.parametrize("kind", [np.random.MT19937, np.random.Philox, np.random.SFC64])
+def test_no_number_of_draws_is_taken_for_seeding(kind):
+    shared = np.random.Generator(kind(0))
+    with pytest.raises(UnsupportedError, match="same numbers"):
+        dask.compute([dask.delayed(lambda: shared.random(1000))() for _ in range(2)])
+
+
 def test_a_lock_excludes_the_tasks_of_other_workers(gate, tmp_path):
     lock, total = SerializableLock(), tmp_path / "total"
 
