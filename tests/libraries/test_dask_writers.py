@@ -277,6 +277,24 @@ def test_store_fills_a_delayed_target_itself_and_not_a_copy(enabled, tmp_path):
     assert dask.compute(made, stored)[0].all()
 
 
+def test_the_calls_that_load_the_data_stay_on_the_nodes_although_a_delayed_target_needs_them(enabled):
+    loaders = [dask.delayed(lambda: np.array([os.getpid()]))() for _ in range(2)]
+    data = da.concatenate([da.from_delayed(it, (1,), int) for it in loaders])
+    target = dask.delayed(np.zeros)(2, dask.delayed(np.result_type)(*loaders))
+    pids = dask.compute(target, da.store(data, target, compute=False))[0]
+    assert pids.all() and os.getpid() not in pids
+
+
+def test_a_target_that_is_part_of_the_datas_source_is_filled_or_refused(enabled, tmp_path):
+    np.save(path := tmp_path / "rows.npy", np.array([[1, 2], [0, 0]]))
+    both = dask.delayed(np.load)(path, mmap_mode="r+")
+    data = da.from_delayed(both[0], (2,), int)
+    with pytest.raises(UnsupportedError, match="only a copy"):
+        da.store(data, dask.delayed(lambda rows: rows[1])(both))
+    da.store(data, both[1])
+    assert np.load(path).tolist() == [[1, 2], [1, 2]]
+
+
 def test_output_that_could_not_be_read_back_is_refused(enabled, tmp_path):
     with pytest.raises(UnsupportedError, match="memory://"):
         frame_of(rows).to_csv("memory://sales/*.csv")

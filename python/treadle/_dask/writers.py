@@ -20,8 +20,9 @@ from dask.utils import key_split
 from fsspec import AbstractFileSystem, filesystem
 from fsspec.core import OpenFile
 
+from treadle._dask import targets
 from treadle._dask.diversion import StagingFileSystem
-from treadle._dask.nodes import InDriver, Kept, Key, Write
+from treadle._dask.nodes import InDriver, Key, Write
 from treadle._dask.zarr_chunks import Block, StagedStore, block_of
 from treadle._native import ObjectRef
 from treadle._output.folder import Folder, absolute
@@ -77,6 +78,7 @@ class _Rewriter:
         self._zarr_blocks: list[tuple[Key, Any, Block]] = []
         self._as_fused: dict[Key, Any] = {}
         self._delayed_targets: list[Key] = []
+        self._stored_chunks: list[Key] = []
         self._changed_files: set[str] = set()
         # Each target that `store` is to return, by its id, with the keys that give it.
         self._returned_targets: dict[int, tuple[Any, list[Key]]] = {}
@@ -98,6 +100,7 @@ class _Rewriter:
             block = block_of(*map(_constant, (*node.args[1:3], node.kwargs.get("region"))))
             self._zarr_blocks += [(key, node, block)] if block else []
             self._delayed_targets += Task(None, _identity, node.args[1]).dependencies
+            self._stored_chunks += Task(None, _identity, node.args[0]).dependencies
         if _OF_HDF in writers:
             self._changed_files |= {
                 os.path.realpath(_literal(task.args[2].args[1])) for task in _calls_of(_OF_HDF, node)
@@ -113,15 +116,8 @@ class _Rewriter:
             self.nodes[key] = Write(key, _identity, staged)
 
     def keep_delayed_targets(self) -> None:
-        """A target may be part of what any delayed call before it gives. The chunks of collections have other keys."""
-        seen: set[Key] = set()
-        while self._delayed_targets:
-            node = self.nodes.get(key := self._delayed_targets.pop())
-            if isinstance(key, str) and key not in seen and isinstance(node, Alias | Task):
-                seen.add(key)
-                if not isinstance(node, InDriver | Write):
-                    self._delayed_targets += node.dependencies
-                    self.nodes[key] = node if isinstance(node, Alias) else Kept(key, _identity, self._with_data(node))
+        if self._delayed_targets:
+            targets.keep(self.nodes, self._delayed_targets, self._stored_chunks, self._with_data)
 
     def read_changed_files_here(self) -> None:
         """HDF5 lets no other process open a file that is being written."""

@@ -1,0 +1,38 @@
+"""One delayed call gives both the data and a target of the user's own class, which another function picks out.
+
+`da.store` must fill the target, or raise. It fills a copy. `--control` picks the target by its index.
+
+Cause: `_unless_part_of` in python/treadle/_dask/targets.py knows only NumPy's and Zarr's targets to be in memory.
+"""
+
+import sys
+
+import dask
+import dask.array as da
+import numpy as np
+
+import treadle
+from treadle.exceptions import UnsupportedError
+from treadle.util.dask import enable_dask_on_treadle
+
+
+class Total:
+    value = 0
+
+    def __setitem__(self, _index, cells):
+        self.value += cells.sum()
+
+
+total = Total()
+both = dask.delayed(lambda: (np.ones(4), total))()
+target = both[1] if "--control" in sys.argv else dask.delayed(lambda pair: pair[1])(both)
+with treadle.init(num_cpus=2, object_store_memory=128 << 20), enable_dask_on_treadle():
+    try:
+        da.store(da.from_delayed(both[0], (4,), float), target)
+    except UnsupportedError:
+        print("ok: the target is refused")
+        sys.exit(0)
+if total.value != 4:
+    print(f"BUG: store returned, and the target has {total.value} of 4")
+    sys.exit(1)
+print("ok: the target is filled")
