@@ -32,6 +32,18 @@ def test_what_a_trial_writes_in_its_own_folder_is_kept(is_local: bool, tmp_path:
     assert (tmp_path / result.path / "model").read_text() == "weights"
 
 
+@pytest.mark.parametrize("name", ["", "checkpoint_{:06}"])
+def test_a_checkpoint_from_the_trials_folder_has_its_own_model_only(name: str, tmp_path: Path) -> None:
+    def fit(_config: Any) -> None:
+        for epoch in range(3):
+            (folder := Path(tune.get_context().get_trial_dir(), name.format(epoch))).mkdir(exist_ok=True)
+            (folder / "model").write_text(str(epoch))
+            tune.report({}, checkpoint=tune.Checkpoint.from_directory(folder))
+
+    [result] = tune.Tuner(fit, run_config=tune.RunConfig(storage_path=str(tmp_path))).fit()
+    assert [it.read_text() for it in sorted(Path(result.path).glob("checkpoint_*/**/model"))] == ["0", "1", "2"]
+
+
 def test_what_the_driver_has_registered_outlasts_the_keepers_process() -> None:
     for key in ("kept", "deleted"):
         internal_kv._internal_kv_put(key, "value")

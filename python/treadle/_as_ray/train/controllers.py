@@ -23,7 +23,9 @@ def _patch_trainer(module: Any) -> None:
         quiet = {
             module.RAY_WARN_BLOCKING_GET_INSIDE_ASYNC_ENV_VAR: module.DEFAULT_RAY_WARN_BLOCKING_GET_INSIDE_ASYNC_VALUE
         }
-        restarts = trainer.run_config.failure_config.controller_failure_limit
+        # By default the controller's own limit is endless, since Train applies it only to errors that pass.
+        limits = trainer.run_config.failure_config
+        restarts = limits.max_failures if limits.controller_failure_limit == -1 else limits.controller_failure_limit
         controller = module.ray.remote(
             num_cpus=0,
             max_restarts=restarts,

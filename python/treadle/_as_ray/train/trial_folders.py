@@ -6,15 +6,22 @@ it is the trial's own folder in `storage_path`, or for an object store, one that
 
 from __future__ import annotations
 
+import copy
 import os
+import re
+import shutil
+import tempfile
+from pathlib import Path
 from typing import Any
+
+from treadle._runtime_env.task_folder import scratch_folder
 
 
 def _patch_session(module: Any) -> None:
     from pyarrow.fs import LocalFileSystem
     from ray.train._internal.storage import _upload_to_fs_path
 
-    finish = module._TrainSession.finish
+    finish, report = module._TrainSession.finish, module._TrainSession.report
 
     def trial_dir(session: Any) -> Any:
         storage, folder = session.storage, session.trial_info.logdir
@@ -30,6 +37,22 @@ def _patch_session(module: Any) -> None:
             if folder := vars(session).pop("_folder_to_upload", None):
                 _upload_to_fs_path(folder, session.storage.storage_filesystem, session.storage.trial_fs_path)
 
+    def report_a_copy(session: Any, metrics: Any, checkpoint: Any = None) -> Any:
+        """Tune copies checkpoints to the trial's folder. One from there would take in the others, or erase itself."""
+        own = Path(session.storage.trial_fs_path).resolve()
+        is_local = checkpoint and isinstance(checkpoint.filesystem, LocalFileSystem)
+        if not is_local or not (source := Path(checkpoint.path).resolve()).is_relative_to(own):
+            return report(session, metrics, checkpoint)
+
+        def earlier_checkpoints(parent: str, names: list[str]) -> list[str]:
+            return [name for name in names if Path(parent) == own and re.fullmatch(r"checkpoint_\d{6,}", name)]
+
+        with tempfile.TemporaryDirectory(dir=scratch_folder()) as scratch:
+            checkpoint = copy.copy(checkpoint)
+            checkpoint.path = shutil.copytree(source, f"{scratch}/checkpoint", ignore=earlier_checkpoints)
+            return report(session, metrics, checkpoint)
+
+    module._TrainSession.report = report_a_copy
     module._TrainSession.trial_dir, module._TrainSession.finish = property(trial_dir), finish_and_upload
 
 
