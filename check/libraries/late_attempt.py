@@ -3,7 +3,6 @@
 The arguments are a folder, and to write to S3 its endpoint.
 """
 
-import glob
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +14,8 @@ import fsspec
 
 import treadle
 from faultkit import Fleet
+from support import eventually
+from treadle._runtime_env.task_folder import scratch_folder
 
 treadle.install_as_ray()
 
@@ -43,7 +44,7 @@ with Fleet(cpus=2) as fleet, treadle.init(fleet.start(1)[0].address), ThreadPool
         if treadle.get_runtime_context().get_node_id() == home:
             wait_for(held)
         else:
-            held.touch()
+            held.write_text(str(scratch_folder()))
             wait_for(released)
             woken.touch()
         return ids
@@ -60,5 +61,8 @@ with Fleet(cpus=2) as fleet, treadle.init(fleet.start(1)[0].address), ThreadPool
     victim.thaw()
     assert sorted(fs.ls(output, detail=False)) == sorted(paths)
     assert sorted(int(row) for path in paths for row in fs.cat_file(path).split()[1:]) == list(range(800))
-    assert not glob.glob("/tmp/.treadle-*")
     assert not (endpoint and fs.list_multipart_uploads("lake"))
+    scratch = Path(held.read_text())
+    assert scratch.is_dir()
+    treadle.shutdown()
+    eventually(lambda: not scratch.exists())

@@ -38,6 +38,7 @@ def test_a_relative_path_is_in_the_callers_current_folder(tmp_path: Path) -> Non
 READ_BACK = """
 daft.from_pydict({"cents": [2]}).write_csv("sales", write_mode="overwrite")
 assert [daft.read_csv(path).to_pydict()["cents"] for path in ("sales", "./sales/*.csv", "s*/*.csv")] == [[2]] * 3
+assert [daft.read_csv(path).to_pydict()["cents"] for path in ("./**/*.csv", "./{sales,other}/*.csv")] == [[2]] * 2
 """
 
 

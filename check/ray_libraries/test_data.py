@@ -25,6 +25,7 @@ from support.metrics import metrics_urls, scrape, spilled_bytes
 from support.signals import Gate, Log
 from support.tasks import Keeper, after
 from treadle._output.folder import hidden_path_in
+from treadle._output.staging import Batch
 from treadle.cluster_utils import Cluster
 
 ROWS, MIB = 40_000, 1 << 20
@@ -156,17 +157,24 @@ def test_tasks_read_a_streaming_split() -> None:
 
 
 @pytest.mark.usefixtures("job")
-def test_files_appear_only_when_the_whole_write_has_succeeded(tmp_path: Path, log: Log) -> None:
+def test_files_appear_only_when_the_whole_write_has_succeeded(
+    tmp_path: Path, log: Log, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def note_staged(files: Any, *contents: Any) -> Batch:
+        assert files
+        log.add()
+        return Batch(files, *contents)
+
     def fail_after_the_others(row: Any) -> Any:
-        if log.add() == 4:
+        if row["id"] == 3:
+            eventually(lambda: len(log.lines()) == 3)
             raise ZeroDivisionError
         return row
 
+    monkeypatch.setattr("treadle._as_ray.data.writers.Batch", note_staged)
     rows = ray.data.range(4, override_num_blocks=4).map(lambda row: row | {"odd": row["id"] % 2})
-    with pytest.raises(ray.exceptions.UserCodeException):
-        rows.map(fail_after_the_others, compute=ray.data.TaskPoolStrategy(1)).write_parquet(
-            str(tmp_path), concurrency=1
-        )
+    with pytest.raises(ray.exceptions.UserCodeException, match="ZeroDivisionError"):
+        rows.map(fail_after_the_others).write_parquet(str(tmp_path))
     assert os.listdir(tmp_path) == [log.path.name]
     for mode, count in [("append", 4), ("append", 8), ("ignore", 8), ("overwrite", 4)]:
         rows.write_parquet(str(tmp_path / "output"), partition_cols=["odd"], mode=mode)

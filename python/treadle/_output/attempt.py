@@ -59,6 +59,11 @@ class Attempt:
                 for folder, files in self._to_upload.items():
                     self.staged[:0] = uploads.stage(folder, files)
 
+    @property
+    def size(self) -> int:
+        """How many bytes `contents` will take in a store."""
+        return sum(memoryview(content).nbytes for content in self.contents)
+
     def open(self, folder: Folder, target: str, mode: str = "wb", mark: bytes = b"") -> Any:
         """Returns a binary file to write to, in place of the target."""
         content = _Content(_IN_MEMORY_BYTES)

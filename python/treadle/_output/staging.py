@@ -41,6 +41,11 @@ class Commit(NamedTuple):
     """Waits for the task, and commits whatever that has left."""
 
 
+def room_for_staged_bytes() -> float:
+    """A write commits what it has staged once that exceeds this. Each file has two copies, and the query needs room."""
+    return treadle.cluster_resources().get("object_store_memory", 0) / 4
+
+
 class Staging:
     """One write. Use it in a `with` statement, after which nothing of the write can be committed.
 

@@ -66,8 +66,8 @@ class Spool(NamedTuple):
             encoding = encoding.replace(_encoded(checkpoint.path), _encoded(f"file://{self._seals_path(number)}"))
         return decode(encoding)
 
-    def stage(self, task_id: int, paths: list[str]) -> tuple[list[Staged], list[Any], Seals]:
-        """Takes away what one task has written."""
+    def stage(self, task_id: int, paths: list[str]) -> tuple[list[Staged], list[Any], Seals, int]:
+        """Takes away what one task has written. The last value is the size of the contents."""
         with Attempt() as attempt:
             for path in paths:
                 assert self.folder is not None, "only a query with an output has files"
@@ -78,7 +78,7 @@ class Spool(NamedTuple):
                 files = filter(Path.is_file, seal.rglob("*"))
                 seals |= {(number, str(file.relative_to(seal.parent))): file.read_bytes() for file in files}
                 shutil.rmtree(seal)
-        return attempt.staged, attempt.contents, seals
+        return attempt.staged, attempt.contents, seals, attempt.size
 
     def copy_to_checkpoints(self, seals: Seals) -> None:
         from daft.daft import io_put

@@ -12,8 +12,9 @@ import asyncio
 import os
 import pickle
 import uuid
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextvars import ContextVar
+from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 import treadle
@@ -22,23 +23,37 @@ from treadle._as_ray.daft.retries import dismiss_if_silent
 from treadle._as_ray.daft.spools import Spool, open_spools
 from treadle._native import ObjectRef
 from treadle._output.errands import current_umask
+from treadle._output.staging import room_for_staged_bytes
 from treadle._runtime_env import task_folder
 from treadle._runtime_env.job_setup import current_folder
 
 _CONTEXT_KEY = "treadle_query"
+_LOOK_EVERY_SECONDS = 0.1
 
 
 class Handover(NamedTuple):
-    """The three results of `Spool.stage` for one task, and the id of the call that gave its partitions."""
+    """What one task has staged."""
 
     files: ObjectRef[Any]
     contents: ObjectRef[Any]
     seals: ObjectRef[Any]
+    size: int
+    seals_early: bool
+    """Whether the task has sealed the keys of rows that it left to later tasks, as before `into_batches`."""
     call: bytes
+    """The id of the call that gave its partitions."""
 
 
-# The spool of the query that this thread is writing, and a list for the handovers of its finished tasks.
-writing: ContextVar[tuple[Spool, list[Handover]] | None] = ContextVar("writing", default=None)
+class Writing(NamedTuple):
+    spool: Spool
+    handovers: list[Handover]
+    """When the query ends, this is given the finished tasks that have not been committed."""
+    commit: Callable[[list[Handover]], None] | None = None
+    """This is called sooner, for tasks whose files the stores have no room to keep."""
+
+
+# The query that this thread is writing.
+writing: ContextVar[Writing | None] = ContextVar("writing", default=None)
 _latest_query: ContextVar[str] = ContextVar("latest_query")
 
 
@@ -47,6 +62,7 @@ class _Query(NamedTuple):
     umask: int
     """This is for what is not staged, such as the files of an Iceberg table."""
     spool: Spool | None
+    room: float
 
 
 # In the scheduler, these have the queries that are running, by their ids.
@@ -64,6 +80,21 @@ def _begin(_scheduler: Any, query_id: str, query: _Query) -> None:
 def _end(_scheduler: Any, query_id: str) -> list[Handover]:
     del _queries[query_id]
     return _handovers.pop(query_id)
+
+
+def _is_overflowing(query_id: str) -> bool:
+    """Files whose keys cannot be sealed with them must wait for the end, or a rerun would write their rows again."""
+    tasks = _handovers.get(query_id)
+    if not tasks or any(task.seals_early for task in tasks):
+        return False
+    return sum(task.size for task in tasks) > _queries[query_id].room
+
+
+def _take_overflow(_scheduler: Any, query_id: str) -> list[Handover]:
+    if not _is_overflowing(query_id):
+        return []
+    taken, _handovers[query_id] = _handovers[query_id], []
+    return taken
 
 
 def _hand_over(_worker: Any, query_id: str, task_id: str) -> Any:
@@ -116,6 +147,7 @@ class _Results(_Wrapper):
         super().__init__(inner)
         self._spool, self._query_id, self._task_id = spool, query_id, task_id
         self._paths: list[str] = []
+        self._gives_rows = False
 
     async def __aiter__(self) -> AsyncIterator[Any]:
         from daft.daft import PyMicroPartition
@@ -128,12 +160,14 @@ class _Results(_Wrapper):
             if self._lists_files(table):
                 self._paths += (paths := table.get_column(0).to_pylist())
                 result = _with_paths(table, list(map(self._spool.target_of, paths)))._micropartition
+            elif len(table):
+                self._gives_rows = True
             yield result
 
     async def try_finish(self) -> Any:
         statistics = await self._inner.try_finish()
-        staged = await asyncio.to_thread(self._spool.stage, self._task_id, self._paths)
-        _staged[self._query_id, str(self._task_id)] = staged
+        files, contents, seals, size = await asyncio.to_thread(self._spool.stage, self._task_id, self._paths)
+        _staged[self._query_id, str(self._task_id)] = files, contents, seals, (size, bool(seals) and self._gives_rows)
         return statistics
 
     def _lists_files(self, table: Any) -> bool:
@@ -161,12 +195,25 @@ def _adapt_caller(module: Any) -> None:
 
     def announce_and_stream(flotilla: Any, *arguments: Any) -> Any:
         call, query_id = flotilla.runner.__ray_call__.remote, _latest_query.get()
-        spool, handovers = writing.get() or (None, [])
-        treadle.get(
-            call(_begin, query_id, _Query(task_folder.describe_folder(current_folder()), current_umask(), spool))
-        )
+        spool, handovers, commit = writing.get() or (None, [], None)
+        folder, room = task_folder.describe_folder(current_folder()), room_for_staged_bytes()
+        treadle.get(call(_begin, query_id, _Query(folder, current_umask(), spool, room)))
+
+        def commit_until_next_partition(plan_id: str) -> Any:
+            partition = flotilla.runner.get_next_partition.remote(plan_id)
+            while commit:
+                if overflow := treadle.get(call(_take_overflow, query_id)):
+                    commit(overflow)
+                    overflow.clear()
+                if treadle.wait([partition], timeout=_LOOK_EVERY_SECONDS)[0]:
+                    break
+            return partition
+
+        committing: Any = _Wrapper(flotilla)
+        committing.runner = _Wrapper(flotilla.runner)
+        committing.runner.get_next_partition = SimpleNamespace(remote=commit_until_next_partition)
         try:
-            return (yield from stream_plan(flotilla, *arguments))
+            return (yield from stream_plan(committing, *arguments))
         finally:
             if treadle.is_initialized():  # An iterator that was left unfinished may outlast its job.
                 ended = call(_end, query_id)
@@ -191,7 +238,7 @@ def _adapt_scheduler(module: Any) -> None:
         if handle._treadle_write is None or _native.failure_of(handle.result_handle.completed()):
             return result
         worker = handle._treadle_actor
-        staged = worker.__ray_call__.options(num_returns=3).remote(_hand_over, *handle._treadle_write)
+        staged = worker.__ray_call__.options(num_returns=4).remote(_hand_over, *handle._treadle_write)
         for ref in staged:
             if await dismiss_if_silent(worker, ref):
                 return module.RayTaskResult.worker_died()
@@ -200,8 +247,10 @@ def _adapt_scheduler(module: Any) -> None:
                     await ref
                 except treadle.exceptions.RayActorError:
                     return module.RayTaskResult.worker_died()
-        handover = Handover._make([*staged, handle.result_handle.completed().task_id()])
-        _handovers.get(handle._treadle_write[0], []).append(handover)
+        handover = Handover._make([*staged[:3], *await staged[3], handle.result_handle.completed().task_id()])
+        _handovers.get(query_id := handle._treadle_write[0], []).append(handover)
+        while _is_overflowing(query_id):  # Daft starts no task in this one's place meanwhile.
+            await asyncio.sleep(_LOOK_EVERY_SECONDS)
         return result
 
     module.RaySwordfishActorHandle.submit_task = submit_with_query

@@ -14,7 +14,7 @@ import functools
 import os
 import posixpath
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
 from types import SimpleNamespace
 from typing import Any
@@ -22,9 +22,9 @@ from typing import Any
 import fsspec
 
 import treadle
-from treadle._as_ray.daft.readers import escaped, local_outputs
+from treadle._as_ray.daft.readers import changed_files, escaped, local_outputs
 from treadle._as_ray.daft.spools import Checkpoint, Spool
-from treadle._as_ray.daft.workers import Handover, writing
+from treadle._as_ray.daft.workers import Handover, Writing, writing
 from treadle._output.folder import Folder, absolute, concurrently
 from treadle._output.staging import Batch, Staging
 
@@ -132,18 +132,25 @@ def _write_on_workers(
     if folder.is_local:
         local_outputs.add(os.path.realpath(folder.path))
     plan = plan_write(root_dir=spool.path, write_mode=WriteMode.Append, write_success_file=False)
+    committed: list[str] = []
+
+    def commit(tasks: list[Handover]) -> None:
+        committed.extend(paths := _targets_of(tasks))
+        _note_changes(folder, paths)
+        _commit(staging, spool, tasks)
+
     try:
-        listed, metadata = _spooling(spool, handovers, lambda: runner.run(plan))
+        listed, metadata = _spooling(Writing(spool, handovers, commit), lambda: runner.run(plan))
     except Exception:
-        # A checkpoint is there to keep the work of the tasks that have finished.
-        _commit(staging, spool, [task for task in handovers if treadle.get(task.seals)])
+        # A checkpoint is there to keep the work of the tasks that have finished, if their keys are known.
+        if not any(task.seals_early for task in handovers):
+            commit([task for task in handovers if treadle.get(task.seals)])
         raise
     targets = listed.value._get_merged_micropartition(plan.schema()).get_column(0).to_pylist()
-    staged = [file.target for files in treadle.get([task.files for task in handovers]) for file in files]
-    assert sorted(staged) == sorted(targets), "Daft lists the files of the tasks that count"
+    assert sorted(committed + _targets_of(handovers)) == sorted(targets), "Daft lists the files of the tasks that count"
     if options["write_mode"] == WriteMode.Overwrite:
         staging.shut_out_all_others(folder)
-    _commit(staging, spool, handovers)
+    commit(handovers)
     if options["write_mode"] == WriteMode.Overwrite:
         _remove_old_files(folder, {folder.path}, set(targets), options["io_config"])
     elif options["write_mode"] == WriteMode.OverwritePartitions:
@@ -153,8 +160,17 @@ def _write_on_workers(
     return listed, metadata
 
 
-def _spooling(spool: Spool, handovers: list[Handover], run_query: Callable[[], Any]) -> Any:
-    token = writing.set((spool, handovers))
+def _targets_of(tasks: list[Handover]) -> list[str]:
+    return [file.target for files in treadle.get([task.files for task in tasks]) for file in files]
+
+
+def _note_changes(folder: Folder, paths: Iterable[str]) -> None:
+    if folder.is_local:
+        changed_files.update(map(os.path.realpath, paths))
+
+
+def _spooling(write: Writing, run_query: Callable[[], Any]) -> Any:
+    token = writing.set(write)
     try:
         return run_query()
     finally:
@@ -162,7 +178,8 @@ def _spooling(spool: Spool, handovers: list[Handover], run_query: Callable[[], A
 
 
 def _commit(staging: Staging, spool: Spool, tasks: list[Handover]) -> None:
-    """Commits each task's files, and then its seals."""
+    """Commits each task's files, and then its seals. Those whose rows may be in any task's files come last."""
+    tasks = sorted(tasks, key=lambda task: task.seals_early)
     seals = (task.seals for task in tasks)
     staging.commit(
         (Batch(treadle.get(task.files), task.contents) for task in tasks),
@@ -179,6 +196,7 @@ def _remove_old_files(folder: Folder, overwritten: set[str], new: set[str], io_c
         return [file["path"].partition("://")[2] for file in io_glob(pattern, io_config=io_config)]
 
     old = {path for paths in concurrently(files_in, list(overwritten)) for path in paths} - new
+    _note_changes(folder, old)
     concurrently(folder.fs.rm_file, list(old))
 
 
@@ -193,7 +211,7 @@ def _write_here(runner: Any, query: Any, add_write: Callable[[Any], Any], *, kee
     from daft.runners.partitioning import LocalPartitionSet
 
     spool, handovers = Spool(uuid.uuid4().hex, None, [*_checkpoints.values()]), list[Handover]()
-    partitions = _spooling(spool, handovers, lambda: list(runner.run_iter(query)))
+    partitions = _spooling(Writing(spool, handovers), lambda: list(runner.run_iter(query)))
     unsealed = {task.call: task.seals for task in handovers if treadle.get(task.seals)}
     parts: dict[bytes, list[Any]] = {}
     for partition in partitions if unsealed and keeps_each_part else ():

@@ -12,8 +12,10 @@ read, so they are taught to skip these at any depth.
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import dataclasses
+from collections.abc import Generator, Iterable
 from functools import partial
 from types import SimpleNamespace
 from typing import Any
@@ -23,25 +25,47 @@ from fsspec.implementations.local import LocalFileSystem
 import treadle
 from treadle._output.attempt import Attempt, Staged
 from treadle._output.errands import Errands, call_under, current_umask
-from treadle._output.folder import Folder, absolute, concurrently, is_hidden
-from treadle._output.staging import Batch, Staging
+from treadle._output.folder import Folder, absolute, is_hidden
+from treadle._output.staging import Batch, Staging, room_for_staged_bytes
 
 
-def _stage(sink: Any, folder: Folder, blocks: Any, context: Any) -> SimpleNamespace:
+class _Files(SimpleNamespace):
+    def __sizeof__(self) -> int:
+        """Data holds its tasks back by the size of the blocks that have yet to be taken."""
+        return int(self.size)
+
+
+def _stage(sink: Any, folder: Folder, blocks: Any, context: Any) -> _Files:
     """Data puts what this returns in the one block that the task gives."""
     sink = copy.copy(sink)
     with Attempt() as attempt, attempt.stand_in_for(folder) as scratch:
         sink.path, sink.try_create_dir = scratch, True
         sink.write(blocks, context)
-    return SimpleNamespace(files=attempt.staged, contents=attempt.contents)
+    return _Files(files=attempt.staged, contents=attempt.contents, size=attempt.size)
 
 
-def _summary_of(block: Any) -> tuple[int, int, list[Staged]]:
-    return block["num_rows"][0], block["size_bytes"][0], block["write_return"][0].files
+def _summary_of(block: Any) -> tuple[int, int, list[Staged], int]:
+    staged = block["write_return"][0]
+    return block["num_rows"][0], block["size_bytes"][0], staged.files, staged.size
 
 
 def _contents_of(block: Any) -> Any:
     return block["write_return"][0].contents
+
+
+def _commit(staging: Staging, blocks: Iterable[Any]) -> tuple[int, int, list[None]]:
+    """Returns the fields of Data's `WriteResult`."""
+    errands, room, waiting = Errands(), room_for_staged_bytes(), list[Batch]()
+    all_rows = all_bytes = tasks = waiting_bytes = 0
+    for block in blocks:
+        rows, size, files, staged_bytes = treadle.get(errands.start(_summary_of, block))
+        all_rows, all_bytes, tasks = all_rows + rows, all_bytes + size, tasks + 1
+        waiting.append(Batch(files, block, _contents_of))
+        if (waiting_bytes := waiting_bytes + staged_bytes) > room:
+            staging.commit(waiting)
+            waiting, waiting_bytes = [], 0
+    staging.commit(waiting)
+    return all_rows, all_bytes, [None] * tasks
 
 
 def _can_be_staged(dataset: Any, sink: Any) -> bool:
@@ -60,19 +84,28 @@ def _can_be_staged(dataset: Any, sink: Any) -> bool:
 def _patch_dataset(module: Any) -> None:
     write = module.Dataset.write_datasink
 
-    def run_tasks(dataset: Any, sink: Any, *, ray_remote_args: Any = None, concurrency: int | None = None) -> list[Any]:
-        """Returns a ref to each task's block. Data's own method would bring all those blocks to this process."""
+    def run_tasks(
+        dataset: Any, sink: Any, *, ray_remote_args: Any = None, concurrency: int | None = None
+    ) -> Generator[Any, None, None]:
+        """Yields a ref to each task's block. Data's own method would keep all those blocks, and bring them here."""
         operator = module.Write(
             sink,
             input_dependencies=[dataset._logical_plan.dag],
             ray_remote_args=ray_remote_args or {},
             compute=module.TaskPoolStrategy(concurrency),
         )
-        written = module.Dataset._from_parent(dataset, module.LogicalPlan(operator, dataset.context)).materialize()
+        written = module.Dataset._from_parent(dataset, module.LogicalPlan(operator, dataset.context))
+        written = module.Dataset.copy(written, _deep_copy=True)
+        bundles, _, executor = written._execute_to_iterator()
+        try:
+            for bundle in bundles:
+                yield from bundle.block_refs
+        except BaseException:
+            executor.shutdown(force=True)
+            raise
         # `stats` asks this, which must not keep the blocks.
         summary = written.get_stats_summary()
         dataset._write_ds = SimpleNamespace(_has_computed_output=lambda: True, get_stats_summary=lambda **_: summary)
-        return [block for bundle in written._execute_to_iterator()[0] for block in bundle.block_refs]
 
     def write_and_commit(dataset: Any, datasink: Any, **options: Any) -> None:
         if is_staged := _can_be_staged(dataset, datasink):
@@ -81,15 +114,13 @@ def _patch_dataset(module: Any) -> None:
             write(dataset, datasink, **options)
             return
         with Staging() as staging:
-            staged, errands = copy.copy(datasink), Errands()
+            staged = copy.copy(datasink)
             staged.write = partial(_stage, datasink, staging.folder(LocalFileSystem(), absolute(datasink.path)))
             staged._is_staged = True
-            blocks = run_tasks(dataset, staged, **options)
-            summaries = concurrently(lambda block: treadle.get(errands.start(_summary_of, block)), blocks)
-            rows, sizes, files = ([summary[part] for summary in summaries] for part in range(3))
-            staging.commit(Batch(*staged_by, _contents_of) for staged_by in zip(files, blocks, strict=True))
-        module.logger.info("Data sink %s finished. %d rows written.", datasink.get_name(), sum(rows))
-        datasink.on_write_complete(module.WriteResult(sum(rows), sum(sizes), [None] * len(blocks)))
+            with contextlib.closing(run_tasks(dataset, staged, **options)) as blocks:
+                result = module.WriteResult(*_commit(staging, blocks))
+        module.logger.info("Data sink %s finished. %d rows written.", datasink.get_name(), result.num_rows)
+        datasink.on_write_complete(result)
 
     module.Dataset.write_datasink = write_and_commit
 

@@ -28,6 +28,7 @@ from treadle._output.staging import Batch, Staging
 
 _WRITERS = ("to_csv", "to_parquet", "to_sql", "to_json_glob", "to_parquet_glob", "to_pickle_glob", "to_xml_glob")
 _TEXTS_FOR_EACH_CPU = 2
+_FILES_FOR_EACH_CPU = 2
 # A task writes into an empty folder, so it cannot obey the options of pyarrow and fastparquet that concern what the
 # output already has, or that are the caller's own ways to reach the files or to learn of them.
 _UNSTAGED_OPTIONS = (
@@ -76,7 +77,7 @@ class _LocalFrame:
                 write = texts.write_next if self._method == "to_csv" else partial(files.write, row)
                 frame = _joined(*treadle.get(row)) if self._method == "to_sql" else _having(self._method, write)
                 map_func(frame, **{"partition_idx": number} if enumerate_partitions else {})
-            staging.commit(Batch(treadle.get(staged), contents) for staged, contents in files.results)
+            files.commit(len(files.results))
         return []
 
     def apply_full_axis(self, _axis: int, func: Any, enumerate_partitions: bool = False, **_: Any) -> Any:
@@ -94,6 +95,12 @@ class _Files:
     def __init__(self, method: str, staging: Staging) -> None:
         self._method, self._staging = method, staging
         self.results: list[list[ObjectRef[Any]]] = []
+        self._cpus = max(1, int(treadle.cluster_resources().get("CPU", 0)))
+
+    def commit(self, count: int) -> None:
+        """Commits the oldest results, whose room in the stores is then free."""
+        self._staging.commit(Batch(treadle.get(staged), contents) for staged, contents in self.results[:count])
+        del self.results[:count]
 
     def close(self) -> None:
         for staged, _ in self.results:
@@ -105,6 +112,8 @@ class _Files:
             fs, target = url_to_fs(path, **options.get("storage_options") or {})
             folder = self._staging.callers_folder(fs, posixpath.dirname(target))
             if folder and is_plain:
+                if len(self.results) >= _FILES_FOR_EACH_CPU * self._cpus:
+                    self.commit(self._cpus)
                 options = options | {"storage_options": None}
                 self.results.append(_STAGE.remote(folder, posixpath.basename(target), self._method, options, *row))
                 return
