@@ -14,10 +14,14 @@ Pickle hands the contents to the subclass's constructor, `__setitem__`, `extend`
 
 The contents are read and restored through the builtin base. The program's subclass of a library's class also sends the attributes that the library's code never names. A class that defines its own `__reduce__`, or whose library filters its `__dict__`, is obeyed.
 
+A black-box test of this fix found broken identity dicts, children without a parent, and a driver's logger with a worker's attributes. The container's methods now run first if an item defines its own pickling, or if a mapping hides integer keys. An object that a library's function finds in the reader keeps its attributes.
+
 ## The cost
 
-Such a container is filled in Python. Side effects of its `__setitem__` no longer happen in the reader, unless some of its state was left out.
+Such a container is filled in Python. Side effects of its `__setitem__` no longer happen in the reader, except in those cases or if some of its state was left out.
 
 ## The test
 
 `tests/serialization/test_generated_values.py`: the tests of containers, of immutable values and of a library's subclasses.
+
+In `tests/fixed_issues`: `get_resets_the_drivers_own_logger.py`, `container_loses_what_its_own_methods_rebuild.py`.

@@ -23,6 +23,8 @@ from treadle._serialization import class_history, class_hooks, enums, own_member
 _copies: weakref.WeakSet[type] = weakref.WeakSet()
 # Those of them that have no members yet, but for what a hook that came by value has given them.
 _hooked: weakref.WeakSet[type] = weakref.WeakSet()
+# The names of the subclasses that each had in the sender.
+_descendants: weakref.WeakKeyDictionary[type, set[str]] = weakref.WeakKeyDictionary()
 _look_up, _make_class = cloudpickle._lookup_class_or_track, cloudpickle._make_skeleton_class
 
 
@@ -45,7 +47,9 @@ def _make_unless_known(make: Callable[..., type], *arguments: Any) -> type:
     meta, bases = (extra or type(arguments[0][-1]), arguments[0]) if is_enum else (arguments[0], arguments[2])
     if not (hooked := class_hooks.with_hooks(meta, bases, _copies.__contains__)):
         return make(*arguments)
-    with class_hooks.undone(hooked, _copies.__contains__):
+    ancestors = [it for base in bases for it in getattr(base, "__mro__", ()) if it in _descendants]
+    is_news = any(arguments[1] not in _descendants[it] for it in ancestors)
+    with class_hooks.undone([] if is_news else hooked, _copies.__contains__):
         try:
             made = make(*arguments)
         except Exception:  # A hook may need the keywords of the class statement, or members that are yet to come.
@@ -84,11 +88,19 @@ def _set_state_of_copy(kind: type, state: Any) -> Any:
         if kind in _hooked:
             _remove_strays(kind, members)
         cloudpickle._class_setstate(kind, (class_history.without_outdated(kind, members), extras))
+        _descendants.pop(kind, None)
+        if class_hooks.DESCENDANTS in extras:
+            _descendants[kind] = set(extras[class_hooks.DESCENDANTS].splitlines())
         if enums.GAINED in extras:
             enums.set_extras(kind, extras)
             members = members | {enums.GAINED: extras[enums.GAINED]}
         class_history.note_copy(kind, members)
     return kind
+
+
+def with_descendants(kind: type, reduced: Any) -> Any:
+    """Only the driver that defined a class has all of its subclasses, and has them whatever tasks have run."""
+    return class_hooks.with_descendants(kind, reduced) if _is_own(kind) else reduced
 
 
 def make_enum(*arguments: Any) -> type:

@@ -8,7 +8,8 @@ from __future__ import annotations
 
 import contextlib
 import copyreg
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
@@ -17,12 +18,14 @@ from cloudpickle import cloudpickle
 from treadle._serialization import attributes, contents
 
 _LEAVES = frozenset({str, bytes, int, float, bool, type(None)})
+DESCENDANTS = "the subclasses that a hook has seen"
+"""The key of their names. What travels with the hook does not show a class that is defined later."""
 
 
 @contextlib.contextmanager
-def undone(hooked: list[type], is_copy: Callable[[type], bool]) -> Iterator[None]:
-    """Puts back whatever travelled with these classes, if the block changes it."""
-    saved = _states_from(hooked, is_copy)
+def undone(roots: list[Any], is_copy: Callable[[type], bool]) -> Iterator[None]:
+    """Puts back whatever travelled with these classes or values, if the block changes it."""
+    saved = _states_from(roots, is_copy)
     try:
         yield
     finally:
@@ -51,12 +54,26 @@ def with_hooks(meta: type, bases: tuple[type, ...], is_copy: Callable[[type], bo
     return [it for it in (*hooked, *meta.__mro__) if is_copy(it)]
 
 
+def with_descendants(kind: type, reduced: Any) -> Any:
+    """Takes the pickle of a class that travels by value."""
+    hooked = with_hooks(type(kind), (kind,), lambda it: not cloudpickle._should_pickle_by_reference(it))
+    if not hooked or len(reduced) < 3:
+        return reduced
+    make, arguments, (members, extras), *rest = reduced
+    return make, arguments, (members, extras | {DESCENDANTS: "\n".join(sorted(_descendants(kind)))}), *rest
+
+
+def _descendants(kind: type) -> set[str]:
+    children: list[type] = type.__subclasses__(kind)
+    return {name for it in children for name in (it.__name__, *_descendants(it))}
+
+
 def _ids(state: Any) -> list[Any]:
     items = state.items() if type(state) is dict else state
     return [tuple(map(id, it)) if type(it) is tuple else id(it) for it in items]
 
 
-def _states_from(roots: list[type], is_copy: Callable[[type], bool]) -> list[tuple[Any, Any, Any, Any]]:
+def _states_from(roots: list[Any], is_copy: Callable[[type], bool]) -> list[tuple[Any, Any, Any, Any]]:
     saved: list[tuple[Any, Any, Any, Any]] = []
     seen: dict[int, object] = {}
     pending: list[Any] = list(roots)
@@ -74,9 +91,9 @@ def _states_from(roots: list[type], is_copy: Callable[[type], bool]) -> list[tup
             if is_copy(it):
                 pending += [*save(it, lambda it: dict(vars(it)), _set_members).values(), *type.__subclasses__(it)]
         elif kind is FunctionType:
-            if not _is_imported(names := it.__globals__):
-                save(names, contents.items_of, contents.fill)
-                pending += [*map(names.get, cloudpickle._extract_code_globals(it.__code__)), vars(it)]
+            if not is_imported(names := it.__globals__):
+                used = cloudpickle._extract_code_globals(it.__code__)
+                pending += [*save(names, partial(_named, used), dict.update).values(), vars(it)]
                 pending += [it.__closure__, it.__defaults__, it.__kwdefaults__]
         elif kind is CellType:
             with contextlib.suppress(ValueError):  # It is empty.
@@ -94,7 +111,11 @@ def _states_from(roots: list[type], is_copy: Callable[[type], bool]) -> list[tup
     return saved
 
 
-def _is_imported(namespace: dict[str, Any]) -> bool:
+def _named(names: Iterable[str], namespace: dict[str, Any]) -> dict[str, Any]:
+    return {name: namespace[name] for name in names if name in namespace}
+
+
+def is_imported(namespace: dict[str, Any]) -> bool:
     return namespace.get("__spec__") is not None
 
 

@@ -15,7 +15,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from treadle._serialization import attributes, class_history, contents
+from treadle._serialization import attributes, class_history, class_hooks, contents
 
 _MEMBERS_OWN = {"_value_", "_name_", "__objclass__", "_sort_order_", "_inverted_"}
 _CONSTRUCTORS = frozenset({"__new_member__", "__init__", "__new__"})
@@ -108,11 +108,15 @@ def make_enum(
     for key in vars(kind).keys() & {"__new_member__", "_new_member_", "_use_args_", "__init__"}:
         delattr(kind, key)
     kind._value2member_map_.clear()
-    for key, (value, _, is_incomplete, _) in members.items():
-        if is_incomplete:  # A base's constructor may make what could not be sent.
+    # A base's constructor may make what could not be sent, or register the member in this process's own module.
+    may_register = class_hooks.is_imported(getattr(kind.__init__, "__globals__", {}))
+    for key, (value, payload, is_incomplete, first_name) in members.items():
+        if is_incomplete or (may_register and key == first_name):
             with contextlib.suppress(Exception):
                 kind[key]._value_ = value
                 kind[key].__init__(*(value if type(value) is tuple else (value,)))
+            if contents.container_base(kind):
+                contents.fill(kind[key], payload)
         object.__setattr__(kind[key], "_value_", value)
         with contextlib.suppress(TypeError):  # Python searches for a value that cannot be hashed.
             kind._value2member_map_.setdefault(value, kind[key])

@@ -6,8 +6,11 @@ raise, and not vanish. No write can be meant for a file that was opened with mod
 
 from __future__ import annotations
 
+import contextlib
 import mmap
+import os
 import sys
+from pathlib import Path
 from typing import Any
 
 
@@ -55,6 +58,16 @@ def shared_memory_of(value: Any) -> list[Any]:
         return [value] if (kind is memoryview or is_of_ctypes(value)) and _leads_to_a_file(value) else []
     arrays = [value] if issubclass(kind, sys.modules["numpy"].ndarray) else [it.values for it in value._mgr.blocks]
     return list(filter(_is_view_of_a_file, arrays))
+
+
+def mapping_of(value: Any) -> object:
+    """Returns what is equal for two whole memmaps of the same memory, and None for any other value."""
+    if type(value) is getattr(sys.modules.get("numpy"), "memmap", None) and type(value.base) is mmap.mmap:
+        with contextlib.suppress(OSError, TypeError):  # The file may have no name any more.
+            file, machine = os.stat(value.filename), Path("/proc/sys/kernel/random/boot_id").read_text()
+            layout = value.offset, value.shape, value.strides, value.dtype
+            return (machine, file.st_dev, file.st_ino, layout) if _leads_to_a_file(value) else None
+    return None
 
 
 def is_of_ctypes(value: object) -> bool:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import copyreg
+import dis
 import enum
 import sys
 import weakref
@@ -136,7 +137,7 @@ def _with_exact_contents(value: Any, reduced: Any, may_send: Callable[[object], 
     # What the class has left out of its state, or what could not be sent, may be something that its methods fill.
     has_own_state = type(kind.__getstate__) is FunctionType
     is_incomplete = has_own_state or (set_state is _set_state and state[2])
-    shown = (list(items or ()), list(pairs or ())) if is_incomplete else ((), ())
+    shown = (list(items or ()), list(pairs or ())) if is_incomplete else _worth_passing(value, items, pairs, may_send)
     setting = value.maxlen if isinstance(value, deque) else None
     if isinstance(value, defaultdict):
         setting = vars(defaultdict)["default_factory"].__get__(value)
@@ -144,15 +145,40 @@ def _with_exact_contents(value: Any, reduced: Any, may_send: Callable[[object], 
         state, set_state = True, _be_own_dict
     if make is kind:
         make, arguments = contents.make_container, (kind, *arguments)
-    return make, arguments, (stored, setting, shown, state, set_state), None, None, _set_contents_and_state
+    whole = stored, setting, shown, bool(is_incomplete), state, set_state
+    return make, arguments, whole, None, None, _set_contents_and_state
 
 
-def _set_contents_and_state(value: Any, whole: tuple[list[Any], Any, Any, Any, Any]) -> None:
-    stored, setting, (items, pairs), state, set_state = whole
-    if items:
-        value.extend(items)
-    for key, item in pairs:
-        value[key] = item
+def _worth_passing(value: Any, items: Any, pairs: Any, may_send: Callable[[object], bool]) -> tuple[Any, Any]:
+    """Returns what pickle would pass through the container's methods, if they may make what cannot be copied.
+
+    That is what an item leaves out of its own pickle, such as a link to its parent, or a key such as an `id`.
+    """
+    stored, is_mapping = contents.items_of(value), isinstance(value, dict)
+    kinds = {type(it[1] if is_mapping else it) for it in stored}
+    may_lack_parts = any(_is_programs(_author(it, _HOOKS)) for it in kinds)
+    may_hide_keys = is_mapping and type(type(value).items) is FunctionType and all(type(it) is int for it, _ in stored)
+    if (may_lack_parts or may_hide_keys) and may_send(shown := (list(items or ()), list(pairs or ()))):
+        return shown
+    return (), ()
+
+
+def _has_only_new_keys(value: Any, stored: list[Any], pairs: list[Any]) -> bool:
+    """Whether a mapping shows what the sender's did and stores the same values, under whatever keys."""
+    own = [it for _, it in contents.items_of(value)]
+    return list(value.items()) == pairs and own == [it for _, it in stored]
+
+
+def _set_contents_and_state(value: Any, whole: tuple[list[Any], Any, Any, bool, Any, Any]) -> None:
+    stored, setting, (items, pairs), is_incomplete, state, set_state = whole
+    with contextlib.suppress(*() if is_incomplete else (Exception,)):  # The methods may need attributes.
+        if items:
+            value.extend(items)
+        for key, item in pairs:
+            value[key] = item
+    with contextlib.suppress(Exception):  # So may `items`, and not all values can be compared.
+        if pairs and _has_only_new_keys(value, stored, pairs):
+            stored = contents.items_of(value)
     if isinstance(value, deque):
         deque.__init__(value, (), setting)
     elif isinstance(value, defaultdict):
@@ -195,14 +221,25 @@ def _with_added_attributes(value: Any, may_send: Callable[[object], bool]) -> An
     make, arguments, state, items, pairs, set_state = _padded(reduced)
     sent = {name: it for name, it in added.items() if may_send(it)}
     hidden = [name for name in added if name not in sent and hasattr(type(value), name)]
-    return make, arguments, (state, set_state, type(value), sent, hidden), items, pairs, _set_added_attributes
+    found: list[object] = []
+    if type(make) is FunctionType and make.__module__ != "copyreg":
+        make, arguments = _make_or_find, (found, make, arguments)
+    return make, arguments, (state, set_state, type(value), sent, hidden, found), items, pairs, _set_added_attributes
 
 
-def _set_added_attributes(value: Any, whole: tuple[Any, Any, type, dict[str, Any], list[str]]) -> None:
-    state, set_state, kind, sent, hidden = whole
+def _make_or_find(found: list[object], make: Any, arguments: Any) -> Any:
+    """A function such as `getLogger` returns an object that this process keeps, whose attributes are its own."""
+    value, unshared = make(*arguments), object()
+    if sys.getrefcount(value) > sys.getrefcount(unshared):
+        found.append(value)
+    return value
+
+
+def _set_added_attributes(value: Any, whole: tuple[Any, Any, type, dict[str, Any], list[str], list[object]]) -> None:
+    state, set_state, kind, sent, hidden, found = whole
     if state is not None:
         (set_state or _set_own_state)(value, state)
-    if type(value) is kind:  # A library may send a stand-in of another class.
+    if type(value) is kind and not found:  # A library may send a stand-in of another class.
         _set_state(value, (None, sent, hidden))
 
 
@@ -300,15 +337,27 @@ def _set_state(value: Any, whole: tuple[Any, dict[str, Any], list[str]]) -> None
     if state is not None and hasattr(type(value), "__setstate__"):
         value.__setstate__(state)
     _attributes.assign(value, attributes)
-    # A default in the class must not pass for the instance's own attribute. A cached property makes its own again.
+    # A default in the class must not pass for the instance's own attribute.
     made = _attributes.of(value) if unsent else {}
-    if missing := [
-        it for it in unsent if it not in made and type(getattr(type(value), it, None)) is not cached_property
-    ]:
+    if missing := [it for it in unsent if it not in made and not _is_made_on_demand(type(value), it)]:
         raise SerializationError(
             f"The attribute {missing[0]!r} of a {type(value).__qualname__} cannot be pickled, and its constructor does "
             "not make it. Give the class a __reduce__, or call treadle.util.register_serializer."
         )
+
+
+def _is_made_on_demand(kind: type, name: str) -> bool:
+    """Whether this is a cached property, or is None until a method that has looked at it assigns something."""
+    if (default := getattr(kind, name, kind)) is not None:
+        return type(default) is cached_property
+    members = [it for base in kind.__mro__ for key, it in vars(base).items() if key != "__init__"]
+    for method in (it.fget if type(it) is property else it for it in members):
+        steps = list(dis.get_instructions(method)) if type(method) is FunctionType else []
+        uses = [at for at, it in enumerate(steps) if it.argval == name and it.opname.endswith("_ATTR")]
+        is_assigned = any(steps[at].opname == "STORE_ATTR" and steps[at - 2].opname.startswith("CALL") for at in uses)
+        if is_assigned and steps[uses[0]].opname == "LOAD_ATTR":
+            return True
+    return False
 
 
 def reduce_view(view: memoryview) -> tuple[Any, ...]:

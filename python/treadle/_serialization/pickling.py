@@ -217,6 +217,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 definition, reduced, self._may_send, is_in_result=isinstance(self, _ResultPickler)
             )
             reduced = class_copies.make_enum if make is enums.make_enum else make, *rest
+        reduced = class_copies.with_descendants(definition, reduced)
         return code.with_slots(definition, classes.completed(definition, reduced, is_enum=is_enum))
 
 

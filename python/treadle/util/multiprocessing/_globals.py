@@ -51,10 +51,9 @@ class Globals:
         labels, self._parcel_of, definitions, modules = catalog[:4]
         self._shared, self._start, sys.argv = catalog.shared, catalog.start, catalog.argv
         multiprocessing.current_process().authkey = catalog.authkey
-        self._mirror, self._imports = Mirror(catalog, self._is_fixed), ImportWatch(modules, self._update_modules)
+        self._mirror = Mirror(catalog, self._is_fixed)
+        self._imports = ImportWatch(modules, self._mirror.kept, self._update_modules)
         _parcels.mirrored.update(modules)
-        # This process's copies of the driver's shared objects, each with the bytes that it came with.
-        self._copies: list[tuple[Any, bytes]] = []
         self._labels = {label.id: label for label in labels}
         self._slot_of = {parcel: slot for slot, parcel in self._parcel_of.items()}
         self._definitions_in: dict[bytes, list[Place]] = {}
@@ -118,13 +117,13 @@ class Globals:
             self._covered[slot] = covered
         values = [message.value() for message in messages]
         outdated = (parcel for message in messages for parcel in message.outdated if parcel in self._snapshot)
-        if any(self._slot_of.get(parcel) not in self._covered for parcel in outdated):
+        if any(self._slot_of.get(parcel) not in self._covered for parcel in set(outdated) - self._mirror.mapped):
             raise UnsupportedError(f"Shared memory has been written to since Pool() was called. {_ONLY_A_COPY}")
         return values
 
     def outgoing(self, value: object) -> object:
         """Returns what is unpickled as the value, with the driver's own functions and classes in it."""
-        if any(bytes(copy) != first for copy, first in self._copies):
+        if any(bytes(copy) != first for copy, first in self._mirror.copies):
             raise UnsupportedError(f"A call has written to shared memory. {_ONLY_A_COPY}")
         return _Outgoing(value, lambda definition: self._fixed.get(id(definition)))
 
@@ -152,8 +151,7 @@ class Globals:
 
     def _update_modules(self, modules: list[str]) -> None:
         self._load(self._mirror.parcels_of(modules), [])
-        for module in modules:
-            self._mirror.update(module)
+        self._mirror.update(modules)
 
     def _load(self, wanted: list[bytes], later: list[Label]) -> list[Contents]:
         """Loads these parcels, those that they refer to, and the snapshot's globals that their functions name."""
@@ -191,7 +189,7 @@ class Globals:
         if not loaded.failure:
             self._mirror.unite(parcel, loaded, may_import=parcel in self._slot_of)
             copies = [loaded.objects[place.number] for place in self._shared if place.parcel == parcel]
-            self._copies += [(it, bytes(it)) for it in copies]
+            self._mirror.copies += [(it, bytes(it)) for it in copies]
         if (slot := self._slot_of.get(parcel)) and _read(slot) is _UNSET:
             _write(slot, loaded.objects[0])
         for place in () if loaded.failure else self._definitions_in.get(parcel, ()):

@@ -12,11 +12,17 @@ from typing import Any
 
 
 class ImportWatch(threading.local):
-    """A finder for `sys.meta_path`. While one of the modules imports others, it waits for the outermost."""
+    """A finder for `sys.meta_path`. While one of the modules imports others, it waits for the outermost.
 
-    def __init__(self, names: Container[str], on_imported: Callable[[list[str]], None]) -> None:
+    That one runs in the context that `around` returns.
+    """
+
+    def __init__(
+        self, names: Container[str], around: Callable[[], Any], on_imported: Callable[[list[str]], None]
+    ) -> None:
         self._names, self._on_imported = names, on_imported
         self._depth, self._imported = 0, list[str]()
+        self._around, self._is_running = around, False
 
     def find_spec(self, name: str, path: Any, target: ModuleType | None = None, /) -> ModuleSpec | None:
         if name not in self._names:
@@ -29,8 +35,13 @@ class ImportWatch(threading.local):
 
     def run(self, loader: Any, module: Any) -> None:
         module.__loader__ = module.__spec__.loader = loader
-        with self.postponed():
-            loader.exec_module(module)
+        was_running = self._is_running
+        with self.postponed(), contextlib.nullcontext() if was_running else self._around():
+            self._is_running = True
+            try:
+                loader.exec_module(module)
+            finally:
+                self._is_running = was_running
             self._imported.append(module.__spec__.name)
 
     @contextlib.contextmanager

@@ -7,8 +7,9 @@ are left alone, since what they keep, such as `sys.path`, often belongs to one p
 from __future__ import annotations
 
 import contextlib
-import dis
 import enum
+import gc
+import logging
 import sys
 from collections.abc import Iterator
 from functools import cached_property
@@ -17,8 +18,7 @@ from typing import Any, Literal
 
 from treadle._serialization import attributes, own_modules
 from treadle.util.multiprocessing._caches import CACHED
-from treadle.util.multiprocessing._parcels import Path, Summaries, codes_in, travels_by_value
-from treadle.util.multiprocessing._unsent import Unsent
+from treadle.util.multiprocessing._parcels import Path, Summaries, travels_by_value
 
 Role = Literal["value", "defined", "steps"]
 
@@ -61,6 +61,8 @@ def parts_of(holder: Any) -> dict[Any, Any]:
 
 def _is_machinery(holder: Any, name: object, value: object) -> bool:
     """Whether Python or a library has put this here, as it will again in each process."""
+    if issubclass(type(holder), type) and _is_written_in(holder, name, value):
+        return False
     if not isinstance(name, str) or not name.isidentifier() or name[:2] == name[-2:] == "__" or name == "_abc_impl":
         return True
     if type(holder) is type(value) is ModuleType and getattr(value, "__name__", "") == f"{holder.__name__}.{name}":
@@ -68,6 +70,35 @@ def _is_machinery(holder: Any, name: object, value: object) -> bool:
     if issubclass(type(holder), enum.EnumType | enum.Enum):
         return name[0] == name[-1] == "_"
     return issubclass(type(holder), type) and _is_librarys(type(holder)) and _is_librarys(type(value))
+
+
+def _is_written_in(kind: type, name: object, member: Any) -> bool:
+    """Whether this is a method from the class's own source, and not one that a decorator has generated."""
+    method = member.__func__ if type(member) in (classmethod, staticmethod) else member
+    return type(method) is FunctionType and method.__code__.co_qualname == f"{kind.__qualname__}.{name}"
+
+
+def is_part_of_a_library(module: ModuleType, value: object) -> bool:
+    """Whether a library works with this very object, as with a handler's stream or a table of a mapped class."""
+    handlers = (it() for it in logging._handlerList.copy())  # type: ignore[attr-defined]
+    if any(vars(it).get("stream", ABSENT) is value for it in handlers if it):
+        return True
+    if not _is_librarys(type(value)):
+        return False
+    classes = [base for it in vars(module).copy().values() if issubclass(type(it), type) for base in it.__mro__]
+    members = [it for kind in classes if _is_librarys(type(kind)) for it in vars(kind).values()]
+    near = _near(value) if members else {}
+    return any(id(it) in near and _is_librarys(type(it)) and id(value) in _near(it) for it in members)
+
+
+def _near(value: object) -> dict[int, object]:
+    """Returns the data that a value holds, within a few references."""
+    found, last = dict[int, object](), [value]
+    for _ in range(6):
+        held = {id(it): it for it in gc.get_referents(*last) if id(it) not in found}
+        last = [it for it in held.values() if not issubclass(type(it), type | ModuleType | FunctionType)]
+        found |= held
+    return found
 
 
 def _is_librarys(kind: type) -> bool:
@@ -165,41 +196,3 @@ def write(module: str, path: Path, value: object) -> None:
         setattr(holder, step, value)
     else:
         attributes.assign(holder, {step: value})
-
-
-def guards_a_librarys_set_up(module: ModuleType, flag: str, functions: list[FunctionType], changed: set[str]) -> bool:
-    """Whether a flag only says that one function has run, whose work lies in a library and so has not come along."""
-    match [it for it in set(functions) if flag in it.__code__.co_names]:
-        case [function] if changed.isdisjoint(function.__code__.co_names):
-            steps = list(dis.get_instructions(function))
-            uses = {it.opname.partition("_")[0] for it in steps if it.argval == flag}
-            named = [vars(module).get(it.argval) for it in steps if it.opname == "LOAD_GLOBAL"]
-            used = [
-                it.__name__ if type(it) is ModuleType else getattr(it, "__module__", None)
-                for it in named
-                if type(it) is not Unsent
-            ]
-            used += [it.argval for it in steps if it.opname == "IMPORT_NAME"]
-            return uses >= {"LOAD", "STORE"} and {own_modules.is_own(it) for it in used if it} == {False}
-    return False
-
-
-def is_made_on_demand(module: ModuleType, path: Path, functions: list[FunctionType]) -> bool:
-    """Whether a function reads this variable and has it set, as one does that connects when it is first called.
-
-    This only decides whether a value that cannot be sent is left for the process to make, or raises where it is used.
-    """
-    is_item = issubclass(type(read(module.__name__, path[:-1])), dict | list)
-    name = path[-2] if is_item else path[-1]
-    if name == "cell_contents":
-        return True
-    readers, setters = [], set()
-    for code in (code for it in functions for code in codes_in(it.__code__) if name in code.co_names):
-        steps = list(dis.get_instructions(code))
-        uses = {it.opname.partition("_")[0] for it in steps if it.argval == name}
-        stores_item = any(it.opname == "STORE_SUBSCR" or it.argval in ("setdefault", "append") for it in steps)
-        if "LOAD" in uses:
-            readers.append(code)
-        if stores_item if is_item else "STORE" in uses:
-            setters.add(code.co_name)
-    return any(setters & {code.co_name, *code.co_names} for code in readers)

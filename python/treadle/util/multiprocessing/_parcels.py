@@ -89,6 +89,7 @@ class Catalog(NamedTuple):
     start: bytes  # The parcel of the initializer and its arguments.
     argv: list[str]
     authkey: bytes  # A manager's proxies need it.
+    mappings: dict[bytes, object]  # Where the memory lies of each parcel that is a module's memmap.
 
 
 @dataclass(eq=False)

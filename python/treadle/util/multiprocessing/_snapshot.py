@@ -103,6 +103,7 @@ class Snapshot:
                 start_id,
                 sys.argv,
                 authkey,
+                {id_: it for id_ in self._digests if (it := file_views.mapping_of(self._parcels[id_].objects[0]))},
             )
         )
 
@@ -259,7 +260,9 @@ class Outgoing:
 
 
 def _digest_of(memory: Any) -> bytes:
-    return hashlib.sha256(bytes(memory) if file_views.is_of_ctypes(memory) else memory.tobytes()).digest()
+    if file_views.may_be_a_view(type(memory)):  # A mapped file may be too large to copy.
+        return hashlib.sha256(sys.modules["numpy"].asarray(memory).ravel("K").view("u1")).digest()
+    return hashlib.sha256(bytes(memory)).digest()
 
 
 def _needs_a_parcel(value: object) -> bool:

@@ -11,12 +11,17 @@ import inspect
 import os
 import sys
 import traceback
+from collections.abc import Callable
 from pathlib import PurePath
 from types import ModuleType
 from typing import Any
 
 import treadle
 from treadle.util.multiprocessing._parcels import Summaries, Summarizer, Summary, codes_in
+
+_OF_ONE_PROCESS = frozenset(
+    {"hash", "id", "os.open", "os.pipe", "os.dup", "CDLL", "ctypes.CDLL", "cdll.LoadLibrary", "ctypes.cdll.LoadLibrary"}
+)
 
 
 class Surroundings:
@@ -34,6 +39,10 @@ class Surroundings:
     def summary_of(self, value: object, summaries: Summaries) -> Summary:
         """Its digest shows neither where the code lies, nor the order of a set of strings."""
         return _Comparer(summaries, value, self).summary()
+
+    def differ_only_in_integers(self, own: object, drivers: object, summaries: Summaries) -> bool:
+        first, second = (_IntegerBlind(summaries, it, self).summary().digest for it in (own, drivers))
+        return first == second
 
     def as_in_driver(self, text: str) -> str:
         for here, there in self._folders.items():
@@ -55,6 +64,11 @@ class _Comparer(Summarizer):
         return None
 
 
+class _IntegerBlind(_Comparer):
+    def persistent_id(self, obj: Any) -> object:
+        return b"int" if type(obj) is int else super().persistent_id(obj)
+
+
 def _given_variables() -> dict[str, str]:
     return treadle.get_runtime_context().runtime_env.get("env_vars") or {}
 
@@ -67,21 +81,42 @@ def settled_names() -> set[str]:
     return assigned | {name for name, value in _given_variables().items() if os.environ.get(name) == value}
 
 
-def names_from_runtime_env(module: ModuleType, settled: set[str]) -> set[str]:
-    """Returns the names that importing the module sets from the variables that this process has been given."""
-    if not (given := _given_variables().keys() - settled):
-        return set()
+def source_of(module: ModuleType) -> ast.Module:
     try:
-        statements = ast.parse(inspect.getsource(module)).body[::-1]
-    except (OSError, TypeError):  # It has no source.
-        return set()
-    names: set[str] = set()
+        return ast.parse(inspect.getsource(module))
+    except (OSError, TypeError, SyntaxError):  # It has no source, or none in Python.
+        return ast.Module([], [])
+
+
+def names_from_runtime_env(tree: ast.Module, settled: set[str]) -> set[str]:
+    """Returns the names that importing the module sets from the variables that this process has been given."""
+    given = _given_variables().keys() - settled
+    names = _names_set_from(tree, lambda it: isinstance(it, ast.Constant) and it.value in given)
+    return {name for name in names if f".{name}" not in settled}
+
+
+def names_from_addresses(tree: ast.Module, settled: set[str]) -> set[str]:
+    """Returns the names that only the import sets, from hashes, addresses or descriptors, which are one process's."""
+    sources = set(_OF_ONE_PROCESS)
+
+    def is_source(node: ast.AST) -> bool:
+        return isinstance(node, ast.Call) and ast.unparse(node.func) in sources
+
+    functions = [it for it in tree.body if isinstance(it, ast.FunctionDef)]
+    while more := {it.name for it in functions if it.name not in sources and any(map(is_source, ast.walk(it)))}:
+        sources |= more
+    assigned = {name for it in ast.walk(tree) if isinstance(it, ast.Global) for name in it.names}
+    plain = ast.Module([it for it in tree.body if isinstance(it, ast.Assign | ast.AnnAssign)], [])
+    return {name for name in _names_set_from(plain, is_source) - assigned if f".{name}" not in settled}
+
+
+def _names_set_from(tree: ast.Module, is_source: Callable[[ast.AST], bool]) -> set[str]:
+    statements, names = tree.body[::-1], set[str]()
     while statements:
         if isinstance(statement := statements.pop(), ast.ClassDef):
             statements += statement.body[::-1]
         elif not isinstance(statement, ast.FunctionDef | ast.AsyncFunctionDef):
             used = [it for it in ast.walk(statement) if isinstance(it, ast.Name)]
-            texts = {it.value for it in ast.walk(statement) if isinstance(it, ast.Constant)}
-            if texts & given or any(it.id in names for it in used):
+            if any(map(is_source, ast.walk(statement))) or any(it.id in names for it in used):
                 names.update(it.id for it in used if isinstance(it.ctx, ast.Store))
-    return {name for name in names if f".{name}" not in settled}
+    return names
