@@ -37,6 +37,9 @@ THROUGH_FILES = {
     "child": ("write('data/value', nonce)", "subprocess.check_output(['cat', 'data/value'])"),
     "module by its path": ("write('data/rules.py', f'RATE = {nonce}' + ' ' * nonce)", "load('data/rules.py').RATE"),
     "script by its path": ("write('data/rules.py', f'RATE = {nonce}')", "runpy.run_path('data/rules.py')['RATE']"),
+    "source by its lines": ("write('data/rules.py', nonce)", "linecache.updatecache('data/rules.py')[0]"),
+    "name in angles": ("write('data/<value>', nonce)", "read('data/<value>')"),
+    "absent name in angles": ("nonce == 2 and write('data/k=<NA>', '')", "1 + os.path.exists('data/k=<NA>')"),
     "subtask": ("write('data/value', nonce)", "treadle.get(treadle.remote(read).remote('data/value'))"),
 }
 THROUGH_ACTORS = {
@@ -44,7 +47,7 @@ THROUGH_ACTORS = {
     "actor's name": ("name_actor(str(nonce), 0)", "treadle.util.list_named_actors()[0]"),
 }
 CHANNEL = """
-import contextlib, functools, importlib.util, os, pathlib, runpy, shutil, sqlite3, subprocess, treadle
+import contextlib, functools, importlib.util, linecache, os, pathlib, runpy, shutil, sqlite3, subprocess, treadle
 
 def read(path):
     return pathlib.Path(path).read_text()
@@ -200,6 +203,26 @@ def test_a_worker_that_has_made_a_missing_file_may_remember_what_it_put_there(ru
     (run.folder / "helper.py").write_text(textwrap.dedent(helper))
     run.live(script, KILLED)
     run.live(script)
+
+
+def test_data_among_the_bytecode_counts_and_the_bytecode_does_not(tmp_path, monkeypatch):
+    from faultkit import Fleet
+
+    script = """
+        os.makedirs(scratch := sys.pycache_prefix, exist_ok=True)
+        with open(f"{scratch}/value", "w") as file:
+            file.write(str(LIFE))
+        imports = lambda: ran("imports") or (__import__("colorsys").ONE_THIRD, bytes(LARGE))
+        finish([first := treadle.remote(imports).remote()])
+        read = lambda: (sys.pycache_prefix == scratch, open(f"{scratch}/value").read(), bytes(LARGE))
+        print(*treadle.get(ref := treadle.remote(read).remote())[:2])
+        crash_in(1)
+    """
+    monkeypatch.setenv("PYTHONPYCACHEPREFIX", str(tmp_path / "scratch"))
+    with Fleet() as fleet, named_run(fleet.start(1, cpus=1)[0].address, tmp_path) as run:
+        run.live(script, KILLED)
+        life = run.live(script)
+    assert (life.ran, life.stdout) == ({}, "True 2\n")
 
 
 def test_a_chunk_that_was_absent_is_read_once_it_is_there(run):

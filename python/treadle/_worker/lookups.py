@@ -8,7 +8,7 @@ import operator
 import os
 import sys
 from collections.abc import Callable
-from importlib.machinery import PathFinder
+from importlib.machinery import PathFinder, SourceFileLoader
 from typing import Any
 
 from treadle import _native
@@ -16,6 +16,18 @@ from treadle import _native
 # Every search for a module or a package lists the script's folder, where a run often writes. What is found there is
 # judged by `known_modules` instead.
 _SEARCHERS = frozenset({"importlib.metadata", "importlib_metadata"})
+# These quote only code that has been loaded, and so has counted already unless it is the script.
+_QUOTERS = frozenset(
+    {
+        "_py_warnings",
+        "asyncio.base_tasks",
+        "inspect",
+        "traceback",
+        "tracemalloc",
+        "treadle._serialization.code",
+        "warnings",
+    }
+)
 # Each machine has its own packages, settings and credentials, so the driver's say nothing about a worker's.
 _NODES_OWN = ("/etc", "/lib", "/lib64", "/run/secrets", "/var/run/secrets", "~/.aws", "~/.azure", "~/.config")
 _PARTS_OF_A_PREFIX = ("bin", "etc", "lib", "lib64", "share", "ssl", "pyvenv.cfg")
@@ -44,7 +56,19 @@ def _excusing_source(function: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(function)
     def look(filename: object = None, *args: Any, **kwargs: Any) -> Any:
         call = functools.partial(function, filename, *args, **kwargs)
-        return _native.excusing_looks(call) if str(filename).endswith(".py") else call()
+        caller = sys._getframe()
+        while caller.f_back is not None and caller.f_globals.get("__name__") in (__name__, "linecache"):
+            caller = caller.f_back
+        is_quoted = str(filename).endswith(".py") and caller.f_globals.get("__name__") in _QUOTERS
+        return _native.excusing_looks(call) if is_quoted else call()
+
+    return look
+
+
+def _excusing(function: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(function)
+    def look(*args: Any, **kwargs: Any) -> Any:
+        return _native.excusing_looks(functools.partial(function, *args, **kwargs))
 
     return look
 
@@ -61,4 +85,6 @@ def prepare(code_cache: str) -> None:
                 able.add(wrapper)
     for name in ("checkcache", "updatecache"):
         setattr(linecache, name, _excusing_source(getattr(linecache, name)))
+    # This writes bytecode, and first looks for each folder on the way.
+    SourceFileLoader.set_data = _excusing(SourceFileLoader.set_data)  # type: ignore[method-assign]
     PathFinder.find_spec = _Lookup(PathFinder.find_spec, is_search=True)  # type: ignore[method-assign]

@@ -41,7 +41,7 @@ pub enum Call {
 
 /// How the C library names the locks of `multiprocessing`. Importing joblib makes one, and so does any progress bar of tqdm.
 pub const SEMAPHORES: &str = "/dev/shm/sem.";
-const WRITING_FLAGS: i32 = libc::O_WRONLY | libc::O_RDWR | libc::O_CREAT | libc::O_TRUNC;
+pub const WRITING_FLAGS: i32 = libc::O_WRONLY | libc::O_RDWR | libc::O_CREAT | libc::O_TRUNC;
 /// Every call from this number on is opaque, so that a later kernel's new calls are.
 pub const FIRST_UNREVIEWED: u32 = 452;
 /// The families of `ioctl` for terminals and sockets, and for the GPU and RDMA devices, which are used only once they have
@@ -197,13 +197,14 @@ impl Classifier {
 
     /// If the path is not the first argument, it follows the folder that it starts from.
     fn note_look(&self, thread: u32, call: &libc::seccomp_data, path: usize, look: Look, is_claim: bool) {
+        // The `bytecode_folder` may be one such as /tmp, which holds data too.
         let is_cache =
-            |path: &Path| self.is_among_bytecode(path) || self.is_for_bytecode(path) || self.holds_no_data(path);
+            |path: &Path| path.ancestors().take(2).any(|it| it.ends_with("__pycache__")) || self.holds_no_data(path);
         let counts = |name: &&CStr| !is_cache(as_path(name)) && !excuses::covers_call(thread, name.to_bytes());
         if let Some(name) = self.name(call.args[path], &mut [0; _]).filter(counts) {
             let folder = if path == 0 { libc::AT_FDCWD } else { call.args[0] as _ };
             match absolute(folder, name.to_bytes(), &mut [0; _]) {
-                Some(path) if excuses::covers_path(path) => {}
+                Some(path) if excuses::covers_path(path) || excuses::is_search_for_source(path, look) => {}
                 path => {
                     new_files::on_look(path, look);
                     path.into_iter().for_each(|path| sightings::on_look(path, look, is_claim));

@@ -4,6 +4,9 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use pyo3::prelude::*;
+use treadle_core::protocol::effects::Look;
+
+use crate::path_states::{self, MISSING};
 
 static EXCUSED_THREAD: AtomicU32 = AtomicU32::new(0);
 
@@ -24,8 +27,14 @@ pub fn excusing_looks<'py>(call: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAn
 }
 
 pub(super) fn covers_call(thread: u32, name: &[u8]) -> bool {
-    // A traceback looks for the source of code whose file is given as `<string>` or the like.
-    matches!(name, [] | [.., b'>']) || EXCUSED_THREAD.load(Ordering::SeqCst) == thread
+    name.is_empty() || EXCUSED_THREAD.load(Ordering::SeqCst) == thread
+}
+
+/// A traceback tries in vain to open the source of code whose file is given as `<string>` or the like.
+pub(super) fn is_search_for_source(path: &Path, look: Look) -> bool {
+    look == Look::Contents
+        && path.file_name().is_some_and(|it| matches!(it.as_encoded_bytes(), [b'<', b'a'..=b'z', .., b'>']))
+        && path_states::of(path, look, 0) == MISSING
 }
 
 pub(super) fn covers_path(path: &Path) -> bool {

@@ -90,6 +90,8 @@ impl CleanStart {
 
     fn effect_since(self) -> Option<SideEffect> {
         if holdings::has_children() || holdings::faults_of_reaped_children() != self.faults_of_children {
+            // The listener hears nothing of a child that only looks paths up.
+            lock(self.seen).lasting.get_or_insert(SideEffect::StartedProcess);
             return Some(SideEffect::StartedProcess);
         }
         let seen = lock(self.seen);
