@@ -11,9 +11,10 @@ import io
 import json
 import os
 import sys
+import threading
 import zipfile
 from collections.abc import Mapping
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from pathlib import Path
 from types import CodeType, FunctionType
 from typing import Any
@@ -59,11 +60,18 @@ class _Pickler(pickling._ResultPickler):
 class Describer:
     def __init__(self) -> None:
         # Only the first call needs this, and a cold disk makes it slow.
-        self._installed_code = (scanner := ThreadPoolExecutor(1)).submit(installed_code.digest)
-        scanner.shutdown(wait=False)
+        # An executor would take no work once the main thread has ended.
+        self._installed_code: Future[object] = Future()
+        threading.Thread(target=self._scan_installed_code, name="treadle-installed-code", daemon=True).start()
         self._modules = OwnModules()
         self._named_modules: set[str] = set()
         self._environments: dict[bytes, tuple[str, OwnModules | None]] = {}
+
+    def _scan_installed_code(self) -> None:
+        try:
+            self._installed_code.set_result(installed_code.digest())
+        except Exception as error:
+            self._installed_code.set_exception(error)
 
     def of_value(self, value: object, refs: list[ObjectRef[Any]]) -> bytes | None:
         """`refs` are the refs inside the value, in the order in which it was sent."""
