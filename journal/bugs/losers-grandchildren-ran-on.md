@@ -14,6 +14,8 @@ Children are stopped by their owner's exit. A finished child's tasks belong to a
 
 A worker remembers where its children ran, if their reports named a worker, as they do when something is left. When its function is superseded or orphaned, it tells those workers.
 Each stops what that child has left once nobody refers to it, and passes the news on. Calls of actors are left alone.
+The news says how the ancestor was stopped, so what a loser's children have left is halted. Our first version interrupted it, and a black-box test of the core
+showed a writer's handler deleting the winner's output.
 
 | Option | Why not |
 |---|---|
@@ -29,4 +31,4 @@ Such a worker is now halted when it wakes, as one that has lent an object is.
 
 ## The test
 
-`test_what_the_finished_children_of_a_loser_have_left_is_stopped_unless_it_is_wanted`.
+`test_what_the_finished_children_of_a_loser_have_left_is_stopped_unless_it_is_wanted`, and `tests/fixed_issues/losers_grandchild_cleans_up_the_winners_output.py`.

@@ -110,9 +110,10 @@ def test_the_child_of_an_attempt_that_has_lost_is_stopped_too(tmp_path, gate):
 
 
 @pytest.mark.parametrize("depth", [1, 2])
-def test_what_the_finished_children_of_a_loser_have_left_is_stopped_unless_it_is_wanted(log, gate, depth):
+def test_what_the_finished_children_of_a_loser_have_left_is_stopped_unless_it_is_wanted(tmp_path, log, gate, depth):
     @treadle.remote(num_cpus=0)
     def leaf(name):
+        (tmp_path / name).write_text(str(os.getpid()))
         try:
             gate.hold()
         finally:
@@ -140,7 +141,8 @@ def test_what_the_finished_children_of_a_loser_have_left_is_stopped_unless_it_is
         fleet.members[0].freeze_worker(int(log.lines()[0]))
         treadle.get(ref, timeout=60)
         fleet.members[0].thaw()
-        eventually(lambda: "dropped" in log.lines())
+        eventually(lambda: is_gone(int((tmp_path / "dropped").read_text())))
+        assert "dropped" not in log.lines(), "its clean-up could undo the winner's work"
         gate.open()
         assert treadle.get(keeper.call.remote(lambda items: treadle.get(items[0][0]))) == "kept"
 

@@ -174,17 +174,17 @@ impl Owner {
     pub(super) fn stop_abandoned_descendants(&mut self) {
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
         let mut abandoned = std::mem::take(&mut worker.descendants().abandoned);
-        abandoned.retain(|&id| {
+        abandoned.retain(|&(id, policy)| {
             let Some(task) = tasks.get(id).filter(|_| objects[id].is_pending()) else {
                 let is_lent = objects.borrowers().of(id).next().is_some();
                 if !is_lent && let Some(ran_in) = worker.descendants().take_worker_of(id) {
-                    ctx.send_to_owner(ran_in, OwnerToOwner::AbandonChildrenOf(id));
+                    ctx.send_to_owner(ran_in, OwnerToOwner::AbandonChildrenOf(id, policy));
                 }
                 return is_lent;
             };
             let is_wanted = objects[id].has_refs() || objects[id].is_pinned();
             if task.template.kind == Kind::Function && !task.is_cancelled && !is_wanted {
-                _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Orphaned);
+                _ = tasks.cancel(ctx, objects, placement, id, false, policy);
             }
             true
         });

@@ -369,8 +369,8 @@ impl Owner {
                 let children = worker.children_left_by(task, force);
                 self.cancel_children(children);
             }
-            AbandonChildrenOf(task) => {
-                worker.abandon_children_of(task);
+            AbandonChildrenOf(task, policy) => {
+                worker.abandon_children_of(task, policy);
                 self.stop_abandoned_descendants();
             }
             AskAboutAttempts(operation, attempts) => {

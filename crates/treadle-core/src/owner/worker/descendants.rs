@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use crate::protocol::ids::{OwnerId, RecordId};
+use crate::protocol::message::ChildPolicy;
 
 /// Beyond this many parents, or children, the oldest are forgotten, and what they have left runs to its end.
 const MOST_REMEMBERED: usize = 4096;
@@ -17,8 +18,8 @@ pub struct Descendants {
     parents: VecDeque<(RecordId, RangeInclusive<u64>)>,
     /// By serial, the children that may have left something, each with the worker that ran it.
     ran_in: BTreeMap<u64, (RecordId, OwnerId)>,
-    /// The tasks whose work is to be stopped as soon as nobody refers to them.
-    pub abandoned: Vec<RecordId>,
+    /// The tasks whose work is to be stopped as soon as nobody refers to them, and how.
+    pub abandoned: Vec<(RecordId, ChildPolicy)>,
 }
 
 impl Descendants {
@@ -46,9 +47,9 @@ impl Descendants {
             .is_some_and(|(last, serials)| *last == parent && self.ran_in.range(serials.clone()).next().is_some())
     }
 
-    pub(super) fn abandon_ended_children_of(&mut self, parent: RecordId) {
+    pub(super) fn abandon_ended_children_of(&mut self, parent: RecordId, policy: ChildPolicy) {
         for (_, serials) in self.parents.iter().filter(|(it, _)| *it == parent) {
-            self.abandoned.extend(self.ran_in.range(serials.clone()).map(|(_, &(child, _))| child));
+            self.abandoned.extend(self.ran_in.range(serials.clone()).map(|(_, &(child, _))| (child, policy)));
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Each time a generator has yielded half a window, it asks its node to confirm the items so far. It waits only if it has
 //! yielded another half before the answer, so a node that keeps up never stops it. It also waits for a silent caller,
-//! whose reports would pile up on the node, except while its actor has other callers' calls.
+//! whose reports would pile up on the node, except while its actor has other callers' calls, or it has a resource that
+//! cannot be lent.
 
 use crate::owner::session::Context;
 use crate::owner::types::Backpressure;

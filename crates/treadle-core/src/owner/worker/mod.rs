@@ -110,6 +110,8 @@ struct RunningTask {
     kind: Kind,
     /// The task has a GPU, whose memory is to be freed by this process's exit.
     frees_gpus_by_exit: bool,
+    /// The function has a resource that it cannot lend while it waits, such as a GPU.
+    has_named_resources: bool,
     attempt: Attempt,
     /// This is on the machine's clock, because the running clock stands still while nothing wakes the owner.
     started_at: Time,
@@ -299,7 +301,7 @@ impl Worker {
             }
             // Nothing shows whose work a kept thread's tasks do.
             if is_unasked && !self.has_leftover_thread {
-                self.descendants.abandon_ended_children_of(task);
+                self.descendants.abandon_ended_children_of(task, children);
             }
             // An exception would let the function's handlers run, and those may undo what another attempt has done.
             if children == ChildPolicy::Superseded {
@@ -344,10 +346,10 @@ impl Worker {
     }
 
     /// A task that has finished here was submitted for an attempt that has been superseded or orphaned.
-    pub fn abandon_children_of(&mut self, task: RecordId) {
-        self.descendants.abandoned.extend(self.left_children.get(&task).into_iter().flatten());
+    pub fn abandon_children_of(&mut self, task: RecordId, policy: ChildPolicy) {
+        self.descendants.abandoned.extend(self.left_children.get(&task).into_iter().flatten().map(|&it| (it, policy)));
         if !self.has_leftover_thread {
-            self.descendants.abandon_ended_children_of(task);
+            self.descendants.abandon_ended_children_of(task, policy);
         }
     }
 
@@ -433,6 +435,7 @@ impl Worker {
         let running = RunningTask {
             kind: template.kind,
             frees_gpus_by_exit: template.max_calls > 0 && !gpus.is_empty(),
+            has_named_resources: template.kind == Kind::Function && template.resources.has_named(),
             attempt,
             started_at: now,
             depth,
@@ -774,7 +777,7 @@ impl Worker {
             && (self.queue.has_tasks_of_others(task.owner) || self.running.keys().any(|it| it.owner != task.owner));
         let Some(running) = self.running.get_mut(&task) else { return Ok(()) };
         let latest = AttemptId { record: RecordId { item: running.yielded_items, ..task }, attempt: running.attempt };
-        let room = running.item_window.check_room(ctx, latest, delays_others);
+        let room = running.item_window.check_room(ctx, latest, delays_others || running.has_named_resources);
         running.set_reader_silent(ctx, room.is_err() && running.item_window.is_caller_silent());
         room
     }

@@ -114,7 +114,8 @@ pub enum OwnerToOwner {
         force: bool,
     },
     /// To the worker in which a task has finished: what the task has left is to be stopped, unless somebody refers to it.
-    AbandonChildrenOf(RecordId),
+    /// The policy is that by which its ancestor was stopped.
+    AbandonChildrenOf(RecordId, ChildPolicy),
     /// From a halted worker that is exiting, to the owners of the tasks that it was running: it has never created a record.
     SubmittedNothing,
     /// From a worker whose node is leaving, to the driver: asks it to submit these unfinished tasks as its own, in this order.
