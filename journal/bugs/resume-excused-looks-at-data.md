@@ -3,6 +3,7 @@
 ## How it showed
 
 A run mixed two lives' versions of a `.py` file that tasks read with `linecache`, of a file whose name ends in `>`, and of one under `PYTHONPYCACHEPREFIX`.
+It also missed a module that tasks sought by a computed name, and that was added between lives.
 
 Found by a black-box test of resumed runs.
 
@@ -13,9 +14,9 @@ The excuses for tracebacks and for bytecode went by names alone.
 ## The fix
 
 `linecache` is excused only for the modules that quote loaded code. A name such as `<string>` is excused only if it is opened in vain.
-Under the prefix, only bytecode and the writing of it are excused.
+Under the prefix, only bytecode and the writing of it are excused. A search for a module that fails records each place where its source or package could have been.
 
-**Still open:** a module that a task sought by a computed name, and that is added later. Data below a folder named `site-packages` or `__pycache__` is not seen either.
+**Still open:** data below a folder named `site-packages` or `__pycache__`, and a module with a computed name that is added as an extension or in front of another.
 
 ## The cost
 
@@ -24,3 +25,4 @@ A library that quotes the script through `linecache` by itself makes its worker'
 ## The test
 
 Three channels of `test_a_life_sees_only_its_own_nonce`, and `test_data_among_the_bytecode_counts_and_the_bytecode_does_not`.
+`tests/fixed_issues/resumed_run_misses_a_module_that_was_added.py` has the module.

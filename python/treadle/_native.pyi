@@ -616,6 +616,9 @@ def note_start_of_life(began: float, code_cache: str) -> None:
 def record_sightings(code_cache: str, nodes_own: list[str]) -> None:
     """Has this worker record what it finds at each path, except under those of `nodes_own`."""
 
+def record_missed_module(path: str) -> None:
+    """Records that a search found no package or module at this path, which has no suffix."""
+
 def check_sightings(on_ready: Callable[[], object]) -> None:
     """Compares paths with what earlier lives' workers found there, until the session ends, and then raises.
 

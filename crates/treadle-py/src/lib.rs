@@ -87,8 +87,9 @@ mod _native {
     };
     #[pymodule_export]
     use crate::worker::{
+        effects::sightings::{record_missed_module, record_sightings},
         effects::{EffectWatch, note_own_descriptor, without_signals},
-        effects::{excuses::excusing_looks, new_files::note_start_of_life, sightings::record_sightings},
+        effects::{excuses::excusing_looks, new_files::note_start_of_life},
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},
         serve::{report_failed_ending, serves_last_call},

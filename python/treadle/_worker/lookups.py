@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import linecache
 import operator
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from importlib.machinery import PathFinder, SourceFileLoader
 from typing import Any
 
@@ -73,6 +74,21 @@ def _excusing(function: Callable[..., Any]) -> Callable[..., Any]:
     return look
 
 
+def _recording_misses(find_spec: Callable[..., Any]) -> Callable[..., Any]:
+    worker = os.getpid()
+
+    def find(fullname: str, path: Iterable[object] | None = None, target: object = None) -> Any:
+        # In a fork, the record's lock may be held by a thread that is not there.
+        if (spec := find_spec(fullname, path, target)) is None and os.getpid() == worker:
+            for folder in sys.path if path is None else path:
+                if isinstance(folder, str):
+                    with contextlib.suppress(FileNotFoundError):  # The current folder has been deleted.
+                        _native.record_missed_module(os.path.join(os.path.abspath(folder), fullname.rpartition(".")[2]))
+        return spec
+
+    return functools.update_wrapper(find, find_spec)
+
+
 def prepare(code_cache: str) -> None:
     roots = {"/usr", "/usr/local", sys.prefix, sys.base_prefix}
     installed = [os.path.join(root, part) for root in roots for part in _PARTS_OF_A_PREFIX]
@@ -87,4 +103,4 @@ def prepare(code_cache: str) -> None:
         setattr(linecache, name, _excusing_source(getattr(linecache, name)))
     # This writes bytecode, and first looks for each folder on the way.
     SourceFileLoader.set_data = _excusing(SourceFileLoader.set_data)  # type: ignore[method-assign]
-    PathFinder.find_spec = _Lookup(PathFinder.find_spec, is_search=True)  # type: ignore[method-assign]
+    PathFinder.find_spec = _Lookup(_recording_misses(PathFinder.find_spec), is_search=True)  # type: ignore[method-assign]

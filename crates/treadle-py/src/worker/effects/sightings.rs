@@ -83,6 +83,14 @@ pub fn record_sightings(code_cache: PathBuf, nodes_own: Vec<PathBuf>) {
     _ = RECORD.set(Record { code_cache, nodes_own, fresh: Looks::new().into(), settled });
 }
 
+/// The search itself is excused, since it lists folders in which a run often writes. A key covers the shipped modules.
+#[pyfunction]
+pub fn record_missed_module(path: PathBuf) {
+    if RECORD.get().is_some_and(|it| !path.starts_with(&it.code_cache)) && !excuses::covers_path(&path) {
+        [path.with_extension("py"), path].iter().for_each(|it| on_look(it, Look::Existence, false));
+    }
+}
+
 /// A thread is about to look at this path.
 pub(super) fn on_look(path: &Path, look: Look, is_claim: bool) {
     let Some(record) = RECORD.get() else { return };

@@ -1,7 +1,7 @@
-"""A task imports `rules_<region>` if there is one, and the user adds it between two lives. The task is adopted all the same (R1).
-With `--control` the script names the module.
+"""A task looks for data below some folder named `site-packages`, and the file is added between two lives. The task is adopted
+all the same (R1). So it is with `__pycache__`. With `--control` the folder has another name.
 
-Cause: python/treadle/_worker/lookups.py excuses every search for a module, and `known_modules` judges only what was found.
+Cause: crates/treadle-py/src/worker/effects/excuses.rs knows a job's packages by that name alone.
 """
 
 import sys
@@ -13,11 +13,11 @@ from faultkit import Fleet
 from support.runs import named_run
 
 CONTROL = "--control" in sys.argv
+FOLDER = "data" if CONTROL else "site-packages"
 OK = "the task ran again"
 SCRIPT = f"""
-import importlib.util
-look = lambda region: (bool(importlib.util.find_spec({"'rules_eu'" if CONTROL else "'rules_' + region"})), bytes(LARGE))
-print(treadle.get(ref := treadle.remote(look).remote("eu"))[0])
+look = lambda: (os.path.exists("{FOLDER}/chunk"), bytes(LARGE))
+print(treadle.get(ref := treadle.remote(look).remote())[0])
 crash_in(1)
 """
 
@@ -25,10 +25,10 @@ crash_in(1)
 def main():
     with Fleet() as fleet, tempfile.TemporaryDirectory() as folder:
         [node] = fleet.start(1, cpus=1)
-        Path(folder, "data").mkdir()
+        Path(folder, FOLDER).mkdir()
         with named_run(node.address, Path(folder)) as run:
             run.live(SCRIPT, -9)
-            Path(folder, "rules_eu.py").touch()
+            Path(folder, FOLDER, "chunk").touch()
             if run.live(SCRIPT).stdout != "True\n":
                 return "the second life adopted a task that had found nothing"
 
