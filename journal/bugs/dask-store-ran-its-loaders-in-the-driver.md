@@ -12,12 +12,12 @@ Every delayed call before a target was moved to the driver.
 
 ## The fix
 
-A call that also makes the data stays on the nodes, unless the target is an item, an attribute or a method's result of it. An
-array or a Zarr store that another function picks from the memory of such a call's result is refused, since it is a copy.
+A call that also makes the data stays on the nodes, unless the target is an item, an attribute or a method's result of it. A
+target that another function picks from such a call's result is a copy, and is refused unless it is a Zarr array on disk.
 
 ## The cost
 
-A call that only the target needs still runs in the driver. A target of the user's own class cannot be recognised as a copy.
+A call that only the target needs still runs in the driver. A target of the user's own class that wraps a copy is not noticed.
 
 ## The test
 

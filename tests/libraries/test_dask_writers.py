@@ -291,6 +291,9 @@ def test_a_target_that_is_part_of_the_datas_source_is_filled_or_refused(enabled,
     data = da.from_delayed(both[0], (2,), int)
     with pytest.raises(UnsupportedError, match="only a copy"):
         da.store(data, dask.delayed(lambda rows: rows[1])(both))
+    pair = dask.delayed(lambda: (np.ones(2), OneBlockOnDisk(path)))()
+    with pytest.raises(UnsupportedError, match="only a copy"):
+        da.store(da.from_delayed(pair[0], (2,), float), dask.delayed(lambda it: it[1])(pair))
     da.store(data, both[1])
     assert np.load(path).tolist() == [[1, 2], [1, 2]]
 

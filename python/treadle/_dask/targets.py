@@ -74,7 +74,9 @@ def _unless_part_of(target: Any, *copies: Any) -> Any:
         def persistent_id(self, part: Any) -> int | None:
             is_array = isinstance(part, numpy.ndarray)
             is_viewed = is_array and isinstance(target, numpy.ndarray) and numpy.may_share_memory(part, target)
-            if is_viewed or (part is store and type(store).__name__ == "MemoryStore"):
+            # Only a Zarr array that is not in memory is known to be written as well through a copy.
+            is_copy = part is target if store is None else part is store and type(store).__name__ == "MemoryStore"
+            if is_viewed or is_copy:
                 raise UnsupportedError(
                     "The target of store is part of what a task has loaded, so only a copy of it would be filled. "
                     "Open the target in a delayed call of its own, or pass the target itself."

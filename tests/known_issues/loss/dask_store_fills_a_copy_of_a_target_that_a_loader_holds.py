@@ -1,8 +1,8 @@
-"""One delayed call gives both the data and a target of the user's own class, which another function picks out.
+"""One delayed call gives both the data and an object, which another call wraps in a target of the user's own class.
 
 `da.store` must fill the target, or raise. It fills a copy. `--control` picks the target by its index.
 
-Cause: `_unless_part_of` in python/treadle/_dask/targets.py knows only NumPy's and Zarr's targets to be in memory.
+Cause: `_unless_part_of` in python/treadle/_dask/targets.py does not look inside such a target.
 """
 
 import sys
@@ -23,9 +23,17 @@ class Total:
         self.value += cells.sum()
 
 
+class Wrapper:
+    def __init__(self, pair):
+        self.inner = pair[1]
+
+    def __setitem__(self, index, cells):
+        self.inner[index] = cells
+
+
 total = Total()
 both = dask.delayed(lambda: (np.ones(4), total))()
-target = both[1] if "--control" in sys.argv else dask.delayed(lambda pair: pair[1])(both)
+target = both[1] if "--control" in sys.argv else dask.delayed(Wrapper)(both)
 with treadle.init(num_cpus=2, object_store_memory=128 << 20), enable_dask_on_treadle():
     try:
         da.store(da.from_delayed(both[0], (4,), float), target)
