@@ -14,10 +14,14 @@ The `KeyboardInterrupt` was raised inside the event loop's own code, where it lo
 
 If asyncio's own code is running, the exception is raised by a callback of the loop. A coroutine that blocks is still interrupted where it is.
 
+A black-box test of this fix found that a protocol's method could block the loop, which then never ran the callback. So a signal that is repeated after 1.5 s raises wherever the task is.
+
 ## The cost
 
-None.
+A task that blocks its loop in that way is interrupted about 2 s late.
 
 ## The test
 
 `tests/fixed_issues/cancelled_task_that_uses_asyncio_hangs_for_ever.py`.
+
+In `tests/fixed_issues`: `cancel_never_reaches_an_asyncio_protocols_callback.py`.

@@ -4,14 +4,23 @@
 //! late, when another task is running. So its handler checks the flags here, and raises only inside the very call that
 //! was cancelled.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::{Duration, Instant};
 
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
 
+/// An event loop that runs no callback for this long is taken to be blocked.
+const LONGEST_DEFERRAL: Duration = Duration::from_millis(1500);
+
 /// The cancellation flags of one task. The task shares them with whichever thread learns that it is cancelled.
 #[derive(Debug, Default)]
-pub struct Cancellation(AtomicU8);
+pub struct Cancellation {
+    flags: AtomicU8,
+    /// When the interruption was first left to an event loop.
+    deferred_at: OnceLock<Instant>,
+}
 
 impl Cancellation {
     const REQUESTED: u8 = 1;
@@ -23,7 +32,7 @@ impl Cancellation {
     /// Requests the cancellation. Each call signals the main thread again, until the task has been interrupted. This
     /// does not need the GIL.
     pub fn request(&self) {
-        if self.0.fetch_or(Self::REQUESTED, Ordering::SeqCst) & Self::INTERRUPTIBLE != 0 {
+        if self.flags.fetch_or(Self::REQUESTED, Ordering::SeqCst) & Self::INTERRUPTIBLE != 0 {
             let pid = std::process::id();
             // SAFETY: this only sends a signal to this process's main thread, for which `serve` has set a handler.
             unsafe { libc::syscall(libc::SYS_tgkill, pid, pid, interrupt_signal()) };
@@ -31,17 +40,17 @@ impl Cancellation {
     }
 
     pub fn is_requested(&self) -> bool {
-        self.0.load(Ordering::SeqCst) & Self::REQUESTED != 0
+        self.flags.load(Ordering::SeqCst) & Self::REQUESTED != 0
     }
 
     /// Runs `body`, on the main thread, and lets a cancellation interrupt it. If the task has been cancelled already,
     /// `body` is not run.
     pub fn run_interruptibly<T>(&self, body: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
-        let requested = self.0.fetch_or(Self::INTERRUPTIBLE, Ordering::SeqCst) & Self::REQUESTED != 0;
+        let requested = self.flags.fetch_or(Self::INTERRUPTIBLE, Ordering::SeqCst) & Self::REQUESTED != 0;
         let result = if requested { Err(interruption()) } else { body() };
         // The task may have seen that it was cancelled, and returned before the signal arrived. It is still cancelled.
         let returned_first =
-            self.0.fetch_and(Self::REQUESTED, Ordering::SeqCst) == Self::REQUESTED | Self::INTERRUPTIBLE;
+            self.flags.fetch_and(Self::REQUESTED, Ordering::SeqCst) == Self::REQUESTED | Self::INTERRUPTIBLE;
         result.and_then(|value| if returned_first { Err(interruption()) } else { Ok(value) })
     }
 
@@ -49,6 +58,11 @@ impl Cancellation {
     /// [`Self::run_interruptibly`] runs.
     pub fn take_interrupt(&self) -> bool {
         self.change_if_requested(Self::INTERRUPTIBLE, Self::INTERRUPTED)
+    }
+
+    /// Whether the signal handler may still leave the interruption to an event loop.
+    pub fn take_deferral(&self) -> bool {
+        self.deferred_at.get_or_init(Instant::now).elapsed() < LONGEST_DEFERRAL
     }
 
     /// The interruption, for native code that has seen the request before the signal's handler has. That handler would
@@ -66,7 +80,7 @@ impl Cancellation {
 
     fn change_if_requested(&self, from: u8, to: u8) -> bool {
         let (from, to) = (Self::REQUESTED | from, Self::REQUESTED | to);
-        self.0.compare_exchange(from, to, Ordering::SeqCst, Ordering::SeqCst).is_ok()
+        self.flags.compare_exchange(from, to, Ordering::SeqCst, Ordering::SeqCst).is_ok()
     }
 }
 

@@ -140,7 +140,9 @@ fn on_interrupt(_signal: i32, frame: Bound<'_, PyAny>) -> PyResult<()> {
     if is_importing(frame.clone())? {
         return Ok(());
     }
-    if !is_inside_asyncio(frame)? {
+    // The loop may itself be blocked, as by a protocol's method, and would then never get to the callback.
+    let may_defer = |task: &Option<Py<Task>>| task.as_ref().is_some_and(|it| it.get().cancellation.take_deferral());
+    if !is_inside_asyncio(frame)? || !RUNNING.with_borrow(may_defer) {
         return raise_if_cancelled();
     }
     let event_loop = py.import("asyncio")?.call_method0("_get_running_loop")?;
