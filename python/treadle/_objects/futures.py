@@ -11,7 +11,7 @@ from treadle import _native
 from treadle._native import ObjectRef
 from treadle._objects import callbacks
 from treadle._objects.latch import Latch
-from treadle._session import job_ending
+from treadle._session import job_ending, lifecycle
 from treadle.exceptions import GetTimeoutError
 
 T = TypeVar("T")
@@ -36,8 +36,10 @@ class Future(concurrent.futures.Future[T]):
 
     def follow(self, ref: ObjectRef[Any]) -> None:
         """Has the future settled with the ref's value."""
-        self._ref = ref
+        self._ref, was_ready = ref, _native.is_ready(ref)
         self._stop_watching = resolve(ref, now=self.settle, later=self._on_ready)
+        if was_ready:
+            lifecycle.note_read_begun(self)
         if self.done():
             self._let_go()
 
@@ -104,6 +106,7 @@ class Future(concurrent.futures.Future[T]):
 
     def _let_go(self) -> None:
         stop, self._stop_watching, self._ref = self._stop_watching, _do_nothing, None
+        lifecycle.note_read_over(self)
         stop()
 
 

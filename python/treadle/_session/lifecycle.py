@@ -11,6 +11,7 @@ import contextlib
 import os
 import pickle
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
@@ -35,6 +36,7 @@ _PROGRAM = os.path.join(os.path.dirname(os.path.abspath(_native.__file__)), "bin
 # These keywords configure Ray's Python logger. Treadle has none, so it accepts and ignores them.
 _LOGGING = {"configure_logging", "logging_format", "logging_level"}
 _WIND_DOWN_SECONDS = 25
+_READ_SECONDS = 2
 _UNSUPPORTED = {
     "_node_ip_address",
     "_system_config",
@@ -63,6 +65,7 @@ class _Driver:
         self.output_printer: OutputPrinter | None = None
         self.exiting = False
         self.awaited: set[_native.ObjectRef[Any]] = set()
+        self.readers: set[object] = set()
         # Whether the thread that holds the lock is in the middle of starting or ending a job.
         self.is_changing = False
 
@@ -335,6 +338,7 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
         if _native.is_connected() and _native.identity()["is_worker"]:
             return
         try:
+            _await_reads()
             if awaited := [*_driver.awaited.copy()]:
                 with contextlib.suppress(RayError):  # An actor that is out of reach is passed over.
                     _native.wait(awaited, len(awaited), _WIND_DOWN_SECONDS)
@@ -348,6 +352,24 @@ def await_at_shutdown(ref: _native.ObjectRef[Any]) -> Callable[[], None]:
     """Has `shutdown` wait for a call in which an actor has begun to wind down. Returns a function that undoes this."""
     _driver.awaited.add(ref)
     return partial(_driver.awaited.discard, ref)
+
+
+def note_read_begun(reader: object) -> None:
+    """Has `shutdown` give `reader` a moment to read a value that is ready, on another thread."""
+    _driver.readers.add(reader)
+
+
+def note_read_over(reader: object) -> None:
+    _driver.readers.discard(reader)
+
+
+def _await_reads() -> None:
+    """A value's node may be silent, so this waits only while reads keep ending."""
+    left, progress_at = _driver.readers.copy(), time.monotonic()
+    while left and time.monotonic() - progress_at < _READ_SECONDS:
+        time.sleep(0.005)
+        if not left <= _driver.readers:
+            left, progress_at = left & _driver.readers, time.monotonic()
 
 
 def _end_job() -> None:
