@@ -14,6 +14,8 @@ The driver knew of a hook only once the actor said that it had begun, which a si
 
 An actor's creator lists it with the driver when it is constructed, and says when it has ended, or has crashed or been killed. The hook counts as lost from the end until the actor says otherwise. So do those of its own actors, and of a silent task's (`owner/actors/hooks.rs`).
 
+A silent task's actors count only if the task had ended. A black-box test of this fix found that a lost machine otherwise failed a job whose retry had done all the work.
+
 ## The cost
 
 Three more small messages for each actor with a hook. A submitted job now fails if it drops such an actor on a machine that has vanished, unless it calls `kill`. Nothing is said of a silent actor without a hook, although it may have open files.
@@ -21,3 +23,5 @@ Three more small messages for each actor with a hook. A submitted job now fails 
 ## The test
 
 `test_every_hook_that_a_silence_keeps_from_running_is_reported`, in `tests/faults/test_endings_in_silence.py`.
+
+In `tests/fixed_issues`: `lost_machine_fails_a_job_whose_task_was_retried.py`.

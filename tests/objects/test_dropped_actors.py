@@ -130,6 +130,36 @@ def test_a_call_that_is_left_in_a_removed_group_does_not_cost_the_confirmed_rows
     assert (tmp_path / "rows").read_text().startswith("row\n" * ROWS)
 
 
+@treadle.remote(num_cpus=0)
+class Feeder:
+    def __init__(self, target):
+        self.target, self.rows = target, 0
+
+    def write(self):
+        self.rows += 1
+
+    def __ray_shutdown__(self):
+        time.sleep(0.1)
+        for _ in range(self.rows):
+            self.target.write.remote()
+
+
+@both_kinds
+@pytest.mark.parametrize("are_dropped", [False, True])
+def test_hooks_reach_their_siblings_in_a_group_that_is_removed(end_job, tmp_path, cls, are_dropped):
+    group = placement_group([{"CPU": 1}])
+    inside = {"scheduling_strategy": PlacementGroupSchedulingStrategy(group)}
+    chain = [writer_of(cls, tmp_path / "rows", **inside)]
+    for _ in range(2):
+        chain.append(Feeder.options(**inside).remote(chain[-1]))
+        treadle.get(chain[-1].write.remote())
+    if are_dropped:
+        chain.clear()
+    remove_placement_group(group)
+    assert not end_job()
+    assert (tmp_path / "rows").read_text() == "row\n" * (ROWS + 2)
+
+
 @pytest.mark.parametrize(
     "end",
     [

@@ -582,6 +582,7 @@ impl Owner {
         let Self { ctx, objects, inheritance, tasks, worker, .. } = self;
         if worker.running_function().is_some() {
             worker.announce_dependents(ctx, tasks.unfinished_count() > 0 || self.groups.has_any());
+            self.actors.list_those_left_by_task(ctx);
             worker.yield_gpus_if_needed(ctx, self.groups.has_any(), tasks.unfinished().map(|(_, it)| &*it.template));
         }
         self.progress_reporter.profiler.before_own_result(ctx);

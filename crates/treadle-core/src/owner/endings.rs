@@ -4,6 +4,7 @@ use super::Owner;
 use super::actors::FamilyGoal;
 use super::objects::Unread;
 use super::tasks::Task;
+use crate::protocol::ids::RecordId;
 use crate::protocol::message::{EndingNews, OwnerToOwner};
 use crate::protocol::task::Kind;
 
@@ -72,6 +73,12 @@ impl Owner {
 }
 
 impl Owner {
+    /// Call this before a group is removed, and again while it returns true. It runs the hooks of this process's actors that may
+    /// call an actor of the group.
+    pub fn advance_hooks_in(&mut self, group: RecordId) -> bool {
+        self.actors.advance_hooks_in(&mut self.ctx, &self.objects, &self.tasks, group)
+    }
+
     pub(super) fn print_failed_endings(&mut self) {
         for failure in self.actors.endings_mut().review(&self.ctx) {
             self.printing.print_text(&mut self.ctx, &format!("A last call may be lost. {failure}"));

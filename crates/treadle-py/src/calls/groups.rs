@@ -1,6 +1,8 @@
 //! Creates, awaits, describes and removes placement groups. Python knows a group by its id in hex.
 
 use std::collections::BTreeMap;
+use std::thread;
+use std::time::Duration;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -9,8 +11,10 @@ use treadle_core::owner::Answer;
 use treadle_core::protocol::failure::{Loss, lost};
 use treadle_core::protocol::groups::{Bundle, GroupQuestion, GroupShape, GroupStrategy, GroupView};
 use treadle_core::protocol::ids::RecordId;
+use treadle_core::protocol::timing::KILLED_CALLS_LIMIT;
 
 use super::failure::Failure;
+use crate::clock;
 use crate::convert::{Alternatives, amounts, label_selector, parse_group_id, parse_node_id, resources};
 use crate::refs::ObjectRef;
 use crate::session;
@@ -18,6 +22,7 @@ use crate::values::encode::Encoded;
 use crate::values::pack;
 use crate::worker::current_group;
 
+const CHECK_HOOKS_EVERY: Duration = Duration::from_millis(5);
 const STRATEGIES: [(&str, GroupStrategy); 4] = [
     ("PACK", GroupStrategy::Pack),
     ("SPREAD", GroupStrategy::Spread),
@@ -73,9 +78,23 @@ pub fn find_group<'py>(py: Python<'py>, name: String, claimant: Option<&str>) ->
 
 #[pyfunction]
 pub fn remove_group(py: Python<'_>, group: &str) -> PyResult<()> {
+    let (group, session) = (parse_group_id(group)?, session::connect::current_with_job(py)?);
     // An actor whose last handle has just been dropped ends for that reason, and so owes its hook.
-    session::connect::current_with_job(py)?.apply_drops()?;
-    ask(py, GroupQuestion::Remove(parse_group_id(group)?)).map(drop)
+    session.apply_drops()?;
+    await_hooks_in(py, &session, group)?;
+    ask(py, GroupQuestion::Remove(group)).map(drop)
+}
+
+/// A hook's turn waits for its actor's calls, so this waits no longer than a removal would for those.
+fn await_hooks_in(py: Python<'_>, session: &session::Session, group: RecordId) -> PyResult<()> {
+    let deadline = clock::now() + KILLED_CALLS_LIMIT;
+    session.flush();
+    while clock::now() < deadline && session.with(|owner| owner.advance_hooks_in(group))? {
+        session.flush();
+        py.detach(|| thread::sleep(CHECK_HOOKS_EVERY));
+        py.check_signals()?;
+    }
+    Ok(())
 }
 
 #[pyfunction(name = "current_group")]

@@ -49,6 +49,10 @@ impl Family {
         self.ended.push_back((process, ctx.now()));
     }
 
+    pub fn expects_last_calls(&self) -> bool {
+        self.expects_last_calls
+    }
+
     pub fn is_ending(&self) -> bool {
         self.ending_since.is_some()
     }
@@ -151,6 +155,26 @@ impl Actors {
             self.end(ctx, objects, placement, tasks, id, actor_died(id, "its owner, the actor that created it, ended"));
         }
         actors.iter().any(|&id| self.is_alive(id)) || self.awaits_any_process(ctx)
+    }
+
+    /// A group's removal ends all its actors at once. So the hooks that may call one of them get their turns first. Returns
+    /// whether this must be called again.
+    pub fn advance_hooks_in(&mut self, ctx: &mut Context, objects: &Objects, tasks: &Tasks, group: RecordId) -> bool {
+        if !self.family.expects_last_calls {
+            return false;
+        }
+        let is_inside = |id: &RecordId| tasks.get(*id).is_some_and(|it| it.template.resources.group() == Some(group));
+        let members = Vec::from_iter(self.living().filter(is_inside));
+        let callers = Set::from_iter(members.iter().flat_map(|&id| self.possible_last_callers(ctx, objects, id)));
+        if self.awaited_processes(ctx).any(|it| callers.contains(&it)) {
+            return true;
+        }
+        let is_due = |it: &super::Actor| {
+            it.has_hook && !it.has_had_its_turn && it.process.is_some_and(|process| callers.contains(&process))
+        };
+        let due = Vec::from_iter(members.into_iter().filter(|id| is_due(&self.all[id])));
+        self.next_turn(ctx, objects, &due).into_iter().for_each(|id| self.give_turn(ctx, id));
+        !due.is_empty()
     }
 
     fn has_any_hook(&self) -> bool {

@@ -61,7 +61,12 @@ impl Hooks {
         let is_unwanted = move |it: &ListedActor| {
             let is_held_here = objects.get(it.actor).is_some_and(|record| record.refs().contains(0));
             let has_silent_creator = creator_of(it).is_none() && ctx.health(it.actor.owner) == Health::GivenUp;
-            it.standing != Standing::Living || (has_silent_creator && !is_held_here)
+            match it.standing {
+                // A task that fell silent before its end is lost or replaced, and its actors with it, as in a crash.
+                Standing::Living => false,
+                Standing::LeftByItsTask => has_silent_creator && !is_held_here,
+                Standing::OnlyCalled | Standing::Ended => true,
+            }
         };
         let is_owed = move |it| std::iter::successors(Some(it), |&it| creator_of(it)).any(is_unwanted);
         self.0.iter().filter(move |(_, it)| it.has_hook && is_owed(*it)).map(|(&worker, _)| worker)
@@ -87,6 +92,8 @@ impl Actors {
     /// Tells the driver how the actor's present instance stands, if the end of the job may have to know.
     pub(super) fn list_with_driver(&mut self, ctx: &mut Context, id: RecordId, standing: Standing) {
         let Some(actor) = self.all.get_mut(&id) else { return };
+        let is_left = id.serial < self.first_serial_of_running_task;
+        let standing = if is_left { standing.max(Standing::LeftByItsTask) } else { standing };
         let matters = actor.may_make_last_calls || actor.listed.is_some() || standing == Standing::OnlyCalled;
         if let (Some(worker), Some((_, epoch))) = (actor.process, actor.instance.or(actor.exiting))
             && matters
@@ -96,6 +103,16 @@ impl Actors {
             actor.listed = Some(standing);
             let listed = ListedActor { actor: id, class: actor.class.clone(), has_hook: actor.has_hook, standing };
             ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::Listed(worker, listed.into())));
+        }
+    }
+
+    /// Call this before one of this worker's functions is reported as ended.
+    pub fn list_those_left_by_task(&mut self, ctx: &mut Context) {
+        let first = std::mem::replace(&mut self.first_serial_of_running_task, ctx.next_serial());
+        if first < ctx.next_serial() && self.family.expects_last_calls() {
+            for id in Vec::from_iter(self.living().filter(|id| id.serial >= first)) {
+                self.list_with_driver(ctx, id, Standing::LeftByItsTask);
+            }
         }
     }
 

@@ -260,7 +260,7 @@ impl Actors {
     fn note_orderly_end(&mut self, ctx: &mut Context, id: RecordId, (node, epoch): (NodeId, Attempt)) {
         self.all.entry(id).and_modify(|actor| actor.exiting = Some((node, epoch)));
         self.wind_down.add_host(ctx, node, ctx.id());
-        if let Some(process) = self.all[&id].process.filter(|_| !ctx.is_driver()) {
+        if let Some(process) = self.all[&id].process.filter(|_| !ctx.is_driver() || self.all[&id].has_hook) {
             self.family.on_ended(ctx, process);
         }
         if ctx.is_driver() || self.family.is_ending() {

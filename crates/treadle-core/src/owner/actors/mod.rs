@@ -64,6 +64,8 @@ pub struct Actors {
     endings: Endings,
     wind_down: WindDownQuestions,
     only_called: OnlyCalled,
+    /// The actors with lower serials were created before this worker's latest function ended.
+    first_serial_of_running_task: u64,
     cycle_search: CycleSearch,
 }
 

@@ -288,6 +288,8 @@ pub struct ListedActor {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     Living,
+    /// The actor lives, and the function that created it has ended.
+    LeftByItsTask,
     /// The job is ending, and only unfinished calls keep the actor alive.
     OnlyCalled,
     /// The actor has ended in good order, although it may not know that yet.
