@@ -18,6 +18,10 @@ Only its sender sends a message again, and a worker waited for no acknowledgemen
 
 Such a worker stays for as long as the silence lasts. One on a draining node still leaves once the peer has been given up on, since a vanished machine would otherwise hold the drain up for an hour.
 
+So does one whose GPU has been given to other work, and its messages to that peer are then lost. A black-box test of this fix found that it otherwise kept the GPU's memory for ever.
+
 ## The test
 
 `test_a_worker_stays_until_its_kill_its_cancellation_and_the_end_of_its_actor_have_arrived`, in `tests/faults/test_endings_in_silence.py`.
+
+In `tests/fixed_issues`: `ended_actor_keeps_its_gpu_for_ever_for_a_dead_machine.py`.

@@ -260,6 +260,7 @@ impl Owner {
             }
             Halt => worker.on_halt(ctx),
             ActorKilled => worker.on_actor_killed(),
+            GpuGivenOut => worker.on_gpu_given_out(),
 
             Report(operation, report) => queries.on_report(ctx, operation, *report),
             Explained(operation, explanation) => ctx.answer(operation, Answer::Explanation(*explanation)),

@@ -96,6 +96,7 @@ impl Executor {
         }
         let worker = idle.unwrap_or_else(|| self.start_worker_for(ctx, first));
         self.warn_if_gpus_are_shared(ctx, job, &gpus);
+        self.hurry_earlier_holders(ctx, &gpus);
         let assigned = self.scheduler.grant_slot(ctx, &self.tasks, first, worker);
         assigned.iter().for_each(|&attempt_id| self.tasks.assign(attempt_id, worker));
         self.workers.assign(worker, &self.tasks[first].batch.template, assigned, gpus);

@@ -3,7 +3,8 @@
 //! CPUs can be lent, because a process that waits does not use them. Nothing else can: a GPU's memory, a licence or a lock
 //! stays with its process. So no other work is given those until that process has exited, or its code has ended in good
 //! order. While other work waits for them, the node ends a process that is halted, or whose work has been given up on and
-//! either may run again or has been superseded. Any other process keeps what it has.
+//! either may run again or has been superseded. An actor of a removed group keeps them until it exits, and counts as halted
+//! once its last calls have had their time. Any other process keeps what it has.
 
 use super::Executor;
 use super::clients::Client;
@@ -61,6 +62,18 @@ impl Executor {
         }
     }
 
+    /// Call this as these GPUs are given out. A process that has given them back has their memory until it exits.
+    pub(super) fn hurry_earlier_holders(&self, ctx: &mut Context, gpus: &[u32]) {
+        if gpus.is_empty() {
+            return;
+        }
+        for (id, worker) in self.workers.iter().filter(|(_, it)| it.is_retiring() && it.is_attached()) {
+            if worker.was_given_any_of(gpus) && self.scheduler.resources_of(id).is_none() {
+                ctx.send_to_owner(id, NodeToOwner::GpuGivenOut);
+            }
+        }
+    }
+
     /// Whether the worker, or the process that it works for, has been given up on.
     fn is_stranded(&self, worker: &Worker) -> bool {
         match worker.actor() {
@@ -101,7 +114,7 @@ impl Executor {
         let (mut halted, mut stranded, mut creators) = (Vec::new(), Vec::new(), Set::<Creator>::default());
         for (id, worker) in self.holders() {
             match &worker.tenure {
-                _ if worker.program == Program::Halted => halted.push(id),
+                _ if worker.program == Program::Halted || worker.has_outstayed_its_group(ctx.now()) => halted.push(id),
                 _ if self.is_superseded_early(worker) => stranded.push(id),
                 _ if !self.is_stranded(worker) => {}
                 _ if self.is_expendable(worker) => stranded.push(id),

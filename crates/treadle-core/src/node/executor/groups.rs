@@ -122,6 +122,7 @@ impl Executor {
                         self.halt_actor(ctx, actor, epoch, RetirePolicy::Replaced);
                     } else {
                         // The news that its last handle has been dropped may be on its way, so the actor gets to finish its files.
+                        self.workers.note_group_removed(ctx.now(), id);
                         self.retire_actor(ctx, id, None);
                         ctx.send_to_owner(id, NodeToOwner::ActorKilled);
                     }

@@ -20,7 +20,7 @@ use crate::protocol::resources::GPU;
 use crate::protocol::task::{Function, Kind, Template, Tenure};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    DISK_UNUSABLE_AFTER, HARMLESS_PAUSE, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER, TICK,
+    DISK_UNUSABLE_AFTER, HARMLESS_PAUSE, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER, TICK, WIND_DOWN_LIMIT,
 };
 use crate::protocol::wire::Blob;
 use crate::{Map, Set};
@@ -78,6 +78,8 @@ pub(super) struct Worker {
     /// The task for whose sake the worker is being killed, and the failure that the task's owner will be told.
     pub killed_to_stop: Option<(AttemptId, Failure)>,
     pub idle_since: Time,
+    /// When the removal of a group ended the worker's actor.
+    group_removed_at: Option<Time>,
     /// The worker may still hold memory that an earlier task leaked.
     pub has_ended_a_task: bool,
     /// The kernel has killed the worker for lack of memory.
@@ -181,6 +183,7 @@ impl Worker {
             tenure: None,
             killed_to_stop: None,
             idle_since: now,
+            group_removed_at: None,
             has_ended_a_task: false,
             is_killed_by_kernel: false,
             owns_records: false,
@@ -240,10 +243,19 @@ impl Worker {
     pub fn keeps_resources_until_exit(&self) -> bool {
         match self.program {
             Program::Halted => true,
-            Program::WoundDown | Program::Starting => false,
+            Program::WoundDown => self.group_removed_at.is_some(),
+            Program::Starting => false,
             Program::Running if self.stays_with_gpus().is_some() => !self.yields_gpus,
             Program::Running => self.is_dying() || (self.is_retiring() && !self.has_dependents),
         }
+    }
+
+    pub fn has_outstayed_its_group(&self, now: Time) -> bool {
+        self.program == Program::WoundDown && self.group_removed_at.is_some_and(|at| now - at >= WIND_DOWN_LIMIT)
+    }
+
+    pub fn was_given_any_of(&self, gpus: &[u32]) -> bool {
+        self.gpus.iter().flatten().any(|it| gpus.contains(it))
     }
 
     /// Returns the GPUs of a worker that would have exited after its last task, but for its dependents.
@@ -533,6 +545,10 @@ impl WorkerPool {
 
     pub fn set_has_dependents(&mut self, id: OwnerId, has_any: bool) {
         self.workers.entry(id).and_modify(|worker| worker.has_dependents = has_any);
+    }
+
+    pub fn note_group_removed(&mut self, now: Time, id: OwnerId) {
+        self.known(id).group_removed_at = Some(now);
     }
 
     pub fn yield_gpus(&mut self, id: OwnerId) {

@@ -101,6 +101,8 @@ pub struct Worker {
     retirement: Retirement,
     /// Only unacknowledged messages have kept this worker from exiting.
     awaits_acknowledgements: bool,
+    /// Other work needs the GPU memory that only this worker's exit frees.
+    is_gpu_given_out: bool,
     unread_items: UnreadItems,
     generators_of_silent_callers: Set<RecordId>,
 }
@@ -382,6 +384,10 @@ impl Worker {
         }
         self.retirement.halt(ctx);
         self.queue.clear();
+    }
+
+    pub fn on_gpu_given_out(&mut self) {
+        self.is_gpu_given_out = true;
     }
 
     pub fn on_actor_killed(&mut self) {
@@ -953,7 +959,7 @@ impl Worker {
         }
         // This comes before the handover, since a worker that has begun that confirms no more borrows.
         let mut unaware = ctx.peers_that_must_hear();
-        unaware.retain(|&peer| !is_in_a_hurry || ctx.health(peer) < Health::GivenUp);
+        unaware.retain(|&peer| !(is_in_a_hurry || self.is_gpu_given_out) || ctx.health(peer) < Health::GivenUp);
         if !std::mem::replace(&mut self.awaits_acknowledgements, !unaware.is_empty()) {
             unaware.iter().for_each(|&peer| _ = ctx.request_receipt(peer));
         }

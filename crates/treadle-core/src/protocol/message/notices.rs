@@ -189,6 +189,8 @@ pub enum NodeToOwner {
     Halt,
     /// To a worker whose actor is exiting: says that `kill` has been called on it, so its running calls get less time.
     ActorKilled,
+    /// To a worker that is exiting: other work has been given its GPU, so it must not stay for peers that have been given up on.
+    GpuGivenOut,
 }
 
 /// Says when a worker is to exit. The variants go from the least urgent to the most. Under every policy, the worker
