@@ -12,12 +12,16 @@ A small result travels in its report, and nothing bounded or spilled the reports
 
 ## The fix
 
-While the channel to an owner is full, its results of over 1 KiB are stored like large ones, so they can be spilled. That alone failed when the node was cut off, since their commits then waited in memory. So an actor now starts no call while its job has too many uncommitted bytes, which already held for tasks.
+An actor starts no call while 32 MiB of messages wait for its caller (`executor/call_pacing.rs`). One that has others' calls too is held back only while the node's memory is nearly full.
+
+Two attempts were undone after a black-box test of them. The first stored small results behind a full channel. They then counted as large: a resumed run skipped their tasks, a full store failed them, and they could die with their node. The second held actors back for their job's commits, so a peer's stalled disk stopped every call.
 
 ## The cost
 
-An owner that falls that far behind has to fetch those results. An actor whose results are large runs no faster than they are replicated.
+An actor runs no faster than such a caller takes its results. On a node that is nearly out of memory, the actor's other callers wait too, for as long as that lasts.
 
 ## The test
 
 `tests/fixed_issues/short_pause_of_a_driver_kills_actors_for_its_unsent_results.py`.
+
+In `tests/fixed_issues`: `resumed_run_skips_small_tasks_after_a_drivers_pause.py`, `short_pause_of_a_driver_fails_small_results_for_disk.py`, `small_results_that_were_ready_are_lost_after_a_drivers_pause.py`, `peers_stalled_disk_stops_an_actors_small_calls.py`.

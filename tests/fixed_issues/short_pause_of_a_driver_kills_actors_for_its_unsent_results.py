@@ -3,12 +3,14 @@ driver is then paused for 8 s. The node buffers every result for it, runs out of
 
 "A pause or partition of up to 10 s causes no error" (C9), and a node "kills nothing while spilling would do" (S7). Here an actor that
 has nothing to do with the calls loses its state. `--control` has no pause. `--partition` cuts the driver's machine off instead.
+`--shared` has a task call the actor too.
 
 Cause: a small result travels inside its report, and nothing bounds or spills the reports that wait for a silent owner. Only a
 generator's items have such a window (executor/item_receipts.rs). The monitor (executor/memory_monitor.rs) can free memory only by
 killing workers, although it is the node's own process that has grown.
 """
 # also: --partition
+# also: --shared
 
 import os
 import subprocess
@@ -59,6 +61,8 @@ def main():
             for _ in range(40_000):
                 embedder.embed.remote()
             time.sleep(2)
+            if "--shared" in sys.argv:
+                treadle.get(treadle.remote(lambda actor: actor.embed.remote() and None).remote(embedder))
             (fleet.folder / "go").touch()
             if CONTROL:
                 time.sleep(8)

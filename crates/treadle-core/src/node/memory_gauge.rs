@@ -123,6 +123,10 @@ impl MemoryGauge {
         self.reading.as_ref().map_or(0, |reading| reading.available)
     }
 
+    pub fn is_nearly_full(&self) -> bool {
+        self.reading.as_ref().is_some_and(|it| it.available < SPILL_BELOW_BYTES.min(it.limit / 4))
+    }
+
     /// Returns how many bytes the store and the caches should give up, although they are within their sizes.
     pub fn shortfall(&self) -> u64 {
         let Some(Reading { limit, available, .. }) = self.reading else { return 0 };

@@ -187,7 +187,7 @@ impl Node {
             Work::GrantSlots => self.executor.grants_due_at(self.ctx.now()),
             Work::FeedWorkers => now_if(self.executor.has_workers_to_feed()),
             Work::Pipeline => now_if(self.executor.may_have_tasks_to_pipeline()),
-            Work::FeedActors => now_if(self.executor.has_actors_to_feed()),
+            Work::FeedActors => now_if(self.executor.has_actors_to_feed(&self.ctx)),
             Work::Backpressure => self.executor.backpressure_due_at(),
             Work::NodeSets => self.sharing.node_sets_due_at(),
             Work::Gossip => self.cluster.gossip_due_at(self.ctx.now()),

@@ -167,6 +167,10 @@ impl Channel {
         self.waiting_bytes + self.in_flight_bytes < self.window()
     }
 
+    pub fn is_far_behind(&self) -> bool {
+        self.waiting_bytes + self.in_flight_bytes >= 2 * self.window()
+    }
+
     /// Asks the peer to acknowledge promptly, and returns a mark for `has_delivered` that covers every message queued
     /// so far.
     pub fn request_acknowledgement(&mut self) -> u64 {

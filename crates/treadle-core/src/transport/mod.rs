@@ -177,6 +177,11 @@ impl Transport {
         self.channels.get(&(to, Lane::Main)).is_none_or(Channel::has_credit)
     }
 
+    /// Whether a whole further window of messages waits for room in the main lane to this peer.
+    pub fn is_far_behind(&self, peer: Endpoint) -> bool {
+        self.channels.get(&(peer, Lane::Main)).is_some_and(Channel::is_far_behind)
+    }
+
     /// Whether the lane that carries the pieces which this process reads has room in its window.
     pub fn has_credit_for_reads(&self, reader: Endpoint) -> bool {
         self.channels.get(&(reader, lane_of_reads(reader))).is_none_or(Channel::has_credit)

@@ -165,15 +165,17 @@ impl Executor {
         }
     }
 
-    pub fn has_actors_to_feed(&self) -> bool {
-        self.actors.has_dirty()
+    pub fn has_actors_to_feed(&self, ctx: &Context) -> bool {
+        self.actors.has_dirty() || self.pacing.next_to_resume(ctx).is_some()
     }
 
     /// Sends each actor the calls that have their inputs and are next in their caller's order.
     pub fn feed_actors(&mut self, ctx: &mut Context) {
+        self.resume_actors_whose_callers_caught_up(ctx);
         while let Some(ReadyCalls { worker, calls, awaiting_inputs, missed }) = self.actors.next_ready(&mut self.tasks)
         {
             awaiting_inputs.into_iter().for_each(|call| self.fetch_inputs(ctx.now(), call));
+            self.resume_actor_for_other_callers(ctx, worker, &calls);
             self.execute(ctx, worker, &calls);
             missed.into_iter().for_each(|missed| self.report_missed_call(ctx, worker, missed));
         }

@@ -321,6 +321,7 @@ impl Executor {
 
     /// Makes room for other work beside the actors that may never be used again.
     pub fn review_actors(&mut self, ctx: &mut Context) {
+        self.review_pacing(ctx);
         let silent = self.leases.take_lapsed(ctx.now());
         if !silent.is_empty() {
             self.hand_back_tasks_of(ctx, &silent);
@@ -385,7 +386,7 @@ impl Executor {
             self.review_groups(ctx);
         }
         self.extend_leases_of_groups(owner, until);
-        for (.., worker) in self.actors.owned_by(owner).filter(|(.., worker)| !self.behind_commits.contains(worker)) {
+        for (.., worker) in self.actors.owned_by(owner).filter(|(.., worker)| !self.pacing.holds(*worker)) {
             ctx.send_to_owner(worker, NodeToOwner::LeaseUntil(until));
         }
     }

@@ -20,7 +20,7 @@
 //! - `ended_actors` knows which actors a job's end must wait for.
 //! - `result_reporter` and `result_batcher` send results to owners, and `backpressure` tells owners when to stop
 //!   sending.
-//! - `commit_pacing` holds back an actor whose results come faster than they are committed.
+//! - `call_pacing` holds back an actor whose results come faster than its caller takes them.
 //! - `memory_monitor` chooses which worker must end when memory runs out.
 //! - `history` remembers when tasks ran.
 //!
@@ -30,8 +30,8 @@
 
 mod actor_host;
 mod backpressure;
+mod call_pacing;
 mod clients;
-mod commit_pacing;
 mod dispatch;
 mod ended_actors;
 mod evictions;
@@ -62,6 +62,7 @@ use std::sync::Arc;
 
 use self::actor_host::ActorHost;
 use self::backpressure::Backpressure;
+use self::call_pacing::CallPacing;
 use self::clients::Client;
 use self::ended_actors::EndedActors;
 use self::installations::Installations;
@@ -110,8 +111,7 @@ pub(crate) struct Executor {
     /// The creators of pending groups that wait for this node's vacancy, each with the count of releases that it knows.
     vacancy_askers: Vec<(OwnerId, u64)>,
     ended_actors: EndedActors,
-    /// The workers whose actors start no call until more of their job's results have been committed.
-    behind_commits: Set<OwnerId>,
+    pacing: CallPacing,
     results: ResultReporter,
     result_batcher: ResultBatcher,
     backpressure: Backpressure,
@@ -162,7 +162,7 @@ impl Executor {
             has_offered_evictions: false,
             vacancy_askers: Vec::new(),
             ended_actors: EndedActors::default(),
-            behind_commits: Set::default(),
+            pacing: CallPacing::default(),
             results: ResultReporter::default(),
             result_batcher: ResultBatcher::default(),
             backpressure: Backpressure::default(),
@@ -329,7 +329,6 @@ impl Executor {
     pub fn on_commit_ended(&mut self, ctx: &mut Context, attempt_id: AttemptId, result: Result<Committed, NoRoom>) {
         if let Some((job, bytes)) = self.results.on_commit_ended(ctx, attempt_id, result) {
             self.scheduler.count_uncommitted(job, -(bytes as i64));
-            self.resume_actors_behind_commits(ctx);
         }
     }
 }

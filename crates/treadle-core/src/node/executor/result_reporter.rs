@@ -184,10 +184,6 @@ impl ResultReporter {
         self.queues.keys().copied()
     }
 
-    pub fn holds_report_on(&self, task: AttemptId) -> bool {
-        self.queues.contains_key(&task)
-    }
-
     pub fn held_reports(&self) -> impl Iterator<Item = &AttemptReport> {
         self.queues.values().flatten()
     }

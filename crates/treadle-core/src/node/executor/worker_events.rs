@@ -28,9 +28,6 @@ use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, SUSPECT_AFTER};
 use crate::protocol::wire::Blob;
 
-/// A stored value's report and metadata take about this much memory themselves.
-const INLINE_BEHIND_A_BACKLOG: u32 = 1024;
-
 /// These methods handle a worker that is working normally.
 impl Executor {
     /// A worker that this node started has attached, and can be sent its tasks. This does nothing unless `id` is one of
@@ -82,10 +79,8 @@ impl Executor {
             return;
         }
         let (job, kind, second_copy) = (task.job, task.batch.template.kind, task.batch.template.second_copy);
-        // Reports that wait for their owner cannot be spilled, so behind a backlog they do not carry their values.
-        let has_backlog = !ctx.transport.has_credit(attempt_id.record.owner.into());
         let storage = Storage {
-            inline_bytes: task.batch.inline_bytes.min(if has_backlog { INLINE_BEHIND_A_BACKLOG } else { u32::MAX }),
+            inline_bytes: task.batch.inline_bytes,
             second_copy,
             is_already_saved: false,
             job: Some(job),
@@ -134,8 +129,8 @@ impl Executor {
             self.result_batcher.add(ctx.now(), job, report);
         } else {
             self.report_output(ctx, report, storage);
-            if kind == Kind::Method && self.results.holds_report_on(attempt_id) {
-                self.hold_actor_if_behind_commits(ctx, worker, job);
+            if kind == Kind::Method {
+                self.hold_actor_if_caller_is_behind(ctx, worker, attempt_id.record.owner);
             }
         }
     }

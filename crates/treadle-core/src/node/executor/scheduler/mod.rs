@@ -462,10 +462,6 @@ impl Scheduler {
         })
     }
 
-    pub fn is_behind_commits(&self, ctx: &Context, job: JobId) -> bool {
-        self.jobs.get(&job).is_some_and(|job| has_too_much_uncommitted(ctx, job))
-    }
-
     pub fn only_job_with_queued_tasks(&self) -> Option<JobId> {
         let mut jobs = self.jobs.iter().filter(|(_, job)| job.queue_count() > 0).map(|(&id, _)| id);
         jobs.next().filter(|_| jobs.next().is_none())

@@ -1,0 +1,87 @@
+//! Holds back an actor whose caller is far behind with its results. Small results travel in their reports, which this node
+//! cannot spill while they wait.
+//!
+//! An actor's calls are in its worker already, so the worker is told that its lease has run out. An actor that has a call of
+//! anybody else's is held back only while the node's memory is nearly full, since one process's pause should not stop another's work.
+
+use super::Executor;
+use crate::node::context::Context;
+use crate::protocol::ids::{AttemptId, OwnerId};
+use crate::protocol::message::NodeToOwner;
+use crate::protocol::time::Time;
+use crate::{Map, Set};
+
+#[derive(Debug, Default)]
+pub(super) struct CallPacing {
+    /// The workers that start no call, each with the caller that it waits for.
+    held: Map<OwnerId, OwnerId>,
+    /// The workers that have been found to have several callers since the last tick. This spares a search at each result.
+    shared: Set<OwnerId>,
+}
+
+impl CallPacing {
+    pub fn holds(&self, worker: OwnerId) -> bool {
+        self.held.contains_key(&worker)
+    }
+
+    pub fn next_to_resume(&self, ctx: &Context) -> Option<OwnerId> {
+        self.held.iter().find(|&(_, &caller)| !is_far_behind(ctx, caller)).map(|(&worker, _)| worker)
+    }
+}
+
+fn is_far_behind(ctx: &Context, caller: OwnerId) -> bool {
+    ctx.transport.is_far_behind(caller.into()) && !ctx.is_dead(caller)
+}
+
+impl Executor {
+    /// Call this when the worker's actor has answered one of this caller's calls.
+    pub(super) fn hold_actor_if_caller_is_behind(&mut self, ctx: &mut Context, id: OwnerId, caller: OwnerId) {
+        if !is_far_behind(ctx, caller) || self.pacing.holds(id) {
+            return;
+        }
+        if ctx.memory.is_nearly_full() || !(self.pacing.shared.contains(&id) || self.has_other_callers(id, caller)) {
+            self.pacing.held.insert(id, caller);
+            ctx.send_to_owner(id, NodeToOwner::LeaseUntil(Time(0)));
+        } else {
+            self.pacing.shared.insert(id);
+        }
+    }
+
+    fn has_other_callers(&self, id: OwnerId, caller: OwnerId) -> bool {
+        self.workers.get(id).is_some_and(|worker| worker.sent.iter().any(|call| call.record.owner != caller))
+    }
+
+    pub(super) fn review_pacing(&mut self, ctx: &mut Context) {
+        self.pacing.shared.clear();
+        for (id, caller) in self.pacing.held.clone() {
+            if !ctx.memory.is_nearly_full() && self.has_other_callers(id, caller) {
+                self.resume_actor(ctx, id);
+            }
+        }
+    }
+
+    /// Call this as the worker is sent these calls.
+    pub(super) fn resume_actor_for_other_callers(&mut self, ctx: &mut Context, id: OwnerId, calls: &[AttemptId]) {
+        if self.pacing.held.get(&id).is_some_and(|&caller| calls.iter().any(|call| call.record.owner != caller))
+            && !ctx.memory.is_nearly_full()
+        {
+            self.resume_actor(ctx, id);
+        }
+    }
+
+    pub(super) fn resume_actors_whose_callers_caught_up(&mut self, ctx: &mut Context) {
+        while let Some(id) = self.pacing.next_to_resume(ctx) {
+            self.resume_actor(ctx, id);
+        }
+    }
+
+    fn resume_actor(&mut self, ctx: &mut Context, id: OwnerId) {
+        self.pacing.held.remove(&id);
+        if let Some(actor) = self.workers.get(id).and_then(|it| it.actor())
+            && self.actors.is_hosted_by(actor, id)
+        {
+            let until = self.leases.renew(ctx, actor.owner);
+            ctx.send_to_owner(id, NodeToOwner::LeaseUntil(until));
+        }
+    }
+}
