@@ -643,7 +643,10 @@ impl Owner {
                 Kind::Actor if policy == RetirePolicy::WhenIdle => ending.push(id),
                 Kind::Actor => actors.on_last_handle_dropped(ctx, objects, placement, tasks, id),
                 Kind::Function if !is_cancelled => {
-                    _ = tasks.cancel(ctx, objects, placement, id, false, ChildPolicy::Unwanted);
+                    // This worker's exit would have a loser's child interrupted, and its handlers could undo the winner's work.
+                    let has_lost = worker.is_superseded() && children.contains(&id);
+                    let stop = if has_lost { ChildPolicy::Superseded } else { ChildPolicy::Unwanted };
+                    _ = tasks.cancel(ctx, objects, placement, id, false, stop);
                 }
                 Kind::Function | Kind::Method => {}
             }

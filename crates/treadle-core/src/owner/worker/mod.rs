@@ -63,6 +63,7 @@ pub struct Worker {
     /// A function has been stopped because its owner died, or it was superseded. That may have left a library's state half
     /// changed, so this worker starts no other task.
     is_tainted: bool,
+    is_superseded: bool,
     /// The children of that function, once it has ended.
     children_of_orphan: Vec<RecordId>,
     /// The children that were pending when their parents' attempts ended, by parent. Such a parent may not have finished.
@@ -307,6 +308,7 @@ impl Worker {
             }
             // An exception would let the function's handlers run, and those may undo what another attempt has done.
             if children == ChildPolicy::Superseded {
+                self.is_superseded = true;
                 self.taint(ctx);
                 self.on_halt(ctx);
                 return ChildrenToCancel::None;
@@ -914,6 +916,11 @@ impl Worker {
     pub fn children_of_halted_tasks(&self) -> impl Iterator<Item = RecordId> {
         let halted = self.running.values().filter(|_| self.retirement.has_program_stopped());
         halted.flat_map(|task| &task.children).chain(&self.children_of_orphan).copied()
+    }
+
+    /// Whether this worker was halted because another attempt has taken its function's place.
+    pub fn is_superseded(&self) -> bool {
+        self.is_superseded
     }
 
     /// Ends the program, hands over and then exits, as soon as the node's request allows each step. A worker that

@@ -1,8 +1,6 @@
 """A task submits a writer. The task's worker is paused and replaced, and the retry's writer completes the output. The loser's
 writer then gets a `KeyboardInterrupt`, and its handler, which removes a partial file, deletes the winner's output (C10).
 With `--control` nothing is paused.
-
-Cause: a node interrupts the tasks of an owner that has died, and does not know that the owner's own attempt was replaced.
 """
 
 import os
