@@ -1,7 +1,7 @@
 """The process that workers are forked from: `python -P -m treadle._worker.zygote SOCKET KEY_FILE NODE_ID`.
 
-The node writes `fork N` and `kill N` to the zygote's standard input, and reads `killed N START PROCESSES`,
-`killed-pool N PROCESSES`, `exit N REASON` and `stopped N` from the zygote's descriptor 3. The zygote never starts a
+The node writes `fork N` and `kill N` to the zygote's standard input, and reads `killed N STARTS PROCESSES`,
+`exit N REASON` and `stopped N` from the zygote's descriptor 3. The zygote never starts a
 thread, so a child never inherits a lock that is held. A node may have several zygotes, which differ in the libraries
 that they have imported (see `_runtime_env.preloading`).
 
@@ -174,19 +174,21 @@ class Zygote:
             os._exit(status)
 
 
+def _start_in_us(pid: int) -> str:
+    try:
+        return str(int(start_of_process(pid) * 1e6))
+    except OSError:  # Another user's process may be hidden.
+        return "0"
+
+
 def _end_leftovers(ended_workers: dict[int, _Child]) -> None:
     """Kills these workers' process groups, and names to the node all that they have left running."""
     left = descendants.left_running({child.number for child in ended_workers.values()}) if ended_workers else {}
     reports = []
     for child in ended_workers.values():
         if pids := left.get(child.number):
-            if child.may_have_a_pool and all(map(descendants.is_in_a_pool, pids)):
-                reports.append(f"killed-pool {child.number} {name_processes(pids)}\n")
-            else:
-                start = 0.0
-                with contextlib.suppress(OSError):  # Another user's process may be hidden.
-                    start = min(map(start_of_process, pids))
-                reports.append(f"killed {child.number} {int(start * 1e6)} {name_processes(pids)}\n")
+            work = [pid for pid in pids if not (child.may_have_a_pool and descendants.is_in_a_pool(pid))]
+            reports.append(f"killed {child.number} {','.join(set(map(_start_in_us, work)))} {name_processes(pids)}\n")
     for pid in ended_workers:
         descendants.kill_group(pid)
     for report in reports:

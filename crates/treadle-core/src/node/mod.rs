@@ -241,9 +241,9 @@ impl Node {
         self.executor.submitted_jobs().find(|&(its_job, _)| its_job == job).map(|(_, command)| command)
     }
 
-    /// When the worker was sent the first of the attempts whose ends it has not reported, by the shell's clock.
-    pub fn busy_since(&self, worker: OwnerId) -> Option<Time> {
-        self.executor.busy_since(worker)
+    /// Whether at this time, by the shell's clock, the worker had an attempt that has not run to its own end.
+    pub fn had_unfinished_task(&self, worker: OwnerId, at: Time) -> bool {
+        self.executor.had_unfinished_task(worker, at)
     }
 
     pub fn jobs_with_replicas(&self) -> Vec<JobId> {

@@ -206,7 +206,7 @@ impl CoreLoop {
                 if owner.is_driver() {
                     self.context.jobs.update(|recorder| recorder.on_driver_exited(JobId { driver: *owner }));
                 } else {
-                    self.context.jobs.leftovers.on_worker_ended(*owner, self.node.busy_since(*owner));
+                    self.context.jobs.leftovers.on_worker_ended(*owner, |at| self.node.had_unfinished_task(*owner, at));
                 }
             }
             self.node.handle(now, event);

@@ -2,7 +2,7 @@
 //! needed, and is ended after a long time without workers. Every requested worker is reported as ended exactly once,
 //! whatever happens to the zygote.
 //!
-//! The daemon writes `fork N` and `kill N` to the zygote's standard input. The zygote writes `killed N PROCESSES`,
+//! The daemon writes `fork N` and `kill N` to the zygote's standard input. The zygote writes `killed N STARTS PROCESSES`,
 //! `exit N REASON` and `stopped N` to its descriptor 3.
 
 use std::ffi::OsStr;
@@ -212,10 +212,10 @@ impl Supervisor {
         let (verb, worker) = (words.next()?, OwnerId { home: self.node, number: words.next()?.parse().ok()? });
         match verb {
             "stopped" => self.inbox.send(Event::WorkerStopped(worker)).await,
-            "killed-pool" => self.leftovers.on_processes_killed(worker, words.next()?, None, &self.inbox).await,
             "killed" => {
-                let (start, names) = words.next()?.split_once(' ')?;
-                self.leftovers.on_processes_killed(worker, names, Some(Time(start.parse().ok()?)), &self.inbox).await
+                let (starts, names) = words.next()?.split_once(' ')?;
+                let starts = starts.split(',').filter_map(|it| it.parse().ok().map(Time)).collect();
+                self.leftovers.on_processes_killed(worker, names, starts, &self.inbox).await
             }
             "exit" => self.report(worker.number, words.next()?).await,
             _ => return None,

@@ -115,7 +115,8 @@ impl Executor {
             ) => {}
         }
         self.workers.count_call(ctx, worker, &self.tasks[attempt_id].batch.template);
-        let task = self.remove_task(ctx, attempt_id).expect("the task was just seen");
+        let remove = if self.tasks[attempt_id].is_cancelled { Self::remove_task } else { Self::remove_finished_task };
+        let task = remove(self, ctx, attempt_id).expect("the task was just seen");
         ctx.counters.tasks_finished += 1;
         task.complete_usage(&mut report.usage);
         self.jobs.count_if_failed(ctx, &task, &report.result);

@@ -111,8 +111,8 @@ pub struct Leftovers {
 #[derive(Debug, Default)]
 struct State {
     job_of_worker: Map<OwnerId, JobId>,
-    /// What was killed with the workers whose last frames have yet to be read, unless it was a pool.
-    killed_with: Map<OwnerId, (Time, String)>,
+    /// What was killed with the workers whose last frames have yet to be read.
+    killed_with: Map<OwnerId, (Vec<Time>, String)>,
     /// The jobs that have had a worker here, and whose copies have not yet been removed.
     jobs: Map<JobId, Stage>,
     /// Those of them that are part of a submitted job have one of these.
@@ -158,11 +158,11 @@ impl Leftovers {
     }
 
     /// The processes of a task that was cut short are no loss, since that task fails, is run again or was given up.
-    pub fn on_worker_ended(&self, worker: OwnerId, busy_since: Option<Time>) {
+    pub fn on_worker_ended(&self, worker: OwnerId, was_cut_short: impl Fn(Time) -> bool) {
         let (mut job, mut killed) = (None, None);
         self.state.send_modify(|it| (job, killed) = (it.job_of_worker.remove(&worker), it.killed_with.remove(&worker)));
         let Some(job) = job else { return };
-        if let Some((_, names)) = killed.filter(|(start, _)| busy_since.is_none_or(|since| *start <= since)) {
+        if let Some((_, names)) = killed.filter(|(starts, _)| !starts.iter().all(|&it| was_cut_short(it))) {
             self.pass_on(self.loss(job, Lost::Work(names)));
         }
         self.advance(job, |stage| match stage {
@@ -179,12 +179,10 @@ impl Leftovers {
         );
     }
 
-    /// `start` is when the first of them started, or `None` if they were a pool.
-    pub async fn on_processes_killed(&self, worker: OwnerId, names: &str, start: Option<Time>, inbox: &Inbox) {
+    /// `starts` has the time at which each of them started, unless it was part of a pool.
+    pub async fn on_processes_killed(&self, worker: OwnerId, names: &str, starts: Vec<Time>, inbox: &Inbox) {
         let Some(job) = self.state.borrow().job_of_worker.get(&worker).copied() else { return };
-        if let Some(start) = start {
-            self.state.send_modify(|state| _ = state.killed_with.insert(worker, (start, names.to_owned())));
-        }
+        self.state.send_modify(|state| _ = state.killed_with.insert(worker, (starts, names.to_owned())));
         let loss = self.record(job, Lost::Processes(names.to_owned())).await;
         if !self.is_embedded {
             inbox.send(Event::WarnDriver(job, loss.to_string())).await;
