@@ -17,7 +17,8 @@ for itself, and an actor that it has made works for whichever call uses it. A co
 
 ## The cost
 
-The queue keeps the items of such a call until it ends. What such a call submits carries one more ancestor.
+The queue keeps the items of such a call until it ends. What such a call submits carries one more ancestor. The retry of a call that
+took more than the queue can keep gets `DuplicateAttemptError`, even if it needs none of those items.
 
 ## The test
 

@@ -21,7 +21,7 @@ from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.captured_refs import refs_inside, take_class_copies
 from treadle._worker.known_modules import has_unknown_module
 from treadle._worker.process import encode_error
-from treadle._worker.thread_pools import follow_thread_pools
+from treadle._worker.thread_pools import call_of_thread, follow_thread_pools, follow_threads
 
 if TYPE_CHECKING:
     import asyncio
@@ -30,6 +30,7 @@ if TYPE_CHECKING:
     from treadle._native import LazyRefs, ObjectRef, _Problem
 
 __all__ = [
+    "call_of_thread",
     "coroutine_task",
     "describe_folder",
     "describe_value",
@@ -38,6 +39,7 @@ __all__ = [
     "ensure_job",
     "failure_error",
     "follow_thread_pools",
+    "follow_threads",
     "has_unknown_module",
     "iterate_asynchronously",
     "join_polars",

@@ -124,6 +124,12 @@ class Hooks(Protocol):
     def has_unknown_module(self, details: bytes, /) -> bool:
         """Whether this worker has a module of the program's that the key of a call with these `details` leaves out."""
 
+    def follow_threads(self) -> None:
+        """Makes threads know the call that they work for. This is called before each call that may be retried."""
+
+    def call_of_thread(self) -> Task | None:
+        """Returns the call that started this thread, or that gave it its work through a pool."""
+
     def follow_thread_pools(self) -> None:
         """Makes thread pools pass a `Submitter` on with their work. This is called when a function leaves a thread."""
 
@@ -801,6 +807,7 @@ def set_concurrency(limits: Sequence[int]) -> None:
     The default is one group with a limit of one.
     """
 
+def own_task() -> Task | None: ...
 def current_task() -> Task | None:
     """Returns the task that this thread is running, or else its coroutine's task, or else the main thread's task."""
 

@@ -1,10 +1,14 @@
 """The retry of an actor's call or constructor is given the items that its lost attempt took from a `Queue`."""
 
+import asyncio
 import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import treadle
+from support import eventually
 from support.fleets import connected_fleet
 from support.tasks import Keeper
 from treadle.util.queue import Queue
@@ -79,3 +83,60 @@ def test_a_constructor_that_crashed_gets_the_same_items_and_a_later_life_reads_o
     assert treadle.get(actor.run.remote(list), timeout=60) == [0, 1]
     assert treadle.get(actor.run.remote(lambda state: state if log.add() > 3 else os._exit(1)), timeout=60) == [2, 3]
     assert queue.get_nowait_batch(queue.size()) == [4, 5, 6, 7]
+
+
+@pytest.mark.parametrize("starter", ["the constructor", "an earlier call"])
+def test_what_a_background_thread_took_does_not_come_back_when_another_call_is_retried(queue, gate, log, starter):
+    def start_thread(state):
+        state.append(threading.Thread(target=lambda: (gate.hold(), queue.get_nowait_batch(5))))
+        state[0].start()
+
+    def construct():
+        state = []
+        if starter == "the constructor" and not log.lines():
+            start_thread(state)
+        return state
+
+    def wait(state):
+        if log.add() == 1:
+            gate.open()
+            state[0].join()
+            os._exit(1)
+
+    actor = Runner.remote(construct)
+    if starter == "an earlier call":
+        treadle.get(actor.run.remote(start_thread))
+    treadle.get(actor.run.remote(wait), timeout=60)
+    eventually(lambda: treadle.get(queue.actor.__ray_call__.remote(lambda it: not it._tasks)))
+    assert queue.get_nowait_batch(queue.size()) == [5, 6, 7]
+
+
+@pytest.mark.parametrize("kind", ["plain", "threaded", "async"])
+@pytest.mark.parametrize("reader", ["a new thread", "a kept pool"])
+def test_a_retried_call_gets_the_items_that_it_took_on_another_thread(queue, log, kind, reader):
+    def read(items):
+        items += queue.get_nowait_batch(2)
+
+    async def collect(pool):
+        items = []
+        if reader == "a kept pool":
+            await asyncio.get_running_loop().run_in_executor(pool, read, items)
+        else:
+            (thread := threading.Thread(target=read, args=[items])).start()
+            thread.join()
+        return os._exit(1) if log.add() == 2 else items
+
+    class Blocking:
+        def __init__(self):
+            self.pool = ThreadPoolExecutor(1)
+
+        def run(self):
+            return asyncio.run(collect(self.pool))
+
+    class Async:
+        async def run(self):
+            return await collect(None)
+
+    options = {"max_restarts": 1, "max_task_retries": 1, "max_concurrency": 1 if kind == "plain" else 2}
+    actor = treadle.remote(**options)(Async if kind == "async" else Blocking).remote()
+    assert [treadle.get(actor.run.remote(), timeout=60) for _ in range(2)] == [[0, 1], [2, 3]]

@@ -96,6 +96,7 @@ mod _native {
         task::ancestry::{ancestry, ask_about_attempts, this_process},
         task::{
             Task, running::Submitter, running::call_for_no_task, running::check_before_tasks, running::current_task,
+            running::own_task,
         },
         zeroed_arrays::zero_new_arrays,
     };

@@ -2,7 +2,8 @@
 //!
 //! A function or an unnamed actor descends from the code that submitted it. A named actor descends from nothing, since every
 //! attempt can find it. A call descends from what its actor does, except for an attempt whose rival has made the call. What
-//! any thread submits descends from the running task, so that a retry misses nothing that a thread has taken. Only
+//! any thread submits descends from the running function, so that a retry misses nothing that a thread has taken. An
+//! actor's threads outlive its calls, so each descends only from the call that started it or gave it its work. Only
 //! the tasks, calls and constructors that may run twice are listed. The list travels with a task's arguments.
 //!
 //! So does the fact that the code is a *last call*: that it works for a program that is ending.
@@ -21,9 +22,9 @@ use treadle_core::protocol::task::{Creator, Kind, Tenure};
 use treadle_core::protocol::wire;
 
 use super::Task;
-use super::running::current_task;
-use crate::session;
+use super::running::{current_task, own_task};
 use crate::sync::lock;
+use crate::{hooks, session};
 
 /// A longer list loses its middle, or the arguments of a chain of nested tasks would grow with the square of its length.
 const MOST_ANCESTORS: usize = 32;
@@ -113,11 +114,31 @@ fn ancestors_of(task: Option<&Task>) -> PyResult<Vec<Ancestor>> {
     Ok(ancestors)
 }
 
+/// Must be called before the task's own code runs.
+pub(super) fn follow_threads(py: Python<'_>, task: &Task) -> PyResult<()> {
+    if task.template.kind != Kind::Function && task.template.retries > 0 {
+        hooks::call(py, "follow_threads", ())?;
+    }
+    Ok(())
+}
+
+fn ancestors_of_thread(py: Python<'_>, current: Option<&Task>) -> PyResult<Vec<Ancestor>> {
+    if current.is_some_and(|task| task.template.kind == Kind::Function) {
+        return ancestors_of(current);
+    }
+    if let Some(call) = own_task(py)? {
+        return ancestors_of(Some(call.get()));
+    }
+    let mut ancestors = ancestors_of(current)?;
+    ancestors.retain(|it| current.is_none_or(|call| it.attempt_id.record != call.record));
+    Ok(ancestors)
+}
+
 /// Encodes what a task that this thread submits inherits, if there is anything.
 pub fn of_child(py: Python<'_>) -> PyResult<Option<Vec<u8>>> {
     let parent = current_task(py)?;
     let parent = parent.as_ref().map(Py::get);
-    let ancestors = ancestors_of(parent)?;
+    let ancestors = ancestors_of_thread(py, parent)?;
     let is_for_an_ending = IS_WINDING_DOWN.load(Ordering::Relaxed) || serves_an_ending(parent);
     Ok((is_for_an_ending || !ancestors.is_empty()).then(|| wire::to_bytes(&(ancestors, is_for_an_ending))))
 }
@@ -138,7 +159,7 @@ pub fn ancestry(py: Python<'_>) -> PyResult<Vec<Described>> {
         let (owner, name) = (wire::to_bytes(&it.attempt_id.record.owner), wire::to_bytes(&(it.attempt_id, it.worker)));
         (it.task().to_string(), owner, name, it.may_retry_errors, it.is_in_actor)
     };
-    Ok(ancestors_of(current_task(py)?.as_ref().map(Py::get))?.into_iter().map(describe).collect())
+    Ok(ancestors_of_thread(py, current_task(py)?.as_ref().map(Py::get))?.into_iter().map(describe).collect())
 }
 
 #[pyfunction]

@@ -33,6 +33,7 @@ impl Task {
         let py = slf.py();
         let undecoded = lock(&self.undecoded).take();
         let (row, inputs) = undecoded.ok_or_else(|| PyRuntimeError::new_err("The arguments were already taken."))?;
+        ancestry::follow_threads(py, self)?;
         if self.template.watches_effects() {
             _ = self.effect_watch.set(EffectWatch::begin(py));
         }

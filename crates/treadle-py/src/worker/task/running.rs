@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
+use std::sync::atomic::Ordering;
 
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
@@ -112,6 +113,20 @@ pub fn current_task(py: Python<'_>) -> PyResult<Option<Py<Task>>> {
         task = task.or_else(|| copy(&lock(&ON_MAIN_THREAD)));
     }
     // A forked child is not running its parent's task.
+    Ok(task.filter(|task| task.get().session.is_connected()))
+}
+
+/// The task that this thread is running, or else the unfinished call that started the thread or gave it its work.
+#[pyfunction]
+pub fn own_task(py: Python<'_>) -> PyResult<Option<Py<Task>>> {
+    let mut task = RUNNING.with_borrow(|task| task.as_ref().map(|task| task.clone_ref(py)));
+    if task.is_none() && session::connect::existing().is_some_and(|session| session.is_worker) {
+        task = hooks::call(py, "coroutine_task", ())?.extract()?;
+        if task.is_none() {
+            task = hooks::call(py, "call_of_thread", ())?.extract()?;
+            task = task.filter(|call| !call.get().ended.load(Ordering::Relaxed));
+        }
+    }
     Ok(task.filter(|task| task.get().session.is_connected()))
 }
 

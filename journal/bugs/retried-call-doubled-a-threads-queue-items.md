@@ -1,0 +1,24 @@
+# The retry of an unrelated call doubled a thread's items
+
+## How it showed
+
+An actor's background thread handled twenty items while a call with retries was running. After a crash they came back, and were handled again.
+In an async or threaded actor the opposite happened: a retry missed what the call had read through `run_in_executor`.
+
+Found by a black-box test of the fixes to the queue.
+
+## The cause
+
+In a plain actor every thread counted as part of the running call, and in the others none did.
+
+## The fix
+
+In an actor with retries, a thread reads for the unfinished call that started it, or that gave it the work through a thread pool.
+
+## The cost
+
+Such an actor wraps `Thread.start` and the thread pools. A retry misses what its call had an older thread read by some other means than a pool.
+
+## The test
+
+The tests of threads in `tests/libraries/test_queue_in_actors.py`.
