@@ -99,3 +99,51 @@ def test_a_get_that_meets_a_fault_in_its_last_step_says_so_and_gives_its_item_ba
     assert "not known" in note
     assert queue.get(timeout=60) == "item"
     assert queue.empty()
+
+
+def hold_in_a_get(caller, queue, gate):
+    """Returns the ref of a get that has been sent its item, and goes on once the gate is open."""
+
+    def run(_):
+        def get_by(ref, _deadline):
+            answer = treadle.get(ref)
+            gate.hold()
+            return answer
+
+        _tickets.get_by = get_by
+        return queue.get()
+
+    assert not queue.empty()
+    item = caller.call.remote(run)
+    gate.wait_for()
+    return item
+
+
+def test_a_graceful_shutdown_lets_a_get_that_has_its_item_return(gate):
+    def open_once_awaited(actor):
+        wait_until = actor._wait_until
+        actor._wait_until = lambda *arguments: (gate.open(), wait_until(*arguments))[1]
+
+    queue, caller = Queue(), Keeper.remote()
+    queue.put("last")
+    item = hold_in_a_get(caller, queue, gate)
+    assert queue.empty()
+    treadle.get(queue.actor.__ray_call__.remote(open_once_awaited))
+    queue.shutdown(grace_period_s=60)
+    gate.open()
+    assert treadle.get(item, timeout=60) == "last"
+
+
+@pytest.mark.parametrize("options", [{"timeout": 0.5}, {"block": False}])
+def test_others_are_served_before_a_reader_that_is_paused_in_a_get_is_given_up_on(gate, options):
+    def silence_readers(actor):
+        actor._ask = lambda *_: asyncio.Event().wait()
+
+    queue, caller = Queue(), Keeper.remote()
+    queue.put_nowait_batch(["first", "second"])
+    treadle.get(queue.actor.__ray_call__.remote(silence_readers))
+    item = hold_in_a_get(caller, queue, gate)
+    other = Keeper.remote()
+    assert treadle.get(other.call.remote(lambda _: (queue.get(**options), queue.size())), timeout=60) == ("second", 0)
+    gate.open()
+    assert treadle.get(item, timeout=60) == "first"

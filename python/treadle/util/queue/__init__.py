@@ -110,7 +110,11 @@ class Queue:
         if self.actor is None:
             return
         if not force:
-            treadle.wait([self.actor.__ray_terminate__.remote()], timeout=grace_period_s)
+            end = time.monotonic() + grace_period_s
+            gets = self.actor.wait_for_gets.remote(grace_period_s)
+            gets.future()  # This reads any error, so none is printed.
+            treadle.wait([gets], timeout=grace_period_s)
+            treadle.wait([self.actor.__ray_terminate__.remote()], timeout=max(0, end - time.monotonic()))
         treadle.kill(self.actor)
         self.actor = None
 
@@ -130,9 +134,9 @@ class Queue:
         reader = _native.ancestry()
         while True:
             async with TakeTicket(self.actor, read) as ticket:
-                items: list[Any] | None = await read(
-                    self.actor.take.remote(ticket.name, _native.this_process(), count, reader), deadline.of_patience
-                )
+                timeout = max(0, deadline.of_patience - time.monotonic())
+                taking = self.actor.take.remote(ticket.name, _native.this_process(), count, reader, timeout)
+                items: list[Any] | None = await read(taking, deadline.of_patience)
                 if items is not None and await ticket.complete(deadline.of_patience):
                     return items
             has_items = self.actor.wait_for_items.remote(count, reader, deadline.time_left(), deadline.is_endless)

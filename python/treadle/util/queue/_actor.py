@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import contextvars
+import math
 import os
 import time
 import weakref
@@ -25,6 +26,8 @@ _CONCURRENCY = 1_000_000
 _SWEEP_S = 1.0
 # A task that is kept only for a rerun may be kept for hours, so it is asked after ever less often.
 _LONGEST_PAUSE_S = 60.0
+# How long the other readers wait to hear whether one that is in the middle of a get has died.
+_LONGEST_DOUBT_S = 3.0
 # What the record of an object takes, however small its value is.
 _RECORD_BYTES = 1024
 
@@ -49,6 +52,7 @@ class _Take:
     taken_at: float = field(default_factory=time.monotonic)
     may_have_returned: bool = False
     was_asked_after: bool = False
+    awaited_until: float = math.inf
 
 
 @dataclass(slots=True)
@@ -107,17 +111,25 @@ class _QueueActor:
         return items[0]
 
     async def wait_for_items(self, count: int, reader: Ancestry, timeout: float, is_endless: bool) -> bool:
-        await self._catch_up(reader)
+        end = time.monotonic() + timeout
+        await self._catch_up(reader, timeout)
         is_closed = any(it.is_rerun and it.ledger.is_closed for _, it in self._attempts_of(reader))
         if is_endless and is_closed and self._source_for(reader).available() < count:
             raise DuplicateAttemptError(
                 "This task is being run again because its result was lost, and waits for more items than the queue "
                 "has kept from its first run. It cannot be given others, so submit it anew."
             )
-        return await self._wait_until(lambda: self._source_for(reader).available() >= count, timeout)
+        return await self._wait_until(
+            lambda: self._source_for(reader).available() >= count, max(0, end - time.monotonic())
+        )
 
     async def wait_for_room(self, timeout: float) -> None:
         await self._wait_until(lambda: self._has_room_for(1), timeout)
+
+    async def wait_for_gets(self, timeout: float) -> None:
+        """Waits until the readers that have been sent their items need no further answer."""
+        takes = self._taken.copy().items()
+        await self._wait_until(lambda: all(it.may_have_returned for name, it in takes if name in self._taken), timeout)
 
     def stage(self, ticket: bytes, producer: bytes, item: Any) -> bool:
         return self.stage_batch(ticket, producer, [item])
@@ -155,10 +167,12 @@ class _QueueActor:
         elif not self._set_aside.pop(ticket, None):
             self._void.add(ticket)
 
-    async def take(self, ticket: bytes, process: bytes, count: int, reader: Ancestry) -> list[Any] | None:
+    async def take(
+        self, ticket: bytes, process: bytes, count: int, reader: Ancestry, timeout: float = math.inf
+    ) -> list[Any] | None:
         async with self._turns.setdefault(tuple(reader), asyncio.Lock()):
             await self._admit(reader)
-            await self._recover_from_gone_readers(besides=process)
+            await self._recover_from_gone_readers(timeout, besides=process)
             # What is left of an attempt that has raised must take nothing, since the retry would not be given that.
             if self._source_for(reader).available() >= count > 0:
                 await self._ask_about(task for task, it in self._attempts_of(reader) if _is_in_doubt(it))
@@ -218,16 +232,19 @@ class _QueueActor:
                     await self._changed.wait()
         return holds()
 
-    async def _catch_up(self, reader: Ancestry) -> None:
+    async def _catch_up(self, reader: Ancestry, timeout: float = math.inf) -> None:
         """Waits for the puts that may have returned, and for the items that retried tasks may have left unread."""
         pending = list(self._staged)
         await self._admit(reader)
-        await self._recover_from_gone_readers()
+        await self._recover_from_gone_readers(timeout)
         await self._ask_about(self._contested - {task for task, *_ in reader})
         await self._wait_until(lambda: not any(ticket in self._staged for ticket in pending), None)
 
-    async def _recover_from_gone_readers(self, besides: bytes = b"") -> None:
-        """A `take` may arrive after its reader has died. Its items must be back before anyone is given later ones."""
+    async def _recover_from_gone_readers(self, timeout: float, besides: bytes = b"") -> None:
+        """A `take` may arrive after its reader has died. Its items should be back before anyone is given later ones.
+
+        A reader that is slow to answer must not hold up the rest. If it is given up on, its items come back late.
+        """
         tickets = [name for name, it in self._taken.items() if it.source is self._items and it.process != besides]
 
         def are_settled() -> bool:
@@ -237,7 +254,14 @@ class _QueueActor:
                 self._start_chore(process, self._ask, process, [])
             return not doubtful
 
-        await self._wait_until(are_settled, None)
+        if are_settled():
+            return
+        end = now = time.monotonic()
+        for take in (self._taken[ticket] for ticket in tickets):
+            take.awaited_until = min(take.awaited_until, now + _LONGEST_DOUBT_S)
+            end = max(end, take.awaited_until)
+        tickets = [ticket for ticket in tickets if self._taken[ticket].awaited_until > now]
+        await self._wait_until(are_settled, min(timeout, end - now))
 
     def _attempts_of(self, reader: Ancestry) -> list[tuple[str, Attempt]]:
         found: list[tuple[str, Attempt]] = []
