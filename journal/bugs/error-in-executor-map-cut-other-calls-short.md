@@ -13,6 +13,7 @@ The standard `map` cancels its remaining futures, and counts on that to spare th
 ## The fix
 
 `map` cancels only calls that have not started, except after Ctrl-C. The worker decides which those are.
+`shutdown(cancel_futures=True)` does the same, since a later black-box test showed it to truncate a file too.
 
 ## The cost
 

@@ -23,7 +23,7 @@ from treadle._runtime_env.drift import Drift
 from treadle._serialization.pickling import Copied, Prevailing
 from treadle._session.cluster_info import cluster_resources
 from treadle._session.job_ending import uncaught_exception
-from treadle.exceptions import ObjectLostError, RayError
+from treadle.exceptions import ObjectLostError, RayError, RayTaskError, TaskCancelledError
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -66,6 +66,7 @@ class _Future(futures.Future[T]):
         super().__init__()
         # The threads that are submitting or ending this future. None of them can wait for it meanwhile.
         self._busy_threads: list[int] = []
+        self._is_unwanted = False
 
     def follow(self, ref: ObjectRef[Any]) -> None:
         super().follow(ref)
@@ -83,7 +84,11 @@ class _Future(futures.Future[T]):
 
     def cancel_if_unstarted(self) -> None:
         """The future stays pending until it is known whether the call had started, and if so until that has ended."""
-        if (ref := self._ref) is not None:
+        self._is_unwanted = True
+        # Ctrl-C interrupts the workers of a process pool too.
+        if (ref := self._ref) is None or isinstance(sys.exception(), KeyboardInterrupt):
+            self.cancel()
+        else:
             with contextlib.suppress(RayError):  # The job has ended, and the task with it.
                 _native.cancel_if_unstarted(ref)
 
@@ -92,6 +97,8 @@ class _Future(futures.Future[T]):
             if isinstance(error, ObjectLostError) and is_transient(error) and (ref := self._ref) is not None:
                 error.object_refs = [ref]
                 error.add_note("The future keeps this error, but its call goes on. Its ref is in `object_refs`.")
+            if self._is_unwanted and isinstance(error, TaskCancelledError) and not isinstance(error, RayTaskError):
+                self.cancel()
             if type(value) is _Exited:
                 value, error = None, SystemExit(value.code)
             super().settle(value, error)
@@ -168,10 +175,7 @@ class _SparedFuture:
     future: _Future[Any]
 
     def cancel(self) -> None:
-        if isinstance(sys.exception(), KeyboardInterrupt):
-            self.future.cancel()  # Ctrl-C interrupts the workers of a process pool too.
-        else:
-            self.future.cancel_if_unstarted()
+        self.future.cancel_if_unstarted()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self.future, name)
@@ -248,10 +252,18 @@ class Executor(concurrent.futures.Executor):
         return _Sparing(self).map(fn, *iterables, timeout=timeout, **options)
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
-        """Refuses further calls. With `wait`, returns once all calls and their callbacks have. The job goes on."""
-        self._is_open = False
-        unfinished = [future for future, executor in _unfinished.copy().items() if executor is self]
-        for future in unfinished if cancel_futures else ():
-            future.cancel()
+        """Refuses further calls. With `wait`, returns once all calls and their callbacks have. The job goes on.
+
+        `cancel_futures` cancels the calls that have not started, and lets the others finish.
+        """
+        unfinished = self._close()
+        # The latest come first, so that none of them starts in the place of one that was cancelled.
+        for future in reversed(unfinished) if cancel_futures else ():
+            future.cancel_if_unstarted()
         if wait:
             _wait_for(unfinished)
+
+    def _close(self) -> list[_Future[Any]]:
+        """Refuses further calls, and returns the futures that are unfinished."""
+        self._is_open = False
+        return [future for future, executor in _unfinished.copy().items() if executor is self]

@@ -57,7 +57,8 @@ def test_cancelling_frees_the_slots_and_wakes_those_who_wait(gate):
     executor = treadle.Executor()
     futures = [executor.submit(gate.hold) for _ in range(20)]
     gate.wait_for(6)
-    executor.shutdown(cancel_futures=True)
+    assert all(future.cancel() for future in futures)
+    executor.shutdown()
     assert all(future.cancelled() for future in futures)
     assert not concurrent.futures.wait(futures, timeout=0).not_done
     eventually(lambda: treadle.available_resources().get("CPU") == 6)

@@ -64,3 +64,16 @@ def test_a_call_that_exits_runs_once_and_its_caller_gets_the_exit(log, library):
     with pytest.raises(SystemExit) as raised:
         run()
     assert (raised.value.code, len(log.lines())) == (3, 1)
+
+
+def test_a_shutdown_that_cancels_futures_lets_started_calls_finish(gate):
+    with treadle.Executor() as executor:
+        try:
+            started = [executor.submit(gate.hold) for _ in range(executor._max_workers)]
+            gate.wait_for(len(started))
+            others = [executor.submit(gate.hold) for _ in range(10)]
+            executor.shutdown(wait=False, cancel_futures=True)
+            eventually(lambda: all(future.cancelled() for future in others))
+        finally:
+            gate.open()
+    assert [future.exception(timeout=0) for future in started] == [None] * len(started)

@@ -4,11 +4,13 @@ import concurrent.futures
 import gc
 import weakref
 from functools import partial
+from unittest.mock import Mock
 
 import joblib
 import numpy as np
 import pytest
 
+import treadle
 from treadle.exceptions import UnsupportedError
 from treadle.util.joblib import TreadleBackend, register_treadle
 
@@ -131,3 +133,11 @@ def test_a_call_can_change_an_array_that_joblib_would_have_copied(options):
     calls = (joblib.delayed(lambda it, index: write(it, index) or it.sum())(array, index) for index in range(2))
     assert joblib.Parallel(2, batch_size=1, **options)(calls) == [1, 1]
     assert not array.any()
+
+
+@pytest.mark.usefixtures("parallel")
+def test_an_array_that_is_copied_on_write_is_stored_once(monkeypatch):
+    monkeypatch.setattr(treadle, "put", put := Mock(wraps=treadle.put))
+    array = np.ones(1 << 18)
+    sums = joblib.Parallel(2, batch_size=1, mmap_mode="c")(joblib.delayed(np.sum)(array) for _ in range(4))
+    assert (sums, put.call_count) == ([len(array)] * 4, 1)

@@ -18,6 +18,7 @@ from joblib.parallel import AutoBatchingMixin, BatchedCalls, ParallelBackendBase
 
 import treadle
 from treadle._options import TaskOptions
+from treadle._serialization.pickling import Copied
 from treadle.exceptions import UnsupportedError
 
 __all__ = ["TreadleBackend", "register_ray", "register_treadle"]
@@ -29,10 +30,10 @@ _REFUSED_KEYWORDS = {"initializer", "env", *TaskOptions.__annotations__}
 
 
 class _Shared:
-    """Stores a value once with `put`, and is unpickled as that value."""
+    """Stores a value once with `put`, and is unpickled as that value, or as a private copy if `is_copied`."""
 
-    def __init__(self, value: Any, on_freed: Callable[[object], object]) -> None:
-        self._ref = treadle.put(value)
+    def __init__(self, value: Any, on_freed: Callable[[object], object], *, is_copied: bool) -> None:
+        self._ref = treadle.put(Copied(value) if is_copied else value)
         self.original = weakref.ref(value, on_freed)
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -53,6 +54,7 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
         self._executor = treadle.Executor(**options)
         self._shared: dict[int, _Shared] = {}
         self._most_copied_bytes: float = _MOST_COPIED_BYTES
+        self._is_copy_on_write = False
 
     def configure(self, n_jobs: int | None = 1, parallel: object = None, **keywords: Any) -> int:
         if refused := sorted(name for name in keywords.keys() & _REFUSED_KEYWORDS if keywords[name] is not None):
@@ -61,7 +63,8 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
                 "parallel_config. For an initializer, use treadle.util.multiprocessing.Pool."
             )
         limit, mode = keywords.get("max_nbytes", _MOST_COPIED_BYTES), keywords.get("mmap_mode", "r")
-        self._most_copied_bytes = math.inf if limit is None or mode in (None, "c") else max(limit, _MOST_COPIED_BYTES)
+        self._most_copied_bytes = math.inf if limit is None or mode is None else max(limit, _MOST_COPIED_BYTES)
+        self._is_copy_on_write = mode == "c"
         workers: int = super().configure(n_jobs, parallel, **keywords)
         return workers
 
@@ -98,7 +101,8 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
 
     def abort_everything(self, ensure_ready: bool = True) -> None:
         aborted, self._executor = self._executor, treadle.Executor(**self._options)
-        aborted.shutdown(wait=False, cancel_futures=True)
+        for future in aborted._close():
+            future.cancel()
         # joblib keeps the batches that it has not sent, and would give their results to the next call. Several
         # `Parallel`s may share this backend, so the latest is left alone unless it is the one that is aborting.
         parallel: Any = getattr(self, "parallel", None)
@@ -115,7 +119,7 @@ class TreadleBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[mi
         table = self._shared  # A call that starts while this value is being stored must not be given it.
         shared = table.get(key := id(value))
         if shared is None or shared.original() is not value:
-            shared = table[key] = _Shared(value, partial(table.pop, key))
+            shared = table[key] = _Shared(value, partial(table.pop, key), is_copied=self._is_copy_on_write)
         return shared
 
 
