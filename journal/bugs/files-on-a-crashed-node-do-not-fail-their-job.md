@@ -15,7 +15,7 @@ A node looks for written files only when the job ends, or when it leaves in good
 A node watches a submitted job's copies with inotify. Before it passes on a worker's result, it reads that queue. If anything has changed, it searches the copies, off its loop,
 and tells the command's node whether they hold a written file. If the search takes over 4 s, it says that it cannot tell. The last word of a node that is lost stands.
 
-Nothing says which task wrote a file. So a running task's scratch file fails the job if another task ends on that node, and the node is then lost.
+Nothing says which task wrote a file. So a running task's scratch file fails the job if another task ends on that node, and the node is lost before the file is removed.
 What a thread or a process writes after the node's last result is missed if the node is lost.
 
 | Option | Why not |

@@ -16,7 +16,7 @@ The node tells the runner until when nothing can have replaced its command, whic
 
 ## The cost
 
-A command with an id or retries gets no SIGTERM while its node is out of touch with half of the cluster. A running command with only an id now asks the three replicas twice a second, as one with retries did.
+A command with retries gets no SIGTERM while its node is out of touch with half of the cluster. For one with only an id, it takes more than half. A running command with only an id now asks the three replicas twice a second, as one with retries did.
 
 ## The test
 

@@ -156,12 +156,14 @@ def _shell_status(wait_status: int) -> int:
     return code if code >= 0 else _SIGNAL_BASE - code
 
 
-def _enter_folder(scratch: str, archive: bytes, submission: Submission, notices: TextIO) -> dict[str, str]:
+def _enter_folder(enclosure: str, archive: bytes, submission: Submission, notices: TextIO) -> dict[str, str]:
     """Changes to the folder in which the command is to run, and returns the variables that describe that folder."""
+    scratch = _native.copy_within(enclosure)
     if archive:
         # The node waits for one of these two lines, so that it can still leave the job to another.
         try:
             archives.unpack(archive, scratch)
+            _native.seal_copy(enclosure)
         except OSError as error:
             print(f"cannot unpack: {error.strerror}", file=notices)
             raise

@@ -878,8 +878,14 @@ class PrintedLinesReceiver:
 def unpacked_time(path_in_copy: str, size: int) -> int:
     """Returns the time to give a file as it is unpacked, by which `written_file` knows it."""
 
-def written_file(copy: str) -> str | None:
-    """Returns the path in `copy` of a file that is not as it was unpacked, apart from Python's cache of bytecode."""
+def copy_within(enclosure: str) -> str:
+    """Returns where a copy of a job's folder belongs. The enclosure catches what the job writes beside the copy."""
+
+def seal_copy(enclosure: str) -> None:
+    """Notes the contents of a copy that is complete, for `written_file`."""
+
+def written_file(enclosure: str) -> str | None:
+    """Returns the path from the copy to a file that is not as it was unpacked, apart from cached bytecode."""
 
 def weak_spot(path: str, job_user: str | None, *, trust_owners: bool = False) -> str | None:
     """Returns the first place on the way to `path` through which an untrusted user could change what is there.

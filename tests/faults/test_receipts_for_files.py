@@ -41,6 +41,7 @@ def submit(tmp_path):
         (["echo 1 > result"], "result"),
         (["mkdir -p a/b", "echo 1 > a/b/result"], "a/b/result"),
         (["true", "echo 2 > data"], "data"),
+        (["true", "echo 1 > ../result"], "../result"),
         (["true", "cp -p data result"], "result"),
         (["echo 1 > scratch", "rm scratch"], None),
         (["echo 1 > scratch", "mkdir a; echo 1 > a/result", "rm scratch"], "a/result"),

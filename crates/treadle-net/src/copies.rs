@@ -1,10 +1,21 @@
 //! Tells the files that a job has written in a copy of its folder from those that were unpacked there.
+//!
+//! Each copy lies in an *enclosure* of its own, so that what is written beside it, as `../results`, is known to be its job's too.
 
-use std::fs;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::fs::{self, File, Metadata};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hasher};
+use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
 
+/// The name of the copy in its enclosure.
+pub const COPY: &str = "job-folder";
+const SEAL: &str = ".treadle-seal";
+/// `_runtime_env/uv_inputs.py` puts the last two beside a copy, to end uv's search for settings.
+const OWN_EMPTY_FILES: [&str; 3] = [SEAL, "uv.toml", "pyproject.toml"];
+const LONGEST_TICK_MS: u32 = 20;
 const START_OF_2001: u64 = 978_307_200;
 const SECONDS_IN_TEN_YEARS: u64 = 3652 * 86_400;
 
@@ -15,22 +26,82 @@ pub fn unpacked_time(path_in_copy: &Path, size: u64) -> i64 {
     (START_OF_2001 + hash % SECONDS_IN_TEN_YEARS) as i64
 }
 
-/// Returns the path in the copy of a file that is not as it was unpacked, apart from Python's cache of bytecode. `on_folder` is
+/// Call this when the copy is complete, and before the job uses it.
+///
+/// A program can give new contents a file's old time and size. So the fraction of a second in each file's time is made a hash of
+/// its contents, which is checked if the inode has changed since the seal. That change alone may be only a `chmod` or a new link.
+pub fn seal(enclosure: &Path) -> io::Result<()> {
+    let mark = |path: &Path, status: &Metadata| {
+        let file = File::open(enclosure.join(path))?;
+        file.set_modified(UNIX_EPOCH + Duration::new(status.mtime() as u64, nanos_for_contents(&file)?))
+    };
+    find_in_files(enclosure, |_| {}, |path, status| mark(path, status).err()).map_or(Ok(()), Err)?;
+    let seal = File::create(enclosure.join(SEAL))?;
+    // The clock of files ticks only every few milliseconds, and the seal must be later than all of them.
+    let made_at = changed_at(&seal.metadata()?);
+    for _ in 0..LONGEST_TICK_MS {
+        seal.set_modified(UNIX_EPOCH)?;
+        if changed_at(&seal.metadata()?) != made_at {
+            break;
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+    File::open(enclosure)?.set_modified(UNIX_EPOCH + Duration::from_secs(unpacked_time(Path::new(""), 0) as u64))
+}
+
+/// Returns the path from the copy to a file that is not as it was unpacked, apart from Python's cache of bytecode. `on_folder` is
 /// called just before each folder is listed.
-pub fn written_file(copy: &Path, mut on_folder: impl FnMut(&Path)) -> Option<PathBuf> {
+pub fn written_file(enclosure: &Path, on_folder: impl FnMut(&Path)) -> Option<PathBuf> {
+    let sealed_at = enclosure.join(SEAL).metadata().ok().map(|it| changed_at(&it));
+    find_in_files(enclosure, on_folder, |path, status| {
+        let Ok(in_copy) = path.strip_prefix(COPY) else {
+            let is_own = status.len() == 0 && OWN_EMPTY_FILES.map(Path::new).contains(&path);
+            return (!is_own).then(|| Path::new("..").join(path));
+        };
+        let has_its_time = matches!(status.mtime().wrapping_sub(unpacked_time(in_copy, status.len())), 0 | 1);
+        // Some file systems keep only whole seconds.
+        let needs_reading = Some(changed_at(status)) >= sealed_at && status.mtime_nsec() != 0;
+        let has_its_contents = || {
+            let nanos = File::open(enclosure.join(path)).and_then(|file| nanos_for_contents(&file));
+            nanos.is_ok_and(|it| i64::from(it) == status.mtime_nsec())
+        };
+        (!has_its_time || (needs_reading && !has_its_contents())).then(|| in_copy.to_owned())
+    })
+}
+
+fn find_in_files<T>(
+    top: &Path,
+    mut on_folder: impl FnMut(&Path),
+    look_at: impl Fn(&Path, &Metadata) -> Option<T>,
+) -> Option<T> {
     let mut folders = vec![PathBuf::new()];
     while let Some(folder) = folders.pop() {
-        on_folder(&copy.join(&folder));
-        for entry in fs::read_dir(copy.join(&folder)).into_iter().flatten().flatten() {
+        on_folder(&top.join(&folder));
+        for entry in fs::read_dir(top.join(&folder)).into_iter().flatten().flatten() {
             let path = folder.join(entry.file_name());
-            match entry.metadata() {
-                Ok(it) if it.is_dir() && entry.file_name() != "__pycache__" => folders.push(path),
-                Ok(it) if it.is_file() && !matches!(it.mtime().wrapping_sub(unpacked_time(&path, it.len())), 0 | 1) => {
-                    return Some(path);
-                }
-                _ => {}
+            let Ok(status) = entry.metadata() else { continue };
+            if status.is_dir() && entry.file_name() != "__pycache__" {
+                folders.push(path);
+            } else if status.is_file()
+                && let Some(found) = look_at(&path, &status)
+            {
+                return Some(found);
             }
         }
     }
     None
+}
+
+fn changed_at(status: &Metadata) -> (i64, i64) {
+    (status.ctime(), status.ctime_nsec())
+}
+
+/// The result is a whole number of microseconds, since not every file system keeps more, and is never zero.
+fn nanos_for_contents(file: &File) -> io::Result<u32> {
+    let (mut reader, mut hasher) = (BufReader::new(file), DefaultHasher::new());
+    while !reader.fill_buf()?.is_empty() {
+        hasher.write(reader.buffer());
+        reader.consume(reader.buffer().len());
+    }
+    Ok((1 + hasher.finish() % 999_999) as u32 * 1000)
 }

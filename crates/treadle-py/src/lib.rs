@@ -45,7 +45,7 @@ mod _native {
         actors::{actor_names, await_ended_actors, find_actor, kill_actor, mark_actor},
         cluster::{census, check_label, membership, reports},
         completion_queue::CompletionQueue,
-        copies::{unpacked_time, written_file},
+        copies::{copy_within, seal_copy, unpacked_time, written_file},
         failure::Failure,
         get::get,
         groups::{create_group, describe_groups, find_group, id_of_current_group, remove_group, when_group_is_ready},

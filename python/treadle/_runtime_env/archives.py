@@ -120,7 +120,7 @@ def _mark_ignored(folder: Path, found: Iterable[Path], wanted: set[Path]) -> dic
         file: status.st_size
         for file, status in statuses.items()
         if file not in wanted
-        and status.st_mtime != _native.unpacked_time(str(file.relative_to(folder)), status.st_size)
+        and int(status.st_mtime) != _native.unpacked_time(str(file.relative_to(folder)), status.st_size)
     }
     files, size = len(statuses) - len(made), sum(status.st_size for status in statuses.values()) - sum(made.values())
     marks, withheld = {file: _IGNORED for file in made if file.suffix not in _CODE}, []

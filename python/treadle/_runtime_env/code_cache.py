@@ -33,7 +33,13 @@ class CodeCache(FolderCache):
         self._evictor: int | None = None
 
     def copy_for_this_job(self, kind: Kind, digest: str, create: Callable[[str], None]) -> str:
-        return self.acquire(f"{_native.identity()['job_id']}-{kind}-{digest}", create)
+        def enclose(enclosure: str) -> None:
+            os.mkdir(enclosure)
+            create(_native.copy_within(enclosure))
+            _native.seal_copy(enclosure)
+
+        name = f"{_native.identity()['job_id']}-{kind}-{digest}"
+        return _native.copy_within(self.acquire(name, enclose)) if kind == "files" else self.acquire(name, create)
 
     def evict_in_background(self) -> None:
         """Has another process call `evict_unused`, unless the last is still at it. Zygotes call this.

@@ -12,6 +12,7 @@ import sys
 from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
 
+from treadle import _native
 from treadle._runtime_env import variables
 from treadle._runtime_env.marked_paths import CommandsFolder
 from treadle._runtime_env.places import Places
@@ -77,24 +78,24 @@ def packages_folder(scratch: str) -> str:
     return f"{scratch}.packages"
 
 
-def apply(encoded: str, scratch: str, places: Places) -> None:
-    """Sets this process's variables for the command. The archive, if any, has been unpacked in `scratch`."""
+def apply(encoded: str, enclosure: str, places: Places) -> None:
+    """Sets this process's variables for the command. The archive, if any, has been unpacked within `enclosure`."""
     from treadle._runtime_env.installer import Installer
 
     def own_copy(_name: str, create: Callable[[str], None]) -> str:
-        os.makedirs(os.path.dirname(scratch), exist_ok=True)
-        create(packages_folder(scratch))
-        return packages_folder(scratch)
+        os.makedirs(os.path.dirname(enclosure), exist_ok=True)
+        create(packages_folder(enclosure))
+        return packages_folder(enclosure)
 
     def warn(path: str, spot: str) -> None:
         print(f"treadle: {path} is not used, as another user can change {spot}", file=sys.stderr)
 
-    fields = json.loads(encoded)
+    fields, scratch = json.loads(encoded), _native.copy_within(enclosure)
     installer = Installer(places, os.environ["TREADLE_ADDRESS"], own_copy)
     variables.set_safely(variables.expanded([*fields["env_vars"].items()]) | {_VARIABLE: encoded}, places, warn)
     if requirements := Requirements.of(fields):
         # No other job has this folder, so what is built from its files is not used again.
-        installer.activate(requirements, os.path.basename(scratch) if os.getcwd() == scratch else None)
+        installer.activate(requirements, os.path.basename(enclosure) if os.getcwd() == scratch else None)
     shipped = list(filter(os.path.isdir, [os.path.join(scratch, _MODULES), scratch]))
     if _CLASH in fields:
         shipped.insert(0, os.path.join(os.path.dirname(__file__), "modules_first"))

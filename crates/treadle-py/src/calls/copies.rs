@@ -11,6 +11,16 @@ pub fn unpacked_time(path_in_copy: PathBuf, size: u64) -> i64 {
 }
 
 #[pyfunction]
-pub fn written_file(py: Python<'_>, copy: PathBuf) -> Option<std::ffi::OsString> {
-    py.detach(|| copies::written_file(&copy, |_| {})).map(PathBuf::into_os_string)
+pub fn copy_within(enclosure: PathBuf) -> std::ffi::OsString {
+    enclosure.join(copies::COPY).into_os_string()
+}
+
+#[pyfunction]
+pub fn seal_copy(py: Python<'_>, enclosure: PathBuf) -> std::io::Result<()> {
+    py.detach(|| copies::seal(&enclosure))
+}
+
+#[pyfunction]
+pub fn written_file(py: Python<'_>, enclosure: PathBuf) -> Option<std::ffi::OsString> {
+    py.detach(|| copies::written_file(&enclosure, |_| {})).map(PathBuf::into_os_string)
 }

@@ -153,7 +153,7 @@ impl Leftovers {
         self.custodian_of(job)
     }
 
-    fn custodian_of(&self, job: JobId) -> Option<Arc<Custodian>> {
+    pub(super) fn custodian_of(&self, job: JobId) -> Option<Arc<Custodian>> {
         self.state.borrow().custodians.get(&job).cloned()
     }
 

@@ -7,12 +7,12 @@
 use std::collections::BTreeSet;
 use std::mem;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use treadle_core::Map;
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::MemberStatus;
@@ -27,6 +27,7 @@ use super::{Context, JobRequest};
 /// A job's workers are killed when it ends, so one that outlasts this is stuck.
 const LONGEST_WAIT_FOR_WORKERS: Duration = Duration::from_secs(30);
 const LONGEST_WAIT_FOR_SEARCH: Duration = Duration::from_secs(4);
+const LOOK_FOR_REMOVAL_EVERY: Duration = Duration::from_millis(200);
 
 /// All that one node has to say of one of a command's drivers. It replaces what that node said before.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,7 +57,40 @@ pub struct Custodian {
 impl Custodian {
     pub fn new(context: &Arc<Context>, command: JobId, job: JobId) -> Arc<Self> {
         let (search, at_risk, is_overdue) = Default::default();
-        Arc::new(Self { context: context.clone(), command, job, search, at_risk, is_overdue })
+        let custodian = Arc::new(Self { context: context.clone(), command, job, search, at_risk, is_overdue });
+        tokio::spawn(Self::watch_for_removal(Arc::downgrade(&custodian)));
+        custodian
+    }
+
+    /// A task may go on for hours after it has removed a temporary file, and no result need pass in that time.
+    async fn watch_for_removal(custodian: Weak<Self>) -> Option<()> {
+        loop {
+            let began = Instant::now();
+            custodian.upgrade()?.take_back_removed_files().await;
+            // A large copy that keeps changing is searched for at most a tenth of the time.
+            sleep(LOOK_FOR_REMOVAL_EVERY + 9 * began.elapsed()).await;
+        }
+    }
+
+    async fn take_back_removed_files(&self) -> Option<()> {
+        let is_at_risk = matches!(*lock(&self.at_risk), Some(Lost::AtRisk(_)));
+        let mut search = is_at_risk.then(|| self.search.try_lock().ok())??;
+        if !search.is_current() {
+            self.repeat(&mut search).await?;
+        }
+        // A search can miss a file that is moved meanwhile. The node itself removes the copies of a job that it has cleared.
+        let is_cleared = self.context.jobs.leftovers.custodian_of(self.job).is_none();
+        if search.found.is_none() && search.is_current() && !is_cleared {
+            lock(&self.at_risk).take_if(|it| matches!(it, Lost::AtRisk(_)))?;
+            self.send(false).await;
+        }
+        Some(())
+    }
+
+    async fn repeat(&self, search: &mut CopySearch) -> Option<()> {
+        let (last, code, job) = (mem::take(search), self.context.jobs.leftovers.code.clone(), self.job);
+        *search = spawn_blocking(move || last.repeat(&code, job)).await.ok()?;
+        Some(())
     }
 
     /// Returns once a worker's result may be passed on. A stalled disk does not hold results up for long. The command's node is
@@ -78,9 +112,9 @@ impl Custodian {
         let mut search = self.search.lock().await;
         let mut is_due = !search.is_current();
         while mem::take(&mut is_due) || self.is_overdue.swap(false, Ordering::SeqCst) {
-            let (last, code, job) = (mem::take(&mut *search), self.context.jobs.leftovers.code.clone(), self.job);
-            let Ok(next) = spawn_blocking(move || last.repeat(&code, job)).await else { return Some(Lost::Unknown) };
-            *search = next;
+            if self.repeat(&mut search).await.is_none() {
+                return Some(Lost::Unknown);
+            }
         }
         let found = search.found.clone().map(Lost::AtRisk);
         let earlier = mem::replace(&mut *lock(&self.at_risk), found.clone());

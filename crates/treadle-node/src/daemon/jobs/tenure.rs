@@ -32,6 +32,7 @@ pub struct Tenure {
     rank: (u32, JobId),
     /// The nodes that have been running at some time since the command was started. No other knows of the command.
     witnesses: Set<NodeId>,
+    has_retries: bool,
 }
 
 struct Word {
@@ -43,7 +44,14 @@ struct Word {
 impl Tenure {
     pub fn new(context: &Arc<Context>, subject: Subject, id: JobId, life: Option<Life>) -> Self {
         let (job, number) = life.map_or((id, 0), |life| (life.job, life.number));
-        Self { context: context.clone(), subject, job, rank: (number, id), witnesses: Set::default() }
+        Self {
+            context: context.clone(),
+            subject,
+            job,
+            rank: (number, id),
+            witnesses: Set::default(),
+            has_retries: life.is_some(),
+        }
     }
 
     /// Ends the job's earlier lives, and returns the end of the first tenure. Returns `None` if the command must not begin,
@@ -78,7 +86,10 @@ impl Tenure {
                 return Some(());
             }
             let is_successor = |other: &&JobRecord| other.started_at > own.started_at && other.state != JobState::Lost;
-            if self.is_in_touch(&word) && !others.values().any(is_successor) {
+            // After a pause, this node cannot know for how long the others have missed it.
+            let is_unbroken = treadle_net::now() < *ends_at.borrow();
+            let is_safe = self.is_in_touch(&word) || (is_unbroken && self.holds_its_id_with_half(&word));
+            if is_safe && !others.values().any(is_successor) {
                 ends_at.send_replace(word.holds_until);
             }
         }
@@ -95,6 +106,16 @@ impl Tenure {
                 return Some(Word { holds_until, membership, sightings });
             }
         }
+    }
+
+    /// Half of the nodes can start a next life, but it takes more than half to start an id again, until the rest have expired.
+    fn holds_its_id_with_half(&self, Word { membership, sightings, .. }: &Word) -> bool {
+        let count = |is_meant: fn(MemberStatus) -> bool| membership.iter().filter(|it| is_meant(it.status)).count();
+        let on_this_side = if sightings.len() > 1 { count(MemberStatus::is_running) } else { 1 };
+        !self.has_retries
+            && sightings.values().all(|sighting| sighting.hears_suspect)
+            && count(|status| status == MemberStatus::Expired) == 0
+            && 2 * on_this_side >= count(|status| status <= MemberStatus::Silent)
     }
 
     /// Whether the replicas count on this node, and the nodes that it cannot reach are too few to start anything.

@@ -83,8 +83,9 @@ impl Life {
     fn is_as_unpacked(&self, path: &Path, found: &libc::statx) -> bool {
         let Ok(mut in_copy) = path.strip_prefix(&self.code_cache).map(Path::components) else { return false };
         in_copy.next();
+        let in_copy = in_copy.as_path().strip_prefix(copies::COPY).unwrap_or(in_copy.as_path());
         let is_folder = kind(found) == libc::S_IFDIR;
-        let (in_copy, size) = if is_folder { (Path::new(""), 0) } else { (in_copy.as_path(), found.stx_size) };
+        let (in_copy, size) = if is_folder { (Path::new(""), 0) } else { (in_copy, found.stx_size) };
         found.stx_mtime.tv_sec == copies::unpacked_time(in_copy, size)
     }
 

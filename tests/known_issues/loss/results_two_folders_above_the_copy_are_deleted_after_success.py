@@ -1,12 +1,14 @@
-"""The command and a task each replace a shipped file in the usual atomic way: write a new one, `shutil.copystat` from
-the old, and rename. Its size is the same, as that of an array of weights would be. The job succeeds, and the new
-contents are deleted. `--control` leaves out `copystat`.
+"""A submitted job's task writes ../../results/out.csv, as a script deep in a project would. The job succeeds
+without a word, and the node deletes the file about 60 s later. With `--control` it writes results/out.csv, and the
+job fails with 75.
 
-Cause: `written_file` in treadle-net/src/copies.rs goes by path, size and mtime, and not by ctime or inode.
+Cause: the path lies in treadle-code, where only the job's folders are searched, but `CodeCache.evict_unused` removes
+any folder.
 """
 
 import subprocess
 import sys
+import time
 import traceback
 
 from faultkit import Fleet
@@ -22,15 +24,13 @@ def wait_for(name):
     while not (shared / name).exists():
         time.sleep(0.05)
 
-import shutil
+@treadle.remote
+def write():
+    (folder := pathlib.Path("results" if control else "../../results")).mkdir(exist_ok=True)
+    (folder / "out.csv").write_text("a night's work")
+    return os.path.abspath(folder / "out.csv")
 
-def update():
-    pathlib.Path("new").write_text("new")
-    control or shutil.copystat("weights", "new")
-    os.replace("new", "weights")
-
-treadle.get(treadle.remote(update).remote())
-update()
+(shared / "link").symlink_to(treadle.get(write.remote()))
 print("done")
 """
 
@@ -43,12 +43,14 @@ def submit(fleet, node, *options):
 
 def main(fleet):
     (fleet.folder / "project").mkdir()
-    (fleet.folder / "project/weights").write_text("old")
     job = submit(fleet, fleet.start()[0])
     output, errors = job.communicate(timeout=90)
     assert "done" in output, (output, errors)
-    if job.returncode == 0:
-        return "the job succeeded, and its changed file is deleted"
+    deadline = time.monotonic() + 150
+    while job.returncode == 0 and time.monotonic() < deadline:
+        if not (fleet.folder / "link").exists():
+            return "the job succeeded, and its node has deleted its result"
+        time.sleep(1)
 
 
 if __name__ == "__main__":
@@ -59,5 +61,5 @@ if __name__ == "__main__":
         traceback.print_exc()
         print("the set-up failed")
         sys.exit(2)
-    print(f"BUG: {problem}" if problem else "ok: the job failed")
+    print(f"BUG: {problem}" if problem else "ok: the job failed, or its file was kept")
     sys.exit(1 if problem else 0)
