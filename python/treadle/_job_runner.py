@@ -89,6 +89,7 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
     # A process that signals its parent must not end the runner. Unlike SIG_IGN, a handler is not inherited.
     for number in (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda _number, _frame: None)
+    stopped, stop = os.pipe()
     try:
         _adopt_orphans()
         parent_gone, parent_lives = os.pipe()
@@ -103,7 +104,6 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         variables = _enter_folder(scratch, sys.stdin.buffer.read(submission.archive_bytes), submission, notices)
         if not tenure.extend(sys.stdin.buffer.readline()):
             return _SIGNAL_BASE + signal.SIGTERM
-        stopped, stop = os.pipe()
         for name, descriptor in {"TREADLE_JOB_FAILURES": notices.fileno(), "TREADLE_JOB_STOPS": stop}.items():
             variables[name] = f"/proc/{os.readlink('/proc/self')}/fd/{descriptor}"
         # The command's `python` must be the node's own, because a driver and its workers need the same one.
@@ -131,7 +131,8 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         print(f"treadle: cannot run {command[0]} at {os.environ['TREADLE_ADDRESS']}: {error}", file=sys.stderr)
         return _NOT_FOUND if isinstance(error, FileNotFoundError) else _CANNOT_RUN
     finally:
-        _end_descendants(tenure)
+        # A stopped driver raises nothing while this is a pipe, so that it cannot exit ahead of its SIGTERM.
+        _end_descendants(tenure, after_sigterm=lambda: os.dup2(os.open(os.devnull, os.O_WRONLY), stop))
         for folder in (scratch, submitted_env.packages_folder(scratch)):
             shutil.rmtree(folder, ignore_errors=True)
 
@@ -260,7 +261,7 @@ def _name_descendants() -> str:
     return name_processes([pid for pid, _ in _descendants()]) if _has_children() else ""
 
 
-def _end_descendants(tenure: _Tenure) -> None:
+def _end_descendants(tenure: _Tenure, after_sigterm: Callable[[], object] = lambda: None) -> None:
     """Sends every descendant SIGTERM, and SIGKILL a few seconds later. Returns when none is left.
 
     Whole process groups are signalled as soon as they are found, because a busy job leaves this process very little
@@ -274,6 +275,7 @@ def _end_descendants(tenure: _Tenure) -> None:
             _signal_group(group, signal.SIGTERM)
         if time.monotonic() >= kill_at:
             break
+    after_sigterm()
     while _has_children():
         if time.monotonic() >= kill_at:
             for _, group in _descendants():

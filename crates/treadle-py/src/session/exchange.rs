@@ -4,6 +4,7 @@
 //! undone. Waking another thread costs more than most calls do. So a thread that has something to send sends it itself,
 //! unless more is likely to follow at once.
 
+use std::os::unix::fs::FileTypeExt;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,17 @@ const POLL_FOR: Duration = Duration::from_micros(500);
 const READ_FOR: Duration = Duration::from_millis(8);
 /// How long a worker that has lost its link waits for its last warning to be written.
 const LAST_WARNING_WITHIN: Duration = Duration::from_secs(1);
+const LONGEST_WAIT_FOR_RUNNER: Duration = Duration::from_secs(3);
+
+/// A submitted driver that raised at once could exit before its SIGTERM came, and its handler would never run. The runner replaces
+/// its pipe for stops once it has sent the signals.
+fn await_runners_signal() -> Option<()> {
+    let (pipe, began) = (std::env::var_os("TREADLE_JOB_STOPS")?, Instant::now());
+    while std::fs::metadata(&pipe).ok()?.file_type().is_fifo() && began.elapsed() < LONGEST_WAIT_FOR_RUNNER {
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    Some(())
+}
 
 impl Session {
     /// Has the background thread flush within a millisecond, which costs the caller almost nothing.
@@ -109,6 +121,7 @@ impl Session {
                 Effect::Halt => halt::halt(),
                 Effect::Stopped => {
                     self.pass_stop_on_to_command();
+                    await_runners_signal();
                     self.stopped.store(true, Ordering::SeqCst);
                     self.wake_everyone();
                 }
