@@ -43,15 +43,17 @@ Most finds were regressions, although every fix had passed its own tests.
 | Values and `Pool` | 4d9a4b60 | 15 | 14 |
 | Submitted jobs | 1fdb7e7c | 12 | 6 |
 | `Queue` and `Executor` | d402b408 | 8 | 6 |
+| Some of the repairs of all those | 3d554853 | 5 | 3 |
 
-@@LATE@@
+Most repairs have had no independent trial on real processes, and the last five finds are all open.
 
 Two fixes were undone: storing small results behind a full channel, and pacing actors by their commits. These regressions stay, because
 the old bug seemed worse or time ran out:
 
-- **Silent:** a `Pool` skips some set-ups and copies some tables of hashes; Dask's `store` runs a target's own loaders in the driver; a signal can hide a file from a named run's native code.
+- **Silent:** a large write that fails leaves rows which its rerun doubles; an `Executor`'s futures say late that they are cancelled; a `Pool` skips some set-ups and copies some tables of hashes; Dask's `store` runs a target's own loaders in the driver; a signal can hide a file from a named run's native code.
 - **A loss with an error:** a rerun's subtask runs where the first run's was refused.
-- **Refusals:** a plug-in that registers only once, in a `Pool`; a reset `MT19937` in Dask; Daft's batched output beyond the stores' size.
+- **Refusals:** a plug-in that registers only once, in a `Pool`; a reset `MT19937` in Dask; Daft's batched output beyond the stores' size; a consumer's restart after a long read; a long stream of small results during a driver's pause.
+- **A hang:** a loop that skips a stream's bad value.
 - **Delays:** retries at the quarantine's gate; adopting many readers in turn; a dated log beside a resumed script; a `Pool` beside large data; temporary files in a large `working_dir`.
 
 ## Promises that changed
@@ -64,6 +66,8 @@ the old bug seemed worse or time ran out:
 | A `put` to a `Queue` that raises | **Weaker:** `AmbiguousPutError` says that the outcome is not known. |
 | Ray Data's files | **Weaker:** a large write commits in batches, so one that fails leaves whole files. |
 | A removed group's resources | **Weaker:** its actors end in order, so they come free up to 25 s later. |
+| Hooks | **Weaker:** the actors of a task that was lost owe none. |
+| `Pool` | It copies the program's own modules, apart from hashes, handles and streams. A write to shared memory raises. |
 | `OutOfDiskError`, and `init` at a silent address | They fail 10 to 15 s later. |
 | A replaced life, or one that may have been | It gets no SIGTERM. |
 | `--id` with all keepers silent | Only an id that has been started before is refused. |
@@ -71,7 +75,7 @@ the old bug seemed worse or time ran out:
 
 ## Tests that changed
 
-Each was judged by a reader who had not written it.
+Each was judged by a reader who had not written it. A test of eviction that follows a new layout of folders was not.
 
 | Test | Verdict |
 |---|---|
@@ -84,6 +88,8 @@ Each was judged by a reader who had not written it.
 | The count of system calls | Somewhat weaker. Periodic calls have their own limit, five times what was measured, and the limits for each piece are lower. |
 | The oracle allows a transient error that names a group's silent creator | Justified, since the task used to hang. Its case of a vanished creator has no limit in time. |
 | A silent creator's records are counted only after the heal | Slightly weaker. Its check of safety is kept. |
+| What a loser's children have left | Stricter: they exit without their clean-up. |
+| A late attempt's scratch folder; cancelling an `Executor`'s calls | Weaker. The folder is looked at only after the job, and the calls are cancelled one by one. |
 | CI lists an open bug that does not show, and does not fail | As intended. `make test-known-issues` stays strict. |
 
 ## Costs

@@ -35,12 +35,7 @@ note(life)
 if folder.endswith("alone"):
     work(life)
 else:
-    try:
-        treadle.get(treadle.remote(resources={"far": 1}, num_cpus=0)(work).remote(life))
-    finally:
-        # The error of a stop may come before its signal, and would end the program by itself.
-        while folder.endswith("lingering"):
-            time.sleep(0.05)
+    treadle.get(treadle.remote(resources={"far": 1}, num_cpus=0)(work).remote(life))
 """
 
 
@@ -89,9 +84,9 @@ def test_a_replaced_life_loses_its_tasks_and_is_killed_without_a_sigterm(ending,
 def test_a_life_that_nothing_has_replaced_may_clear_up_when_it_is_stopped(tmp_path):
     with Fleet() as fleet:
         node, _ = fleet.start(2, resources="far=1")
-        submit(node, folder := tmp_path / "lingering", "--retries=1")
+        submit(node, folder := tmp_path / "job", "--retries=1")
         pid_in(folder / "first-task")
-        run("stop", "lingering", "--address", node.address)
+        run("stop", "job", "--address", node.address)
         await_end(folder / "first")
     assert (folder / "first-cleared-up").exists()
 
