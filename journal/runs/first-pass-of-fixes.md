@@ -112,4 +112,14 @@ On the busy machine, a submitted job's sequential tasks took about 14% longer. T
 
 ## Runs
 
-@@RUNS@@
+| Run | Commit | Outcome |
+|---|---|---|
+| The 136 cases of the scripts that were open at 9677b56d | 775c2b02 | 129 pass. L7, L13, a drained actor's named group, two cases of a gauge and two of shares still show. |
+| The 198 cases of bugs that were fixed before | 73006853 | All pass. |
+| 5,000 fresh seeds | d402b408 | Seed 71003832 fails: a task was interrupted although its owner lived. It was not traced. |
+| 5,000 more | 775c2b02 | Seed 72002056 fails: lineage was cut within its budgets. It was not traced, and nor was 8000000174, an early `NodeDied`. |
+| The main job on one node | ea5c9fa2 | Right. |
+| The main job, 300 x 300, on 32 and 66 nodes | 775c2b02 | Right, also with a machine powered off or killed. |
+| A night of 11 shuffles and 2 GB on 100 nodes with stores of 4 MiB, ten machines lost and a job resumed | About 43482c47 | Right, twice. Workers' memory was not limited, so H1 stays open. |
+
+`make check-promises` was not run, and `make check-libraries` only in pieces. F1, F5, F6 and F8 were not looked into.

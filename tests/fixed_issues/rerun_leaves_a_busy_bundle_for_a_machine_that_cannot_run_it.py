@@ -1,7 +1,7 @@
 """A group's `bundle_label_selector` keeps its tasks on the machine that has a data set. That machine and the group stay healthy.
 Another node is restarted, so a task of the group has to be run again, while the bundle is busy with an ordinary task for 12 s.
 
-The rerun must wait for its bundle, and the result must come back (C8, C13, G1; issue 53: "A deterministic result is lost for good
+The rerun must wait for its bundle, and the result must come back (C8, C13, G1: "A deterministic result is lost for good
 only if something that it needs is"). Instead the rerun leaves the group after 5 s, runs on a machine that the selector excludes,
 fails there, and the result is lost for good. `--control` leaves the bundle idle.
 

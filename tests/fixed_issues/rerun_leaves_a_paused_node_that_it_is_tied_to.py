@@ -2,7 +2,7 @@
 """A task's subtask is tied (`soft=False`) to the machine that has its data. The node with the task's result is restarted while that
 machine is paused for 25 s. The machine then comes back, with its id and its data.
 
-The result must be computed again (C8, C13; issue 53: a rerun "that fails for a passing reason is tried again"). Instead, after 15 s
+The result must be computed again (C8, C13: a rerun "that fails for a passing reason is tried again"). Instead, after 15 s
 the tied subtask runs on another machine, does not find its file, and the result is lost for good. docs/ray.md also says that node
 affinity is the "same" as Ray's, and no document says that a hard tie can be ignored. `--control` leaves out the pause.
 

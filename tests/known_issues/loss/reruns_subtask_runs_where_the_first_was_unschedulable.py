@@ -1,7 +1,7 @@
 """A task tries a subtask on a node that has a cache (`soft=False`), and does the work itself on `TaskUnschedulableError`. That node
 died before the task's first run, so the task is deterministic. The node with its result is restarted.
 
-The result must be computed again (C13; issue 53: "A rerun sees the same context as the first run"). Instead the rerun's subtask is
+The result must be computed again (C13: "A rerun sees the same context as the first run"). Instead the rerun's subtask is
 not refused as the first was: it runs on some other node and fails, and the result is lost for good. `--control` keeps the cache alive.
 
 A REGRESSION: 9677b56d gives the value.
