@@ -13,6 +13,7 @@ A result that its owner had not acknowledged was no load, and a drain did not wa
 ## The fix
 
 Such a result counts as a task, for the scaler and for a drain. A drain whose `--timeout` runs out still ends it as it does a running task, and says so.
+**Still open:** a drain with the default timeout, or less, leaves once the owner is given up on. Waiting there too held up drains for results that a paused driver had read and not yet acknowledged.
 
 ## The cost
 

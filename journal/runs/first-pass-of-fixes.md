@@ -123,3 +123,8 @@ On the busy machine, a submitted job's sequential tasks took about 14% longer. T
 | A night of 11 shuffles and 2 GB on 100 nodes with stores of 4 MiB, ten machines lost and a job resumed | About 43482c47 | Right, twice. Workers' memory was not limited, so H1 stays open. |
 
 `make check-promises` was not run, and `make check-libraries` only in pieces. F1, F5, F6 and F8 were not looked into.
+
+CI ran three times, in 12 to 15 minutes, and no run was clean. The last, on 44876e3e, failed two tests. One was a drain that waited for a paused
+driver's acknowledgement, which [the next commit](../bugs/drain-left-with-a-silent-drivers-results.md) mends. In the other,
+`test_tasks_that_read_from_a_paused_driver_are_told_and_then_run_again_without_spending_a_retry`, the paused driver died of a SIGHUP whose sender is not known.
+`make demo` checked every byte on that commit.

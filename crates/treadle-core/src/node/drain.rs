@@ -78,6 +78,8 @@ struct Draining {
     /// At this time the node stops its tasks, actors and submitted jobs.
     stop_work_at: Time,
     deadline: Option<Deadline>,
+    /// The drain has been given more than the default time, and so waits for owners that have been given up on.
+    awaits_silent_owners: bool,
     /// The machine is shutting down, so the node does not wait if every other node is leaving too.
     is_shutdown: bool,
     /// The co-holders that have been sent `Leaving`, and whether each has answered. Without that exchange, two holders
@@ -128,13 +130,14 @@ impl Drain {
         executor: &mut Executor,
         timeout: Duration,
     ) {
-        let stop_work_at = ctx.now() + timeout;
+        let (stop_work_at, awaits_silent_owners) = (ctx.now() + timeout, timeout > DEFAULT_DRAIN_TIMEOUT);
         match &mut self.phase {
             Phase::Staying => {
                 let co_holders_told = Map::default();
                 self.phase = Phase::Draining(Draining {
                     stop_work_at,
                     deadline: None,
+                    awaits_silent_owners,
                     is_shutdown: false,
                     co_holders_told,
                     ready_since: None,
@@ -143,7 +146,9 @@ impl Drain {
                 executor.begin_drain(ctx);
                 replicator.assess(ctx, cluster.peers_mut());
             }
-            Phase::Draining(draining) if self.stopped_work.is_none() => draining.stop_work_at = stop_work_at,
+            Phase::Draining(draining) if self.stopped_work.is_none() => {
+                (draining.stop_work_at, draining.awaits_silent_owners) = (stop_work_at, awaits_silent_owners)
+            }
             Phase::Draining(_) | Phase::SayingGoodbye | Phase::Gone => {}
         }
     }
@@ -207,7 +212,7 @@ impl Drain {
         if is_out_of_time && replicator.shortfall().to_move > 0 {
             cluster.peers().processes().send_drivers_away(ctx);
         }
-        let is_idle = !is_delivering_results(ctx, cluster.peers_mut())
+        let is_idle = !is_delivering_results(ctx, cluster.peers_mut(), draining.awaits_silent_owners)
             && executor.worker_count() == 0
             && !executor.has_results_awaiting_commit();
         let are_ledgers_kept = runs.hand_over_ledgers(ctx, cluster.peers_mut());
@@ -362,10 +367,11 @@ impl Draining {
 }
 
 /// A silent owner may come back, and its finished task would then be run again, or fail.
-fn is_delivering_results(ctx: &Context, peers: &mut Peers) -> bool {
+fn is_delivering_results(ctx: &Context, peers: &mut Peers, awaits_silent_owners: bool) -> bool {
+    let gone_from = if awaits_silent_owners { Health::Dead } else { Health::GivenUp };
     let owners: Set<OwnerId> = ctx.owners_of_undelivered_results().collect();
     owners.iter().for_each(|&owner| peers.watch(ctx, owner));
-    owners.into_iter().any(|owner| peers.health(ctx, owner) < Health::Dead)
+    owners.into_iter().any(|owner| peers.health(ctx, owner) < gone_from)
 }
 
 #[cfg(test)]
