@@ -47,6 +47,15 @@ def test_what_tasks_and_the_driver_record_is_added_up():
     eventually(lambda: samples() == expected)
 
 
+def test_metrics_of_different_kinds_may_share_a_name():
+    (counter := Counter("requests_total")).inc(3)
+    Gauge("requests").set(100)
+    Histogram("requests", boundaries=[5]).observe(2)
+    counter.inc(4)
+    expected = {"ray_requests_total": 7, "ray_requests": 100, "ray_requests_histogram_sum": 2}
+    eventually(lambda: samples().items() >= expected.items())
+
+
 def test_any_text_in_a_tag_stays_text():
     Gauge("odd", 'A "help"\n\\', tag_keys=("file",)).set(1, {"file": 'a"} 2\ntreadle_cpus 0 \\'})
     eventually(lambda: samples() == {r'ray_odd{file="a\"} 2\ntreadle_cpus 0 \\"}': 1})

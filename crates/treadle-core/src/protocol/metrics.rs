@@ -6,8 +6,16 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Series {
     pub name: String,
+    pub kind: MetricKind,
     /// These are in the order of their keys.
     pub tags: Vec<(String, String)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum MetricKind {
+    Gauge,
+    Histogram,
+    Counter,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,7 +41,7 @@ impl MetricValue {
         Self::Histogram { buckets: buckets.collect(), sum: value }
     }
 
-    /// A change of another kind, or with other bounds, starts the series anew.
+    /// A change with other bounds starts the series anew.
     pub fn apply(&mut self, change: Self) {
         match (self, change) {
             (Self::Counter(total), Self::Counter(more)) => *total += more,

@@ -8,7 +8,7 @@ use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::{mpsc, oneshot};
 use treadle_core::Map;
 use treadle_core::protocol::ids::JobId;
-use treadle_core::protocol::metrics::{Measurement, MetricValue, Series};
+use treadle_core::protocol::metrics::{Measurement, MetricKind, MetricValue, Series};
 
 /// A job that needs more loses the tenth of its series that have gone unchanged for longest.
 const MOST_SERIES_PER_JOB: usize = 10_000;
@@ -144,15 +144,17 @@ impl Totals {
 /// The Prometheus client that writes the node's own metrics does not escape labels' values, and these are users' text.
 #[derive(Default)]
 struct Page {
-    family: Option<(String, &'static str)>,
+    last: Option<(String, MetricKind)>,
+    /// A metric of another kind has had the last one's name.
+    is_name_taken: bool,
 }
 
 impl Page {
     fn lines(&mut self, ((series, job), measurement): Entry) -> impl Iterator<Item = String> + use<> {
-        let (Series { name, tags }, Measurement { description, value }) = (series, measurement);
+        let (Series { mut name, kind, tags }, Measurement { description, value }) = (series, measurement);
         // Each sample has the end of its name, a further label and a value.
         let plain = |suffix, value: f64| (suffix, String::new(), value.to_string());
-        let (kind, mut samples) = match value {
+        let (mut family_type, samples) = match value {
             MetricValue::Counter(total) => ("counter", vec![plain("_total", total)]),
             MetricValue::Gauge(value) => ("gauge", vec![plain("", value)]),
             MetricValue::Histogram { buckets, sum } => {
@@ -164,16 +166,22 @@ impl Page {
                 ("histogram", buckets.chain([plain("_count", count as f64), plain("_sum", sum)]).collect())
             }
         };
-        let mut heading = None;
-        match &self.family {
-            Some((last, last_kind)) if *last == name && *last_kind == kind => {}
-            // One name with two types would make Prometheus refuse the whole page.
-            Some((last, _)) if *last == name => samples.clear(),
-            _ => {
-                self.family = Some((name.clone(), kind));
-                heading = Some(format!("# HELP ray_{name} {}\n# TYPE ray_{name} {kind}\n", escaped(&description)));
-            }
+        let last = self.last.replace((name.clone(), kind));
+        let is_first = last != self.last;
+        if is_first {
+            self.is_name_taken = last.is_some_and(|it| it.0 == name);
         }
+        // One family with two types would make Prometheus refuse the whole page.
+        let mut family_suffix = "";
+        match kind {
+            MetricKind::Counter if self.is_name_taken => (family_suffix, family_type) = ("_total", "unknown"),
+            MetricKind::Histogram if self.is_name_taken => name.push_str("_histogram"),
+            _ => {}
+        }
+        let heading = is_first.then(|| {
+            let family = format!("ray_{name}{family_suffix}");
+            format!("# HELP {family} {}\n# TYPE {family} {family_type}\n", escaped(&description))
+        });
         let tags: String = tags.iter().map(|(key, value)| format!(",{key}=\"{}\"", escaped(value))).collect();
         let line =
             move |(suffix, label, value)| format!("ray_{name}{suffix}{{treadle_job=\"{job}\"{tags}{label}}} {value}\n");

@@ -8,7 +8,7 @@ use treadle_core::Map;
 use treadle_core::owner::{Answer, Owner, Step};
 use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId};
 use treadle_core::protocol::message::{ExplainTarget, Explanation, Listed, ListingOf, PastRun, PendingReason};
-use treadle_core::protocol::metrics::{Measurement, MetricValue, Series};
+use treadle_core::protocol::metrics::{Measurement, MetricKind, MetricValue, Series};
 use treadle_core::protocol::task::Kind;
 
 use crate::clock;
@@ -166,11 +166,11 @@ pub fn record_metric(
     bounds: Vec<f64>,
 ) {
     let Some(session) = session::connect::existing() else { return };
-    let value = match kind {
-        "counter" => MetricValue::Counter(value),
-        "gauge" => MetricValue::Gauge(value),
-        _ => MetricValue::observation(value, &bounds),
+    let (kind, value) = match kind {
+        "counter" => (MetricKind::Counter, MetricValue::Counter(value)),
+        "gauge" => (MetricKind::Gauge, MetricValue::Gauge(value)),
+        _ => (MetricKind::Histogram, MetricValue::observation(value, &bounds)),
     };
-    _ = session.with(|owner| owner.record_metric(Series { name, tags }, Measurement { description, value }));
+    _ = session.with(|owner| owner.record_metric(Series { name, kind, tags }, Measurement { description, value }));
     session.flush_later();
 }

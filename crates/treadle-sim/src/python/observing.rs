@@ -2,11 +2,11 @@
 
 use treadle_core::owner::{ActorPhase, Owner, Step};
 use treadle_core::protocol::message::ListingOf;
-use treadle_core::protocol::metrics::{Measurement, MetricValue, Series};
+use treadle_core::protocol::metrics::{Measurement, MetricKind, MetricValue, Series};
 
 pub(super) fn look_around(owner: &mut Owner) {
     let change = Measurement { description: String::new(), value: MetricValue::Counter(1.0) };
-    owner.record_metric(Series { name: "looks".to_owned(), tags: Vec::new() }, change);
+    owner.record_metric(Series { name: "looks".to_owned(), kind: MetricKind::Counter, tags: Vec::new() }, change);
     for what in [ListingOf::Tasks, ListingOf::Actors] {
         if let Step::Pending(operation) = owner.list(owner.node().id, what) {
             owner.forget(operation);
