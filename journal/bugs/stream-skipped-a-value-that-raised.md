@@ -16,7 +16,7 @@ Both remove pieces only once they have a value to return.
 
 ## The cost
 
-A loop can no longer pass over a value that never unpickles by catching the error. A group's pieces are held until it has been merged.
+A group's pieces are held until it has been merged.
 
 ## The test
 

@@ -92,6 +92,16 @@ class _Future(futures.Future[T]):
             with contextlib.suppress(RayError):  # The job has ended, and the task with it.
                 _native.cancel_if_unstarted(ref)
 
+    def wait_until_cancelled_or_spared(self) -> None:
+        """After this, `cancelled()` says what `cancel_if_unstarted` has done."""
+        with contextlib.suppress(RayError):  # The job has ended, which settles the future.
+            while (ref := self._ref) is not None and not _native.runs_on(ref):
+                if _native.is_ready(ref):
+                    if _native.is_in_memory(ref):
+                        self.settle_on_this_thread()
+                    return
+                time.sleep(_POLL_SECONDS)
+
     def settle(self, value: Any, error: BaseException | None) -> None:
         with self.in_hand():
             if isinstance(error, ObjectLostError) and is_transient(error) and (ref := self._ref) is not None:
@@ -254,12 +264,16 @@ class Executor(concurrent.futures.Executor):
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Refuses further calls. With `wait`, returns once all calls and their callbacks have. The job goes on.
 
-        `cancel_futures` cancels the calls that have not started, and lets the others finish.
+        `cancel_futures` cancels the calls that have not started, and lets the others finish. It waits to hear from
+        their nodes which is which.
         """
         unfinished = self._close()
-        # The latest come first, so that none of them starts in the place of one that was cancelled.
-        for future in reversed(unfinished) if cancel_futures else ():
-            future.cancel_if_unstarted()
+        if cancel_futures:
+            # The latest come first, so that none of them starts in the place of one that was cancelled.
+            for future in reversed(unfinished):
+                future.cancel_if_unstarted()
+            for future in unfinished:
+                future.wait_until_cancelled_or_spared()
         if wait:
             _wait_for(unfinished)
 

@@ -49,6 +49,9 @@ class Hooks(Protocol):
     def iterate_asynchronously(self, values: InputStream, /) -> AsyncIterator[Any]:
         """Reads the stream without blocking the event loop."""
 
+    def may_pass(self, error: BaseException, /) -> bool:
+        """Whether unpickling a value, which has raised this, may succeed at a later try."""
+
     def ensure_connected(self) -> None:
         """Connects to a cluster, or raises. This is called when a call that needs a session finds none."""
 
@@ -327,6 +330,9 @@ def is_in_memory(ref: ObjectRef[Any]) -> bool:
 
 def cancel_if_unstarted(ref: ObjectRef[Any]) -> None:
     """Cancels the task unless it has started. If it has, it runs to its end, but is not retried."""
+
+def runs_on(ref: ObjectRef[Any]) -> bool:
+    """Whether an unfinished task is known to have started before `cancel_if_unstarted` reached it."""
 
 def is_ready(ref: ObjectRef[Any]) -> bool:
     """Whether the object is saved or has failed, as far as this process knows. No message is sent."""

@@ -42,3 +42,42 @@ def test_a_batch_whose_merging_raised_is_given_by_the_next_read(log):
 
     refs = [treadle.put(pd.DataFrame({"cell": [value]}, dtype=object)) for value in (FailsOnce(log), 1, 2)]
     assert [list(it["cell"]) for it in treadle.get(read_again.remote(tables.batches(refs)))] == [[0, 1, 2]]
+
+
+class Raises:
+    """Is unpickled as zero, except for the first five times."""
+
+    def __init__(self, log, error):
+        self.arguments = log, error
+
+    def __reduce__(self):
+        return raise_five_times, self.arguments
+
+
+def raise_five_times(log, error):
+    if log.add() <= 5:
+        raise error("not yet")
+    return 0
+
+
+@treadle.remote
+def read_with_errors(values):
+    found = []
+    while True:
+        try:
+            found.append(next(values))
+        except StopIteration:
+            return found
+        except Exception:
+            found.append(None)
+
+
+def test_a_loop_passes_over_each_invalid_value_after_one_error(log):
+    refs = [treadle.put(value) for value in (Raises(log, ValueError), Raises(log, ValueError), 1)]
+    assert treadle.get(read_with_errors.remote(treadle.stream(refs))) == [None, None, 1]
+
+
+@pytest.mark.parametrize("error", [ConnectionError, MemoryError, treadle.exceptions.GetTimeoutError])
+def test_an_error_that_may_pass_skips_nothing_however_often_it_comes(log, error):
+    refs = [treadle.put(value) for value in (Raises(log, error), 1)]
+    assert treadle.get(read_with_errors.remote(treadle.stream(refs))) == [None] * 5 + [0, 1]

@@ -54,7 +54,7 @@ mod _native {
         introspection::{FreedObjects, nodes_of_own_actors, phase_of, place_of},
         objects::{
             cancel, cancel_if_unstarted, failure_of, group_by_record, is_in_memory, is_ready, lineage_store_budget,
-            put, put_in_memory, size_with_contents,
+            put, put_in_memory, runs_on, size_with_contents,
         },
         observability::{explain, history, listing, record_metric},
         printed_lines::PrintedLinesReceiver,

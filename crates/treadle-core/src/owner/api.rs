@@ -355,8 +355,13 @@ impl Owner {
     pub fn cancel_if_unstarted(&mut self, record: RecordId) {
         self.note_effect(SideEffect::CalledTreadle);
         let Self { ctx, objects, placement, tasks, .. } = self;
-        _ = tasks.cancel(ctx, objects, placement, record, false, ChildPolicy::Unwanted);
+        _ = tasks.cancel(ctx, objects, placement, record, false, ChildPolicy::UnlessStarted);
         self.route_component_events();
+    }
+
+    /// Whether an unfinished task is known to have started before [`Self::cancel_if_unstarted`] reached it.
+    pub fn runs_on(&self, record: RecordId) -> bool {
+        self.tasks.runs_on(record)
     }
 
     /// Asks a process what has become of some attempts at its tasks. With no attempts, this asks only whether it lives. The

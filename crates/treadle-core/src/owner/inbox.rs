@@ -363,6 +363,7 @@ impl Owner {
                     ));
                 }
             }
+            RunsOn(task) => tasks.on_running_on(task),
             SubmittedNothing => tasks.on_submitted_nothing(from),
             TakeTasks(transferred) => self.take_tasks(from, transferred),
             TasksTaken => inheritance.on_tasks_taken(),

@@ -60,6 +60,12 @@ pub fn cancel_if_unstarted(r#ref: &ObjectRef) -> PyResult<()> {
 }
 
 #[pyfunction]
+pub fn runs_on(r#ref: &ObjectRef) -> PyResult<bool> {
+    let (object, session) = r#ref.locate()?;
+    Ok(session.with(|owner| owner.runs_on(object.record))?)
+}
+
+#[pyfunction]
 pub fn is_ready(r#ref: &ObjectRef) -> PyResult<bool> {
     let (object, session) = r#ref.locate()?;
     Ok(session.with(|owner| {

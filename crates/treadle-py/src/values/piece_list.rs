@@ -8,11 +8,13 @@ use std::vec;
 
 use bytes::Bytes;
 use pyo3::prelude::*;
+use pyo3::types::PyType;
 use treadle_core::protocol::piece::{IdHash, received_len};
 use treadle_net::memory;
 
 use super::arrivals;
 use super::decode::{self, VerifiedPiece};
+use crate::hooks;
 use crate::session::Session;
 
 /// A process may hold this much twice, because reusing pages is several times cheaper than getting fresh ones.
@@ -29,6 +31,8 @@ pub struct PieceList {
     /// It is `None` for a short list, whose buffers are all kept for reuse.
     pages: Option<PageReturn>,
     received_bytes: usize,
+    /// What the last try at decoding the next piece raised.
+    raised: Option<Py<PyType>>,
 }
 
 #[derive(Debug, Default)]
@@ -83,7 +87,7 @@ impl PieceList {
     }
 
     fn new(pieces: Vec<VerifiedPiece>, pages: Option<PageReturn>, received_bytes: usize) -> Self {
-        Self { pieces: pieces.into_iter(), decoded: vec::IntoIter::default(), pages, received_bytes }
+        Self { pieces: pieces.into_iter(), pages, received_bytes, ..Self::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -126,11 +130,20 @@ impl PieceList {
         self.decoded.next().map(|value| Ok(value.into_bound(py)))
     }
 
-    /// Decodes the next piece by itself, and removes it only if that succeeds. No value may be left from [`Self::decode_next`].
+    /// Decodes the next piece by itself. One that raises is tried again by the next call, which drops it and returns `None` if it
+    /// fails in the same way, for a reason that lies in the value. No value may be left from [`Self::decode_next`].
     pub fn decode_or_keep<'py>(&mut self, py: Python<'py>, session: &Session) -> PyResult<Option<Bound<'py, PyAny>>> {
-        let value = self.pieces.as_slice().first().map(|piece| piece.decode(py, session)).transpose()?;
+        let decoded = self.pieces.as_slice().first().map(|piece| piece.decode(py, session)).transpose();
+        let raised = self.raised.take();
+        if let Err(error) = &decoded {
+            let is_known = raised.is_some_and(|it| it.is(error.get_type(py)));
+            if !is_known || hooks::call(py, "may_pass", (error.value(py),))?.is_truthy()? {
+                self.raised = Some(error.get_type(py).unbind());
+                return decoded;
+            }
+        }
         self.take(py);
-        Ok(value)
+        Ok(decoded.unwrap_or(None))
     }
 
     /// Removes the next piece without decoding it. No value may be left from [`Self::decode_next`].

@@ -58,6 +58,16 @@ impl Tasks {
         Ok(())
     }
 
+    pub fn on_running_on(&mut self, id: RecordId) {
+        if self.table.get(id).is_some() {
+            self.table[id].runs_on = true;
+        }
+    }
+
+    pub fn runs_on(&self, id: RecordId) -> bool {
+        self.table.get(id).is_some_and(|task| task.runs_on)
+    }
+
     pub(super) fn fail_as_cancelled(
         &mut self,
         ctx: &mut Context,

@@ -296,6 +296,10 @@ impl Worker {
         if self.queue.remove(attempt_id) {
             report(ctx, attempt_id, AttemptResult::failed(Failure::Cancelled { task }));
         } else if let Some(running) = self.running.get_mut(&task).filter(|it| it.attempt == attempt_id.attempt) {
+            if children == ChildPolicy::UnlessStarted {
+                ctx.send_to_owner(task.owner, OwnerToOwner::RunsOn(task));
+                return ChildrenToCancel::None;
+            }
             let is_unasked =
                 matches!(children, ChildPolicy::Unwanted | ChildPolicy::Superseded | ChildPolicy::Orphaned);
             // An interrupt could leave a file half written, or an actor's state half changed.

@@ -108,6 +108,8 @@ pub enum OwnerToOwner {
         force: bool,
         children: ChildPolicy,
     },
+    /// From a worker to a task's owner: the task was cancelled `UnlessStarted`, and had started.
+    RunsOn(RecordId),
     /// From a task's owner to a worker in which an attempt has ended: cancels the children that the attempt has left.
     CancelChildrenOf {
         task: RecordId,

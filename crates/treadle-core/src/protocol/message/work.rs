@@ -87,6 +87,8 @@ pub enum ChildPolicy {
     /// No user asked for this cancellation, so no user may observe it. The attempt is dropped if it has not started, and
     /// otherwise runs to its end. Its children are left alone.
     Unwanted,
+    /// As `Unwanted`, but a user waits to hear which it was. So an attempt that has started answers with `RunsOn`.
+    UnlessStarted,
     /// The attempt has been given up on, or has lost to another. A function is halted at once, so that it cannot overwrite
     /// what has been written since. Its worker then exits, as after `Orphaned`.
     Superseded,

@@ -43,6 +43,8 @@ pub struct Task {
     pub retries_left: u32,
     depth: u16,
     pub is_cancelled: bool,
+    /// It was cancelled unless it had started, and it had.
+    pub runs_on: bool,
     /// The task must not start, since it may yet be adopted from an earlier life.
     pub is_held: bool,
     was_cut_short: bool,
@@ -113,6 +115,7 @@ impl Task {
             attempts: 0,
             depth,
             is_cancelled: false,
+            runs_on: false,
             is_held: false,
             was_repeated: false,
             rests_on_effects: false,

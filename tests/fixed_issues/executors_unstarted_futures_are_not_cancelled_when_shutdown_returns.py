@@ -2,9 +2,9 @@
 them later. Few or none say so yet, although their calls never run. So that work is dropped in silence.
 
 `Executor` offers the interface of `concurrent.futures`, and "`cancel_futures` cancels the calls that have not started".
-9677b56d does not have it. `--control` passes `wait=True`, and `--threads` uses `ThreadPoolExecutor`.
+`--control` passes `wait=True`, and `--threads` uses `ThreadPoolExecutor`.
 
-Cause: since 1c01324e, `shutdown` uses `cancel_if_unstarted`, which leaves each future pending until its node has answered.
+Cause: `shutdown` left each future pending until its node had answered.
 """
 
 import concurrent.futures
