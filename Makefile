@@ -102,7 +102,7 @@ soak: build
 fuzz:
 	FUZZ_SECONDS=$$(( $(MINUTES) * 60 )) cargo test --profile checked --package treadle-net --test fuzz -- --test-threads 16 --show-output
 
-check-attacks: build
+check-attacks: build .venv-ray/bin/treadle .venv-libraries/bin/treadle
 	PYTHONPATH=tests $(SHARING) $(PYTEST) $(FEW_JOBS) check/attack --ignore check/attack/test_floods.py
 	PYTHONPATH=tests $(ALONE) $(PYTEST) $(TEST_JOBS) check/attack/test_floods.py
 

@@ -17,6 +17,10 @@ In the modules of Ray's wheel, the three classes are replaced by ones that recor
 `TREADLE_LIBRARY_METRICS=1`. A program's own metrics are served as before, also from inside a function that Data calls.
 Hashing the tags was the other choice, but a short name is easily guessed from its hash, and the dashboards would be unreadable.
 
+**A program's own metrics stay open to whoever can reach the port.** `util.metrics` exists only to publish, and Ray serves it with no
+credentials too. Asking for a token would protect little, since the port is not encrypted and each scrape would carry that token. It would also
+empty every dashboard that follows the documents, with no error. A node serves no name that a program has not itself recorded.
+
 ## The cost
 
 Whoever wants Ray's dashboards must set that variable.

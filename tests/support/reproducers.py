@@ -21,15 +21,11 @@ from pathlib import Path
 
 import pytest
 
+from support.isolation import ISOLATED, OFFLINE
 from support.needs import need
 
 LIMIT_S = 420
 TESTS = Path(__file__).parents[1]
-# The script has only a loopback of its own, and whatever it starts ends with it.
-ISOLATED = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
-ISOLATED += ["sh", "-c", 'ip link set lo up && "$@"', "sh"]
-# These keep libraries from looking for an outside address, or reporting to one.
-OFFLINE = {"DAFT_ANALYTICS_ENABLED": "0", "DO_NOT_TRACK": "true", "AWS_EC2_METADATA_DISABLED": "true"}
 MARKS = [
     pytest.mark.treadle_only("these are Treadle's bugs"),
     pytest.mark.known_issue,
