@@ -29,10 +29,10 @@ from treadle._serialization.imports import loads
 from treadle._serialization.pickling import ValuePickler
 from treadle.actor import ActorHandle
 from treadle.exceptions import SerializationError
-from treadle.util.multiprocessing import _caches
+from treadle.util.multiprocessing import _caches, _settings
 from treadle.util.multiprocessing._caches import CACHED
 from treadle.util.multiprocessing._unsent import KindName
-from treadle.util.multiprocessing._views import Views
+from treadle.util.multiprocessing._views import Views, is_large_array
 
 
 class Place(NamedTuple):
@@ -90,6 +90,7 @@ class Catalog(NamedTuple):
     argv: list[str]
     authkey: bytes  # A manager's proxies need it.
     mappings: dict[bytes, object]  # Where the memory lies of each parcel that is a module's memmap.
+    settings: _settings.Values
 
 
 @dataclass(eq=False)
@@ -174,7 +175,7 @@ class _GlobalsPickler(ValuePickler):
         super().__init__()
         self._may_carry = is_sendable
         self.names: dict[Slot, dict[str, Any]] = {}
-        self._views = Views()
+        self._views = Views(is_sendable)
 
     def _is_sent(self, array: object) -> bool:
         return False
@@ -279,6 +280,8 @@ class Summaries:
     def __init__(self, is_fixed: Callable[[Any], bool]) -> None:
         self.is_fixed = is_fixed
         self._known: dict[int, tuple[object, Summary]] = {}
+        # The large arrays in these values. A view of one may be packed before it.
+        self.bases: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
     def of(self, value: object) -> Summary:
         if id(value) not in self._known:
@@ -297,7 +300,7 @@ class Summarizer(_GlobalsPickler):
     def __init__(self, summaries: Summaries, value: object) -> None:
         super().__init__(summaries.is_sendable)
         self._is_fixed, self._value, self._definitions = summaries.is_fixed, value, list[Any]()
-        self._has_shared_memory = False
+        self._has_shared_memory, self._bases = False, summaries.bases
 
     def summary(self) -> Summary:
         digest = hashlib.sha256()
@@ -316,6 +319,8 @@ class Summarizer(_GlobalsPickler):
             self._definitions.append(obj)
             return int, (id(obj),)
         self._has_shared_memory |= bool(file_views.shared_memory_of(obj))
+        if is_large_array(obj):
+            self._bases[id(obj)] = obj
         return super().reducer_override(obj)
 
 
@@ -324,7 +329,7 @@ class Packer(_GlobalsPickler):
 
     def __init__(self, value: object, summaries: Summaries, place_of: Callable[[object], Place | None]) -> None:
         super().__init__(summaries.is_sendable)
-        self._value, self._place_of = value, place_of
+        self._value, self._place_of, self._bases = value, place_of, summaries.bases
         self.objects: dict[int, Any] = {}
         self.needs: set[bytes] = set()
 
@@ -332,7 +337,7 @@ class Packer(_GlobalsPickler):
         return tuple, (self.pack(),)
 
     def _is_sent(self, array: object) -> bool:
-        return id(array) in self.objects or self._place_of(array) is not None
+        return id(array) in self._bases or id(array) in self.objects or self._place_of(array) is not None
 
     def pack(self) -> tuple[bytes, list[Any]]:
         pickled, *buffers = self.parts((self._value, _Listing(self.objects)))
