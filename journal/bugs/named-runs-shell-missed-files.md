@@ -15,7 +15,7 @@ The filter had begun to hold lookups, and children inherit it. The shell's own `
 The filter holds a lookup or a listing only if it comes from the worker's own copy of the C library. Another program has its copy at another address.
 `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` would not do, since it shields a call only once the listener has received it.
 
-**Still open:** native code in the worker or in a fork of it can be interrupted in this way. So may a child on a machine that does not randomise addresses,
+**Still open:** native code in the worker or in a fork of it can be interrupted in this way by a handler of its own. So may a child on a machine that does not randomise addresses,
 and elsewhere about one child in a million.
 
 ## The cost

@@ -625,6 +625,9 @@ class TableBatches:
 def note_start_of_life(began: float, code_cache: str) -> None:
     """Says when the script of this worker's run was started. Looking at a newer file keeps tasks from being adopted."""
 
+def note_pythons_handler(signal: int) -> None: ...
+def spare_held_calls(signal: int, ends_waits: bool) -> None: ...
+def excuse_packages(folders: Sequence[str]) -> None: ...
 def record_sightings(code_cache: str, nodes_own: list[str]) -> None:
     """Has this worker record what it finds at each path, except under those of `nodes_own`."""
 

@@ -40,6 +40,8 @@ THROUGH_FILES = {
     "source by its lines": ("write('data/rules.py', nonce)", "linecache.updatecache('data/rules.py')[0]"),
     "name in angles": ("write('data/<value>', nonce)", "read('data/<value>')"),
     "absent name in angles": ("nonce == 2 and write('data/k=<NA>', '')", "1 + os.path.exists('data/k=<NA>')"),
+    "among no packages": ("write('site-packages/value', nonce)", "read('site-packages/value')"),
+    "among bytecode": ("write('__pycache__/value', nonce)", "read('__pycache__/value')"),
     "subtask": ("write('data/value', nonce)", "treadle.get(treadle.remote(read).remote('data/value'))"),
 }
 THROUGH_ACTORS = {
@@ -107,7 +109,7 @@ RECEIVERS = """
 
 @pytest.fixture
 def run(shared_cluster, tmp_path):
-    for name in ("data", "out", "spare1", "spare2"):
+    for name in ("data", "out", "spare1", "spare2", "site-packages", "__pycache__"):
         (tmp_path / name).mkdir()
     with named_run(shared_cluster.address, tmp_path) as run:
         yield run

@@ -7,12 +7,14 @@ import functools
 import linecache
 import operator
 import os
+import signal
 import sys
 from collections.abc import Callable, Iterable
 from importlib.machinery import PathFinder, SourceFileLoader
 from typing import Any
 
 from treadle import _native
+from treadle._runtime_env import package_versions
 
 # Every search for a module or a package lists the script's folder, where a run often writes. What is found there is
 # judged by `known_modules` instead.
@@ -89,7 +91,31 @@ def _recording_misses(find_spec: Callable[..., Any]) -> Callable[..., Any]:
     return functools.update_wrapper(find, find_spec)
 
 
+def _spare_held_calls() -> None:
+    """Native code would take a lookup that a signal has ended for a missing file. See `effects/signals.rs`."""
+    builtin: Any = sys.modules["_signal"]
+    set_handler, set_interrupting = builtin.signal, builtin.siginterrupt
+
+    @functools.wraps(set_handler)
+    def handle(number: int, handler: object, /) -> object:
+        before = set_handler(number, handler)
+        _native.note_pythons_handler(number)
+        _native.spare_held_calls(number, True)
+        return before
+
+    @functools.wraps(set_interrupting)
+    def interrupt(number: int, flag: int, /) -> None:
+        set_interrupting(number, flag)
+        _native.spare_held_calls(number, bool(flag))
+
+    builtin.signal = handle
+    builtin.siginterrupt = signal.siginterrupt = interrupt
+
+
 def prepare(code_cache: str) -> None:
+    _spare_held_calls()
+    packages = package_versions.site_folders(sys.path)
+    _native.excuse_packages([*packages, *map(os.path.realpath, packages)])
     roots = {"/usr", "/usr/local", sys.prefix, sys.base_prefix}
     installed = [os.path.join(root, part) for root in roots for part in _PARTS_OF_A_PREFIX]
     of_treadle = os.path.dirname(_native.__file__)

@@ -199,7 +199,7 @@ impl Classifier {
     fn note_look(&self, thread: u32, call: &libc::seccomp_data, path: usize, look: Look, is_claim: bool) {
         // The `bytecode_folder` may be one such as /tmp, which holds data too.
         let is_cache =
-            |path: &Path| path.ancestors().take(2).any(|it| it.ends_with("__pycache__")) || self.holds_no_data(path);
+            |path: &Path| (look == Look::Existence && path.ends_with("__pycache__")) || self.holds_no_data(path);
         let counts = |name: &&CStr| !is_cache(as_path(name)) && !excuses::covers_call(thread, name.to_bytes());
         if let Some(name) = self.name(call.args[path], &mut [0; _]).filter(counts) {
             let folder = if path == 0 { libc::AT_FDCWD } else { call.args[0] as _ };

@@ -1,6 +1,7 @@
 //! The looks at paths that count against no task.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use pyo3::prelude::*;
@@ -9,6 +10,13 @@ use treadle_core::protocol::effects::Look;
 use crate::path_states::{self, MISSING};
 
 static EXCUSED_THREAD: AtomicU32 = AtomicU32::new(0);
+static PACKAGES: OnceLock<Vec<PathBuf>> = OnceLock::new();
+
+/// A job's own packages are installed after it has begun, and are part of each call's key.
+#[pyfunction]
+pub fn excuse_packages(folders: Vec<PathBuf>) {
+    _ = PACKAGES.set(folders);
+}
 
 /// Only one thread at a time is excused. A second one is judged as usual, which can cost only time.
 pub(super) fn excusing<T>(looks: impl FnOnce() -> T) -> T {
@@ -39,6 +47,6 @@ pub(super) fn is_search_for_source(path: &Path, look: Look) -> bool {
 
 pub(super) fn covers_path(path: &Path) -> bool {
     let is_the_kernels = ["/proc", "/sys", "/dev"].iter().any(|it| path.starts_with(it));
-    // A job's own packages are installed after it has begun, and are part of each call's key.
-    (is_the_kernels && !path.starts_with("/dev/shm")) || path.iter().any(|name| name == "site-packages")
+    (is_the_kernels && !path.starts_with("/dev/shm"))
+        || PACKAGES.get().into_iter().flatten().any(|it| path.starts_with(it))
 }

@@ -11,6 +11,7 @@ mod holdings;
 mod listener;
 pub mod new_files;
 pub mod sightings;
+pub mod signals;
 
 use std::fs::File;
 use std::mem;
