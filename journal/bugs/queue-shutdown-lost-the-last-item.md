@@ -12,12 +12,12 @@ A get had gained a second call, and `shutdown` waited only for the calls that we
 
 ## The fix
 
-`shutdown` first waits, within its grace period, for the gets that have been sent their items.
+`shutdown` first waits, within its grace period, for the gets that have been sent their items. A get that has its items and finds the queue dead returns them.
 
 ## The cost
 
-One more call in a graceful shutdown. After `force=True`, or beyond the grace period, such a get still raises.
+One more call in a graceful shutdown. A get that has taken over 10 s still raises, since the queue may have given up on it and served another reader.
 
 ## The test
 
-`test_a_graceful_shutdown_lets_a_get_that_has_its_item_return`.
+`test_a_graceful_shutdown_lets_a_get_that_has_its_item_return` and `test_a_get_that_has_its_item_returns_it_although_the_queue_has_ended`.

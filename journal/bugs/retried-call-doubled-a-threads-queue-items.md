@@ -13,11 +13,12 @@ In a plain actor every thread counted as part of the running call, and in the ot
 
 ## The fix
 
-In an actor with retries, a thread reads for the unfinished call that started it, or that gave it the work through a thread pool.
+In an actor with retries, a thread reads for the unfinished call that started it, or that gave it the work through a thread pool or an event loop.
 
 ## The cost
 
-Such an actor wraps `Thread.start` and the thread pools. A retry misses what its call had an older thread read by some other means than a pool.
+Such an actor wraps `Thread.start`, the thread pools and `call_soon_threadsafe`, and imports asyncio. A retry misses what its call had an older thread read by other means:
+nothing tells that thread from one that works for itself, whose items must not come back.
 
 ## The test
 

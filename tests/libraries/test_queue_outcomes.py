@@ -119,6 +119,18 @@ def hold_in_a_get(caller, queue, gate):
     return item
 
 
+@pytest.mark.parametrize("options", [{"force": True}, {"grace_period_s": 0.1}])
+def test_a_get_that_has_its_item_returns_it_although_the_queue_has_ended(gate, options):
+    queue, caller = Queue(), Keeper.remote()
+    queue.put("last")
+    item, actor = hold_in_a_get(caller, queue, gate), queue.actor
+    queue.shutdown(**options)
+    with pytest.raises(treadle.exceptions.ActorDiedError):
+        treadle.get(actor.wait_for_gets.remote(60))
+    gate.open()
+    assert treadle.get(item, timeout=60) == "last"
+
+
 def test_a_graceful_shutdown_lets_a_get_that_has_its_item_return(gate):
     def open_once_awaited(actor):
         wait_until = actor._wait_until

@@ -26,6 +26,8 @@ T = TypeVar("T")
 Read = Callable[[Any, float], Awaitable[Any]]
 
 _RESEND_S = 0.1
+# A queue gives a silent reader's items to others after 15 s. A get that is younger than this still has its own.
+_SURELY_KEPT_S = 10.0
 _REFUSALS = (BackpressureError, PendingCallsLimitExceeded)
 
 
@@ -112,6 +114,18 @@ class PutTicket(_Ticket):
 
 class TakeTicket(_Ticket):
     _FINISH, _UNDO = "confirm", "give_back"
+
+    def __init__(self, actor: Any, read: Read) -> None:
+        super().__init__(actor, read)
+        self._kept_until = time.monotonic() + _SURELY_KEPT_S
+
+    async def complete(self, deadline: float) -> bool:
+        try:
+            return await super().complete(deadline)
+        except ActorDiedError:
+            if time.monotonic() < self._kept_until:
+                return True  # The queue has ended, so nobody else can be given these items.
+            raise
 
     async def __aexit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         if error is None:

@@ -1,17 +1,15 @@
-"""A plain actor keeps an event loop on a thread, and a call reads a `Queue` there with `run_coroutine_threadsafe`. The actor
-crashes, and the call's retry misses those items, in silence. `--control` uses `asyncio.run`.
+"""A plain actor's call has a thread of the constructor's read a `Queue` for it. The actor crashes, and the call's retry misses
+those items, in silence (L2). With `--control` the call reads them itself.
 
-docs/ray.md: the retry of an actor's call "is first given the items that the lost attempt took". 9677b56d has it too.
-
-Cause: since d5981719, `ancestors_of_thread` drops the running call for a thread that is older than it.
+Cause: nothing tells such a thread from one that works for itself, whose items must not come back.
 """
 
-import asyncio
 import os
 import sys
 import tempfile
 import threading
 from pathlib import Path
+from queue import SimpleQueue
 
 import treadle
 from faultkit import Fleet
@@ -23,14 +21,11 @@ CONTROL = "--control" in sys.argv
 @treadle.remote(max_restarts=1, max_task_retries=1)
 class Reader:
     def __init__(self):
-        self.loop = asyncio.new_event_loop()
-        threading.Thread(target=self.loop.run_forever, daemon=True).start()
+        self.work, self.done = SimpleQueue(), SimpleQueue()
+        threading.Thread(target=lambda: self.done.put(self.work.get().get_nowait_batch(3)), daemon=True).start()
 
     def read(self, queue, crashed):
-        async def take():
-            return [await queue.get_async() for _ in range(3)]
-
-        items = asyncio.run(take()) if CONTROL else asyncio.run_coroutine_threadsafe(take(), self.loop).result()
+        items = queue.get_nowait_batch(3) if CONTROL else self.work.put(queue) or self.done.get()
         if not crashed.exists():
             crashed.touch()
             os._exit(1)
