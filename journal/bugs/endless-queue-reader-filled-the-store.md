@@ -12,7 +12,7 @@ The queue kept every item for the task's retry, until the task ended.
 
 ## The fix
 
-A queue's logs have the budget that lineage has: half of the cluster's stores. An item counts with the objects whose refs it holds. Beyond the budget the largest
+A queue's logs have the budget that lineage has: half of the cluster's stores. An item counts with the objects whose refs it holds. Beyond the budget, once some node has used half of its store and disk together, the largest
 log is cut, and keeps nothing from then on. A further attempt at that task gets `DuplicateAttemptError`, as every retry of a reader did in 0.1.0. After an
 exception it reads on, since it needs none of those items.
 
@@ -20,7 +20,7 @@ Keeping only the newest items was rejected, because a retry would then miss the 
 
 ## The cost
 
-A task that takes more than the budget cannot be retried after a crash. If its retry never asks the queue, the items count as consumed. The logs can pass the
+A task whose log is cut cannot be retried after a crash. If its retry never asks the queue, the items count as consumed. The logs can pass the
 budget by what is read in about three seconds. Objects behind a second level of refs are not counted.
 
 ## The test

@@ -36,6 +36,7 @@ class NodeReport(MemberState):
     stored_parts: int
     memory_bytes: int
     spilled_bytes: int
+    room_bytes: int | None
     subscriptions: int
     counters: dict[str, int]
 

@@ -554,7 +554,7 @@ def test_a_reader_that_never_ends_does_not_fill_the_store_and_its_retry_is_refus
         os._exit(1)
 
     make = {"values": bytes, "puts": treadle.put, "results": treadle.remote(lambda it: it).remote}[kind]
-    with treadle.init(address="local", num_cpus=2, object_store_memory=64 * MIB):
+    with connected_fleet(1, cpus=2, object_store_memory="32MiB", spill_limit="32MiB"):
         queue = Queue()
         reading = consume.remote(queue)
         for megabytes in (40, 10):
@@ -577,7 +577,7 @@ def test_a_short_reader_keeps_its_items_when_a_long_one_is_cut_and_that_one_read
         gate.hold()
         end()
 
-    with treadle.init(address="local", num_cpus=2, object_store_memory=64 * MIB):
+    with connected_fleet(1, cpus=2, object_store_memory="16MiB", spill_limit="48MiB"):
         queue = Queue()
         for number in range(42):
             queue.put((number, bytes(MIB)))

@@ -219,6 +219,7 @@ impl Node {
             stored_parts: self.store.parts().count(),
             memory_bytes: self.stored_bytes_in_memory(),
             spilled_bytes: self.store.parts().spilled_bytes(),
+            room_bytes: self.store.room(&self.ctx),
             under_replicated_bytes: self.replicator.shortfall().under_replicated,
             is_catching_up: self.cluster.is_joining() || self.replicator.is_catching_up(),
             held_back_by: self.replicator.held_back_by(self.cluster.peers()),

@@ -23,6 +23,8 @@ pub struct NodeReport {
     /// The bytes of replicas and cached pieces that are in memory.
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
+    /// How much more the store and its disk could take. It is unknown until something has been spilled.
+    pub room_bytes: Option<u64>,
     /// Counts the bytes that should have two replicas, but whose only reachable replica is on this node.
     pub under_replicated_bytes: u64,
     /// The node has taken the place of a lost node, whose replicas are still being replaced.

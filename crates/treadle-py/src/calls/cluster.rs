@@ -72,6 +72,7 @@ fn describe_member_state<'py>(
 fn describe_report<'py>(py: Python<'py>, report: &NodeReport) -> PyResult<Bound<'py, PyDict>> {
     let dict = describe_member_state(py, &report.member_state)?;
     fill!(dict, report, workers, tasks_queued, tasks_running, stored_parts, memory_bytes, spilled_bytes, subscriptions);
+    fill!(dict, report, room_bytes);
     dict.set_item("available", amounts(&report.available))?;
     dict.set_item("jobs", report.jobs.iter().map(|job| job.driver.to_string()).collect::<Vec<_>>())?;
     dict.set_item("counters", describe_counters(py, &report.counters)?)?;

@@ -41,8 +41,8 @@ class Queue:
 
     If a task, an actor's call or its first construction crashes or is given up on, its retry is first given the items
     that the lost attempt took, by itself or through the tasks and unnamed actors that it started. After an
-    exception, the retry reads on. The queue keeps those items in the object store while the task may run again, up to
-    half the size of the cluster's stores. Beyond that it drops those of the task that took most, whose retry then gets
+    exception, the retry reads on. The queue keeps those items in the object store while the task may run again. If they
+    take half the stores and a node is short of disk, it drops those of the task that took most, whose retry then gets
     `DuplicateAttemptError`. It keeps nothing for a task or a call that has no retries.
     """
 

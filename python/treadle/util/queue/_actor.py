@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import asyncio
+import bisect
 import contextlib
 import contextvars
+import itertools
 import math
 import os
 import time
@@ -12,12 +14,15 @@ import weakref
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import treadle
 from treadle import _native
-from treadle.exceptions import DuplicateAttemptError, RayError
+from treadle.exceptions import DuplicateAttemptError, OutOfDiskError, RayError
 from treadle.util.queue._ledgers import Attempt, Fate, Items, Ledger, Log, Part, Prospect, Source
+
+if TYPE_CHECKING:
+    from treadle._native_types import NodeReport
 
 # Each blocked `put` or `get` is a running call of the actor. If blocked calls could use up the actor's concurrency, the
 # call that would unblock them could never start.
@@ -292,7 +297,7 @@ class _QueueActor:
         if any(attempt.has_missed_items for attempt in attempts):
             raise DuplicateAttemptError(
                 "An earlier attempt at this task took more items than the queue can keep, so this one would miss them. "
-                "A queue keeps half as many bytes as the cluster's stores hold. Submit the task anew to read on, and "
+                "They were dropped when a node's store and disk were half full. Submit the task anew to read on, and "
                 "have each task take fewer items if it must be retried."
             )
         return attempts[-1] if attempts else self._items
@@ -375,16 +380,22 @@ class _QueueActor:
                 self._start_chore(process, self._ask, process, attempts)
 
     def _keep_to_budget(self) -> None:
-        ledgers = [task.ledger for task in self._tasks.values()]
-        for ledger in ledgers:
-            if ledger.is_cut:
+        for task in self._tasks.values():
+            if task.ledger.is_cut:
+                task.ledger.cut()
+        if self._beyond_budget():
+            self._start_chore("room", self._give_way)
+
+    def _beyond_budget(self) -> list[Ledger]:
+        """Returns the largest logs, without which the rest take no more than the queue may keep in any case."""
+        whole = sorted((it.ledger for it in self._tasks.values() if not it.ledger.is_cut), key=lambda it: it.log.size)
+        sizes = list(itertools.accumulate(ledger.log.size for ledger in whole))
+        return whole[bisect.bisect_right(sizes, _native.lineage_store_budget()) :]
+
+    async def _give_way(self) -> None:
+        if any(map(_is_short_of_room, await asyncio.to_thread(_native.reports))):
+            for ledger in self._beyond_budget():
                 ledger.cut()
-        whole = [ledger for ledger in ledgers if not ledger.is_cut]
-        excess = sum(ledger.log.size for ledger in whole) - _native.lineage_store_budget()
-        whole.sort(key=lambda ledger: ledger.log.size)
-        while excess > 0 and whole:
-            excess -= whole[-1].log.size
-            whole.pop().cut()
 
     def _start_chore(self, key: object, chore: Callable[..., Coroutine[Any, Any, None]], *arguments: Any) -> None:
         """Runs it apart from any call, unless the last one with this key is still running."""
@@ -400,6 +411,11 @@ class _QueueActor:
             self._chores[key] = asyncio.create_task(run(), context=contextvars.Context())
 
 
+def _is_short_of_room(node: NodeReport) -> bool:
+    """Whether its store and its disk together are over half full. The other half is for what comes before a cut."""
+    return node["room_bytes"] is not None and node["room_bytes"] < node["memory_bytes"] + node["spilled_bytes"]
+
+
 def _is_new(attempt: Attempt) -> bool:
     return attempt.is_running and not attempt.has_read
 
@@ -409,10 +425,19 @@ def _is_in_doubt(attempt: Attempt) -> bool:
     return _is_new(attempt) or (attempt.is_running and attempt.ledger.may_retry_errors)
 
 
+def _store_first(items: list[Any], start: int) -> Part:
+    """Items that are not stored are not measured either, so a burst that does not fit goes in by halves."""
+    try:
+        return Part(treadle.put(items), start, start + len(items))
+    except OutOfDiskError:
+        if len(items) == 1:
+            raise
+    return _store_first(items[: len(items) // 2], start)
+
+
 async def _store_and_measure(log: Log) -> None:
-    if items := log.recent.copy():
-        start = log.recent_start
-        log.note_stored(Part(await asyncio.to_thread(treadle.put, items), start, start + len(items)))
+    if log.recent:
+        log.note_stored(await asyncio.to_thread(_store_first, log.recent.copy(), log.recent_start))
     pending = set()
     for part in list(log.unmeasured):
         size, unknown = _native.size_with_contents(part.ref)

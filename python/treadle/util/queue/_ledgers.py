@@ -5,7 +5,7 @@ own position there, and draws from the ledger's source only at the log's end. So
 them, even if they run at once. The source is the queue, or the attempt that started the task. Once the task has its
 outcome, what the attempt that counts has not read goes back to the source.
 
-A reader may never end, so a queue's logs have a budget. Beyond it the largest is cut, and its task cannot run again.
+A reader may never end, so the largest log is cut when room is short, and its task then cannot run again.
 
 Nothing here waits. The queue's actor asks the tasks' owners what has become of the attempts, and reports it here.
 """
