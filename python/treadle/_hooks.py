@@ -21,6 +21,7 @@ from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.captured_refs import refs_inside, take_class_copies
 from treadle._worker.known_modules import has_unknown_module
 from treadle._worker.lacks import may_pass
+from treadle._worker.own_globals import has_changed_global
 from treadle._worker.process import encode_error
 from treadle._worker.thread_pools import call_of_thread, follow_thread_pools, follow_threads
 
@@ -41,6 +42,7 @@ __all__ = [
     "failure_error",
     "follow_thread_pools",
     "follow_threads",
+    "has_changed_global",
     "has_unknown_module",
     "iterate_asynchronously",
     "join_polars",

@@ -124,6 +124,9 @@ class Hooks(Protocol):
     def describe_value(self, value: object, refs: list[ObjectRef[Any]], /) -> bytes | None:
         """Returns 16 bytes that stand for an argument in each life of a named run, or `None` if nothing can."""
 
+    def has_changed_global(self) -> bool:
+        """Whether any task of this worker has changed a global of one of the program's own modules."""
+
     def has_unknown_module(self, details: bytes, /) -> bool:
         """Whether this worker has a module of the program's that the key of a call with these `details` leaves out."""
 
@@ -628,8 +631,8 @@ def note_start_of_life(began: float, code_cache: str) -> None:
 def note_pythons_handler(signal: int) -> None: ...
 def spare_held_calls(signal: int, ends_waits: bool) -> None: ...
 def excuse_packages(folders: Sequence[str]) -> None: ...
-def record_sightings(code_cache: str, nodes_own: list[str]) -> None:
-    """Has this worker record what it finds at each path, except under those of `nodes_own`."""
+def record_sightings(code_cache: str, nodes_own: list[str], unwatched: list[str]) -> None:
+    """Has this worker record what it finds at each path, except under the `unwatched` ones."""
 
 def record_missed_module(path: str) -> None:
     """Records that a search found no package or module at this path, which has no suffix."""

@@ -273,3 +273,32 @@ def test_an_installed_file_that_is_replaced_by_an_older_one_shows(tmp_path, monk
     before = installed_code.digest()
     eventually(lambda: os.stat(shutil.copy2(older, module)).st_ctime_ns > record.stat().st_ctime_ns)
     assert installed_code.digest() != before
+
+
+def test_an_edit_behind_a_linked_folder_in_a_package_shows(tmp_path, monkeypatch):
+    (package := tmp_path / "site-packages/settings").mkdir(parents=True)
+    (elsewhere := tmp_path / "elsewhere").mkdir()
+    (package / "rules").symlink_to(elsewhere)
+    (elsewhere / "cycle").symlink_to(package)
+    (elsewhere / "rates.py").write_text("VALUE = 0")
+    monkeypatch.setattr("sys.path", [str(package.parent)])
+    before = installed_code.digest()
+    (elsewhere / "rates.py").write_text("VALUE = 1")
+    assert installed_code.digest() != before
+
+
+def test_the_settings_of_the_drivers_own_machine_are_compared(tmp_path, monkeypatch):
+    from faultkit import Fleet
+
+    script = """
+        read = lambda: ran("read") or (open(os.path.expanduser("~/.config/rate")).read(), bytes(LARGE))
+        print(treadle.get(ref := treadle.remote(read).remote())[0])
+        crash_in(1, 2)
+    """
+    (settings := tmp_path / "home/.config").mkdir(parents=True)
+    (settings / "rate").write_text("1")
+    monkeypatch.setenv("HOME", str(settings.parent))
+    with Fleet() as fleet, named_run(fleet.start(1, cpus=1)[0].address, tmp_path) as run:
+        assert [run.live(script, KILLED).ran for _ in range(2)] == [{"read": 1}, {}]
+        (settings / "rate").write_text("2")
+        assert run.live(script).stdout == "2\n"

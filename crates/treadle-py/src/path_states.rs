@@ -6,6 +6,7 @@ use std::ffi::OsStr;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::{fs, io, mem};
 
 use treadle_core::protocol::effects::{Look, Sighting};
@@ -17,6 +18,12 @@ pub const PATH_MAX: usize = libc::PATH_MAX as usize;
 pub const MISSING: u64 = libc::ENOENT as u64;
 /// The state of any folder that is not being listed.
 pub const SOME_FOLDER: u64 = 0;
+/// Processes that have the same number here find the same at every path.
+pub static VIEW: LazyLock<u64> = LazyLock::new(|| {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let mounts = fs::read_link("/proc/self/ns/mnt").unwrap_or_default();
+    XxHash3_64::oneshot(&[&boot, mounts.as_os_str().as_bytes()].concat())
+});
 
 pub fn status(path: &Path, flags: i32) -> io::Result<libc::statx> {
     let mut name = [0; PATH_MAX];
@@ -65,6 +72,7 @@ pub fn still_holds(sighting: &Sighting) -> bool {
         // Another machine may just have changed the file, so what this one remembers of it will not do.
         Sighting::Path { path, look, state } => of(as_path(path), *look, libc::AT_STATX_FORCE_SYNC) == *state,
         Sighting::Source { path, text } => of_text(as_path(path)) == Some(*text),
+        Sighting::MachinesOwn { path, look, state, view } => *view != *VIEW || of(as_path(path), *look, 0) == *state,
         // The owner judges these.
         Sighting::ShippedFiles => true,
     }

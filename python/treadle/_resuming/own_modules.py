@@ -22,12 +22,16 @@ def own_spec(name: str, path: list[str] | None) -> ModuleSpec | None:
             spec.name = name
     elif not isinstance(spec, ModuleSpec):
         spec = PathFinder.find_spec(name, path)
+    return spec if isinstance(spec, ModuleSpec) and is_own(spec) else None
+
+
+def is_own(spec: ModuleSpec) -> bool:
     # Treadle's modules may also go by Ray's names.
-    if not isinstance(spec, ModuleSpec) or spec.name.partition(".")[0] == "treadle":
-        return None
+    if spec.name.partition(".")[0] == "treadle":
+        return False
     place = spec.origin or next(iter(spec.submodule_search_locations or ()), "")
     is_installed = "/site-packages/" in place or "/dist-packages/" in place
-    return None if is_installed or place.startswith(os.path.dirname(os.__file__)) else spec
+    return not (is_installed or place.startswith(os.path.dirname(os.__file__)))
 
 
 def mark_of(name: str, spec: ModuleSpec) -> tuple[bytes, bytes]:

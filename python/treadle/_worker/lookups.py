@@ -15,6 +15,7 @@ from typing import Any
 
 from treadle import _native
 from treadle._runtime_env import package_versions
+from treadle._worker import own_globals
 
 # Every search for a module or a package lists the script's folder, where a run often writes. What is found there is
 # judged by `known_modules` instead.
@@ -31,8 +32,9 @@ _QUOTERS = frozenset(
         "warnings",
     }
 )
-# Each machine has its own packages, settings and credentials, so the driver's say nothing about a worker's.
-_NODES_OWN = ("/etc", "/lib", "/lib64", "/run/secrets", "/var/run/secrets", "~/.aws", "~/.azure", "~/.config")
+# Each machine has its own packages and settings, so only a driver on the same machine compares these.
+_NODES_OWN = ("/etc", "/lib", "/lib64", "~/.config")
+_CREDENTIALS = ("/run/secrets", "/var/run/secrets", "~/.aws", "~/.azure", "~/.config/gcloud")
 _PARTS_OF_A_PREFIX = ("bin", "etc", "lib", "lib64", "share", "ssl", "pyvenv.cfg")
 
 
@@ -86,6 +88,8 @@ def _recording_misses(find_spec: Callable[..., Any]) -> Callable[..., Any]:
                 if isinstance(folder, str):
                     with contextlib.suppress(FileNotFoundError):  # The current folder has been deleted.
                         _native.record_missed_module(os.path.join(os.path.abspath(folder), fullname.rpartition(".")[2]))
+        if spec is not None:
+            own_globals.follow(spec)
         return spec
 
     return functools.update_wrapper(find, find_spec)
@@ -119,7 +123,8 @@ def prepare(code_cache: str) -> None:
     roots = {"/usr", "/usr/local", sys.prefix, sys.base_prefix}
     installed = [os.path.join(root, part) for root in roots for part in _PARTS_OF_A_PREFIX]
     of_treadle = os.path.dirname(_native.__file__)
-    _native.record_sightings(code_cache, [*map(os.path.expanduser, _NODES_OWN), *installed, of_treadle])
+    unwatched = [*map(os.path.expanduser, _CREDENTIALS), of_treadle]
+    _native.record_sightings(code_cache, [*map(os.path.expanduser, _NODES_OWN), *installed], unwatched)
     for name in ("access", "chdir", "listdir", "lstat", "readlink", "scandir", "stat"):
         setattr(os, name, wrapper := _Lookup(function := getattr(os, name)))
         for able in (os.supports_dir_fd, os.supports_effective_ids, os.supports_fd, os.supports_follow_symlinks):

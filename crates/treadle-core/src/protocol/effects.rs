@@ -23,6 +23,7 @@ pub enum SideEffect {
     ReadNewFile,
     UnknownModule,
     SawTooMuch,
+    ChangedGlobal,
 }
 
 impl SideEffect {
@@ -38,6 +39,7 @@ impl SideEffect {
             Self::ReadNewFile => {
                 "its worker had looked at a file or a folder that is newer than the start of the script"
             }
+            Self::ChangedGlobal => "it or an earlier task of its worker changed a global of one of your modules",
             Self::SawTooMuch => "its worker had looked at more paths than can be recorded",
             Self::UnknownModule => {
                 "its worker had a module of yours that the driver has not found, or has another copy of"
@@ -66,6 +68,13 @@ pub enum Sighting {
         path: Vec<u8>,
         text: u64,
     },
+    /// A machine's own libraries and settings can be compared only by a driver that has the same `view` of the file systems.
+    MachinesOwn {
+        path: Vec<u8>,
+        look: Look,
+        state: u64,
+        view: u64,
+    },
     /// Data in a node's copy of the job's files. Each life gets new copies, and each call's key covers what they start with.
     ShippedFiles,
 }
@@ -88,7 +97,9 @@ pub struct Sightings {
 impl Sightings {
     pub(crate) fn bytes(&self) -> usize {
         let of_path = |sighting: &Sighting| match sighting {
-            Sighting::Path { path, .. } | Sighting::Source { path, .. } => path.len(),
+            Sighting::Path { path, .. } | Sighting::Source { path, .. } | Sighting::MachinesOwn { path, .. } => {
+                path.len()
+            }
             Sighting::ShippedFiles => 0,
         };
         size_of_val(&self.latest[..]) + self.latest.iter().map(of_path).sum::<usize>()

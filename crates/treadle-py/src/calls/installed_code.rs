@@ -67,7 +67,7 @@ fn scan(folder: &Path) -> (u128, Vec<Vec<u8>>) {
             Some((name.as_bytes(), (content, size.parse::<u64>().ok()?, at)))
         }))
     };
-    let (recorded, files) = rayon::join(parse, || files_in(folder, b""));
+    let (recorded, files) = rayon::join(parse, || files_in(folder, b"", &[]));
     let (mut sum, mut unrecorded) = (0_u128, Vec::new());
     for file in files {
         match recorded.get(&file.name[..]) {
@@ -90,7 +90,8 @@ fn record_in(metadata: &Path) -> Option<(String, Metadata)> {
     Some((fs::read_to_string(&path).ok()?, path.metadata().ok()?))
 }
 
-fn files_in(folder: &Path, prefix: &[u8]) -> Vec<File> {
+/// `above` has the device and inode of each folder on the way here, since links may form a cycle.
+fn files_in(folder: &Path, prefix: &[u8], above: &[(u64, u64)]) -> Vec<File> {
     let (mut files, mut folders) = (Vec::new(), Vec::new());
     for entry in entries(folder) {
         let name = [prefix, entry.file_name().as_bytes()].concat();
@@ -99,13 +100,12 @@ fn files_in(folder: &Path, prefix: &[u8]) -> Vec<File> {
         match found {
             Some(it) if it.is_file() => files.push(File { name, status: it }),
             _ if NOT_CODE.iter().any(|it| name.ends_with(it.as_bytes())) => {}
-            // A package may be a link. Deeper links could form a cycle.
-            Some(it) if it.is_dir() && (!is_link || prefix.is_empty()) => {
-                folders.push((entry.path(), [&name[..], b"/"].concat()))
+            Some(it) if it.is_dir() && !above.contains(&(it.dev(), it.ino())) => {
+                folders.push((entry.path(), [&name[..], b"/"].concat(), [above, &[(it.dev(), it.ino())]].concat()))
             }
             _ => {}
         }
     }
-    files.par_extend(folders.par_iter().flat_map_iter(|(path, prefix)| files_in(path, prefix)));
+    files.par_extend(folders.par_iter().flat_map_iter(|(path, prefix, above)| files_in(path, prefix, above)));
     files
 }

@@ -28,8 +28,11 @@ static HAS_MISSED_ANY: AtomicBool = AtomicBool::new(false);
 #[derive(Debug)]
 struct Record {
     code_cache: PathBuf,
-    /// Where the node has its own packages and settings, for which the user vouches.
+    /// Where the node has its own packages and settings.
     nodes_own: Vec<PathBuf>,
+    /// What is here may change at any time, and changes no result.
+    unwatched: Vec<PathBuf>,
+    view: u64,
     fresh: Mutex<Looks>,
     /// The listener never takes this lock.
     settled: Mutex<Settled>,
@@ -78,9 +81,16 @@ impl Looks {
 }
 
 #[pyfunction]
-pub fn record_sightings(code_cache: PathBuf, nodes_own: Vec<PathBuf>) {
+pub fn record_sightings(code_cache: PathBuf, nodes_own: Vec<PathBuf>, unwatched: Vec<PathBuf>) {
     let settled = Settled { spare: Looks::new(), sightings: Set::default(), has_seen_a_change: false }.into();
-    _ = RECORD.set(Record { code_cache, nodes_own, fresh: Looks::new().into(), settled });
+    _ = RECORD.set(Record {
+        code_cache,
+        nodes_own,
+        unwatched,
+        view: *path_states::VIEW,
+        fresh: Looks::new().into(),
+        settled,
+    });
 }
 
 /// The search itself is excused, since it lists folders in which a run often writes. A key covers the shipped modules.
@@ -94,7 +104,7 @@ pub fn record_missed_module(path: PathBuf) {
 /// A thread is about to look at this path.
 pub(super) fn on_look(path: &Path, look: Look, is_claim: bool) {
     let Some(record) = RECORD.get() else { return };
-    if !path.starts_with(&record.code_cache) && record.nodes_own.iter().any(|it| path.starts_with(it)) {
+    if !path.starts_with(&record.code_cache) && record.unwatched.iter().any(|it| path.starts_with(it)) {
         return;
     }
     let name = path.as_os_str().as_bytes();
@@ -142,11 +152,17 @@ impl Record {
                 && path_states::status(path, 0).is_ok_and(|it| path_states::kind(&it) == libc::S_IFREG)
         };
         // The driver's machine need not have the folders on the way to these.
-        if state == SOME_FOLDER && self.nodes_own.iter().chain([&self.code_cache]).any(|it| it.starts_with(path)) {
+        if state == SOME_FOLDER
+            && self.nodes_own.iter().chain(&self.unwatched).chain([&self.code_cache]).any(|it| it.starts_with(path))
+        {
             return None;
         }
         if path.starts_with(&self.code_cache) {
             return (state != SOME_FOLDER && !is_file_of("py") && !is_file_of("so")).then_some(Sighting::ShippedFiles);
+        }
+        if self.nodes_own.iter().any(|it| path.starts_with(it)) {
+            let path = path.as_os_str().as_bytes().to_vec();
+            return Some(Sighting::MachinesOwn { path, look, state, view: self.view });
         }
         let text = is_file_of("py").then(|| excuses::excusing(|| path_states::of_text(path))).flatten();
         let path = path.as_os_str().as_bytes().to_vec();

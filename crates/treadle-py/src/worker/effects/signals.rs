@@ -64,6 +64,10 @@ extern "C" fn handle(signal: c_int, _: *mut libc::siginfo_t, context: *mut c_voi
 }
 
 /// To restart a call, the kernel puts the thread back on the instruction that made it. This steps over that, with `EINTR`.
+///
+/// # Safety
+///
+/// The context must be the one that the kernel has passed to a handler.
 #[cfg(target_arch = "x86_64")]
 unsafe fn end_wait(context: &mut libc::mcontext_t) {
     const SYSCALL: [u8; 2] = [0x0f, 0x05];
@@ -78,6 +82,9 @@ unsafe fn end_wait(context: &mut libc::mcontext_t) {
     }
 }
 
+/// # Safety
+///
+/// The context must be the one that the kernel has passed to a handler.
 #[cfg(target_arch = "aarch64")]
 unsafe fn end_wait(context: &mut libc::mcontext_t) {
     const SVC: u32 = 0xd400_0001;

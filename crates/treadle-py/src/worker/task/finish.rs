@@ -106,10 +106,9 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         drain_output(py);
     }
     let has_other_threads = task.template.kind == Kind::Function && has_other_threads(py);
-    let effect = task
-        .effect_watch
-        .get()
-        .and_then(|watch| watch.effect(py, has_other_threads).or_else(|| unknown_module(py, task)));
+    let effect = task.effect_watch.get().and_then(|watch| {
+        watch.effect(py, has_other_threads).or_else(|| unknown_module(py, task)).or_else(|| changed_global(py))
+    });
     let sightings = task.effect_watch.get().map(|watch| watch.take_sightings(py));
     if has_other_threads {
         super::running::note_leftover_threads(py, task.record);
@@ -147,6 +146,11 @@ fn has_other_threads(py: Python<'_>) -> bool {
 fn unknown_module(py: Python<'_>, task: &Task) -> Option<SideEffect> {
     let has_any = hooks::call(py, "has_unknown_module", (&task.template.details[..],)).and_then(|it| it.is_truthy());
     has_any.unwrap_or(true).then_some(SideEffect::UnknownModule)
+}
+
+fn changed_global(py: Python<'_>) -> Option<SideEffect> {
+    let has_any = hooks::call(py, "has_changed_global", ()).and_then(|it| it.is_truthy());
+    has_any.unwrap_or(true).then_some(SideEffect::ChangedGlobal)
 }
 
 fn encode_returns(task: &Task, record: RecordId, value: Bound<'_, PyAny>) -> PyResult<Values> {

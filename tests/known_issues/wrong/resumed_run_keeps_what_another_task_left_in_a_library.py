@@ -1,9 +1,9 @@
-"""One task is given a salt and leaves it in a module's global, and a later task of the same worker reads it there.
+"""One task is given a salt and leaves it in a library's global, and a later task of the same worker reads it there.
 
 The next life has another salt. An undisturbed run would give that, or None from another worker. Instead the reader is
 adopted with the old salt. With `--control` the reader is given the salt too.
 
-Cause: a result is tied to its worker's files, children and calls, but not to the arguments of its earlier tasks.
+Cause: a result is tied to its worker's files, children and calls, and to the globals of only the program's own modules.
 """
 
 import os
@@ -15,19 +15,18 @@ from pathlib import Path
 from faultkit import Fleet
 
 SCRIPT = """
-import sys, treadle, settings
+import sys, treadle, string as settings
 
 salt = sys.argv[1]
 treadle.init(resume="salted")
 treadle.get(treadle.remote(lambda salt: setattr(settings, "SALT", salt)).remote(salt))
-ref = treadle.remote(lambda _: (settings.SALT, bytes(100_000))).remote("--control" in sys.argv and salt)
+ref = treadle.remote(lambda _: (getattr(settings, "SALT", None), bytes(100_000))).remote("--control" in sys.argv and salt)
 print(treadle.get(ref)[0])
 sys.exit(3 if salt == "old" else 0)
 """
 
 with Fleet() as fleet, tempfile.TemporaryDirectory() as folder:
     [node] = fleet.start(cpus=1)
-    Path(folder, "settings.py").write_text("SALT = None")
     Path(folder, "night.py").write_text(SCRIPT)
     variables = os.environ | {"TREADLE_ADDRESS": node.address}
     for salt, status in ("old", 3), ("new", 0):
