@@ -259,6 +259,31 @@ def read():
     assert lines_of(tmp_path, shared_cluster.address, PREAMBLE + script, library) == ["(1, 2)"]
 
 
+@pytest.mark.parametrize(
+    ("value", "change"),
+    [
+        ("{'rate': 1}", "library.HELD['rate'] = 2"),
+        ("[1]", "library.HELD.append(2)"),
+        ("{1}", "library.HELD.clear()"),
+        ("Settings(1)", "library.HELD.rate = 2"),
+        ("[1]", "library.HELD = [2]"),
+        ("[1]", "library.OUTER[0] = [1]; library.HELD.append(2)"),
+    ],
+)
+def test_a_modules_object_that_a_library_holds_stays_one(shared_cluster, tmp_path, value, change):
+    library = f"""
+import dataclasses, logging
+@dataclasses.dataclass
+class Settings: rate: int
+HELD = logging.getLogger("holder").held = {value}
+OUTER = [HELD]
+def read(): return HELD, OUTER, OUTER[0] is HELD, logging.getLogger("holder").held
+"""
+    script = f"{PREAMBLE}import library\n{change}\nwith Pool(1) as pool: print(pool.apply(library.read))"
+    expected = lines_of(tmp_path, "fork", script, library)
+    assert expected and lines_of(tmp_path, shared_cluster.address, script, library) == expected
+
+
 SHARED = """
 import ctypes, mmap, numpy as np, pytest, library
 from treadle.exceptions import UnsupportedError

@@ -16,12 +16,13 @@ from typing import Any
 from treadle._serialization import attributes, class_hooks, file_views
 from treadle._serialization.imports import import_module, loads
 from treadle.exceptions import SerializationError
-from treadle.util.multiprocessing import _imported, _set_up
+from treadle.util.multiprocessing import _imported, _refilling, _set_up
 from treadle.util.multiprocessing._caches import CACHED, entries_of
 from treadle.util.multiprocessing._imported import ABSENT, read, write
 from treadle.util.multiprocessing._parcels import Catalog, Contents, Packer, Path, Place, Summaries, Variable, object_at
 from treadle.util.multiprocessing._surroundings import (
     Surroundings,
+    names_bound_again,
     names_from_addresses,
     names_from_runtime_env,
     source_of,
@@ -50,6 +51,8 @@ class Mirror:
                     self._homes.setdefault(place.parcel, []).append((module, path))
         # The modules' own objects that have been taken for the driver's. One must not stand for two.
         self._taken: set[int] = set()
+        self._inside: set[int] = set()  # The objects in those.
+        self._rebound: dict[str, set[str]] = {}  # Each module's names that are not `_is_bound_once`.
         # What each variable held before it was given the driver's value.
         self._replaced: dict[Home, Any] = {}
         # The variables that a function sets as it makes something that could not be sent.
@@ -89,6 +92,30 @@ class Mirror:
             if len(packer.objects) == len(loaded.objects) - 1:
                 loaded.objects = [own, *packer.objects.values()]
                 self._taken.add(id(own))
+                self._inside.update(packer.objects)
+        elif not is_same and not summary.error and id(own) not in self._inside:
+            self._refill(own, homes, loaded)
+
+    def _refill(self, own: object, homes: list[Home], loaded: Contents) -> None:
+        is_global = any(len(path) == 1 and read(module, path) is own for module, path in homes)
+        if not is_global or any(own is it for it in vars(sys).values()) or not all(map(self._is_bound_once, homes)):
+            return
+        if (earlier := _refilling.refill(own, loaded.objects)) is not None:
+            self._replaced |= {home: earlier for home in homes if read(*home) is own}
+            self._taken.add(id(own))
+
+    def _is_bound_once(self, home: Home) -> bool:
+        """Whether the driver's value is the object that its import made, and this process is to have its contents."""
+        module, path = home
+        if module not in sys.modules:
+            return True
+        if module not in self._rebound:
+            source = source_of(sys.modules[module])
+            finders = names_from_runtime_env, names_from_addresses, tables_of_addresses, names_bound_again
+            self._rebound[module] = {name for find in finders for name in find(source, self._settled)}
+        return self._rebound[module].isdisjoint(path) and not _imported.is_part_of_a_library(
+            sys.modules[module], read(*home)
+        )
 
     def update(self, modules: list[str]) -> None:
         """The modules must have been imported, and their parcels loaded."""

@@ -100,11 +100,16 @@ def names_from_runtime_env(tree: ast.Module, settled: set[str]) -> set[str]:
     return {name for name in names if f".{name}" not in settled}
 
 
+def names_bound_again(tree: ast.Module, settled: set[str]) -> set[str]:
+    """Returns the names to which the module's functions or the script may have assigned since the import."""
+    declared = {name for it in ast.walk(tree) if isinstance(it, ast.Global) for name in it.names}
+    return declared | {name[1:] for name in settled if name.startswith(".")}
+
+
 def names_from_addresses(tree: ast.Module, settled: set[str]) -> set[str]:
     """Returns the names that only the import sets, from hashes, addresses or descriptors, which are one process's."""
-    assigned = {name for it in ast.walk(tree) if isinstance(it, ast.Global) for name in it.names}
     plain = ast.Module([it for it in tree.body if isinstance(it, ast.Assign | ast.AnnAssign)], [])
-    return {name for name in _names_set_from(plain, _address_test(tree)) - assigned if f".{name}" not in settled}
+    return _names_set_from(plain, _address_test(tree)) - names_bound_again(tree, settled)
 
 
 def tables_of_addresses(tree: ast.Module, settled: set[str]) -> set[str]:
