@@ -88,8 +88,6 @@ def generated(library, outer, seed):
     """Yields tables with every kind of nesting inside the outer one, each with its description."""
     inner = IN_POLARS if library == "polars" else NESTS
     for nests in ([], [outer], *([outer, it] for it in inner), *([outer, "fixed", it] for it in inner)):
-        if outer == "runs" and {"tensor", "opaque"} & {*nests}:
-            continue  # pyarrow can neither take nor join these, and says so.
         for has_nulls in (False, True):
             chance = random.Random(name := f"{seed} {outer} {nests} {has_nulls}")
             # Kernels have shortcuts for one chunk of numbers without nulls.

@@ -75,7 +75,12 @@ def _take(column: Any, rows: NDArray[np.uint32]) -> Any:
     import pyarrow as pa
 
     # `take` misplaces the offset of a slice of nested fixed-size lists. A copy has no offset at any depth.
-    whole = pa.concat_arrays(column.chunks)
+    try:
+        whole = pa.concat_arrays(column.chunks)
+    except pa.ArrowNotImplementedError:  # It cannot copy runs of an extension type, but can those of its storage.
+        if (bare := _without_extensions(column.type)) == column.type:
+            raise
+        return _retyped(_take(pa.chunked_array([_retyped(it, bare) for it in column.chunks]), rows), column.type)
     try:
         return whole.take(pa.Array.from_buffers(pa.uint32(), len(rows), [None, pa.py_buffer(rows)]))
     except pa.ArrowNotImplementedError:  # It has no kernel for string views inside another type, for example.
@@ -169,6 +174,42 @@ class _Pandas(Library):
 
     def concat(self, tables: list[Any]) -> Any:
         return sys.modules["pandas"].concat(tables)
+
+
+def _retyped(array: Any, kind: Any) -> Any:
+    """`view` would give some slices of nested types the values of other rows."""
+
+    def retyped(data: Any, kind: Any) -> Any:
+        _, *layout, children, dictionary = data
+        storage = getattr(kind, "storage_type", kind)
+        return kind, *layout, [retyped(it, storage.field(at).type) for at, it in enumerate(children)], dictionary
+
+    restore, (data,) = array.__reduce__()
+    return restore(retyped(data, kind))
+
+
+def _without_extensions(kind: Any) -> Any:
+    import pyarrow as pa
+
+    if isinstance(kind, pa.BaseExtensionType):
+        return _without_extensions(kind.storage_type)
+    fields = [it.with_type(_without_extensions(it.type)) for it in map(kind.field, range(kind.num_fields))]
+    match kind:
+        case pa.RunEndEncodedType():
+            return pa.run_end_encoded(*(it.type for it in fields))
+        case pa.StructType():
+            return pa.struct(fields)
+        case pa.UnionType():
+            return pa.union(fields, kind.mode, kind.type_codes)
+        case pa.MapType():
+            return pa.map_(*fields[0].type, kind.keys_sorted)
+        case pa.FixedSizeListType():
+            return pa.list_(*fields, kind.list_size)
+        case pa.ListType():
+            return pa.list_(*fields)
+        case pa.LargeListType():
+            return pa.large_list(*fields)
+    return kind
 
 
 def _take_frame(frame: Any, rows: NDArray[np.uint32]) -> Any:
