@@ -18,7 +18,7 @@ Other state of libraries is still missed. Copying all of their variables would a
 
 ## The cost
 
-A guarded set-up that changes only a library runs again in each process. If it adds to a setting, as in `prec += 2`, it now adds to the driver's sum.
+A guarded set-up that also uses another library, and changes nothing in its module, runs again in each process. If it adds to a setting, as in `prec += 2`, it now adds to the driver's sum.
 
 ## The test
 

@@ -18,7 +18,7 @@ A black-box test of this fix found broken identity dicts, children without a par
 
 ## The cost
 
-Such a container is filled in Python. Side effects of its `__setitem__` no longer happen in the reader, except in those cases or if some of its state was left out.
+Such a container is filled in Python. Side effects of its `__setitem__` no longer happen in the reader, except in those cases or if some of its state was left out. Running it always would change an item, or a registry that a pool has copied, a second time.
 
 ## The test
 

@@ -284,6 +284,25 @@ def read(): return HELD, OUTER, OUTER[0] is HELD, logging.getLogger("holder").he
     assert expected and lines_of(tmp_path, shared_cluster.address, script, library) == expected
 
 
+def test_a_set_up_runs_again_only_if_its_work_has_not_come_along(shared_cluster, tmp_path):
+    library = """
+import decimal, functools, logging
+@functools.cache
+def widen(): decimal.getcontext().prec += 2
+@functools.cache
+def name(): logging.addLevelName(25, "NOTICE")
+READY = False
+def name_another():
+    global READY
+    if not READY: logging.addLevelName(26, "HINT"); READY = True
+def read():
+    widen(), name(), name_another()
+    return decimal.getcontext().prec, *map(logging.getLevelName, (25, 26))
+"""
+    script = "import library\nlibrary.read()\nwith Pool(1) as pool: print(*pool.apply(library.read))"
+    assert lines_of(tmp_path, shared_cluster.address, PREAMBLE + script, library) == ["30 NOTICE HINT"]
+
+
 SHARED = """
 import ctypes, mmap, numpy as np, pytest, library
 from treadle.exceptions import UnsupportedError

@@ -120,6 +120,8 @@ _SETTINGS = (
     _Setting("numpy", lambda it: _plain(it.get_printoptions()), _write_print_options),
     _Setting("pandas", _read_options, _write_options),
 )
+WHOLLY_SENT = frozenset({"calendar", "csv", "_csv", "decimal"})
+"""A set-up that changes only these modules must not run again, since all of its work has come along."""
 
 
 def _imported(name: str) -> Any:
