@@ -634,6 +634,7 @@ def excuse_packages(folders: Sequence[str]) -> None: ...
 def record_sightings(code_cache: str, nodes_own: list[str], unwatched: list[str]) -> None:
     """Has this worker record what it finds at each path, except under the `unwatched` ones."""
 
+def record_found_module(path: str) -> None: ...
 def record_missed_module(path: str) -> None:
     """Records that a search found no package or module at this path, which has no suffix."""
 

@@ -88,7 +88,7 @@ mod _native {
     #[pymodule_export]
     use crate::worker::{
         effects::excuses::excuse_packages,
-        effects::sightings::{record_missed_module, record_sightings},
+        effects::sightings::{record_found_module, record_missed_module, record_sightings},
         effects::signals::{note_pythons_handler, spare_held_calls},
         effects::{EffectWatch, note_own_descriptor, without_signals},
         effects::{excuses::excusing_looks, new_files::note_start_of_life},

@@ -88,7 +88,8 @@ def _recording_misses(find_spec: Callable[..., Any]) -> Callable[..., Any]:
                 if isinstance(folder, str):
                     with contextlib.suppress(FileNotFoundError):  # The current folder has been deleted.
                         _native.record_missed_module(os.path.join(os.path.abspath(folder), fullname.rpartition(".")[2]))
-        if spec is not None:
+        if spec is not None and spec.has_location and os.getpid() == worker:
+            _native.record_found_module(spec.origin)
             own_globals.follow(spec)
         return spec
 

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, OnceLock};
+use std::sync::{LazyLock, Mutex, OnceLock};
 
 use pyo3::prelude::*;
 use treadle_core::Set;
@@ -23,6 +23,8 @@ const MOST_BYTES_OF_AN_ATTEMPT: usize = 1 << 20;
 const MOST_SIGHTINGS: usize = 1 << 18;
 
 static RECORD: OnceLock<Record> = OnceLock::new();
+/// The listener never takes this lock.
+static IMPORTED: LazyLock<Mutex<Set<PathBuf>>> = LazyLock::new(Mutex::default);
 static HAS_MISSED_ANY: AtomicBool = AtomicBool::new(false);
 
 #[derive(Debug)]
@@ -101,6 +103,12 @@ pub fn record_missed_module(path: PathBuf) {
     }
 }
 
+/// Any other Python file among the shipped ones is data, which a task may rewrite.
+#[pyfunction]
+pub fn record_found_module(path: PathBuf) {
+    lock(&IMPORTED).insert(path);
+}
+
 /// A thread is about to look at this path.
 pub(super) fn on_look(path: &Path, look: Look, is_claim: bool) {
     let Some(record) = RECORD.get() else { return };
@@ -158,7 +166,8 @@ impl Record {
             return None;
         }
         if path.starts_with(&self.code_cache) {
-            return (state != SOME_FOLDER && !is_file_of("py") && !is_file_of("so")).then_some(Sighting::ShippedFiles);
+            let is_code = lock(&IMPORTED).contains(path) || is_file_of("so");
+            return (state != SOME_FOLDER && !is_code).then_some(Sighting::ShippedFiles);
         }
         if self.nodes_own.iter().any(|it| path.starts_with(it)) {
             let path = path.as_os_str().as_bytes().to_vec();
