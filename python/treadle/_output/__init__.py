@@ -12,6 +12,7 @@ results saved, so only its files are *committed*, which puts them in place. See 
 | `files` | The files that are staged as results, and how each is committed. |
 | `uploads` | Stages a file on S3 as a multipart upload that has yet to be completed. |
 | `attempt` | The worker's side: stages the files of one attempt. |
+| `shelf` | Where the caller keeps the staged files that the stores have no room for. |
 | `errands` | Runs a write's own small tasks, which need none of the program's resources. |
 | `staging` | The caller's side: has files committed, and removes what is left. |
 

@@ -8,7 +8,9 @@ import os
 import posixpath
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from typing import Any, NamedTuple
+from concurrent.futures import ThreadPoolExecutor
+from pickle import PickleBuffer
+from typing import IO, Any, NamedTuple
 
 from fsspec.implementations.memory import MemoryFileSystem
 
@@ -17,9 +19,10 @@ from treadle._native import ObjectRef
 from treadle._output import permits, uploads
 from treadle._output.attempt import Staged
 from treadle._output.errands import Errands
-from treadle._output.files import Contents
+from treadle._output.files import Contents, StagedFile
 from treadle._output.folder import Folder, concurrently, hidden_path_in
 from treadle._output.permits import Permits
+from treadle._output.shelf import Shelved, open_shelf, shelve
 from treadle.exceptions import RayError, UnsupportedError
 
 # Each other write to a folder may take the sign of a look for a permit, and remove it.
@@ -31,7 +34,7 @@ class Batch(NamedTuple):
 
     files: list[Staged]
     contents: Any
-    """A ref to the attempt's contents, or to a value in which `unpack` finds them."""
+    """A ref to the attempt's contents, or to a value in which `unpack` finds them. Or they are `Shelved`."""
     unpack: Callable[[Any], Contents] = list
 
 
@@ -42,7 +45,7 @@ class Commit(NamedTuple):
 
 
 def room_for_staged_bytes() -> float:
-    """A write commits what it has staged once that exceeds this. Each file has two copies, and the query needs room."""
+    """A write keeps no more than this in the stores. Each file has two copies, and the query needs room."""
     return treadle.cluster_resources().get("object_store_memory", 0) / 4
 
 
@@ -61,6 +64,8 @@ class Staging:
         self._earlier_uploads: dict[Folder, uploads.ByTarget] = {}
         self._revocations: dict[object, Callable[[], None]] = {}
         self._clean_ups = contextlib.ExitStack()
+        self._shelf: IO[bytes] | None = None
+        self._held_bytes = 0
 
     def __enter__(self) -> Staging:
         return self
@@ -73,6 +78,10 @@ class Staging:
     @functools.cached_property
     def _errands(self) -> Errands:
         return Errands()
+
+    @functools.cached_property
+    def _room(self) -> float:
+        return room_for_staged_bytes()
 
     def callers_folder(self, fs: Any, path: str) -> Folder | None:
         """Returns the folder that this process knows by the path, unless it is on S3 and someone cannot upload."""
@@ -114,6 +123,22 @@ class Staging:
             permits.revoke_all_in([parent for parent, _, _ in os.walk(folder.path)])
         self.shut_out_others(folder, [*self._earlier_uploads.get(folder, ())])
 
+    def hold(self, batch: Batch, size: int) -> Batch:
+        """Returns what to keep in the batch's place until the commit, so that output need not fit in the stores."""
+        if self._held_bytes + size > self._room:
+            return self.set_aside(batch)
+        self._held_bytes += size
+        return batch
+
+    def set_aside(self, batch: Batch) -> Batch:
+        """Returns a batch of the same whole files that takes no room in the stores."""
+        if not (folders := [file.folder for file in batch.files if isinstance(file, StagedFile)]):
+            return batch
+        if self._shelf is None:
+            is_ours = folders[0].is_local and folders[0] not in self._of_the_nodes
+            self._shelf = self._clean_ups.enter_context(open_shelf(folders[0].path if is_ours else None))
+        return Batch(batch.files, shelve(self._shelf, batch.unpack(treadle.get(batch.contents))))
+
     def start_commit(self, batch: Batch) -> Commit:
         granted: Permits = {}
         revocations = contextlib.ExitStack()
@@ -138,18 +163,31 @@ class Staging:
 
     def commit(self, batches: Iterable[Batch], after_each: Callable[[], object] = lambda: None) -> None:
         """Commits about one batch for each CPU at a time, and finishes them in their order."""
-        running: deque[Commit] = deque()
+        running: deque[Callable[[], None]] = deque()
 
         def leave_running(most: float) -> None:
             while len(running) > most:
-                running.popleft().finish()
+                running.popleft()()
                 after_each()
 
         cpus = treadle.cluster_resources().get("CPU", 0)
-        for batch in batches:
-            running.append(self.start_commit(batch))
-            leave_running(max(cpus - 1, 0))
-        leave_running(0)
+        with ThreadPoolExecutor() as threads:
+            for batch in batches:
+                if isinstance(batch.contents, Shelved):
+                    for file in batch.files:
+                        self.shut_out_others(file.folder, [file.target])
+                    running.append(threads.submit(self._commit_shelved, batch).result)
+                else:
+                    running.append(self.start_commit(batch).finish)
+                leave_running(max(cpus - 1, 0))
+            leave_running(0)
+
+    def _commit_shelved(self, batch: Batch) -> None:
+        with batch.contents.taken() as contents:
+            if any(file.folder in self._of_the_nodes for file in batch.files):
+                self._errands.call_once(_commit_once, batch.files, treadle.put([*map(PickleBuffer, contents)]), list)
+            else:
+                _commit_once(batch.files, contents, list)
 
     def _open(self, fs: Any, path: str) -> Folder:
         self._clean_ups.callback(fs.invalidate_cache)  # Other processes will have changed what this one has listed.

@@ -35,7 +35,8 @@ class Handover(NamedTuple):
     """What one task has staged."""
 
     files: ObjectRef[Any]
-    contents: ObjectRef[Any]
+    contents: Any
+    """As in a `Batch`."""
     seals: ObjectRef[Any]
     size: int
     seals_early: bool
@@ -47,8 +48,8 @@ class Handover(NamedTuple):
 class Writing(NamedTuple):
     spool: Spool
     handovers: list[Handover]
-    """When the query ends, this is given the finished tasks that have not been committed."""
-    commit: Callable[[list[Handover]], None] | None = None
+    """When the query ends, this is given the finished tasks that `make_room` was not."""
+    make_room: Callable[[list[Handover]], None] | None = None
     """This is called sooner, for tasks whose files the stores have no room to keep."""
 
 
@@ -83,11 +84,8 @@ def _end(_scheduler: Any, query_id: str) -> list[Handover]:
 
 
 def _is_overflowing(query_id: str) -> bool:
-    """Files whose keys cannot be sealed with them must wait for the end, or a rerun would write their rows again."""
     tasks = _handovers.get(query_id)
-    if not tasks or any(task.seals_early for task in tasks):
-        return False
-    return sum(task.size for task in tasks) > _queries[query_id].room
+    return tasks is not None and sum(task.size for task in tasks) > _queries[query_id].room
 
 
 def _take_overflow(_scheduler: Any, query_id: str) -> list[Handover]:
@@ -195,25 +193,25 @@ def _adapt_caller(module: Any) -> None:
 
     def announce_and_stream(flotilla: Any, *arguments: Any) -> Any:
         call, query_id = flotilla.runner.__ray_call__.remote, _latest_query.get()
-        spool, handovers, commit = writing.get() or (None, [], None)
+        spool, handovers, make_room = writing.get() or (None, [], None)
         folder, room = task_folder.describe_folder(current_folder()), room_for_staged_bytes()
         treadle.get(call(_begin, query_id, _Query(folder, current_umask(), spool, room)))
 
-        def commit_until_next_partition(plan_id: str) -> Any:
+        def make_room_until_next_partition(plan_id: str) -> Any:
             partition = flotilla.runner.get_next_partition.remote(plan_id)
-            while commit:
+            while make_room:
                 if overflow := treadle.get(call(_take_overflow, query_id)):
-                    commit(overflow)
+                    make_room(overflow)
                     overflow.clear()
                 if treadle.wait([partition], timeout=_LOOK_EVERY_SECONDS)[0]:
                     break
             return partition
 
-        committing: Any = _Wrapper(flotilla)
-        committing.runner = _Wrapper(flotilla.runner)
-        committing.runner.get_next_partition = SimpleNamespace(remote=commit_until_next_partition)
+        watching: Any = _Wrapper(flotilla)
+        watching.runner = _Wrapper(flotilla.runner)
+        watching.runner.get_next_partition = SimpleNamespace(remote=make_room_until_next_partition)
         try:
-            return (yield from stream_plan(committing, *arguments))
+            return (yield from stream_plan(watching, *arguments))
         finally:
             if treadle.is_initialized():  # An iterator that was left unfinished may outlast its job.
                 ended = call(_end, query_id)

@@ -139,12 +139,25 @@ def _write_on_workers(
         _note_changes(folder, paths)
         _commit(staging, spool, tasks)
 
+    def commit_checkpointed() -> None:
+        """A checkpoint is there to keep the work of the tasks that have finished, if their keys are known."""
+        if spool.checkpoints and not any(task.seals_early for task in handovers):
+            tasks = list(zip(handovers, treadle.get([task.seals for task in handovers]), strict=True))
+            handovers[:] = [task for task, seals in tasks if not seals]
+            commit([task for task, seals in tasks if seals])
+
+    def make_room(tasks: list[Handover]) -> None:
+        handovers.extend(tasks)
+        commit_checkpointed()
+        for position, task in enumerate(handovers):
+            if task.size:
+                batch = staging.set_aside(Batch(treadle.get(task.files), task.contents))
+                handovers[position] = task._replace(contents=batch.contents, size=0)
+
     try:
-        listed, metadata = _spooling(Writing(spool, handovers, commit), lambda: runner.run(plan))
+        listed, metadata = _spooling(Writing(spool, handovers, make_room), lambda: runner.run(plan))
     except Exception:
-        # A checkpoint is there to keep the work of the tasks that have finished, if their keys are known.
-        if not any(task.seals_early for task in handovers):
-            commit([task for task in handovers if treadle.get(task.seals)])
+        commit_checkpointed()
         raise
     targets = listed.value._get_merged_micropartition(plan.schema()).get_column(0).to_pylist()
     assert sorted(committed + _targets_of(handovers)) == sorted(targets), "Daft lists the files of the tasks that count"

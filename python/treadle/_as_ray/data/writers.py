@@ -26,7 +26,7 @@ import treadle
 from treadle._output.attempt import Attempt, Staged
 from treadle._output.errands import Errands, call_under, current_umask
 from treadle._output.folder import Folder, absolute, is_hidden
-from treadle._output.staging import Batch, Staging, room_for_staged_bytes
+from treadle._output.staging import Batch, Staging
 
 
 class _Files(SimpleNamespace):
@@ -55,15 +55,12 @@ def _contents_of(block: Any) -> Any:
 
 def _commit(staging: Staging, blocks: Iterable[Any]) -> tuple[int, int, list[None]]:
     """Returns the fields of Data's `WriteResult`."""
-    errands, room, waiting = Errands(), room_for_staged_bytes(), list[Batch]()
-    all_rows = all_bytes = tasks = waiting_bytes = 0
+    errands, waiting = Errands(), list[Batch]()
+    all_rows = all_bytes = tasks = 0
     for block in blocks:
         rows, size, files, staged_bytes = treadle.get(errands.start(_summary_of, block))
         all_rows, all_bytes, tasks = all_rows + rows, all_bytes + size, tasks + 1
-        waiting.append(Batch(files, block, _contents_of))
-        if (waiting_bytes := waiting_bytes + staged_bytes) > room:
-            staging.commit(waiting)
-            waiting, waiting_bytes = [], 0
+        waiting.append(staging.hold(Batch(files, block, _contents_of), staged_bytes))
     staging.commit(waiting)
     return all_rows, all_bytes, [None] * tasks
 

@@ -77,7 +77,8 @@ class _LocalFrame:
                 write = texts.write_next if self._method == "to_csv" else partial(files.write, row)
                 frame = _joined(*treadle.get(row)) if self._method == "to_sql" else _having(self._method, write)
                 map_func(frame, **{"partition_idx": number} if enumerate_partitions else {})
-            files.commit(len(files.results))
+            files.collect(len(files.results))
+            staging.commit(files.finished)
         return []
 
     def apply_full_axis(self, _axis: int, func: Any, enumerate_partitions: bool = False, **_: Any) -> Any:
@@ -95,11 +96,14 @@ class _Files:
     def __init__(self, method: str, staging: Staging) -> None:
         self._method, self._staging = method, staging
         self.results: list[list[ObjectRef[Any]]] = []
+        self.finished: list[Batch] = []
         self._cpus = max(1, int(treadle.cluster_resources().get("CPU", 0)))
 
-    def commit(self, count: int) -> None:
-        """Commits the oldest results, whose room in the stores is then free."""
-        self._staging.commit(Batch(treadle.get(staged), contents) for staged, contents in self.results[:count])
+    def collect(self, count: int) -> None:
+        """Waits for the oldest results, and has them held until the commit."""
+        for staged, contents in self.results[:count]:
+            files, size = treadle.get(staged)
+            self.finished.append(self._staging.hold(Batch(files, contents), size))
         del self.results[:count]
 
     def close(self) -> None:
@@ -113,7 +117,7 @@ class _Files:
             folder = self._staging.callers_folder(fs, posixpath.dirname(target))
             if folder and is_plain:
                 if len(self.results) >= _FILES_FOR_EACH_CPU * self._cpus:
-                    self.commit(self._cpus)
+                    self.collect(self._cpus)
                 options = options | {"storage_options": None}
                 self.results.append(_STAGE.remote(folder, posixpath.basename(target), self._method, options, *row))
                 return
@@ -156,11 +160,13 @@ def _joined(*row: Any) -> Any:
     return pandas.concat(row, axis=1)
 
 
-def _stage(folder: Folder, name: str, method: str, options: dict[str, Any], *row: Any) -> tuple[list[Staged], Any]:
+def _stage(
+    folder: Folder, name: str, method: str, options: dict[str, Any], *row: Any
+) -> tuple[tuple[list[Staged], int], Any]:
     """pandas is given a path with the file's own name, since it may infer a compression or make a folder of it."""
     with Attempt() as attempt, attempt.stand_in_for(folder) as scratch:
         getattr(_joined(*row), method)(posixpath.join(scratch, name), **options)
-    return attempt.staged, attempt.contents
+    return (attempt.staged, attempt.size), attempt.contents
 
 
 def _format(buffer_type: type, options: dict[str, Any], *row: Any) -> Any:

@@ -2,8 +2,6 @@
 """Under a checkpoint, Daft calls `into_batches` and writes 400 MB, on a node that may store and spill 256 MiB.
 
 The write must finish, as a direct one does. It fails for want of room. `--control` lets the node spill 1 GiB.
-
-Cause: `_is_overflowing` in python/treadle/_as_ray/daft/workers.py commits no file before its keys can be sealed.
 """
 
 import os

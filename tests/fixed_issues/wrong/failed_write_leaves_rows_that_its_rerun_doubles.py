@@ -1,12 +1,7 @@
 # venv: .venv-ray
-"""Ray Data writes 46 MiB with a store of 100 MiB, and its last block raises. Most files stay, so the rerun doubles their rows.
-With `--daft`, a failed overwrite leaves the old and the new rows mixed. `--control` has a store of 1 GiB.
+"""Ray Data writes 46 MiB with a store of 100 MiB, and its last block raises. No file may stay, or the rerun doubles its rows.
+With `--daft`, a failed overwrite must leave only the old rows. `--control` has a store of 1 GiB.
 This needs the environment that has Ray Data, or Daft.
-
-At 9677b56d, docs/ray.md promised that files "appear when the write ends", and Ray Data's failed write left none.
-
-Cause: 0cea0f4c commits whenever the staged files fill a quarter of the stores, although they could spill, and a failure neither
-removes nor names what has been committed.
 """
 
 import os
