@@ -50,3 +50,20 @@ def test_a_shuffles_folder_that_a_task_does_not_see_is_not_read_as_empty(job, tm
         shutil.rmtree(files.path)
         with pytest.raises(UnsupportedError, match="another machine"):
             executor.submit(files.get, "x").result()
+
+
+def test_a_retried_task_does_not_add_its_rows_to_a_shuffle_again(job, tmp_path):
+    def append(files, crashes):
+        files.append({"x": b"a"})
+        files.append({"x": b"b"})
+        if crashes and not (tmp_path / "crashed").exists():
+            (tmp_path / "crashed").touch()
+            os._exit(1)
+
+    files = partd.File(str(tmp_path / "shuffle"))
+    with treadle.Executor() as executor:
+        for _ in range(2):
+            executor.submit(append, files, False).result()
+        with pytest.raises(UnsupportedError, match="rows twice"):
+            executor.submit(append, files, True).result()
+    assert files.get("x") == b"ababab"

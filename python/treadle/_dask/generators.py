@@ -2,7 +2,8 @@
 
 Many tasks hold a generator that they never use, as inside a fitted model. So each task looks afterwards whether it has
 drawn from its copy, and only then claims that generator from an actor. The original then takes that copy's state.
-A task that seeds its copy before it draws repeats nobody's numbers, and so claims nothing.
+A task that seeds its copy before it draws repeats nobody's numbers, and is never refused. But no task may draw
+from an unseeded copy after that, since it would miss the seed.
 """
 
 from __future__ import annotations
@@ -34,6 +35,8 @@ class _Origin(NamedTuple):
 _arrived: list[tuple[_Origin, Any]] = []
 # These are the states in which the running task got its copies, by their ids, until it seeds one that it has not used.
 _unseeded: dict[int, bytes] = {}
+# These are the ids of those that it has given any state before it used them.
+_assigned: set[int] = set()
 
 
 class Watch:
@@ -87,6 +90,8 @@ def _noting(seed: Callable[..., Any]) -> Callable[..., Any]:
     def seed_and_note(generator: Any, /, *arguments: Any, **options: Any) -> None:
         is_unused = (first := _unseeded.get(id(generator))) and first == pickle.dumps(generator)
         seed(generator, *arguments, **options)
+        if is_unused:
+            _assigned.add(id(generator))
         if is_unused and (seed.__name__ == "seed" or first != pickle.dumps(generator)):
             _unseeded.pop(id(generator), None)
 
@@ -120,17 +125,21 @@ def checking_draws(stage: int) -> Iterator[None]:
     before = [(origin, copy, pickle.dumps(copy), _stream_of(copy)) for origin, copy in _arrived]
     _arrived.clear()
     _unseeded.clear()
+    _assigned.clear()
     _unseeded.update({id(copy): state for _, copy, state, _ in before})
     yield
     unused = {}
     for origin, copy, state, stream in before:
         is_seeded = id(copy) not in _unseeded or _stream_of(copy) != stream
+        # A task may have assigned the state that its copy already had. NumPy's `Generator` does not show that.
+        is_unseeded = id(copy) not in _assigned and not hasattr(copy, "bit_generator")
         if (after := pickle.dumps(copy)) == state:
             unused[id(copy)] = origin, copy
-        elif not _claim(origin, None if is_seeded else stage, after):
+        elif not _claim(origin, None if is_seeded else stage, is_unseeded, after):
             raise UnsupportedError(
-                f"Several tasks draw from one {type(copy).__name__}. Each has its own copy, so they would get the "
-                "same numbers. Make the generator inside the function, or give each task its own, as `spawn` does."
+                f"Several tasks use one {type(copy).__name__}. Each has its own copy, so they would get the same "
+                "numbers, or miss each other's seeds. Make the generator inside the function, or give each task its "
+                "own, as `spawn` does."
             )
     _watch_result(unused)
 
@@ -148,25 +157,30 @@ def _watch_result(known: dict[int, tuple[_Origin, Any]]) -> None:
     generator_watcher.set(reduce)  # The result is pickled after the task's function has returned.
 
 
-def _claim(origin: _Origin, stage: int | None, state: bytes) -> bool:
+def _claim(origin: _Origin, stage: int | None, is_unseeded: bool, state: bytes) -> bool:
     if not origin.is_result:
-        return bool(treadle.get(_claims_of(origin.maker).claim.remote(origin, stage, state)))
+        return bool(treadle.get(_claims_of(origin.maker).claim.remote(origin, stage, is_unseeded, state)))
     job = treadle.get_runtime_context().get_job_id()
     with contextlib.suppress(ActorDiedError):  # It ends with the worker that has created it.
-        return bool(treadle.get(_lasting_claims_of(job).claim.remote(origin, stage)))
+        return bool(treadle.get(_lasting_claims_of(job).claim.remote(origin, stage, is_unseeded)))
     _lasting_claims_of.cache_clear()
-    return bool(treadle.get(_lasting_claims_of(job).claim.remote(origin, stage)))
+    return bool(treadle.get(_lasting_claims_of(job).claim.remote(origin, stage, is_unseeded)))
 
 
 class _Claims:
     def __init__(self) -> None:
         self._first: dict[_Origin, int] = {}
+        self._seeded: set[_Origin] = set()
         self._copies: dict[int, bytes] = {}
 
-    def claim(self, origin: _Origin, stage: int | None, copy: bytes | None = None) -> bool:
+    def claim(self, origin: _Origin, stage: int | None, is_unseeded: bool, copy: bytes | None = None) -> bool:
         """A task that has seeded its copy gives no stage."""
         if copy is not None:
             self._copies[origin.number] = copy
+        if stage is None:
+            self._seeded.add(origin)
+        elif is_unseeded and origin in self._seeded and origin not in self._first:
+            return False
         return stage is None or self._first.setdefault(origin, stage) == stage
 
     def copies(self) -> dict[int, bytes]:

@@ -6,7 +6,9 @@ Zarr reads a missing chunk as fill values. partd, through which Dask shuffles, r
 from __future__ import annotations
 
 import copy
+import functools
 import os
+import weakref
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -16,6 +18,8 @@ from treadle.exceptions import UnsupportedError
 
 # The folders of the arrays that this process has had written. A copy that was sent with the job's files is out of date.
 changed_arrays: set[str] = set()
+# The shuffles' folders to which each running attempt has added rows.
+_appended: weakref.WeakKeyDictionary[_native.Task, set[str]] = weakref.WeakKeyDictionary()
 
 
 def _reduce_array(array: Any) -> Any:
@@ -76,7 +80,9 @@ def _reduce_shuffle(files: Any) -> Any:
 
 def _restore_shuffle(kind: Any, path: str) -> Any:
     if os.path.isdir(path):
-        return kind(path)
+        files = kind(path)
+        files.append = functools.partial(_append_once, files)
+        return files
     if _native.is_connected() and _native.identity()["is_worker"]:
         raise UnsupportedError(
             f"This shuffle goes through the folder {path} of another machine. Call enable_dask_on_treadle() from "
@@ -86,6 +92,21 @@ def _restore_shuffle(kind: Any, path: str) -> Any:
     files = object.__new__(kind)
     vars(files).update(path=path, _explicitly_given_path=True)
     return files
+
+
+def _append_once(files: Any, *arguments: Any, **options: Any) -> None:
+    """Nothing can take an earlier attempt's rows out of the files again."""
+    if (task := _native.current_task()) is not None and files.path not in _appended.setdefault(task, set()):
+        try:
+            task_id = import_module("treadle").get_runtime_context().get_task_id()
+            Path(files.path, f".appended-{task_id}").touch(exist_ok=False)
+        except FileExistsError:
+            raise UnsupportedError(
+                "A task of this shuffle on disk was run again, and would add its rows twice. Call "
+                "enable_dask_on_treadle() from treadle.util.dask before you build the graph, and compute it with that."
+            ) from None
+        _appended[task].add(files.path)
+    type(files).append(files, *arguments, **options)
 
 
 REDUCERS = {"partd.file": _reduce_shuffle, "zarr.core.array": _reduce_array}

@@ -1,10 +1,7 @@
 """One delayed call seeds a shared generator, and a later one, which depends on it, draws. The draw ignores the seed, in silence.
 
 docs/dataframes.md: tasks that share a generator raise `UnsupportedError`, and otherwise the answer is Dask's own.
-9677b56d has it too. `--control` seeds in the task that draws.
-
-Cause: since 6628b524 a task that seeds its copy claims nothing (`checking_draws` in _dask/generators.py), so the one task that
-draws from an unseeded copy is the first claimant.
+`--control` seeds in the task that draws.
 """
 
 import random
