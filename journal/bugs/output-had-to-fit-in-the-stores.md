@@ -12,13 +12,12 @@ Every staged file stayed in the store until its query ended.
 
 ## The fix
 
-Both commit what they have staged whenever it exceeds a quarter of the stores' memory, and hold their tasks back meanwhile.
-Modin keeps at most two files for each CPU uncommitted.
+What exceeds a quarter of the stores' memory moves to a file without a name, and the tasks are held back meanwhile.
+An earlier attempt committed it, so [a failed write left files](failed-write-left-its-first-files.md).
 
 ## The cost
 
-A write of that size which fails leaves some whole files, as a direct write does. Parking them in an unnamed file in the
-output would avoid that, but all bytes would pass through the driver, and NFS shows such a file.
+Those bytes pass through the driver.
 
 ## The test
 
