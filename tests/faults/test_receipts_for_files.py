@@ -42,6 +42,8 @@ def submit(tmp_path):
         (["mkdir -p a/b", "echo 1 > a/b/result"], "a/b/result"),
         (["true", "echo 2 > data"], "data"),
         (["true", "echo 1 > ../result"], "../result"),
+        (["true", "mkdir ../../out; echo 1 > ../../out/result"], "../../out/result"),
+        (["true", "echo 1 > scratch; rm scratch", "echo 1 > scratch; mv scratch result"], "result"),
         (["true", "cp -p data result"], "result"),
         (["echo 1 > scratch", "rm scratch"], None),
         (["echo 1 > scratch", "mkdir a; echo 1 > a/result", "rm scratch"], "a/result"),
@@ -73,6 +75,23 @@ def test_a_job_fails_for_a_file_on_a_node_that_its_driver_has_started(submit):
     done = submit("treadle.get(shell.remote('echo 1 > result'))", "local")
     assert done.returncode == 75 and 'such as "result"' in done.stderr
     assert submit("treadle.get(shell.remote('echo 1 > result'))", "local", "--discard-files").returncode == 0
+
+
+@pytest.mark.parametrize("writer", ["os.system({!r})", "treadle.get(far.remote({!r}))"], ids=["command", "task"])
+@pytest.mark.parametrize("steps", [2, 8])
+def test_a_job_fails_for_a_file_far_above_its_copy(writer, steps, submit, tmp_path):
+    path = "../" * steps + "result"
+    done = submit(writer.format(f"echo 1 > {path}"), "", "--working-dir", tmp_path / "project")
+    assert done.returncode == 75 and path in done.stderr, done
+
+
+def test_a_job_fails_for_what_it_left_on_another_cluster(submit):
+    with Fleet() as other:
+        address, program = other.start()[0].address, "treadle.get(shell.remote('echo 1 > result'))"
+        done = submit(program, address)
+        assert done.returncode == 75 and 'such as "result"' in done.stderr, done
+        assert submit(program, address, "--discard-files").returncode == 0
+        assert submit("treadle.get(shell.remote('true'))", address).returncode == 0
 
 
 def test_a_job_fails_for_a_file_whichever_node_its_driver_is_attached_to(tmp_path):

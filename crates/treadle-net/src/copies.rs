@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-/// The name of the copy in its enclosure.
-pub const COPY: &str = "job-folder";
+/// The path of the copy in its enclosure. It is deep, so that a path such as `../../results` stays within that.
+pub const COPY: &str = "_/_/_/_/_/_/_/job-folder";
 const SEAL: &str = ".treadle-seal";
 /// `_runtime_env/uv_inputs.py` puts the last two beside a copy, to end uv's search for settings.
 const OWN_EMPTY_FILES: [&str; 3] = [SEAL, "uv.toml", "pyproject.toml"];
@@ -46,7 +46,9 @@ pub fn seal(enclosure: &Path) -> io::Result<()> {
         }
         thread::sleep(Duration::from_millis(1));
     }
-    File::open(enclosure)?.set_modified(UNIX_EPOCH + Duration::from_secs(unpacked_time(Path::new(""), 0) as u64))
+    let time_of_folders = UNIX_EPOCH + Duration::from_secs(unpacked_time(Path::new(""), 0) as u64);
+    let mut above = Path::new(COPY).ancestors().skip(1);
+    above.try_for_each(|folder| File::open(enclosure.join(folder))?.set_modified(time_of_folders))
 }
 
 /// Returns the path from the copy to a file that is not as it was unpacked, apart from Python's cache of bytecode. `on_folder` is
@@ -55,8 +57,8 @@ pub fn written_file(enclosure: &Path, on_folder: impl FnMut(&Path)) -> Option<Pa
     let sealed_at = enclosure.join(SEAL).metadata().ok().map(|it| changed_at(&it));
     find_in_files(enclosure, on_folder, |path, status| {
         let Ok(in_copy) = path.strip_prefix(COPY) else {
-            let is_own = status.len() == 0 && OWN_EMPTY_FILES.map(Path::new).contains(&path);
-            return (!is_own).then(|| Path::new("..").join(path));
+            let is_own = status.len() == 0 && OWN_EMPTY_FILES.iter().any(|name| path.ends_with(name));
+            return path_from_copy(path).filter(|_| !is_own);
         };
         let has_its_time = matches!(status.mtime().wrapping_sub(unpacked_time(in_copy, status.len())), 0 | 1);
         // Some file systems keep only whole seconds.
@@ -67,6 +69,12 @@ pub fn written_file(enclosure: &Path, on_folder: impl FnMut(&Path)) -> Option<Pa
         };
         (!has_its_time || (needs_reading && !has_its_contents())).then(|| in_copy.to_owned())
     })
+}
+
+fn path_from_copy(in_enclosure: &Path) -> Option<PathBuf> {
+    let mut above = Path::new(COPY).ancestors().enumerate();
+    above
+        .find_map(|(steps, folder)| Some(Path::new(&"../".repeat(steps)).join(in_enclosure.strip_prefix(folder).ok()?)))
 }
 
 fn find_in_files<T>(

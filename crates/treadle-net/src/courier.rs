@@ -19,6 +19,7 @@ use crate::discovery::{Home, split_address};
 use crate::error::{Error, Result};
 use crate::handshake::Hello;
 use crate::key::ClusterKey;
+use crate::loss_notices;
 use crate::system::now;
 
 /// A node waits this long for a report to be copied before it answers.
@@ -68,7 +69,10 @@ impl Courier {
             let (mut to_try_again, mut has_met_silence) = (Vec::new(), false);
             for route in routes {
                 let receipt = self.send_by(&route, time_limit).map(|(receipt, warnings)| {
-                    warnings.iter().filter(|_| !has_warned).for_each(|warning| warn(warning));
+                    warnings
+                        .iter()
+                        .filter(|it| !has_warned && loss_notices::pass_on(it).is_none())
+                        .for_each(|warning| warn(warning));
                     has_warned |= !warnings.is_empty();
                     receipt
                 });

@@ -16,6 +16,7 @@ mod handshake;
 pub mod heartbeat;
 mod key;
 mod link;
+pub mod loss_notices;
 mod machine;
 pub mod memory;
 pub mod memory_limits;

@@ -34,8 +34,9 @@ class CodeCache(FolderCache):
 
     def copy_for_this_job(self, kind: Kind, digest: str, create: Callable[[str], None]) -> str:
         def enclose(enclosure: str) -> None:
-            os.mkdir(enclosure)
-            create(_native.copy_within(enclosure))
+            copy = _native.copy_within(enclosure)
+            os.makedirs(os.path.dirname(copy))
+            create(copy)
             _native.seal_copy(enclosure)
 
         name = f"{_native.identity()['job_id']}-{kind}-{digest}"

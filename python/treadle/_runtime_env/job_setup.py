@@ -256,7 +256,8 @@ class JobSetup(NamedTuple):
     def _in_copy(self, folder: str) -> str:
         """Returns this worker's counterpart of a folder that lies in another process's copy of the `working_dir`."""
         for package in (package for package in self.code_packages if package.is_working_dir):
-            _, is_in_a_workers_copy, rest = folder.partition("/".join(_working_copy.split("/")[-2:]))
+            depth = len(_native.copy_within("enclosure").split("/"))
+            _, is_in_a_workers_copy, rest = folder.partition("/".join(_working_copy.split("/")[-depth:]))
             if (part := rest if is_in_a_workers_copy else package.part_at(folder)) is not None:
                 with contextlib.suppress(OSError):
                     os.makedirs(_working_copy + part, exist_ok=True)  # An ignore file may have left it out.

@@ -2,13 +2,17 @@
 //!
 //! `_runtime_env/code_cache.py` makes the copies, and names them `JOB-KIND-DIGEST`.
 
+use std::ffi::OsStr;
 use std::fs;
+use std::io::ErrorKind;
+use std::mem::{self, MaybeUninit};
 use std::os::fd::OwnedFd;
-use std::path::Path;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
-use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
-use rustix::io::read;
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use treadle_core::protocol::ids::JobId;
+use treadle_core::{Map, Set};
 use treadle_net::copies::written_file;
 
 /// A search that is repeated only if a copy has changed, since that may have 50,000 files and a task may take microseconds.
@@ -16,30 +20,62 @@ use treadle_net::copies::written_file;
 pub struct CopySearch {
     /// The kernel queues an event here before the call that makes the change returns.
     changes: Option<OwnedFd>,
-    /// Whether each folder that the last search saw is watched, and no event has been taken since. Watches are rationed.
+    /// Whether each folder that the last search saw is watched, and all that has changed since is in `touched`. Watches are
+    /// rationed.
     is_watched: bool,
+    folder_of_watch: Map<i32, PathBuf>,
+    touched: Set<PathBuf>,
     pub found: Option<String>,
 }
 
 impl CopySearch {
     /// Whether `found` still holds. This never waits for a disk.
     pub fn is_current(&mut self) -> bool {
-        self.is_watched = self.is_watched && !self.take_events();
-        self.is_watched
+        self.take_events(1);
+        self.is_watched && self.touched.is_empty()
     }
 
-    fn take_events(&self) -> bool {
-        self.changes.as_ref().is_some_and(|changes| read(changes, &mut [0; 4096]).is_ok())
+    fn take_events(&mut self, mut reads_left: usize) {
+        let Some(changes) = &self.changes else { return };
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let mut events = inotify::Reader::new(changes, &mut buffer);
+        while reads_left > 0
+            && let Ok(event) = events.next()
+        {
+            match self.folder_of_watch.get(&event.wd()).zip(event.file_name()) {
+                // What was moved is not gone, although nothing has its name.
+                Some((folder, name)) if !event.events().intersects(ReadFlags::MOVED_FROM | ReadFlags::MOVED_TO) => {
+                    self.touched.insert(folder.join(OsStr::from_bytes(name.to_bytes())));
+                }
+                _ => self.is_watched = false,
+            }
+            reads_left -= usize::from(events.is_buffer_empty());
+        }
+    }
+
+    /// Whether the copies were clean at the last search, and all that has been touched since is gone, as temporary files are.
+    fn is_still_clean(&mut self) -> bool {
+        /// The kernel's queue fits in this many reads. What a busy writer adds meanwhile only causes another look.
+        const MOST_READS: usize = 1024;
+        self.take_events(MOST_READS);
+        let is_gone = |path: &PathBuf| path.symlink_metadata().is_err_and(|it| it.kind() == ErrorKind::NotFound);
+        let are_gone = mem::take(&mut self.touched).iter().all(is_gone);
+        // One of them may have been moved just now.
+        self.take_events(MOST_READS);
+        are_gone && self.is_watched && self.found.is_none()
     }
 
     pub fn repeat(mut self, code: &Path, job: JobId) -> Self {
-        /// The kernel's queue fits in this many reads. What a busy writer adds meanwhile only causes another search.
-        const MOST_READS: usize = 1024;
+        if self.is_still_clean() {
+            return self;
+        }
         self.changes = self.changes.or_else(|| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok());
-        (0..MOST_READS).take_while(|_| self.take_events()).for_each(drop);
         let (mut is_watched, names) = (true, WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::MOVE);
+        let mut folder_of_watch = Map::default();
         let mut watch = |folder: &Path, events| {
-            is_watched &= self.changes.as_ref().is_some_and(|it| inotify::add_watch(it, folder, events).is_ok());
+            let added = self.changes.as_ref().and_then(|it| inotify::add_watch(it, folder, events).ok());
+            is_watched &= added.is_some();
+            folder_of_watch.extend(added.map(|it| (it, folder.to_owned())));
         };
         // A later task may bring a new copy, even the node's first.
         if let Some(parent) = code.parent().filter(|_| !code.exists()) {
@@ -51,7 +87,7 @@ impl CopySearch {
         // A write through a mapping shows only when the file is closed.
         let writes = names | WatchFlags::MODIFY | WatchFlags::ATTRIB | WatchFlags::CLOSE_WRITE;
         let found = find_written(code, job, |folder| watch(folder, writes));
-        Self { is_watched, found, ..self }
+        Self { is_watched, folder_of_watch, touched: Set::default(), found, ..self }
     }
 }
 

@@ -10,7 +10,7 @@ use std::mem::discriminant;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, fmt, fs};
+use std::{fmt, fs};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -22,6 +22,7 @@ use treadle_core::node::Event;
 use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::time::Time;
+use treadle_net::loss_notices::{self, LOSS_PREFIX};
 
 use super::copy_search::{find_written, names_of_copies};
 use super::receipts::Custodian;
@@ -32,8 +33,6 @@ use crate::daemon::inbox::Inbox;
 /// The subfolder of a node's folder in which workers unpack the code that drivers send. It is emptied without asking, so it
 /// has a name that no user would choose.
 pub const CODE: &str = "treadle-code";
-/// A driver's own node is no part of its command's cluster. It gives its losses as notices that begin like this, in JSON.
-pub const LOSS_PREFIX: &str = "loss: ";
 const MOST_KEPT: usize = 1024;
 const MOST_KEPT_OF_A_KIND: usize = 8;
 
@@ -59,6 +58,12 @@ pub enum Lost {
     Work(String),
     /// Nothing is lost, but the files in this folder are not where the driver would look for them.
     Elsewhere(String),
+}
+
+impl Loss {
+    fn as_notice(&self) -> String {
+        format!("{LOSS_PREFIX}{}", serde_json::json!(self))
+    }
 }
 
 impl fmt::Display for Loss {
@@ -202,7 +207,7 @@ impl Leftovers {
     /// Takes word that these jobs or commands have ended. Returns their losses, and whether no more can follow.
     pub async fn losses_of(&self, ids: &[JobId], time: Duration) -> (Vec<Loss>, bool) {
         let mut custodians = self.state.borrow().custodians.clone();
-        custodians.retain(|_, custodian| ids.contains(&custodian.command));
+        custodians.retain(|job, custodian| ids.contains(job) || ids.contains(&custodian.command));
         let jobs = Vec::from_iter(ids.iter().chain(custodians.keys()).copied());
         jobs.iter().for_each(|&job| self.on_job_ended(job));
         let are_cleared = |state: &State| jobs.iter().all(|job| !state.jobs.contains_key(job));
@@ -233,11 +238,8 @@ impl Leftovers {
         self.keep(loss.clone());
         if let Some(custodian) = self.custodian_of(loss.job) {
             tokio::spawn(async move { custodian.send(false).await });
-        } else if let Some(path) = env::var_os("TREADLE_JOB_FAILURES").filter(|_| self.is_embedded)
-            && matches!(loss.what, Lost::Files(_) | Lost::Work(_))
-        {
-            let line = format!("{LOSS_PREFIX}{}\n", serde_json::json!(loss));
-            let _ = fs::File::options().append(true).open(path).and_then(|mut pipe| pipe.write_all(line.as_bytes()));
+        } else if self.is_embedded && matches!(loss.what, Lost::Files(_) | Lost::Work(_)) {
+            loss_notices::pass_on(&loss.as_notice());
         }
     }
 
@@ -308,10 +310,32 @@ pub async fn ask_for_losses(context: &Arc<Context>, id: JobId, patience: Duratio
     others.chain([(context.member.id, own)]).collect()
 }
 
-/// Returns the losses of a driver that was not submitted, as far as they are known in time. Files come first.
-pub async fn losses_everywhere(context: &Arc<Context>, job: JobId, patience: Duration) -> BTreeSet<Loss> {
-    let losses = ask_for_losses(context, job, patience).await.into_values().flat_map(|(losses, _)| losses);
-    losses.filter(|loss| !matches!(loss.what, Lost::Work(_))).collect()
+/// Returns the lines that tell an ended driver of its losses, as far as they are known in time. Files come first.
+///
+/// The node of a submitted command collects those itself, unless it is in another cluster. Its driver then gets notices to pass on.
+pub async fn losses_for_driver(
+    context: &Arc<Context>,
+    job: JobId,
+    command: Option<JobId>,
+    patience: Duration,
+) -> Vec<String> {
+    if let Some(command) = command {
+        let membership = context.inbox.membership().await.unwrap_or_default();
+        if context.jobs.leftovers.is_embedded || membership.iter().any(|it| it.member.id == command.driver.home) {
+            return Vec::new();
+        }
+    }
+    let answers = ask_for_losses(context, job, patience).await;
+    let losses = BTreeSet::from_iter(answers.into_values().flat_map(|(losses, _)| losses));
+    let line = |loss: &Loss| match (&loss.what, command) {
+        (Lost::Work(_), None) => None,
+        (_, None) => Some(loss.to_string()),
+        (_, Some(_)) => Some(loss.as_notice()),
+    };
+    // Only the first few lines are sent, so those that fail no job go last.
+    let (minor, major): (Vec<_>, Vec<_>) =
+        losses.iter().partition(|it| matches!(it.what, Lost::Processes(_) | Lost::Elsewhere(_)));
+    major.into_iter().chain(minor).filter_map(line).collect()
 }
 
 /// Call this when the node has left, and its workers are gone. Its log goes with it, so the losses of the jobs that go on are

@@ -48,7 +48,7 @@ use treadle_net::courier::TIME_TO_COPY;
 use self::census::{Intents, Sighting, Subject};
 pub use self::leftovers::CODE;
 pub(super) use self::leftovers::{Leftovers, leave_losses};
-use self::leftovers::{Loss, losses_everywhere};
+use self::leftovers::{Loss, losses_for_driver};
 use self::lives::Standbys;
 pub use self::once::{Acceptance, Submitted};
 pub(super) use self::receipts::Custodian;
@@ -436,17 +436,15 @@ pub(super) async fn take_last_report(mut link: Link, context: Arc<Context>, job:
         timeout(GIVE_UP_AFTER, poll_fn(|cx| link.poll_receive(cx, &mut reports))).await.ok()?.ok()?;
     }
     let report: Box<DriverReport> = reports.pop()?;
-    let is_submitted = report.origin.submission.is_some();
+    let command = report.origin.submission;
     if report.shows_success() {
         context.inbox.send(Event::DriverSucceeded(job.driver)).await;
     }
     Jobs::on_event(&context, job, JobEvent::Reported(report));
     context.inbox.send(Event::DriverLeft(job.driver)).await;
-    // The node of a submitted command collects these itself.
-    let losses =
-        async { if is_submitted { Default::default() } else { losses_everywhere(&context, job, TIME_TO_COPY).await } };
-    let (copied, losses) = tokio::join!(timeout(TIME_TO_COPY, await_second_copy(&context)), losses);
-    let warnings: Vec<String> = losses.iter().take(MOST_LAST_WARNINGS).map(Loss::to_string).collect();
+    let warnings = losses_for_driver(&context, job, command, TIME_TO_COPY);
+    let (copied, mut warnings) = tokio::join!(timeout(TIME_TO_COPY, await_second_copy(&context)), warnings);
+    warnings.truncate(MOST_LAST_WARNINGS);
     let receipt = match copied {
         _ if is_leaving(&context).await => Receipt::Leaving,
         Ok(Some(())) => Receipt::Safe,

@@ -18,9 +18,10 @@ use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::{JobEnding, JobOrigin};
 use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::time::Time;
+use treadle_net::loss_notices::LOSS_PREFIX;
 
 use super::census::Subject;
-use super::leftovers::{LOSS_PREFIX, Loss, Lost};
+use super::leftovers::{Loss, Lost};
 use super::receipts::{Receipts, Statement};
 use super::runner::{self, Notices, Runner};
 use super::starts;
