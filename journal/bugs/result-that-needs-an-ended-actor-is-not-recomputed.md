@@ -5,7 +5,9 @@
 In storm 5034002229 at 2f53c228, a rerun was given the handle of an actor whose every handle had been dropped, and its call failed.
 On real processes, a result whose task had called such an actor ends in a final `ObjectLostError` once its only copy is destroyed.
 
-Found by the simulator.
+The first fix missed a handle inside an object, an actor that was found by name, and a task that was submitted after the actor's end.
+
+Found by the simulator, and by a black-box test of reruns.
 
 ## The cause
 
@@ -15,10 +17,10 @@ its resources.
 ## The fix
 
 When an actor ends, the wanted results of the tasks that were given its handle get a further copy, and so do those made from them. A process does not
-hear of the end of another's actor, or of one whose handle is inside an object, so a result with `copies=1` then gets its copy at once. One lost node
-then costs nothing.
+hear of the end of another's actor, or of one whose handle is deep inside objects, so a result with `copies=1` then gets its copy at once. So does one whose task
+or subtask found an actor by name. A later task keeps such a result for its own reruns, as it would an actor's. One lost node then costs nothing.
 
-**The rest is open:** the result is still lost if every copy goes, or its only one before the further copy is made, or if its task found the actor by name.
+**The rest is open:** the result is still lost if every copy goes, or its only one before the further copy is made.
 Three ways to compute it again were built, and each did more harm than it cured.
 
 **Keeping the actor alive.** A finished task kept its refs to actors, so that an actor lived for as long as a result that may need it. The
@@ -48,8 +50,8 @@ constant, except by running its constructor and its calls again, with the effect
 
 ## The cost
 
-Such results take the room of one more copy, while nothing else needs it.
+Such results take the room of one more copy, while nothing else needs it. Those that later tasks keep count towards the lineage's budget.
 
 ## The test
 
-`test_the_results_of_tasks_that_called_an_actor_outlast_its_end_and_a_node`, and `test_a_result_that_needs_an_actor_which_has_ended`.
+`tests/faults/test_doubtful_reruns.py`, `test_the_results_of_tasks_that_called_an_actor_outlast_its_end_and_a_node`, and `test_a_result_that_needs_an_actor_which_has_ended`.

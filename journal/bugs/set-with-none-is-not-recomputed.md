@@ -60,5 +60,5 @@ with two equal strings no longer takes the fastest path.
 
 ## The test
 
-`tests/faults/test_repeatable_results.py`. The case that is still open is not fixed. The promises now list it as a limit, and
-`tests/faults/test_limits_of_reruns.py` has it as a test that is expected to fail.
+`tests/faults/test_repeatable_results.py`. A result that cannot be ordered [gets a second copy](unrepeatable-result-had-one-copy.md).
+`tests/faults/test_limits_of_reruns.py` has the loss of both as a test that is expected to fail.

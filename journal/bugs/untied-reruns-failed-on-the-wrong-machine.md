@@ -13,7 +13,7 @@ Found by an independent test of the fixes to reruns.
 ## The fix
 
 A rerun leaves only a node that is dead or leaving. Outside a bundle that asked for more than CPUs, it stays on that bundle's node.
-**Still open:** a rerun's subtask is untied even from a node that the first run had found dead.
+A run reports the nodes for which its descendants were refused. A rerun's descendants stay tied to those, since the task may count on the refusal.
 
 ## The cost
 
@@ -21,4 +21,4 @@ A result whose task is tied to a vanished machine gives errors that are not fina
 
 ## The test
 
-`tests/fixed_issues/rerun_leaves_a_paused_node_that_it_is_tied_to.py`, and `tests/fixed_issues/rerun_leaves_a_busy_bundle_for_a_machine_that_cannot_run_it.py`.
+`tests/fixed_issues/reruns_subtask_runs_where_the_first_was_unschedulable.py`, `tests/fixed_issues/rerun_leaves_a_paused_node_that_it_is_tied_to.py`, and `tests/fixed_issues/rerun_leaves_a_busy_bundle_for_a_machine_that_cannot_run_it.py`.

@@ -753,6 +753,9 @@ class Task:
     def rerun_note(self) -> bytes:
         """What earlier attempts have added with `add_to_rerun_note`, as far as their results were accepted."""
 
+    def note_unrepeatable(self) -> None:
+        """Says that a rerun may pickle the same result differently, so that the result needs a second copy."""
+
     def add_to_rerun_note(self, more: bytes) -> None:
         """Leaves something for the task's later attempts, if the result or item that is being encoded is accepted."""
 

@@ -94,8 +94,8 @@ def test_a_result_that_needs_an_actor_which_has_ended():
             assert get_eventually(result) == bytes(MIB)
 
 
-@still_open("the bytes of such a set depend on addresses")
-def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart():
+@pytest.mark.parametrize("lost", [1, pytest.param(2, marks=still_open("the bytes of such a set depend on addresses"))])
+def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart(lost):
     class Token:
         pass
 
@@ -114,5 +114,7 @@ def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart():
         with treadle.init(home.address):
             result = treadle.remote(**AT_WORK)(link_each_to_three_others).remote()
             treadle.wait([result], fetch_local=False)
-            fleet.restart(doomed, folder="none")
+            fleet.start(resources="work=1")
+            eventually(lambda: len(treadle.nodes()) == 3)
+            fleet.kill(*[doomed, home][:lost])
             assert len(get_eventually(result)[0]) == 3000

@@ -24,9 +24,10 @@ _MOST_STEPS = 1_000_000
 _Edge = tuple[int, int, int]
 
 
-def canonical_ranks(colours: list[int], edges: list[_Edge]) -> list[int]:
-    """Returns a different rank for each vertex."""
-    return _ranks_in(_Search().order(_Graph(colours, edges), 0, is_extra=False))
+def canonical_ranks(colours: list[int], edges: list[_Edge]) -> tuple[list[int], bool]:
+    """Returns a different rank for each vertex, and whether the search stayed within its limits."""
+    search = _Search()
+    return _ranks_in(search.order(_Graph(colours, edges), 0, is_extra=False)), search.is_complete
 
 
 def _ranks_in(order: list[int]) -> list[int]:
@@ -74,6 +75,7 @@ class _Graph(NamedTuple):
 class _Search:
     def __init__(self) -> None:
         self._steps_left = _MOST_STEPS
+        self.is_complete = True
 
     def order(self, graph: _Graph, level: int, *, is_extra: bool) -> list[int]:
         """Lists the vertices. `is_extra` says whether the search has another order to fall back on."""
@@ -82,6 +84,7 @@ class _Search:
         self._steps_left -= is_extra * (len(graph.colours) + len(graph.edges))
         partition = _Partition(graph.colours, graph.edges)
         if level == _MOST_LEVELS:
+            self.is_complete = False
             partition.single_out_any()
         if len(partition.cells) == len(graph.colours):
             return _ranks_in(partition.cell_of)
@@ -100,6 +103,7 @@ class _Search:
         interchangeable, tried = _Groups(len(graph.colours)), set[int]()
         for vertex in cell:
             if orders and self._steps_left < len(graph.colours) + len(graph.edges):
+                self.is_complete = False
                 break
             if interchangeable.leader_of(vertex) in tried:
                 continue

@@ -40,6 +40,7 @@ from treadle._serialization import (
     type_hints,
 )
 from treadle._serialization.imports import import_module, loads
+from treadle._serialization.rerun_notes import note_unrepeatable
 from treadle._serialization.twins import Twins
 from treadle.exceptions import SerializationError
 
@@ -346,6 +347,7 @@ class _ResultPickler(_Pickler):
         except SerializationError as error:
             if not _is_too_deep(error):
                 raise
+            note_unrepeatable()
             return _SecondTry(reductions, self._out_of_band).parts(value, is_one_of_several=is_one_of_several)
 
     def dump(self, value: object) -> None:

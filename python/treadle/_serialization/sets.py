@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 
 from treadle._native import ObjectRef
 from treadle._serialization.canonical_order import canonical_ranks
+from treadle._serialization.rerun_notes import note_unrepeatable
 
 # A member may refer to a whole graph of objects. A fingerprint follows only this many mutable links, and reads only
 # this many items of each list or dict.
@@ -83,7 +84,9 @@ class Orderer:
                     objects.append(part)
                 edges.append((number, place, numbers[id(part)]))
             colours[number] = hash((label, *sorted(scalars)))
-        ranks = canonical_ranks([colours[number] for number in range(len(objects))], edges)
+        ranks, is_canonical = canonical_ranks([colours[number] for number in range(len(objects))], edges)
+        if not is_canonical:
+            note_unrepeatable()
         return {id(each): (rank, each) for each, rank in zip(objects, ranks, strict=True)}
 
     def _split(self, value: Any) -> tuple[object, Iterable[Any]]:

@@ -127,6 +127,7 @@ pub fn template(name: &str) -> Template {
         concurrency: 1,
         replaces: None,
         serves_rerun: None,
+        refused_nodes: Default::default(),
         has_lacked_room: false,
         left_bundle: None,
         tenure: None,

@@ -28,8 +28,8 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, Re
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
 use crate::protocol::message::{
-    ChildPolicy, ErrorItem, ExplainTarget, Explanation, InputCursor, ListingOf, NamedActor, OwnerToNode, OwnerToOwner,
-    PrintedLines,
+    Caveats, ChildPolicy, ErrorItem, ExplainTarget, Explanation, InputCursor, ListingOf, NamedActor, OwnerToNode,
+    OwnerToOwner, PrintedLines,
 };
 use crate::protocol::metrics::{Measurement, Series};
 use crate::protocol::piece;
@@ -319,12 +319,19 @@ impl Owner {
 
     pub(super) fn start_task(&mut self, id: RecordId, mut submission: Submission) {
         self.worker.intake().note_doubt(SideEffect::CalledTreadle);
+        // An earlier task may have looked the actor up, and left its handle in a global.
+        if submission.target.actor().and_then(|it| self.objects.get(it)).is_some_and(|it| it.was_found_by_name()) {
+            self.note_unrepeatable();
+        }
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
         let parent = submission.parent;
         let rerun = parent.and_then(|it| worker.rerun_served_by(it));
         // An actor outlives the task that creates it, so its constructor is no leftover.
         if let Some(rerun) = rerun.filter(|_| submission.template.kind != Kind::Actor) {
             Arc::make_mut(&mut submission.template).serves_rerun = Some(rerun);
+        }
+        if let Some(nodes) = parent.filter(|_| rerun.is_some()).and_then(|it| worker.nodes_refused_to(it)) {
+            Arc::make_mut(&mut submission.template).refused_nodes = nodes.clone();
         }
         // An actor that needs no tenure still passes its creators on to its own actors.
         if submission.template.kind == Kind::Actor || submission.template.needs_tenure() {
@@ -450,6 +457,17 @@ impl Owner {
         let operation = actors.resolve_name(ctx, objects, name, claim);
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
         Step::Pending(operation)
+    }
+
+    /// Call this once the handle that a name has led to has been acquired.
+    pub fn note_found_by_name(&mut self, actor: RecordId) {
+        self.objects.mark_found_by_name(actor);
+        self.note_unrepeatable();
+    }
+
+    /// A rerun of the running task cannot be counted on for the same bytes, even if the task is deterministic.
+    pub fn note_unrepeatable(&mut self) {
+        self.worker.note_caveats(&Caveats { may_not_repeat: true, ..Caveats::default() });
     }
 
     /// Asks whether an actor that was found by its name still lives, now that this process has acquired its handle. The

@@ -297,6 +297,10 @@ impl Owner {
             }
             let (attempt_id, cause) = (report.attempt_id, report.exception().and_then(|it| stored_cause_in(it)));
             self.progress_reporter.profiler.on_report(ctx, tasks, node, &report);
+            if let Some(caveats) = report.caveats.take() {
+                self.worker.note_caveats(&caveats);
+                tasks.note_caveats(attempt_id, *caveats);
+            }
             let note = RerunNote::take(objects, &mut report);
             tasks.on_attempt_ended(ctx, objects, placement, node, report);
             note.into_iter().for_each(|note| tasks.keep_rerun_note(objects, note));

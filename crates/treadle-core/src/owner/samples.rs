@@ -74,6 +74,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         concurrency: 1,
         replaces: None,
         serves_rerun: None,
+        refused_nodes: Default::default(),
         has_lacked_room: false,
         left_bundle: None,
         tenure: None,

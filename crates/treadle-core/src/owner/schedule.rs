@@ -246,7 +246,11 @@ impl Owner {
             Worklist::CreatorScan => objects.scan_one_creator(ctx),
             Worklist::InputLists => tasks.examine_one_input_list(ctx, objects),
             Worklist::TasksToAdvance => tasks.advance_one(ctx, objects, placement),
-            Worklist::UnschedulableTasks => tasks.fail_one_unschedulable_task(ctx, objects, placement),
+            Worklist::UnschedulableTasks => {
+                if let Some(caveats) = tasks.fail_one_unschedulable_task(ctx, objects, placement) {
+                    self.worker.note_caveats(&caveats);
+                }
+            }
             Worklist::Adoption => _ = self.if_resumable(|it, below| it.work_once(below)),
             Worklist::RefsToRelease => objects.release_one(ctx),
             Worklist::ExpiredBorrows => objects.release_one_expired_borrow(ctx),

@@ -1,5 +1,6 @@
 //! Describes what is to be run: a task's options, its function and its job.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,8 @@ pub struct Template {
     pub replaces: Option<AttemptId>,
     /// The nearest rerun that this task descends from, if there is one.
     pub serves_rerun: Option<AttemptId>,
+    /// The nodes for which the first run of this task, or of the rerun that it serves, had descendants refused.
+    pub refused_nodes: BTreeSet<NodeId>,
     /// An earlier attempt's result has waited for room in vain.
     pub has_lacked_room: bool,
     /// The bundles that a rerun was given, while it runs outside them. Its code is still told that it is in their group.

@@ -84,7 +84,9 @@ fn resolve<'py>(
         Answer::Name(None) => Ok(None),
         Answer::Name(Some(NamedActor { actor, description })) => {
             let handle = if is_weak { actor.weak_actor_handle() } else { actor.object(0) };
-            Ok(Some((ObjectRef::acquire(session, handle)?, PyBytes::new(py, &description))))
+            let handle = ObjectRef::acquire(session, handle)?;
+            session.with(|owner| owner.note_found_by_name(actor))?;
+            Ok(Some((handle, PyBytes::new(py, &description))))
         }
         Answer::Failed(object, failure) => Err(Failure::new(object, &failure).into_error(py)),
         answer => unreachable!("a name was resolved to {answer:?}"),

@@ -266,6 +266,7 @@ impl Template {
             concurrency,
             replaces: None,
             serves_rerun: None,
+            refused_nodes: Default::default(),
             has_lacked_room: false,
             left_bundle: None,
             tenure: None,

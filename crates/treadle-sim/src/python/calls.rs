@@ -227,6 +227,7 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         concurrency: 1,
         replaces: None,
         serves_rerun: None,
+        refused_nodes: Default::default(),
         has_lacked_room: false,
         left_bundle: None,
         tenure: None,

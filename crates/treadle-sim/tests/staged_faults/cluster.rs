@@ -463,6 +463,7 @@ impl Cluster {
             concurrency: 1,
             replaces: None,
             serves_rerun: None,
+            refused_nodes: Default::default(),
             has_lacked_room: false,
             left_bundle: None,
             tenure: None,

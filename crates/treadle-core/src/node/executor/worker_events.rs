@@ -78,7 +78,11 @@ impl Executor {
         if self.workers.get(worker).is_some_and(|worker| worker.stopping().is_some()) {
             return;
         }
-        let (job, kind, second_copy) = (task.job, task.batch.template.kind, task.batch.template.second_copy);
+        let (job, kind, template) = (task.job, task.batch.template.kind, &task.batch.template);
+        // `copies=1` counts on a rerun. Only a result with two copies is striped, and so has stripes to restore.
+        let second_copy = template.second_copy
+            || (template.may_be_rerun() && report.may_not_repeat())
+            || task.batch.restores.is_some();
         let storage = Storage {
             inline_bytes: task.batch.inline_bytes,
             second_copy,

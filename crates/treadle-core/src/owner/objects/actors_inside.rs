@@ -1,7 +1,7 @@
 //! Finding out whether an object that is kept for reruns keeps an actor alive.
 //!
 //! Only a record's owner knows which refs are inside it. So a question follows those refs from owner to owner, and whoever
-//! finds a living actor tells the process that asked. No answer means that there is none.
+//! finds an actor, living or ended, tells the process that asked. No answer means that there is none.
 
 use std::mem;
 
@@ -21,6 +21,10 @@ impl Objects {
         if may_have_any && self.table[id].mark_searched_for_actors() {
             self.actor_questions.push(ActorQuestion { asker: ctx.id(), about: id, inside: id, hops: 0 });
         }
+    }
+
+    pub fn mark_found_by_name(&mut self, actor: RecordId) {
+        self.table.get_mut(actor).into_iter().for_each(|it| it.mark_found_by_name());
     }
 
     pub fn on_actor_questions(&mut self, questions: Vec<ActorQuestion>) {
@@ -44,7 +48,7 @@ impl Objects {
                 let (record, further) = (self.table.get(id), ActorQuestion { inside: id, ..question });
                 if !seen.insert(id) {
                     continue;
-                } else if record.is_some_and(|it| it.is_living_actor() || it.keeps_an_actor()) {
+                } else if record.is_some_and(|it| it.is_living_actor() || it.is_ended_actor() || it.keeps_an_actor()) {
                     found.entry(question.asker).or_default().push(question.about);
                     break;
                 } else if let Some(record) = record.filter(|_| self.owns(id)) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::retries::release_source;
 use super::state::held::Hold;
 use super::state::table::{Task, TaskState};
+use super::untying::tied_nodes;
 use super::{TaskEvent, Tasks};
 use crate::owner::objects::{Objects, RecordState};
 use crate::owner::placement::{Placement, is_tied_to_expired_node};
@@ -12,7 +13,7 @@ use crate::owner::session::Context;
 use crate::owner::types::CannotForce;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::RecordId;
-use crate::protocol::message::{ChildPolicy, OwnerToNode, OwnerToOwner};
+use crate::protocol::message::{Caveats, ChildPolicy, OwnerToNode, OwnerToOwner};
 use crate::protocol::task::Kind;
 
 impl Tasks {
@@ -109,17 +110,22 @@ impl Tasks {
         }
     }
 
-    pub fn fail_one_unschedulable_task(&mut self, ctx: &mut Context, objects: &mut Objects, placement: &mut Placement) {
-        let Some((serial, failure)) = placement.next_unschedulable() else { return };
+    /// Returns what the refusal means for the reruns of the task that this process is running.
+    pub fn fail_one_unschedulable_task(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        placement: &mut Placement,
+    ) -> Option<Caveats> {
+        let (serial, failure) = placement.next_unschedulable()?;
         let id = ctx.own_record(serial);
-        if self.table.get(id).is_none_or(|task| task.state() != TaskState::Queued) {
-            return;
-        }
+        let nodes = tied_nodes(&self.table.get(id).filter(|task| task.state() == TaskState::Queued)?.template);
         if self.will_be_untied(ctx, placement, id) {
             self.enqueue(ctx, objects, placement, id);
-        } else {
-            self.fail_to_start(ctx, objects, placement, id, failure);
+            return None;
         }
+        self.fail_to_start(ctx, objects, placement, id, failure);
+        Some(Caveats { refused_nodes: nodes?.into_iter().collect(), ..Caveats::default() })
     }
 
     /// Finishes the constructor of an actor that has died, if that constructor was ever submitted. The actor's record is

@@ -15,9 +15,10 @@
 use std::mem;
 
 use super::Tasks;
+use super::prospects::may_count_on;
 use super::state::held::Hold;
 use super::state::lineage::Needs;
-use super::state::table::Task;
+use super::state::table::{Prospect, Task};
 use crate::owner::objects::{Objects, Record, RecordState};
 use crate::owner::session::Context;
 use crate::protocol::ids::{JobId, NodeId, RecordId, Span};
@@ -27,7 +28,7 @@ use crate::{Map, Set};
 /// Once the lineage has this many bytes of long arguments and functions, those of new tasks go to the store.
 const STORE_ARGUMENTS_FROM_BYTES: usize = 64 << 20;
 /// A search for actors follows only this many refs inside objects, or a chain of results would take quadratic time.
-const MOST_REFS_FOLLOWED: usize = 64;
+pub(super) const MOST_REFS_FOLLOWED: usize = 64;
 
 /// Whether keeping these objects alive is known to keep no actor alive. What is inside another process's object cannot be
 /// seen from here, and is taken to be harmless until its owner says otherwise.
@@ -77,6 +78,7 @@ impl Tasks {
     pub(super) fn add_to_lineage(&mut self, ctx: &mut Context, objects: &mut Objects, id: RecordId, is_stored: bool) {
         self.note_effects_behind(objects, id);
         let (task, mut needs) = (&self.table[id], Needs::default());
+        let mut prospect = task.prospect;
         for span in self.inputs(task).map(|input| input.span()) {
             let record = &objects[span.record];
             // A small value stays for as long as any task names it, but its own task does not. So a chain of small results
@@ -85,7 +87,11 @@ impl Tasks {
                 || record.has_task() && !self.is_being_cut(span.record) && !self.may_outlive_task_of(task, span.record);
             let can_be_had = if record.is_in_memory() { ctx.is_driver() || !is_stored } else { can_be_made() };
             if span.record.owner == ctx.id() && can_be_had && !record.has_refs_inside() {
-                continue;
+                let of_input = if record.is_in_memory() { Prospect::Good } else { self.prospect_of(span.record) };
+                if may_count_on(&task.template, of_input) {
+                    prospect = prospect.max(of_input);
+                    continue;
+                }
             }
             needs.held.push(span);
         }
@@ -96,6 +102,7 @@ impl Tasks {
         if let Some(list) = task.input_list().filter(|_| is_stored) {
             self.kept_stages.on_result(ctx, objects, id, list, self.input_lists.records(list));
         }
+        self.table[id].prospect = prospect;
         self.hold(ctx, objects, id, needs);
         let needs = self.lineage.get(id.serial).expect("it was just entered");
         let nested = if needs.holds_nested_refs { self.table[id].nested_refs() } else { &[] };
@@ -143,6 +150,10 @@ impl Tasks {
             let needs = self.lineage.get(id.serial).expect("a task that holds something is in the lineage");
             let nested = if needs.holds_nested_refs { self.table[id].nested_refs().to_vec() } else { Vec::new() };
             if is_harmless(objects, &needs.held) && is_harmless(objects, &nested) {
+                let has_actor = |span: &Span| objects.get(span.record).is_some_and(Record::keeps_an_actor);
+                if self.table[id].prospect == Prospect::Good && needs.weak.iter().any(has_actor) {
+                    self.lineage.unreviewed.insert(id.serial);
+                }
                 continue;
             }
             let all = needs.held.iter().chain(&nested).map(|&span| as_held(objects, span));
@@ -152,32 +163,6 @@ impl Tasks {
         }
         let weakened = self.inherited.weaken(|span| objects.get(span.record).is_some_and(Record::keeps_an_actor));
         objects.weaken(ctx, &weakened);
-    }
-
-    /// A rerun cannot call an actor that has ended, so the results that may need one get a further copy when it ends. This
-    /// process hears only of the ends of its own actors, whose handles it can see. For any other, a result with one replica gets
-    /// its copy at once.
-    fn copy_what_rests_on_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
-        let mut serials = mem::take(&mut self.lineage.unreviewed);
-        if mem::take(&mut self.lineage.has_actor_ended) {
-            serials.extend(mem::take(&mut self.lineage.resting_on_actors));
-        }
-        let mut at_risk = Set::default();
-        for serial in serials {
-            let (id, Some(needs)) = (ctx.own_record(serial), self.lineage.get(serial)) else { continue };
-            let has_any =
-                |test: fn(&Record) -> bool| needs.weak.iter().any(|it| objects.get(it.record).is_some_and(test));
-            if has_any(Record::is_ended_actor)
-                || (has_any(Record::keeps_an_actor) && !self.table[id].template.second_copy)
-            {
-                at_risk.insert(id);
-            } else if has_any(Record::is_living_actor) {
-                self.lineage.resting_on_actors.insert(serial);
-            }
-        }
-        if !at_risk.is_empty() {
-            self.copy_what_rests_on(ctx, objects, at_risk);
-        }
     }
 
     pub fn note_lost_holders(&mut self, ctx: &Context, objects: &Objects) {

@@ -251,7 +251,12 @@ fn ask_for_copies(ctx: &mut Context, cut: &mut Cut, shortage_ends_at: Time) {
 impl Tasks {
     /// These tasks are about to be forgotten with no wait. Asks for further copies of their wanted results, and of those that
     /// were made from their results.
-    pub(super) fn copy_what_rests_on(&self, ctx: &mut Context, objects: &mut Objects, mut tasks: Set<RecordId>) {
+    pub(super) fn copy_what_rests_on(&self, ctx: &mut Context, objects: &mut Objects, tasks: Set<RecordId>) {
+        self.copy_results_of(ctx, objects, self.with_their_readers(ctx, tasks));
+    }
+
+    /// Adds the finished tasks that have read the results of these, at any remove.
+    pub(super) fn with_their_readers(&self, ctx: &Context, mut tasks: Set<RecordId>) -> Set<RecordId> {
         let mut lists = Map::default();
         let oldest = tasks.iter().filter(|id| id.owner == ctx.id()).map(|id| id.serial).min();
         for serial in iter::successors(oldest, |&serial| self.lineage.next_after(Some(serial))) {
@@ -262,6 +267,10 @@ impl Tasks {
                 tasks.insert(id);
             }
         }
+        tasks
+    }
+
+    pub(super) fn copy_results_of(&self, ctx: &mut Context, objects: &mut Objects, tasks: Set<RecordId>) {
         let mut cut = Cut::new(Size::default(), Kind::Own, None);
         for id in tasks {
             let records = match id.owner == ctx.id() {

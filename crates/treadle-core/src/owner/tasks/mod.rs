@@ -33,6 +33,7 @@
 //! - `repeats`: counting the attempts that may repeat a task's effects.
 //! - `ending`: cancellation, failure, and whether a finished task is kept as lineage.
 //! - `lineage`: what a finished task keeps alive, and what gives way on a full disk.
+//! - `prospects`: what protects a result whose rerun cannot be counted on.
 //! - `lineage_budget`: how the oldest finished tasks are cut when there are too many.
 //! - `cycles`: forgetting the finished tasks whose results are kept only by what those tasks keep.
 //! - `inherited_tasks`: how the driver takes over a worker's lineage, and runs those tasks again.
@@ -54,6 +55,7 @@ mod lineage_budget;
 mod list_readers;
 mod missed_inputs;
 mod needed;
+mod prospects;
 mod repeats;
 mod rerun_notes;
 mod rerun_pacing;

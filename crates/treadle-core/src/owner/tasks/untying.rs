@@ -1,5 +1,5 @@
 //! Lets a rerun go elsewhere when the node or the bundle that its task is tied to cannot take it. A saved result outlives both.
-//! The same holds for the tasks and actors that a rerun submits.
+//! The same holds for the tasks and actors that a rerun submits, unless the first run had them refused for the same nodes.
 //!
 //! A rerun whose node has gone prefers another node of that machine, which has the same files, and waits a moment for one. A
 //! rerun that waits for room in its bundle takes turns outside and inside the group, since the bundle may be held by the very
@@ -40,13 +40,21 @@ impl Stay {
     }
 }
 
+pub(super) fn tied_nodes(template: &Template) -> Option<Vec<NodeId>> {
+    let parse = |id| u64::from_str_radix(id, 16).ok().map(NodeId::from_bits);
+    match template.strategy {
+        Strategy::OnNode { node, soft: false } => Some(vec![node]),
+        _ => Some(template.label_selector.named_nodes()?.into_iter().filter_map(parse).collect()),
+    }
+}
+
+fn was_refused_in_first_run(template: &Template) -> bool {
+    tied_nodes(template).is_some_and(|nodes| nodes.iter().all(|node| template.refused_nodes.contains(node)))
+}
+
 /// Returns the nodes that a task is tied to, unless one of them may yet take it.
 fn lost_nodes(ctx: &Context, template: &Template) -> Option<Vec<NodeId>> {
-    let parse = |id| u64::from_str_radix(id, 16).ok().map(NodeId::from_bits);
-    let nodes = match template.strategy {
-        Strategy::OnNode { node, soft: false } => vec![node],
-        _ => template.label_selector.named_nodes()?.into_iter().filter_map(parse).collect(),
-    };
+    let nodes = tied_nodes(template)?;
     // A silent node may return with what the task needs, and a failure elsewhere would lose the result for good.
     let is_lost = |&node: &NodeId| {
         ctx.health(node) == Health::Dead || ctx.cluster().member_state(node).is_none_or(|it| it.has_begun_to_drain())
@@ -86,7 +94,8 @@ impl Tasks {
     pub(super) fn note_if_tied_rerun(&mut self, ctx: &Context, objects: &Objects, id: RecordId) {
         let template = &self.table[id].template;
         let has_group = template.resources.bundle.is_some() || template.left_bundle.is_some();
-        if (has_group || is_tied(template)) && self.is_part_of_rerun(objects, id) {
+        let may_move = || self.is_wanted_rerun(objects, id) || !was_refused_in_first_run(template);
+        if (has_group || is_tied(template)) && self.is_part_of_rerun(objects, id) && may_move() {
             let stay = Stay { since: ctx.now(), length: UNTIE_RERUN_AFTER, is_recalled: false };
             self.tied_reruns.entry(id.serial).or_insert(stay).is_recalled = false;
         }

@@ -22,6 +22,7 @@ mod retirement;
 mod tests;
 mod unread_items;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,11 +41,11 @@ use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimit
 use crate::protocol::effects::{SideEffect, Sightings};
 use crate::protocol::failure::Failure;
 use crate::protocol::frame::Frame;
-use crate::protocol::ids::{Attempt, AttemptId, ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
-    AttemptReport, AttemptResult, Batch, ChildPolicy, ErrorItem, Execution, NestedRefs, OutputBody, OwnerToNode,
-    OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
+    AttemptReport, AttemptResult, Batch, Caveats, ChildPolicy, ErrorItem, Execution, NestedRefs, OutputBody,
+    OwnerToNode, OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
 };
 use crate::protocol::piece::received_len;
 use crate::protocol::profile::Usage;
@@ -132,6 +133,9 @@ struct RunningTask {
     yielded_items: u32,
     item_window: ItemWindow,
     error_item: Option<ErrorItem>,
+    caveats: Option<Box<Caveats>>,
+    /// As in [`Template`].
+    refused_nodes: BTreeSet<NodeId>,
     effect: Option<SideEffect>,
     usage: Usage,
     /// The largest value that the caller takes into its own memory.
@@ -460,6 +464,8 @@ impl Worker {
             last_unread_input,
             yielded_items: 0,
             error_item: None,
+            caveats: None,
+            refused_nodes: template.refused_nodes.clone(),
             effect: (!template.watches_effects()).then_some(SideEffect::Unknown),
             usage,
             inline_bytes: batch.inline_bytes,
@@ -538,6 +544,19 @@ impl Worker {
         self.running.get(&task)?.rerun
     }
 
+    /// The nodes for which the children of this task must be refused, as they were in the first run.
+    pub fn nodes_refused_to(&self, task: RecordId) -> Option<&BTreeSet<NodeId>> {
+        Some(&self.running.get(&task)?.refused_nodes).filter(|nodes| !nodes.is_empty())
+    }
+
+    /// Nothing shows whose work a thread does, so caveats count against every running task.
+    pub fn note_caveats(&mut self, more: &Caveats) {
+        for caveats in self.running.values_mut().map(|running| running.caveats.get_or_insert_default()) {
+            caveats.may_not_repeat |= more.may_not_repeat;
+            caveats.refused_nodes.extend(&more.refused_nodes);
+        }
+    }
+
     pub fn serves_a_rerun(&self) -> bool {
         !self.running.is_empty() && self.running.values().all(|running| running.rerun.is_some())
     }
@@ -586,7 +605,8 @@ impl Worker {
             running.inline_bytes,
             (Some(SideEffect::Unknown), None),
         );
-        report(ctx, attempt_id, result);
+        let report = AttemptReport { caveats: running.caveats.clone(), ..AttemptReport::new(attempt_id, result) };
+        ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));
     }
 
     /// Reports how a task ended. `at` is on the machine's clock. The task's children go on even if another attempt follows,
@@ -654,6 +674,7 @@ impl Worker {
             calls_kept,
             error_item,
             usage,
+            caveats: running.caveats,
         };
         self.announce_first_record(ctx);
         ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));

@@ -36,8 +36,8 @@ pub use self::runs::IdRuns;
 pub use self::sharing::{DataDemand, Demand, NodeSet};
 pub use self::sources::{InputIndices, Sources};
 pub use self::work::{
-    ActorCall, ActorState, AttemptReport, AttemptResult, Batch, ChildPolicy, ErrorItem, Execution, LostStripes,
-    NestedRefs, OutputBody, ReadMiss, RefsByPiece, TaskOutput, TaskSpec,
+    ActorCall, ActorState, AttemptReport, AttemptResult, Batch, Caveats, ChildPolicy, ErrorItem, Execution,
+    LostStripes, NestedRefs, OutputBody, ReadMiss, RefsByPiece, TaskOutput, TaskSpec,
 };
 use crate::protocol::portion::Portion;
 

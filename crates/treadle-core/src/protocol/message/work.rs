@@ -1,5 +1,6 @@
 //! The payloads of the messages that carry a task to its worker, and that report how the attempt ended.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -138,6 +139,17 @@ pub struct AttemptReport {
     pub error_item: Option<ErrorItem>,
     /// This is `None` if all of it is zero, as it is for most small tasks.
     pub usage: Option<Box<Usage>>,
+    pub caveats: Option<Box<Caveats>>,
+}
+
+/// What an attempt or one of its descendants has met that bears on its task's reruns.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Caveats {
+    /// Even a deterministic task may not give these bytes again. It has used an actor that was found by name, whose end its
+    /// owner will not hear of, or its result has a set that could not be put in order.
+    pub may_not_repeat: bool,
+    /// The lost nodes that tasks or actors were tied to, and for which they were refused.
+    pub refused_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,8 +162,16 @@ pub enum ErrorItem {
 impl AttemptReport {
     /// Returns a report for an attempt that no worker reported on.
     pub fn new(attempt_id: AttemptId, result: AttemptResult) -> Self {
-        let (took, at, borrower, calls_kept, error_item, usage) = Default::default();
-        Self { attempt_id, result, took, at, borrower, calls_kept, error_item, usage }
+        let (took, at, borrower, calls_kept, error_item, usage, caveats) = Default::default();
+        Self { attempt_id, result, took, at, borrower, calls_kept, error_item, usage, caveats }
+    }
+
+    /// Whether a rerun cannot be counted on for this result. The refs that a run creates have other ids in each rerun.
+    pub(crate) fn may_not_repeat(&self) -> bool {
+        let AttemptResult::Succeeded(TaskOutput { nested, .. }) = &self.result else { return false };
+        let mut refs = nested.iter().flat_map(|it| &it.by_piece).flat_map(|(_, spans)| spans);
+        refs.any(|it| it.record.owner != self.attempt_id.record.owner && !it.record.owner.is_driver())
+            || self.caveats.as_ref().is_some_and(|it| it.may_not_repeat)
     }
 
     pub(crate) fn inline_bytes(&self) -> usize {

@@ -258,6 +258,10 @@ impl Task {
         lock(&self.rerun_notes).received.clone()
     }
 
+    fn note_unrepeatable(&self) -> PyResult<()> {
+        Ok(self.session.with(|owner| owner.note_unrepeatable())?)
+    }
+
     fn add_to_rerun_note(&self, more: &[u8]) {
         lock(&self.rerun_notes).unsent.extend(more);
     }

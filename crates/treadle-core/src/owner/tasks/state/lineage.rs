@@ -22,7 +22,7 @@ pub struct Lineage {
     /// The tasks that were given handles of this process's own actors, all of which are alive.
     pub resting_on_actors: BTreeSet<u64>,
     /// The tasks that may have been given an actor's handle, and have yet to be looked at.
-    pub unreviewed: Vec<u64>,
+    pub unreviewed: BTreeSet<u64>,
     pub has_actor_ended: bool,
     /// Further copies have waited for room in vain. Until this time no others do, or each cut would take as long again.
     pub shortage_ends_at: Time,

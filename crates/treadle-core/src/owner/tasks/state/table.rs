@@ -58,8 +58,19 @@ pub struct Task {
     pub was_repeated: bool,
     /// Whether making this finished task's inputs again could repeat a task that is not idempotent. Only set if this one is.
     pub rests_on_effects: bool,
+    pub prospect: Prospect,
     /// When the task was last queued, by the clock that includes pauses.
     pub ready_at: Time,
+}
+
+/// How far a rerun can be counted on, given that its task is deterministic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Prospect {
+    Good,
+    /// It may fail without this process's hearing of it beforehand, as when it needs another process's actor.
+    Doubtful,
+    /// It may need an actor that has ended.
+    Bad,
 }
 
 /// What a task needs in order to run. Consecutive tasks that need the same share one of these.
@@ -119,6 +130,7 @@ impl Task {
             is_held: false,
             was_repeated: false,
             rests_on_effects: false,
+            prospect: Prospect::Good,
             was_cut_short: false,
             spillbacks: 0,
             has_constructed: false,

@@ -1,0 +1,96 @@
+//! Protects the results whose reruns cannot be counted on, although their tasks are deterministic.
+//!
+//! A rerun cannot call an actor that has ended, so the results that may need one get a further copy when it ends. This process
+//! hears only of the ends of its own actors, whose handles it can see. For any other, a result with one replica gets its copy at
+//! once. A later task keeps such a result alive for its own reruns, wherever it would have been given a copy had it come earlier.
+
+use std::mem;
+use std::sync::Arc;
+
+use super::Tasks;
+use super::lineage::MOST_REFS_FOLLOWED;
+use super::state::table::Prospect;
+use crate::Set;
+use crate::owner::objects::{Objects, Record};
+use crate::owner::session::Context;
+use crate::protocol::ids::{AttemptId, RecordId, Span};
+use crate::protocol::message::Caveats;
+use crate::protocol::task::Template;
+
+/// Whether the results of such a task are safe enough while they rest on a rerun with this prospect.
+pub(super) fn may_count_on(template: &Template, prospect: Prospect) -> bool {
+    prospect == Prospect::Good || (prospect == Prospect::Doubtful && template.second_copy)
+}
+
+/// Returns the records of these objects, and of the first few that are inside them.
+fn with_records_inside<'a>(objects: &'a Objects, spans: &[Span]) -> Vec<&'a Record> {
+    let (mut to_visit, mut records, mut left) = (spans.to_vec(), Vec::new(), MOST_REFS_FOLLOWED);
+    while let Some(span) = to_visit.pop() {
+        let Some(record) = objects.get(span.record) else { continue };
+        let pieces =
+            record.nested_refs().iter().filter(|(index, _)| span.weak().indices().contains(&(index | Span::WEAK_FROM)));
+        let before = to_visit.len();
+        to_visit.extend(pieces.flat_map(|(_, spans)| spans).take(left));
+        left -= to_visit.len() - before;
+        records.push(record);
+    }
+    records
+}
+
+impl Tasks {
+    pub(super) fn prospect_of(&self, result: RecordId) -> Prospect {
+        self.get(result.task()).map_or(Prospect::Good, |task| task.prospect)
+    }
+
+    /// Call this before the report that has the caveats is acted on. The node has made whatever copy they call for.
+    pub fn note_caveats(&mut self, attempt_id: AttemptId, Caveats { may_not_repeat, refused_nodes }: Caveats) {
+        if !self.in_flight.contains(attempt_id.task()) {
+            return;
+        }
+        let task = &mut self.table[attempt_id.record.task()];
+        if may_not_repeat {
+            task.prospect = task.prospect.max(Prospect::Doubtful);
+        }
+        if task.template.may_be_rerun() && !refused_nodes.is_subset(&task.template.refused_nodes) {
+            Arc::make_mut(&mut task.template).refused_nodes.extend(refused_nodes);
+        }
+    }
+
+    pub(super) fn copy_what_rests_on_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        let mut serials = mem::take(&mut self.lineage.unreviewed);
+        if mem::take(&mut self.lineage.has_actor_ended) {
+            serials.append(&mut self.lineage.resting_on_actors);
+        }
+        let (mut bad, mut doubtful) = (Set::default(), Set::default());
+        for serial in serials {
+            let (id, Some(needs)) = (ctx.own_record(serial), self.lineage.get(serial)) else { continue };
+            let records = with_records_inside(objects, &needs.weak);
+            if records.iter().any(|it| it.is_ended_actor()) {
+                bad.insert(id);
+                continue;
+            }
+            let has_living_actor = records.iter().any(|it| it.is_living_actor());
+            if records.iter().any(|it| it.keeps_an_actor()) {
+                doubtful.insert(id);
+            } else if !has_living_actor {
+                // A handle may lie deeper, or inside another process's object. If so, the task is reviewed again.
+                needs.weak.iter().for_each(|span| objects.look_for_actors_inside(ctx, span.record));
+            }
+            self.lineage.resting_on_actors.extend(has_living_actor.then_some(serial));
+        }
+        self.lower_prospects(ctx, objects, bad, Prospect::Bad);
+        self.lower_prospects(ctx, objects, doubtful, Prospect::Doubtful);
+    }
+
+    fn lower_prospects(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: Set<RecordId>, prospect: Prospect) {
+        let mut tasks = self.with_their_readers(ctx, tasks);
+        tasks.retain(|&id| {
+            let task = &mut self.table[id];
+            task.prospect = task.prospect.max(prospect);
+            !may_count_on(&task.template, prospect)
+        });
+        if !tasks.is_empty() {
+            self.copy_results_of(ctx, objects, tasks);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+"""A deterministic task's result with `copies=1` outlives its node, even where a rerun may not repeat it."""
+
+import pytest
+
+import treadle
+from support import KIB, ON_RAY, eventually
+from support.processes import is_gone
+from support.tasks import Keeper
+from treadle.exceptions import ObjectLostError
+
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
+
+from faultkit import Fleet
+
+SIZE = 300 * KIB
+at_work = treadle.remote(resources={"work": 1}, copies=1)
+
+
+@pytest.fixture
+def fleet():
+    with Fleet() as fleet:
+        [home], _ = fleet.start(resources="home=1"), fleet.start(resources="work=1")
+        with treadle.init(home.address):
+            yield fleet
+
+
+def start_actor():
+    actor = Keeper.options(resources={"home": 1}, name="model").remote()
+    return actor, treadle.get(actor.pid.remote())
+
+
+def saved(ref):
+    treadle.wait([ref], fetch_local=False)
+    return ref
+
+
+def get_after_restart(fleet, ref):
+    def get():
+        try:
+            return treadle.get(ref, timeout=60)
+        except ObjectLostError as error:
+            assert not error.is_final, error
+
+    fleet.restart(fleet.members[1], folder="none")
+    return eventually(get, within_s=60)
+
+
+@pytest.mark.parametrize("place", ["put", "result", "behind many refs"])
+def test_a_result_whose_task_had_an_ended_actors_handle_inside_an_object(fleet, place):
+    actor, pid = start_actor()
+    others = [treadle.remote(lambda: 0).remote() for _ in range(100 * (place == "behind many refs"))]
+    inner = treadle.remote(lambda it: [it]).remote(actor) if place == "result" else treadle.put([actor])
+    score = at_work(lambda refs: treadle.get(treadle.get(refs[-1])[0].pid.remote()) and bytes(SIZE))
+    result = saved(score.remote(treadle.put([*others, inner])))
+    del actor, inner
+    eventually(lambda: is_gone(pid) and fleet.total("stored_parts") == 2)
+    assert get_after_restart(fleet, result) == bytes(SIZE)
+
+
+@pytest.mark.parametrize("is_by_name", [False, True])
+def test_a_result_that_is_made_later_from_one_that_needed_an_ended_actor(fleet, is_by_name):
+    actor, pid = start_actor()
+    score = at_work(lambda it: treadle.get((it or treadle.get_actor("model")).pid.remote()) and bytes(SIZE))
+    scores = saved(score.remote(None if is_by_name else actor))
+    del actor
+    eventually(lambda: is_gone(pid) and fleet.total("stored_parts") == 2)
+    result = saved(at_work(lambda it: it + b"x").remote(scores))
+    # Once this is freed, so is anything else that was dropped with it and is not kept.
+    marker = saved(treadle.put(bytes(10 * SIZE)))
+    del scores, marker
+    eventually(lambda: fleet.total("store_memory_bytes") < 10 * SIZE)
+    assert get_after_restart(fleet, result) == bytes(SIZE) + b"x"
+
+
+@pytest.mark.parametrize("finder", ["task", "subtask", "generator"])
+def test_a_result_whose_task_found_an_ended_actor_by_name(fleet, finder):
+    def ask():
+        return treadle.get(treadle.get_actor("model").pid.remote())
+
+    def generate():
+        yield ask() and bytes(SIZE)
+
+    def make():
+        return (ask() if finder == "task" else treadle.get(treadle.remote(ask).remote())) and bytes(SIZE)
+
+    actor, pid = start_actor()
+    result = saved(next(at_work(generate).remote()) if finder == "generator" else at_work(make).remote())
+    del actor
+    eventually(lambda: is_gone(pid))
+    assert get_after_restart(fleet, result) == bytes(SIZE)
+
+
+@pytest.mark.parametrize("is_put", [False, True])
+def test_a_result_that_holds_a_ref_which_its_task_made(fleet, is_put):
+    make = at_work(lambda: (bytes(SIZE), treadle.put(1) if is_put else treadle.remote(lambda: 1).remote()))
+    result = saved(make.remote())
+    assert treadle.get(at_work(lambda pair: treadle.get(pair[1])).remote(result)) == 1
+    assert get_after_restart(fleet, result)[0] == bytes(SIZE)
+
+
+def test_a_result_whose_sets_are_too_deep_to_be_ordered(fleet):
+    class Link:
+        def __init__(self, *rest):
+            self.rest = {None, *rest}
+
+    def make():
+        chain = Link()
+        for _ in range(200):
+            chain = Link(chain)
+        return bytes(SIZE), chain
+
+    result = saved(at_work(make).remote())
+    eventually(lambda: fleet.total("stored_parts") == 2)
+    assert get_after_restart(fleet, result)[0] == bytes(SIZE)
+
+
+def test_a_result_that_only_passes_on_its_callers_ref_has_one_copy(fleet):
+    result = saved(at_work(lambda refs: (bytes(SIZE), refs)).remote([treadle.put(1)]))
+    eventually(lambda: fleet.total("stored_parts") == 1)
+    assert treadle.get(get_after_restart(fleet, result)[1]) == [1]
