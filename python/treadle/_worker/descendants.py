@@ -12,6 +12,7 @@ import contextlib
 import os
 import resource
 import signal
+import time
 from collections.abc import Container, Iterator
 from pathlib import Path
 
@@ -19,6 +20,9 @@ from treadle import _libc
 
 _RLIMIT_LOCKS = 10
 _MOST_WORKERS = 1 << 32
+_MOST_LISTINGS = 100
+_PF_EXITING = 4
+_LONGEST_EXEC_SECONDS = 1
 _HELPERS = (b"resource_tracker import main", b"forkserver import main")
 _SPAWNED = (b"--multiprocessing-fork", b"popen_loky_posix")
 
@@ -51,13 +55,18 @@ def kill_orphans(living_workers: Container[int]) -> list[int]:
     return killed
 
 
-def left_running(ended_workers: Container[int]) -> dict[int, list[int]]:
-    """Lists the processes that each of these workers has left running. Call it before those are killed."""
-    pids: dict[int, list[int]] = {}
-    for pid, number in _marked_children():
-        if number in ended_workers and not _is_idle_helper(pid):
-            pids.setdefault(number, []).append(pid)
-    return pids
+def left_running(ended_workers: Container[int]) -> Iterator[tuple[int, int]]:
+    """Yields each process that these workers have left running, with its worker's number. Judge each as it comes.
+
+    One that exits before it is judged leaves its children to the zygote, so the list is read until it has no news.
+    """
+    seen: set[tuple[int, int]] = set()
+    for _ in range(_MOST_LISTINGS):
+        news = [child for child in _marked_children() if child[1] in ended_workers and child not in seen]
+        if not news:
+            return
+        seen.update(news)
+        yield from (child for child in news if not _is_idle_helper(child[0]))
 
 
 def has_children(pid: int) -> bool:
@@ -70,7 +79,7 @@ def has_children(pid: int) -> bool:
 def may_have_a_pool(pid: int) -> bool:
     """Whether this process has the semaphores that a pool's queues need. One that is exiting no longer shows that."""
     try:
-        mappings = Path(f"/proc/{pid}/maps").read_bytes()
+        mappings = _read_from_memory(pid, "maps")
     except OSError as error:
         return not isinstance(error, PermissionError)
     return not mappings or b"/dev/shm/sem." in mappings
@@ -79,7 +88,7 @@ def may_have_a_pool(pid: int) -> bool:
 def is_in_a_pool(pid: int) -> bool:
     """Judges a process whose worker `may_have_a_pool`. A pool outlives the tasks that use it, as joblib's does."""
     try:
-        command, children = (Path(f"/proc/{pid}", name).read_bytes() for name in ("cmdline", f"task/{pid}/children"))
+        command, children = _read_from_memory(pid, "cmdline"), Path(f"/proc/{pid}/task/{pid}/children").read_bytes()
     except OSError:  # It has exited by itself, since its pipe has closed.
         return True
     # One that was not forked has no semaphores while it starts.
@@ -100,8 +109,22 @@ def _marked_children() -> Iterator[tuple[int, int]]:
 def _is_idle_helper(pid: int) -> bool:
     """`multiprocessing` keeps helpers for its process's life. No task can wait for them, and they hold no work."""
     try:
-        command, children = (Path(f"/proc/{pid}", name).read_bytes() for name in ("cmdline", f"task/{pid}/children"))
+        command, children = _read_from_memory(pid, "cmdline"), Path(f"/proc/{pid}/task/{pid}/children").read_bytes()
     except OSError:
         return False
     # A helper may be exiting already, since its pipe has closed. A process that is exiting has no command line.
     return not children and (not command or any(start in command for start in _HELPERS))
+
+
+def _read_from_memory(pid: int, name: str) -> bytes:
+    """Reads `cmdline` or `maps`. The result is empty only if the process is exiting, and not during `exec`."""
+    deadline = time.monotonic() + _LONGEST_EXEC_SECONDS
+    while not (contents := Path(f"/proc/{pid}", name).read_bytes()):
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+        is_exiting, threads = int(fields[6]) & _PF_EXITING, int(fields[17])
+        if is_exiting and threads <= 1:  # A program can go on without its main thread.
+            break
+        if time.monotonic() > deadline:
+            return b"unknown"
+        time.sleep(0.001)
+    return contents

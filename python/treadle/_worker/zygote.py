@@ -183,12 +183,16 @@ def _start_in_us(pid: int) -> str:
 
 def _end_leftovers(ended_workers: dict[int, _Child]) -> None:
     """Kills these workers' process groups, and names to the node all that they have left running."""
-    left = descendants.left_running({child.number for child in ended_workers.values()}) if ended_workers else {}
-    reports = []
-    for child in ended_workers.values():
-        if pids := left.get(child.number):
-            work = [pid for pid in pids if not (child.may_have_a_pool and descendants.is_in_a_pool(pid))]
-            reports.append(f"killed {child.number} {','.join(set(map(_start_in_us, work)))} {name_processes(pids)}\n")
+    may_have_a_pool = {child.number: child.may_have_a_pool for child in ended_workers.values()}
+    left: dict[int, tuple[list[int], set[str]]] = {}
+    for pid, number in descendants.left_running(may_have_a_pool) if ended_workers else ():
+        pids, starts = left.setdefault(number, ([], set()))
+        pids.append(pid)
+        if not (may_have_a_pool[number] and descendants.is_in_a_pool(pid)):
+            starts.add(_start_in_us(pid))
+    reports = [
+        f"killed {number} {','.join(starts)} {name_processes(pids)}\n" for number, (pids, starts) in left.items()
+    ]
     for pid in ended_workers:
         descendants.kill_group(pid)
     for report in reports:
