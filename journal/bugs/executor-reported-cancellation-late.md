@@ -12,11 +12,12 @@ Only a call's worker knows whether it has started, and `shutdown` did not wait f
 
 ## The fix
 
-Such a worker answers with `RunsOn`. `shutdown` returns once each future is done, or is known to run on.
+Such a worker answers with `RunsOn`. A future's `cancelled()` waits for that answer.
+At first `shutdown` itself waited, and an independent test showed a paused node to hold up `wait=False` for 15 s.
 
 ## The cost
 
-With `cancel_futures`, even `wait=False` takes a round trip, and waits for a silent node until that is given up on.
+After `cancel_futures`, `cancelled()` may take a round trip, and waits for a silent node until that is given up on.
 
 ## The test
 

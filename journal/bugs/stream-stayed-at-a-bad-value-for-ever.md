@@ -8,17 +8,18 @@ Found by a black-box test of the fix that keeps a stream at a value which raised
 
 ## The cause
 
-The stream kept the value after any error.
+The stream keeps the value after any error, and nothing told the loop so.
 
 ## The fix
 
-It still tries such a value again. If that raises the same class of error, which the reader has thus been told of, the stream goes on.
-It never does so after a transient error, an interrupt, or a lack of memory, time or a server.
+The thousandth failure in a row is a `RuntimeError`, which says how to pass over values.
+
+The first attempt passed over a value that raised the same class of error twice. An independent test showed it to drop a valid value after two
+"database is locked" errors. Nothing tells a loop that retries from one that skips, so a stream skips nothing.
 
 ## The cost
 
-A reader that retries an error of a library's own class gets one retry, and then the next value, as `map` would give it at once.
-`tables.batches` stays at a group that cannot be merged, since passing over it would drop the good rows too.
+A loop that catches every `Exception` still goes on for ever, as any loop does that retries without a limit.
 
 ## The test
 

@@ -92,15 +92,17 @@ class _Future(futures.Future[T]):
             with contextlib.suppress(RayError):  # The job has ended, and the task with it.
                 _native.cancel_if_unstarted(ref)
 
-    def wait_until_cancelled_or_spared(self) -> None:
-        """After this, `cancelled()` says what `cancel_if_unstarted` has done."""
+    def cancelled(self) -> bool:
+        """After `cancel_if_unstarted`, this waits to hear whether the call had started, since "no" must be final."""
         with contextlib.suppress(RayError):  # The job has ended, which settles the future.
-            while (ref := self._ref) is not None and not _native.runs_on(ref):
-                if _native.is_ready(ref):
-                    if _native.is_in_memory(ref):
-                        self.settle_on_this_thread()
-                    return
-                time.sleep(_POLL_SECONDS)
+            while self._is_unwanted and not self.done() and (ref := self._ref) and not _native.runs_on(ref):
+                if not _native.is_ready(ref):
+                    time.sleep(_POLL_SECONDS)
+                    continue
+                if _native.failure_of(ref) and _native.is_in_memory(ref):
+                    self.settle_on_this_thread()
+                break
+        return super().cancelled()
 
     def settle(self, value: Any, error: BaseException | None) -> None:
         with self.in_hand():
@@ -264,16 +266,13 @@ class Executor(concurrent.futures.Executor):
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Refuses further calls. With `wait`, returns once all calls and their callbacks have. The job goes on.
 
-        `cancel_futures` cancels the calls that have not started, and lets the others finish. It waits to hear from
-        their nodes which is which.
+        `cancel_futures` cancels the calls that have not started, and lets the others finish.
         """
         unfinished = self._close()
         if cancel_futures:
             # The latest come first, so that none of them starts in the place of one that was cancelled.
             for future in reversed(unfinished):
                 future.cancel_if_unstarted()
-            for future in unfinished:
-                future.wait_until_cancelled_or_spared()
         if wait:
             _wait_for(unfinished)
 

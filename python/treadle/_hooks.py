@@ -20,7 +20,6 @@ from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.captured_refs import refs_inside, take_class_copies
 from treadle._worker.known_modules import has_unknown_module
-from treadle._worker.lacks import may_pass
 from treadle._worker.own_globals import has_changed_global
 from treadle._worker.process import encode_error
 from treadle._worker.thread_pools import call_of_thread, follow_thread_pools, follow_threads
@@ -48,7 +47,6 @@ __all__ = [
     "join_polars",
     "join_pyarrow",
     "lost_error",
-    "may_pass",
     "pickle_parts",
     "polars_reader",
     "polars_survives_arrow",

@@ -49,9 +49,6 @@ class Hooks(Protocol):
     def iterate_asynchronously(self, values: InputStream, /) -> AsyncIterator[Any]:
         """Reads the stream without blocking the event loop."""
 
-    def may_pass(self, error: BaseException, /) -> bool:
-        """Whether unpickling a value, which has raised this, may succeed at a later try."""
-
     def ensure_connected(self) -> None:
         """Connects to a cluster, or raises. This is called when a call that needs a session finds none."""
 

@@ -45,39 +45,38 @@ def test_a_batch_whose_merging_raised_is_given_by_the_next_read(log):
 
 
 class Raises:
-    """Is unpickled as zero, except for the first five times."""
+    """Is unpickled as zero, once it has failed this many times."""
 
-    def __init__(self, log, error):
-        self.arguments = log, error
+    def __init__(self, log, times):
+        self.arguments = log, times
 
     def __reduce__(self):
-        return raise_five_times, self.arguments
+        return raise_at_first, self.arguments
 
 
-def raise_five_times(log, error):
-    if log.add() <= 5:
-        raise error("not yet")
+def raise_at_first(log, times):
+    if log.add() <= times:
+        raise ValueError("not yet")
     return 0
 
 
 @treadle.remote
-def read_with_errors(values):
+def read_past_errors(values):
     found = []
     while True:
         try:
-            found.append(next(values))
-        except StopIteration:
+            found.extend(values)
             return found
-        except Exception:
-            found.append(None)
+        except ValueError:
+            continue
 
 
-def test_a_loop_passes_over_each_invalid_value_after_one_error(log):
-    refs = [treadle.put(value) for value in (Raises(log, ValueError), Raises(log, ValueError), 1)]
-    assert treadle.get(read_with_errors.remote(treadle.stream(refs))) == [None, None, 1]
+def test_a_value_is_kept_however_often_it_raises(log):
+    refs = [treadle.put(value) for value in (Raises(log, 20), 1)]
+    assert treadle.get(read_past_errors.remote(treadle.stream(refs))) == [0, 1]
 
 
-@pytest.mark.parametrize("error", [ConnectionError, MemoryError, treadle.exceptions.GetTimeoutError])
-def test_an_error_that_may_pass_skips_nothing_however_often_it_comes(log, error):
-    refs = [treadle.put(value) for value in (Raises(log, error), 1)]
-    assert treadle.get(read_with_errors.remote(treadle.stream(refs))) == [None] * 5 + [0, 1]
+def test_a_loop_that_would_pass_over_an_invalid_value_is_told_how_to(log):
+    refs = [treadle.put(value) for value in (Raises(log, 5000), 1)]
+    with pytest.raises(RuntimeError, match="give the task a list of refs"):
+        treadle.get(read_past_errors.remote(treadle.stream(refs)))

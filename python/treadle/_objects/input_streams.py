@@ -17,8 +17,8 @@ def stream(object_refs: Iterable[ObjectRef[T]]) -> Iterator[T]:
     As with refs that are whole arguments, the task starts once all are saved, and runs near them. But they are fetched
     about 8 MiB at a time, just ahead of the loop, so together they may be far larger than a machine. The iterator can
     be read once, by `for` or `async for`, until the task ends. It raises what `get` would if a value is out of reach
-    or cannot be unpickled. The next read then tries the same value again. It goes on to the following one only if the
-    value's own code raises the same kind of error again, and not for a fault, a timeout or a lack of memory.
+    or cannot be unpickled. A read that raises skips nothing, so the next one tries the same value again. Its
+    thousandth failure in a row is a `RuntimeError`.
     """
     return cast(Iterator[T], Streamed(object_refs))  # That is what the function's parameter is declared as.
 

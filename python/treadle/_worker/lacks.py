@@ -6,7 +6,6 @@ import _socket
 import errno
 
 from treadle import _native, exceptions
-from treadle._objects.resumable import is_transient
 from treadle._serialization.errors import with_causes
 
 FAULTS_OF_A_MACHINE = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
@@ -39,11 +38,6 @@ _LACKS = (
 def is_a_lack(error: BaseException) -> bool:
     """Whether the task lacked memory, disk, packages, time, a process, a name or a server, as a later run may not."""
     return any(map(_is_itself_a_lack, with_causes(error)))
-
-
-def may_pass(error: BaseException) -> bool:
-    """Whether unpickling a value, which has raised this, may succeed at a later try."""
-    return is_a_lack(error) or any(map(is_transient, with_causes(error))) or not isinstance(error, Exception)
 
 
 def may_be_a_reruns_lack(task: _native.Task, error: BaseException) -> bool:

@@ -91,17 +91,10 @@ impl InputStream {
 
     fn __next__<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
         let mut unread = self.unread(py)?;
+        refill(py, &mut unread)?;
         let session = unread.session().clone();
-        loop {
-            refill(py, &mut unread)?;
-            if unread.batch.len() == 0 {
-                return Ok(None);
-            }
-            // Frames that are decoded together share objects, and which ones arrive together differs in a rerun.
-            if let Some(value) = unread.batch.decode_or_keep(py, &session).map_err(|error| not_the_end(py, error))? {
-                return Ok(Some(value));
-            }
-        }
+        // Frames that are decoded together share objects, and which ones arrive together differs in a rerun.
+        unread.batch.decode_or_keep(py, &session).map_err(|error| not_the_end(py, error))
     }
 
     fn __length_hint__(&self, py: Python<'_>) -> PyResult<usize> {

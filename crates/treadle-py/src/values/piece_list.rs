@@ -7,20 +7,21 @@
 use std::vec;
 
 use bytes::Bytes;
+use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use pyo3::types::PyType;
 use treadle_core::protocol::piece::{IdHash, received_len};
 use treadle_net::memory;
 
 use super::arrivals;
 use super::decode::{self, VerifiedPiece};
-use crate::hooks;
 use crate::session::Session;
 
 /// A process may hold this much twice, because reusing pages is several times cheaper than getting fresh ones.
 pub const SPARE_BYTES: usize = 32 << 20;
 /// Pages are given back whenever this much more has been copied.
 const STEP_BYTES: usize = 4 << 20;
+/// A reader that has tried one value this often means to pass over it, and would go on for ever.
+const MOST_TRIES: u32 = 1000;
 
 /// Pieces that have passed their checksums, and have yet to be decoded.
 #[derive(Debug, Default)]
@@ -31,8 +32,8 @@ pub struct PieceList {
     /// It is `None` for a short list, whose buffers are all kept for reuse.
     pages: Option<PageReturn>,
     received_bytes: usize,
-    /// What the last try at decoding the next piece raised.
-    raised: Option<Py<PyType>>,
+    /// How often in a row the next piece has failed to decode.
+    failed_tries: u32,
 }
 
 #[derive(Debug, Default)]
@@ -130,20 +131,26 @@ impl PieceList {
         self.decoded.next().map(|value| Ok(value.into_bound(py)))
     }
 
-    /// Decodes the next piece by itself. One that raises is tried again by the next call, which drops it and returns `None` if it
-    /// fails in the same way, for a reason that lies in the value. No value may be left from [`Self::decode_next`].
+    /// Decodes the next piece by itself, and removes it only if that succeeds. No value may be left from [`Self::decode_next`].
     pub fn decode_or_keep<'py>(&mut self, py: Python<'py>, session: &Session) -> PyResult<Option<Bound<'py, PyAny>>> {
         let decoded = self.pieces.as_slice().first().map(|piece| piece.decode(py, session)).transpose();
-        let raised = self.raised.take();
-        if let Err(error) = &decoded {
-            let is_known = raised.is_some_and(|it| it.is(error.get_type(py)));
-            if !is_known || hooks::call(py, "may_pass", (error.value(py),))?.is_truthy()? {
-                self.raised = Some(error.get_type(py).unbind());
-                return decoded;
-            }
-        }
+        let value = decoded.map_err(|error| self.on_failed_try(py, error))?;
+        self.failed_tries = 0;
         self.take(py);
-        Ok(decoded.unwrap_or(None))
+        Ok(value)
+    }
+
+    fn on_failed_try(&mut self, py: Python<'_>, error: PyErr) -> PyErr {
+        self.failed_tries = (self.failed_tries + 1) % MOST_TRIES;
+        if self.failed_tries > 0 {
+            return error;
+        }
+        let stuck = PyRuntimeError::new_err(format!(
+            "One value of the stream has failed to unpickle {MOST_TRIES} times, and a stream skips nothing. To pass over \
+             such values, give the task a list of refs, and get each."
+        ));
+        stuck.set_cause(py, Some(error));
+        stuck
     }
 
     /// Removes the next piece without decoding it. No value may be left from [`Self::decode_next`].
