@@ -14,7 +14,10 @@ A result was tied to its worker's files, children and calls, but not to what ear
 
 A worker notes what the program's own modules hold once they are imported, and compares that after each task. After a change, none of its results is recorded.
 
+It also looks at globals that are modules, at `argparse.Namespace` and at mutable defaults, which the first version missed.
+
 **Still open:** state in libraries, closures, arrays and the script's own globals, a replaced item in a container of over 1,000, and anything past 20,000 values.
+So is what an import changes in another module: counting that would cost the results of every program whose tasks import a plugin.
 
 ## The cost
 

@@ -10,7 +10,13 @@ from support.runs import named_run
 pytestmark = pytest.mark.treadle_only("Ray cannot resume a job")
 
 SETTINGS = """
-import dataclasses, enum, functools, logging, warnings
+import argparse, dataclasses, enum, functools, logging, warnings, os as backend
+from sys import modules
+
+ARGS, RATE = argparse.Namespace(salt=0), float(0)
+
+def kept(table={}):
+    return table
 
 class Config:
     salt = 0
@@ -37,6 +43,10 @@ CASES = [
     ("settings.config.salt = salt", "settings.config.salt"),
     ("settings.slotted.salt = salt", "settings.slotted.salt"),
     ("settings.SALT = salt; import plugin", "settings.SALT"),
+    ("settings.ARGS.salt = salt", "settings.ARGS.salt"),
+    ("settings.kept()['salt'] = salt", "settings.kept().get('salt')"),
+    ("settings.backend = [settings.enum, settings.logging][salt - 1]", "int(settings.backend is settings.enum)"),
+    ("settings.RATE = None; settings.RATE = float(salt)", "settings.RATE"),
 ]
 
 

@@ -2,18 +2,19 @@
 
 Any later task of the worker may read that, and no key covers it. What a module holds once it has been imported is noted
 by identity, so none of the program's code runs here. A `functools.cache` is not looked into, since it has its own keys.
+The notes keep nothing alive but small plain values: a file that the program drops must be flushed and closed at once.
 """
 
 from __future__ import annotations
 
 import gc
-import itertools
-import operator
+import sys
+import weakref
 from collections import deque
 from collections.abc import Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
-from types import FunctionType, ModuleType, SimpleNamespace
-from typing import Any
+from types import FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType
+from typing import Any, NamedTuple
 
 from treadle._resuming.own_modules import is_own
 
@@ -21,9 +22,31 @@ from treadle._resuming.own_modules import is_own
 _MOST_ITEMS = 1000
 _MOST_IN_ALL = 20_000
 _CONTAINERS: tuple[Any, ...] = (dict, list, set, deque, tuple)
+_LONGEST_KEPT_TEXT = 10_000
+# These go by name, so that no worker has to import them.
+_NAMESPACES = {("types", "SimpleNamespace"), ("argparse", "Namespace")}
+_PLAIN_VALUES = {
+    *(("builtins", name) for name in ("int", "float", "complex", "range")),
+    *(("datetime", name) for name in ("date", "datetime", "time", "timedelta")),
+    *((module, "PosixPath") for module in ("pathlib", "pathlib._local")),
+    ("decimal", "Decimal"),
+    ("fractions", "Fraction"),
+}
 
-_modules: dict[str, ModuleType] = {}
-_noted: list[tuple[object, int, list[object]]] = []
+
+class _Note(NamedTuple):
+    """What one holder held, by address."""
+
+    holder: int
+    length: int
+    parts: list[int]
+    # A new value may be given a freed one's address. So plain values are kept, and the end of others is watched for.
+    kept: list[object]
+    watched: list[weakref.ref[Any]]
+
+
+_modules: weakref.WeakValueDictionary[str, ModuleType] = weakref.WeakValueDictionary()
+_noted: list[_Note] = []
 _importing: list[ModuleType] = []
 _has_changed = False
 
@@ -36,6 +59,7 @@ def follow(spec: ModuleSpec) -> None:
 
 class _Loader(SourceFileLoader):
     def exec_module(self, module: ModuleType) -> None:
+        global _noted
         has_changed_global()  # What the import itself does to other modules is covered by their text.
         _importing.append(module)
         try:
@@ -44,58 +68,108 @@ class _Loader(SourceFileLoader):
         finally:
             _importing.remove(module)
             if not _importing and not _has_changed:
-                _noted[:] = _survey()
+                _noted = list(_survey())
 
 
 def has_changed_global() -> bool:
     """Implements `Hooks.has_changed_global`."""
     global _has_changed
-    if not _importing and not all(itertools.starmap(_is_as_noted, _noted)):
+    if not (_has_changed or _importing or _is_as_noted()):
         _has_changed = True
-        _noted.clear()
     return _has_changed
 
 
-def _is_as_noted(holder: object, length: int, parts: list[object]) -> bool:
-    length_now, parts_now = _contents(holder) or (-1, [])
-    return length == length_now and all(map(operator.is_, parts, parts_now))
+def _is_as_noted() -> bool:
+    found: dict[int, object] = {id(it): it for it in _own_modules()}
+    for note in _noted:
+        if note.holder not in found:  # Its module is gone.
+            continue
+        length, parts = _contents(found[note.holder]) or (-1, [])
+        if length != note.length or list(map(id, parts)) != note.parts or any(it() is None for it in note.watched):
+            return False
+        found.update(zip(note.parts, parts, strict=True))
+    return True
 
 
-def _survey() -> Iterator[tuple[object, int, list[object]]]:
-    pending: deque[object] = deque(_modules.values())
+def _survey() -> Iterator[_Note]:
+    """Each holder comes after the one that holds it."""
+    pending: deque[object] = deque(_own_modules())
     seen, count = set[int](), 0
     while pending and count < _MOST_IN_ALL:
         if id(holder := pending.popleft()) not in seen and (contents := _contents(holder)):
+            length, parts = contents
             seen.add(id(holder))
-            pending += contents[1]
-            count += 10 + len(contents[1])
-            yield holder, *contents
+            pending += (it for it in parts if not issubclass(type(it), ModuleType))
+            count += 10 + len(parts)
+            watched = [weakref.ref(it) for it in parts if _of_class(type(it), "__weakrefoffset__")]
+            yield _Note(id(holder), length, list(map(id, parts)), list(filter(_is_plain, parts)), watched)
+
+
+def _own_modules() -> list[ModuleType]:
+    return [module for it in _modules.valuerefs() if (module := it()) is not None]
 
 
 def _contents(holder: Any) -> tuple[int, list[object]] | None:
     """Returns how many things it holds, and which, or `None` if it is not looked into."""
     kind = type(holder)
+    if holder is sys.modules:
+        return None
     for container in _CONTAINERS:
         if issubclass(kind, container):
             if (length := container.__len__(holder)) > _MOST_ITEMS:
                 return length, []
-            return length, [*container.__iter__(holder), *(dict.values(holder) if container is dict else ())]
-    if issubclass(kind, ModuleType):
-        variables = object.__getattribute__(holder, "__dict__")
-    elif issubclass(kind, type) and _is_own(holder):
-        variables = vars(holder)
-    elif kind is SimpleNamespace or _is_own(kind) or (kind is FunctionType and holder.__dict__):
-        try:
-            variables = object.__getattribute__(holder, "__dict__")
-        except AttributeError:
-            return len(slots := gc.get_referents(holder)), slots
-    else:
-        return None
-    # Python itself adds submodules, and names such as `__warningregistry__` and `__slotnames__`.
-    items = variables.copy().items()
-    parts = [it for name, it in items if not (str(name).endswith("__") or issubclass(type(it), ModuleType))]
-    return len(parts), parts
+            try:
+                return length, [*container.__iter__(holder), *(dict.values(holder) if container is dict else ())]
+            except RuntimeError:  # Another thread is changing it.
+                return -1, []
+    if kind is FunctionType and type(holder.__module__) is str and holder.__module__ in _modules:
+        defaults = [*(holder.__defaults__ or ()), *(holder.__kwdefaults__ or {}).values()]
+        parts = [it for it in defaults if issubclass(type(it), (dict, list, set, deque))]
+        parts += _attributes(holder) if holder.__dict__ else []
+        return (len(parts), parts) if parts or holder.__dict__ else None
+    is_own_class = issubclass(kind, type) and _name_of(holder)[0] in _modules
+    if is_own_class or issubclass(kind, ModuleType) or (name := _name_of(kind)) in _NAMESPACES or name[0] in _modules:
+        return len(parts := _attributes(holder)), parts
+    return None
 
 
-def _is_own(kind: type) -> bool:
-    return str(vars(kind).get("__module__")) in _modules
+def _attributes(holder: object) -> list[object]:
+    # A class may have put its own code in the place of Python's `__dict__`.
+    for kind in _of_class(type(holder), "__mro__"):
+        getter = _of_class(kind, "__dict__").get("__dict__")
+        if issubclass(type(getter), (GetSetDescriptorType, MemberDescriptorType)):
+            try:
+                variables = {**getter.__get__(holder).copy()}
+            except Exception:  # A native proxy asks its target.
+                break
+            package = variables.get("__name__")
+            return [it for name, it in variables.items() if not _is_added_by_python(name, it, package)]
+    return gc.get_referents(holder)
+
+
+def _is_added_by_python(name: object, value: object, package: object) -> bool:
+    """Python adds submodules, and names such as `__warningregistry__`. It also fills an enum's `_value2member_map_`."""
+    if type(name) is not str:
+        return False
+    if issubclass(type(value), ModuleType) and type(package) is str:
+        return sys.modules.get(f"{package}.{name}") is value
+    return name.endswith("__") or name in ("_value2member_map_", "_inverted_")
+
+
+def _is_plain(value: Any) -> bool:
+    if type(value) is str or type(value) is bytes:
+        return len(value) <= _LONGEST_KEPT_TEXT
+    return _name_of(type(value)) in _PLAIN_VALUES
+
+
+def _name_of(kind: type) -> tuple[str, str]:
+    try:
+        module = _of_class(kind, "__module__")
+    except AttributeError:
+        module = None
+    return module if type(module) is str else "", _of_class(kind, "__name__")
+
+
+def _of_class(kind: type, attribute: str) -> Any:
+    """Reads it without asking the metaclass."""
+    return vars(type)[attribute].__get__(kind)
