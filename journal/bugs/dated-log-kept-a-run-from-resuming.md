@@ -12,12 +12,14 @@ Keys covered the names of ignored files that lay beside others, since a task may
 
 ## The fix
 
-A folder that has an ignored file with a digit in its name counts as changed after the start, so keys leave its ignored names out.
+**Still open.** An attempt left a folder's ignored names out of the keys if one had a digit, and relied on what workers saw.
+A task with `resume=True` was then adopted although `part-2.csv` had been added, so the attempt was undone.
 
 ## The cost
 
-A task that lists that folder, or misses a file there, runs again even if the name never changes.
+Such a run adopts nothing, unless its log has a subfolder of its own.
 
 ## The test
 
-`test_a_dated_log_keeps_only_those_who_could_see_its_name_from_being_adopted`.
+`tests/known_issues/promise/dated_log_beside_the_script_keeps_a_submitted_run_from_resuming.py` shows the bug.
+`tests/fixed_issues/resumed_run_misses_a_new_shipped_file_with_a_digit.py` fails with the attempt.

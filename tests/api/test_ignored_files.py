@@ -57,21 +57,6 @@ def test_a_log_keeps_only_its_readers_from_being_adopted(shared_cluster, tmp_pat
     assert (first == second) == (look == "None"), outputs
 
 
-@pytest.mark.parametrize("look", ["None", "os.listdir()", "os.path.exists('1.log')"])
-def test_a_dated_log_keeps_only_those_who_could_see_its_name_from_being_adopted(shared_cluster, tmp_path, look):
-    program = f"""if True:
-        import os, pathlib, time, treadle
-        pathlib.Path(f"{{time.time_ns()}}.log").touch()
-        treadle.init(resume={os.urandom(8).hex()!r})
-        ref = treadle.remote(lambda: (time.time_ns(), {look}, bytes(200_000))).remote()
-        print("stamp", treadle.get(ref)[0])
-        raise RuntimeError("a later step fails")
-    """
-    outputs = [run(shared_cluster, tmp_path, program)[1] for _ in range(2)]
-    first, second = (output.split("stamp ")[1].split()[0] for output in outputs)
-    assert (first == second) == (look == "None"), outputs
-
-
 def test_folders_do_not_count_as_files(tmp_path, monkeypatch):
     monkeypatch.setattr(archives, "MOST_FILES", 2)
     for name in "abcde":

@@ -9,7 +9,6 @@ from __future__ import annotations
 import io
 import itertools
 import os
-import re
 import shutil
 import stat
 import warnings
@@ -79,7 +78,7 @@ def unpack(archive: bytes, folder: str) -> None:
                 target.chmod(_mode(entry.external_attr >> 16))
                 time = _native.unpacked_time(str(target.relative_to(folder)), entry.file_size)
                 os.utime(target, (time + is_ignored(entry),) * 2)
-        of_ignored = set(map(os.path.normpath, folders_of_ignored(opened.infolist())))
+        of_ignored = folders_of_ignored(opened.infolist())
     for parent, _, _ in os.walk(folder):
         os.utime(parent, (_native.unpacked_time("", 0) + (os.path.relpath(parent, folder) in of_ignored),) * 2)
 
@@ -90,16 +89,9 @@ def is_ignored(entry: zipfile.ZipInfo) -> bool:
 
 
 def folders_of_ignored(entries: Sequence[zipfile.ZipInfo]) -> set[str]:
-    """Returns the folders that are dated as ignored files are, so that keys need not cover those files' names.
-
-    That costs the results of any task which lists such a folder or misses a file there. So it is done only where names
-    are likely to change: in a subfolder whose own files are all ignored, or beside such a file that has a number.
-    """
-    numbered = (it.filename for it in entries if is_ignored(it) and re.search(r"\d[^/]*$", it.filename))
+    """Returns the subfolders whose own files are all ignored. They are dated as those files are."""
     with_others = {os.path.dirname(entry.filename) for entry in entries if not is_ignored(entry)}
-    return {os.path.dirname(entry.filename) for entry in entries} - with_others - {""} | set(
-        map(os.path.dirname, numbered)
-    )
+    return {os.path.dirname(entry.filename) for entry in entries} - with_others - {""}
 
 
 def folders_in(archive: bytes) -> set[str]:
