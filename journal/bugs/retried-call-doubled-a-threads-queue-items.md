@@ -13,13 +13,17 @@ In a plain actor every thread counted as part of the running call, and in the ot
 
 ## The fix
 
-In an actor with retries, a thread reads for the unfinished call that started it, or that gave it the work through a thread pool or an event loop.
+In an actor with retries, a thread reads for the unfinished call that started it, or that gave it the work through a thread pool.
+
+**Still open** for a kept event loop. An attempt put the call in the context of what it scheduled there. An asyncio task that one call had started for
+all of them inherited that, and a crash doubled the other calls' items. Nothing tells such a task from a call's own, so the attempt was undone.
 
 ## The cost
 
-Such an actor wraps `Thread.start`, the thread pools and `call_soon_threadsafe`, and imports asyncio. A retry misses what its call had an older thread read by other means:
+Such an actor wraps `Thread.start` and the thread pools. A retry misses what its call had an older thread read by other means:
 nothing tells that thread from one that works for itself, whose items must not come back.
 
 ## The test
 
 The tests of threads in `tests/libraries/test_queue_in_actors.py`.
+`tests/fixed_issues/retry_doubles_queue_items_that_a_loops_shared_task_read.py` fails with the attempt.

@@ -140,26 +140,3 @@ def test_a_retried_call_gets_the_items_that_it_took_on_another_thread(queue, log
     options = {"max_restarts": 1, "max_task_retries": 1, "max_concurrency": 1 if kind == "plain" else 2}
     actor = treadle.remote(**options)(Async if kind == "async" else Blocking).remote()
     assert [treadle.get(actor.run.remote(), timeout=60) for _ in range(2)] == [[0, 1], [2, 3]]
-
-
-@pytest.mark.parametrize("concurrency", [1, 2])
-def test_a_retried_call_gets_the_items_that_it_took_on_a_kept_event_loop(queue, log, concurrency):
-    async def take():
-        return [
-            await queue.get_async(),
-            await asyncio.create_task(queue.get_async()),
-            await asyncio.to_thread(queue.get),
-        ]
-
-    @treadle.remote(max_restarts=1, max_task_retries=1, max_concurrency=concurrency)
-    class Reader:
-        def __init__(self):
-            self.loop = asyncio.new_event_loop()
-            threading.Thread(target=self.loop.run_forever, daemon=True).start()
-
-        def read(self):
-            items = asyncio.run_coroutine_threadsafe(take(), self.loop).result()
-            return os._exit(1) if log.add() == 2 else items
-
-    reader = Reader.remote()
-    assert [treadle.get(reader.read.remote(), timeout=60) for _ in range(2)] == [[0, 1, 2], [3, 4, 5]]

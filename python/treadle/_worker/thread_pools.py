@@ -6,7 +6,6 @@ In an actor whose calls may be retried, each thread also knows the call that it 
 
 from __future__ import annotations
 
-import contextvars
 import functools
 import importlib
 import sys
@@ -24,8 +23,6 @@ _UNFOLLOWED = {
 # The attribute of a thread that has a weak reference to its call. A subclass of `Thread` need not be hashable.
 _CALL = "_treadle_call"
 _follows_threads = False
-# The event loop that a call has given this work from another thread, and a weak reference to that call.
-_on_loop: contextvars.ContextVar[tuple[object, Any]] = contextvars.ContextVar("treadle_call", default=(None, None))
 
 
 def follow_threads() -> None:
@@ -41,7 +38,6 @@ def follow_threads() -> None:
             start(thread)
 
         threading.Thread.start = start_for_call  # type: ignore[method-assign,assignment]
-        _follow_event_loops()
     if "concurrent.futures.thread" not in sys.modules:
         importlib.import_module("concurrent.futures.thread")  # asyncio would import it in the middle of a call.
     follow_thread_pools()
@@ -49,25 +45,8 @@ def follow_threads() -> None:
 
 def call_of_thread() -> _native.Task | None:
     """Implements `Hooks.call_of_thread`."""
-    loop, call = _on_loop.get()
-    if loop is None or loop is not sys.modules["asyncio"]._get_running_loop():
-        call = _notes_of_thread().get(_CALL)
+    call = _notes_of_thread().get(_CALL)
     return call() if call else None
-
-
-def _follow_event_loops() -> None:
-    """A loop works for many calls at once, so the call goes in the context, which a coroutine's own tasks inherit."""
-    loops = importlib.import_module("asyncio").BaseEventLoop
-    schedule = loops.call_soon_threadsafe
-
-    @functools.wraps(schedule)
-    def schedule_for_call(loop: object, callback: object, *args: object, context: Any = None) -> object:
-        if context is None and (call := _own_call()):
-            context = contextvars.copy_context()
-            context.run(_on_loop.set, (loop, call))
-        return schedule(loop, callback, *args, context=context)
-
-    loops.call_soon_threadsafe = schedule_for_call
 
 
 def _notes_of_thread() -> dict[str, Any]:
