@@ -14,6 +14,8 @@ pyarrow can neither copy such runs nor take rows from them.
 
 The rows are taken from the column's buffers under the extensions' storage types. A first attempt with pyarrow's `view` gave wrong rows.
 
+A black-box test of this fix found that an extension type inside a dictionary or a list view still raises.
+
 ## The cost
 
 None.

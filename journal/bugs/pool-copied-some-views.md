@@ -12,7 +12,9 @@ Only plain arrays of bytes were rebuilt from their bases, and a large base count
 
 ## The fix
 
-Any array that NumPy itself pickles is rebuilt from its base. The snapshot notes its large arrays before it packs any.
+The snapshot notes its large arrays before it packs any.
+
+Views of objects and of subclasses are still copies. An attempt to rebuild them from their bases (d4f19bd9) was undone. A black-box test of it found that a view which its own base holds was made before that base had its state, and showed raw memory. A subclass's `__array_finalize__` was also given a plain array, and raised.
 
 ## The cost
 
@@ -21,3 +23,7 @@ The base of such a view is sent with it.
 ## The test
 
 `tests/libraries/test_generated_pools.py`: `test_a_process_has_the_state_that_a_fork_would`.
+
+In `tests/known_issues`: `pool_copies_a_view_of_objects.py`.
+
+In `tests/fixed_issues`, for what the attempt broke: `pool_turns_a_view_that_its_base_holds_into_raw_bytes.py`, `pool_refuses_a_slice_of_an_array_subclass.py`.

@@ -12,12 +12,14 @@ The registry's module had been imported earlier, and had the driver's list, whic
 
 ## The fix
 
-An import that raises is run once more, with the process's own containers wherever the driver's have more entries. Always hiding the driver's values was rejected, since an import may configure a library from them.
+None: the bug is open. An attempt was undone. It (d4f19bd9) ran a failed import once more, with the process's own containers wherever the driver's had more entries. A black-box test of it found that this also set back a list of settings, so the error became a wrong answer. Always hiding the driver's values has the same fault.
 
 ## The cost
 
-What such a module does before it raises is done twice.
+None.
 
 ## The test
 
-`tests/fixed_issues/pool_fails_a_plugin_that_refuses_to_register_twice.py`.
+In `tests/known_issues`: `pool_fails_a_plugin_that_refuses_to_register_twice.py`.
+
+In `tests/fixed_issues`, for what the attempt broke: `pool_imports_a_plugin_with_a_default_list.py`.

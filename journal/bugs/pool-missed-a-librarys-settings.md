@@ -12,14 +12,20 @@ Each process imports libraries anew.
 
 ## The fix
 
-The settings in `_settings.py` are read at `Pool()`, and written when a process imports their library. What a later import of the program's own modules does to them is put back.
+None: the bug is open. An attempt was undone. It (d4f19bd9, ddb7b6d1) read a list of common settings at `Pool()`, and wrote them when a process imported their library. A black-box test of it found three new bugs:
 
-Other state of libraries is still missed. Copying all of their variables would also copy what belongs to one process. NumPy's global generator is left out on purpose: every process would draw the same numbers.
+- Modules were imported under settings that the driver had made only after its own import, so they raised or rounded.
+- What an import did to the settings was put back, even a mode that had not been sent, or the work of a reload.
+- A set-up that used only `csv`, `calendar` or `decimal` was skipped, although not all of their state had been sent. Running it again would add to a setting twice.
+
+A fix needs the settings as they were at each of the driver's imports, which nothing records.
 
 ## The cost
 
-A guarded set-up that also uses another library, and changes nothing in its module, runs again in each process. If it adds to a setting, as in `prec += 2`, it now adds to the driver's sum.
+None.
 
 ## The test
 
-`tests/libraries/test_generated_pools.py`, and in `tests/fixed_issues`, `pool_misses_a_change_to_an_installed_module.py` and `pool_skips_a_set_up_that_also_changes_its_module.py`.
+In `tests/known_issues`: `pool_misses_a_change_to_an_installed_module.py`, `pool_skips_a_set_up_that_also_changes_its_module.py`, `pool_misses_a_set_up_of_another_library.py`.
+
+In `tests/fixed_issues`, for what the attempt broke: `pool_imports_a_module_under_the_drivers_later_settings.py`, `pool_undoes_a_setting_that_an_import_makes.py`, `pool_skips_a_set_up_of_csv_or_calendar.py`.

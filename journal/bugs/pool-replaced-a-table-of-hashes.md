@@ -12,9 +12,7 @@ Only plain assignments at the top level were known to hold hashes.
 
 ## The fix
 
-Hashes and addresses are followed through every statement that the import runs. Such a table stays the process's own if only integers of over 32 bits differ, so a count in it still comes from the driver.
-
-This is inferred from the source. A table that is filled after the import is still the driver's: an integer does not say what it is the hash of, and a running process cannot take another's seed.
+None: the bug is open. An attempt was undone. It (d4f19bd9) followed hashes through the statements of an import, and left such a table the process's own if only integers of over 32 bits differed. A black-box test of it found that a changed time in milliseconds was then dropped. An integer does not say whether it is a hash, and a running process cannot take another's seed.
 
 ## The cost
 
@@ -22,4 +20,6 @@ None.
 
 ## The test
 
-`tests/libraries/test_generated_pools.py`: `test_a_table_that_an_import_fills_by_hash_finds_its_keys`.
+In `tests/known_issues`: `pool_gives_a_module_hashes_that_the_driver_stored_later.py`, `pool_gives_a_module_hashes_from_after_its_import.py`.
+
+In `tests/fixed_issues`, for what the attempt broke: `pool_drops_a_change_to_a_large_number_beside_a_hash.py`.

@@ -12,12 +12,14 @@ The process bound the module's name to a copy of the driver's object.
 
 ## The fix
 
-A global dict, list, set or plain instance is given the driver's contents in place, unless the module's functions or the script assign to its name. Other objects, those inside a global, and those that hold themselves are still replaced.
+None: the bug is open. An attempt was undone. It (29cffb17) gave a global the driver's contents in place, unless its module or the script assigned to the name. A black-box test of it found that a library's own table was overwritten, when the name began as that table and a third module had bound it anew.
 
 ## The cost
 
-If another module has bound the name anew, a library that holds the first object sees the new contents.
+None.
 
 ## The test
 
-`tests/libraries/test_generated_pools.py`: `test_a_modules_object_that_a_library_holds_stays_one`.
+In `tests/known_issues`: `pool_splits_an_object_that_a_library_holds.py`.
+
+In `tests/fixed_issues`, for what the attempt broke: `pool_overwrites_a_librarys_own_table.py`.

@@ -17,7 +17,7 @@ else:
     from treadle.util.multiprocessing import Pool
     treadle.init(sys.argv[1])
 """
-IMPORTS = "import calendar, collections, csv, decimal, enum, functools, mimetypes, sqlite3, types\nimport numpy as np\n"
+IMPORTS = "import collections, enum, functools, sqlite3, types\nimport numpy as np\n"
 
 # Each place has its definition, an expression that reads it, and a statement that sets it to `new`.
 # `@` stands for the module's name and a dot, if one is needed, and `$` for a name that is unique to the case.
@@ -55,22 +55,6 @@ PLACES = {
     ),
     "view": ("$ = np.ones(6).reshape(2, 3); $_ = $[:, ::-2]", "@$_.tolist()", "@$[1] = new"),
     "view before its base": ("$_ = None; $ = np.ones(1 << 18); $_ = $[:2]", "@$_.tolist()", "@$[1] = new"),
-    "view of objects": ("$ = np.array([1, 'a', None, 2.0], object); $_ = $[::-2]", "@$_.tolist()", "@$[1] = new"),
-    "view of records": ("$ = np.zeros(3, 'i4,f8'); $_ = $.view(np.recarray)[1:]", "@$_.f0.tolist()", "@$[1] = new"),
-    "view of a subclass": (
-        "class $K(np.ndarray): pass\n$ = np.ones(4).view($K).copy(); $_ = $[1:]; $_.unit = 'm'",
-        "(@$_.tolist(), @$_.unit, type(@$_).__name__)",
-        "@$[1] = new",
-    ),
-    "precision": ("decimal.getcontext().prec += 1", "decimal.Decimal(1) / 3", "decimal.getcontext().prec = new"),
-    "dialect": (
-        "csv.register_dialect('$')",
-        "ascii(csv.get_dialect('$').lineterminator)",
-        "csv.register_dialect('$', lineterminator='~' * new)",
-    ),
-    "type of a file": ("", "mimetypes.guess_type('a.own9')", "mimetypes.add_type(f'text/x-{new}', '.own9')"),
-    "weekday": ("", "calendar.monthcalendar(2020, 1)[0]", "calendar.setfirstweekday(new % 7)"),
-    "print options": ("", "str(np.ones(1) / 3)", "np.set_printoptions(precision=new % 7)"),
     "large array": ("$ = np.ones(1 << 18); $_ = $[:2]", "@$_.tolist()", "@$[1] = new"),
     **{
         f"cache({options})({call})": (
@@ -154,15 +138,6 @@ def change():
     return FIRST.values.tolist(), SECOND.values.tolist()
 with Pool(1) as pool: print(pool.apply(above), pool.apply(change))
 """,
-    "the settings of libraries that a call imports": """
-import numpy, pandas
-numpy.seterr(divide="raise")
-pandas.set_option("display.precision", 2)
-def read():
-    import numpy, pandas
-    return numpy.geterr(), str(pandas.Series([1 / 3]))
-with Pool(1) as pool: print(pool.apply(read), pool.apply(read))
-""",
     "a manager's proxies": """
 def start(given):
     global SEEN
@@ -241,47 +216,6 @@ delimiter(), rates()
 with Pool(1) as pool: print(pool.apply(delimiter), pool.apply(rates))
 """
     assert lines_of(tmp_path, shared_cluster.address, PREAMBLE + script, library) == ["; [['2']]"]
-
-
-@pytest.mark.parametrize("start", ["load()", "for _ in 'a':\n @"])
-@pytest.mark.parametrize("store", ["T[hash('a')] = 1", "T.setdefault(hash('a'), 1)", "key = hash('a'); T[key] = 1"])
-def test_a_table_that_an_import_fills_by_hash_finds_its_keys(shared_cluster, tmp_path, start, store):
-    library = f"""
-T, COUNTS = {{}}, {{"calls": 0}}
-COUNTS["owner"] = id(T)
-def load(): @
-{start}
-def read():
-    COUNTS["calls"] += 1
-    return T.get(hash("a")), COUNTS["calls"]
-""".replace("@", store)
-    script = "import library\nlibrary.read()\nwith Pool(1) as pool: print(pool.apply(library.read))"
-    assert lines_of(tmp_path, shared_cluster.address, PREAMBLE + script, library) == ["(1, 2)"]
-
-
-@pytest.mark.parametrize(
-    ("value", "change"),
-    [
-        ("{'rate': 1}", "library.HELD['rate'] = 2"),
-        ("[1]", "library.HELD.append(2)"),
-        ("{1}", "library.HELD.clear()"),
-        ("Settings(1)", "library.HELD.rate = 2"),
-        ("[1]", "library.HELD = [2]"),
-        ("[1]", "library.OUTER[0] = [1]; library.HELD.append(2)"),
-    ],
-)
-def test_a_modules_object_that_a_library_holds_stays_one(shared_cluster, tmp_path, value, change):
-    library = f"""
-import dataclasses, logging
-@dataclasses.dataclass
-class Settings: rate: int
-HELD = logging.getLogger("holder").held = {value}
-OUTER = [HELD]
-def read(): return HELD, OUTER, OUTER[0] is HELD, logging.getLogger("holder").held
-"""
-    script = f"{PREAMBLE}import library\n{change}\nwith Pool(1) as pool: print(pool.apply(library.read))"
-    expected = lines_of(tmp_path, "fork", script, library)
-    assert expected and lines_of(tmp_path, shared_cluster.address, script, library) == expected
 
 
 def test_a_set_up_runs_again_only_if_its_work_has_not_come_along(shared_cluster, tmp_path):

@@ -6,11 +6,8 @@ must run all the same, because it may also register the class in a module that t
 
 from __future__ import annotations
 
-import ast
 import contextlib
-import copy
 import copyreg
-import itertools
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from types import CellType, FunctionType, ModuleType
@@ -21,7 +18,6 @@ from cloudpickle import cloudpickle
 from treadle._serialization import attributes, contents
 
 _LEAVES = frozenset({str, bytes, int, float, bool, type(None)})
-_ITERATORS = frozenset[type]({itertools.count, type(iter([])), type(iter(())), type(iter(range(0)))})
 DESCENDANTS = "the subclasses that a hook has seen"
 """The key of their names. What travels with the hook does not show a class that is defined later."""
 
@@ -31,35 +27,11 @@ def undone(roots: list[Any], is_copy: Callable[[type], bool]) -> Iterator[None]:
     """Puts back whatever travelled with these classes or values, if the block changes it."""
     saved = _states_from(roots, is_copy)
     try:
-        for holder, _, write, before in saved:
-            _lend_spares(holder, write, before)
         yield
     finally:
         for holder, read, write, before in saved:
             if _ids(read(holder)) != _ids(before):
                 write(holder, before)
-
-
-def spare(value: Any) -> Any:
-    """Returns a copy of an iterator, which cannot be wound back, and any other value itself."""
-    if type(value) is itertools.count:
-        with contextlib.suppress(ValueError, SyntaxError):  # It counts in fractions or the like.
-            # Only its text shows its state in every release of Python.
-            return itertools.count(*ast.literal_eval(f"[{repr(value).removeprefix('count(')[:-1]}]"))
-    elif type(value) in _ITERATORS:
-        return copy.copy(value)
-    return value
-
-
-def _lend_spares(holder: Any, write: Callable[[Any, Any], object], state: Any) -> None:
-    if type(state) is dict:
-        if not _ITERATORS.isdisjoint(map(type, state.values())):
-            write(holder, {name: spare(it) for name, it in state.items()})
-    elif isinstance(holder, dict):
-        if any(type(it) in _ITERATORS for _, it in state):
-            write(holder, [(key, spare(it)) for key, it in state])
-    elif not _ITERATORS.isdisjoint(map(type, state)):
-        write(holder, list(map(spare, state)))
 
 
 @contextlib.contextmanager

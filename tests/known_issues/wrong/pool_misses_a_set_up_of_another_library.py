@@ -1,6 +1,6 @@
 """A pool's process lacks the driver's change to a library, and skips the set-up that would make it.
 
-Cause: only the settings in `_settings.py` come along, but so does the flag of a set-up that also changed its module.
+Cause: the library's change does not come along, but the flag of a set-up that also changed its module does.
 With `--control`, the driver does not call the function first.
 """
 

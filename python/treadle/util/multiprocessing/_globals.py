@@ -11,7 +11,6 @@ import dis
 import functools
 import inspect
 import multiprocessing
-import operator
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FunctionType, ModuleType
@@ -24,7 +23,7 @@ from treadle import _native
 from treadle._objects.resumable import is_transient
 from treadle._serialization.imports import loads
 from treadle.exceptions import ObjectLostError, UnsupportedError
-from treadle.util.multiprocessing import _caches, _parcels, _settings
+from treadle.util.multiprocessing import _caches, _parcels
 from treadle.util.multiprocessing._import_watch import ImportWatch
 from treadle.util.multiprocessing._mirror import Mirror
 from treadle.util.multiprocessing._parcels import (
@@ -53,8 +52,7 @@ class Globals:
         self._shared, self._start, sys.argv = catalog.shared, catalog.start, catalog.argv
         multiprocessing.current_process().authkey = catalog.authkey
         self._mirror = Mirror(catalog, self._is_fixed)
-        self._imports = ImportWatch(modules, self._run_import, self._update_modules)
-        self._settings = catalog.settings
+        self._imports = ImportWatch(modules, self._mirror.kept, self._update_modules)
         _parcels.mirrored.update(modules)
         self._labels = {label.id: label for label in labels}
         self._slot_of = {parcel: slot for slot, parcel in self._parcel_of.items()}
@@ -74,9 +72,7 @@ class Globals:
         self._stand_for_script(sys.modules["__main__"])
 
     def initialize(self) -> None:
-        configure = functools.partial(_settings.apply, self._settings)
-        configure(self._settings.keys() & sys.modules.keys())
-        sys.meta_path[:0] = self._imports, ImportWatch(self._settings, operator.call, configure)
+        sys.meta_path.insert(0, self._imports)
         self._update_modules([name for name in sys.modules.copy() if name in _parcels.mirrored])
         self._load([self._start], [])
         initializer, initargs = _parcels.object_at(self._start, 0)
@@ -152,10 +148,6 @@ class Globals:
 
     def _is_fixed(self, value: object) -> bool:
         return id(value) in self._fixed
-
-    def _run_import(self, run: Callable[[], None]) -> None:
-        with _settings.kept(self._settings):
-            self._mirror.run_import(run)
 
     def _update_modules(self, modules: list[str]) -> None:
         self._load(self._mirror.parcels_of(modules), [])

@@ -14,14 +14,11 @@ from typing import Any
 class ImportWatch(threading.local):
     """A finder for `sys.meta_path`. While one of the modules imports others, it waits for the outermost.
 
-    `around` is given a function that runs that one's code from the start.
+    That one runs in the context that `around` returns.
     """
 
     def __init__(
-        self,
-        names: Container[str],
-        around: Callable[[Callable[[], None]], None],
-        on_imported: Callable[[list[str]], None],
+        self, names: Container[str], around: Callable[[], Any], on_imported: Callable[[list[str]], None]
     ) -> None:
         self._names, self._on_imported = names, on_imported
         self._depth, self._imported = 0, list[str]()
@@ -38,18 +35,11 @@ class ImportWatch(threading.local):
 
     def run(self, loader: Any, module: Any) -> None:
         module.__loader__ = module.__spec__.loader = loader
-        was_running, empty = self._is_running, vars(module).copy()
-
-        def run_from_start() -> None:
-            for name in vars(module).keys() - empty.keys():
-                if sys.modules.get(f"{module.__name__}.{name}") is None:  # Python binds a submodule only once.
-                    del vars(module)[name]
-            loader.exec_module(module)
-
-        with self.postponed():
+        was_running = self._is_running
+        with self.postponed(), contextlib.nullcontext() if was_running else self._around():
             self._is_running = True
             try:
-                run_from_start() if was_running else self._around(run_from_start)
+                loader.exec_module(module)
             finally:
                 self._is_running = was_running
             self._imported.append(module.__spec__.name)

@@ -13,27 +13,22 @@ from multiprocessing.sharedctypes import SynchronizedBase
 from types import FunctionType
 from typing import Any
 
-from treadle._serialization import attributes, class_hooks, file_views
+from treadle._serialization import class_hooks, file_views
 from treadle._serialization.imports import import_module, loads
-from treadle.exceptions import SerializationError
-from treadle.util.multiprocessing import _imported, _refilling, _set_up
+from treadle.util.multiprocessing import _imported, _set_up
 from treadle.util.multiprocessing._caches import CACHED, entries_of
 from treadle.util.multiprocessing._imported import ABSENT, read, write
 from treadle.util.multiprocessing._parcels import Catalog, Contents, Packer, Path, Place, Summaries, Variable, object_at
 from treadle.util.multiprocessing._surroundings import (
     Surroundings,
-    names_bound_again,
     names_from_addresses,
     names_from_runtime_env,
     source_of,
-    tables_of_addresses,
 )
 from treadle.util.multiprocessing._unsent import Unsent, kind_of
 
 # A module's name, and the way to one of its variables.
 Home = tuple[str, Path]
-# A smaller integer in a table is a count or the like, and not a hash or an address.
-_LEAST_ADDRESS = 1 << 32
 
 
 class Mirror:
@@ -51,16 +46,12 @@ class Mirror:
                     self._homes.setdefault(place.parcel, []).append((module, path))
         # The modules' own objects that have been taken for the driver's. One must not stand for two.
         self._taken: set[int] = set()
-        self._inside: set[int] = set()  # The objects in those.
-        self._rebound: dict[str, set[str]] = {}  # Each module's names that are not `_is_bound_once`.
         # What each variable held before it was given the driver's value.
         self._replaced: dict[Home, Any] = {}
         # The variables that a function sets as it makes something that could not be sent.
         self._on_demand: set[Home] = set()
         # The variables whose integers may be hashes or addresses, and the parcels that the script may have changed.
         self._addresses, self._of_script = set[Home](), set(catalog.parcel_of.values())
-        # Those into which the import puts such integers by a function, a loop or a method.
-        self._tables: set[Home] = set()
         # What stands here for the driver's shared memory, each with the bytes that it began with.
         self.copies: list[tuple[Any, bytes]] = []
 
@@ -92,30 +83,6 @@ class Mirror:
             if len(packer.objects) == len(loaded.objects) - 1:
                 loaded.objects = [own, *packer.objects.values()]
                 self._taken.add(id(own))
-                self._inside.update(packer.objects)
-        elif not is_same and not summary.error and id(own) not in self._inside:
-            self._refill(own, homes, loaded)
-
-    def _refill(self, own: object, homes: list[Home], loaded: Contents) -> None:
-        is_global = any(len(path) == 1 and read(module, path) is own for module, path in homes)
-        if not is_global or any(own is it for it in vars(sys).values()) or not all(map(self._is_bound_once, homes)):
-            return
-        if (earlier := _refilling.refill(own, loaded.objects)) is not None:
-            self._replaced |= {home: earlier for home in homes if read(*home) is own}
-            self._taken.add(id(own))
-
-    def _is_bound_once(self, home: Home) -> bool:
-        """Whether the driver's value is the object that its import made, and this process is to have its contents."""
-        module, path = home
-        if module not in sys.modules:
-            return True
-        if module not in self._rebound:
-            source = source_of(sys.modules[module])
-            finders = names_from_runtime_env, names_from_addresses, tables_of_addresses, names_bound_again
-            self._rebound[module] = {name for find in finders for name in find(source, self._settled)}
-        return self._rebound[module].isdisjoint(path) and not _imported.is_part_of_a_library(
-            sys.modules[module], read(*home)
-        )
 
     def update(self, modules: list[str]) -> None:
         """The modules must have been imported, and their parcels loaded."""
@@ -124,33 +91,14 @@ class Mirror:
                 if self._records_a_missing_set_up(home, own, functions):
                     write(*home, self._replaced.pop(home))
 
-    def run_import(self, run: Callable[[], None]) -> None:
-        """An import may need the driver's values, such as a setting. Or it may refuse them, as they show it already."""
-        try:
-            with self._kept():
-                return run()
-        except Exception as error:  # The module's own code may raise anything.
-            if not self._replaced or isinstance(error, ImportError | OSError | SerializationError):
-                raise
-        with self._kept():
-            for home, own in self._replaced.copy().items():
-                # A setting stays the driver's, or the import might succeed with a default in its place.
-                if _has_grown(own, read(*home)):
-                    write(*home, own)
-            return run()
-
     @contextlib.contextmanager
-    def _kept(self) -> Iterator[None]:
+    def kept(self) -> Iterator[None]:
         """Undoes what an import does to the driver's values, which show the driver's import of that module already."""
         bound = {home: it for home in self._replaced.copy() if type(it := read(*home)) is not Unsent}
-        try:
-            for home, value in bound.items():
-                write(*home, class_hooks.spare(value))
-            with class_hooks.undone([it for it in bound.values() if it is not ABSENT], lambda _: False):
-                yield
-        finally:
-            for home, value in bound.items():
-                write(*home, value)
+        with class_hooks.undone([it for it in bound.values() if it is not ABSENT], lambda _: False):
+            yield
+        for home, value in bound.items():
+            write(*home, value)
 
     def _records_a_missing_set_up(self, home: Home, own: Any, functions: list[FunctionType]) -> bool:
         path, value = home[1], read(*home)
@@ -170,7 +118,6 @@ class Mirror:
         self._surroundings.note(sys.modules[module], self._files[module])
         given = names_from_runtime_env(source := source_of(sys.modules[module]), self._settled)
         self._addresses.update((module, (it,)) for it in names_from_addresses(source, self._settled))
-        self._tables.update((module, (it,)) for it in tables_of_addresses(source, self._settled))
         variables = [it for it in self._modules[module] if given.isdisjoint(it.path)]
         functions = [it for each in variables if type(it := read(module, each.path)) is FunctionType]
         holders: set[Path] = {()}
@@ -220,25 +167,11 @@ class Mirror:
         )
         if has_addresses and self._surroundings.differ_only_in_integers(own, value, Summaries(self._is_fixed)):
             return False
-        if (module, path) in self._tables and not (form == "placed" and detail.parcel in self._of_script):
-            summaries = Summaries(self._is_fixed)
-            if self._surroundings.differ_only_in_integers(own, value, summaries, least=_LEAST_ADDRESS):
-                return False
         if type(own) is str:
             own = self._surroundings.as_in_driver(own)
         if not (form == "plain" and _is_same(own, value)):
             write(module, path, value)
         return False
-
-
-def _has_grown(own: Any, drivers: Any, depth: int = 3) -> bool:
-    """Whether the driver's value is, or holds, a container with more entries than this process has put in its own."""
-    if type(own) is not type(drivers) or own is drivers or not depth:
-        return False
-    if issubclass(type(own), dict | list | set) and len(own) < len(drivers):
-        return True
-    ours, theirs = (it if issubclass(type(it), dict) else attributes.of(it) for it in (own, drivers))
-    return any(_has_grown(ours[name], theirs[name], depth - 1) for name in ours.keys() & theirs.keys())
 
 
 def _is_same(own: Any, plain: object) -> bool:

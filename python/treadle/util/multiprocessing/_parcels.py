@@ -29,7 +29,7 @@ from treadle._serialization.imports import loads
 from treadle._serialization.pickling import ValuePickler
 from treadle.actor import ActorHandle
 from treadle.exceptions import SerializationError
-from treadle.util.multiprocessing import _caches, _settings
+from treadle.util.multiprocessing import _caches
 from treadle.util.multiprocessing._caches import CACHED
 from treadle.util.multiprocessing._unsent import KindName
 from treadle.util.multiprocessing._views import Views, is_large_array
@@ -90,7 +90,6 @@ class Catalog(NamedTuple):
     argv: list[str]
     authkey: bytes  # A manager's proxies need it.
     mappings: dict[bytes, object]  # Where the memory lies of each parcel that is a module's memmap.
-    settings: _settings.Values
 
 
 @dataclass(eq=False)
@@ -175,7 +174,7 @@ class _GlobalsPickler(ValuePickler):
         super().__init__()
         self._may_carry = is_sendable
         self.names: dict[Slot, dict[str, Any]] = {}
-        self._views = Views(is_sendable)
+        self._views = Views()
 
     def _is_sent(self, array: object) -> bool:
         return False

@@ -13,7 +13,6 @@ from typing import Any
 from treadle._serialization import own_modules
 from treadle.util.multiprocessing._imported import read
 from treadle.util.multiprocessing._parcels import Path, codes_in
-from treadle.util.multiprocessing._settings import WHOLLY_SENT
 from treadle.util.multiprocessing._unsent import Unsent
 
 
@@ -36,7 +35,7 @@ def works_only_on_a_library(function: Any, changed: set[str]) -> bool:
         if not (home := it.__name__ if type(it) is ModuleType else getattr(it, "__module__", None)):
             continue
         if not own_modules.is_own(home):
-            uses_a_library |= home not in WHOLLY_SENT
+            uses_a_library = True
         elif type(it) is not FunctionType:
             return False
         else:
@@ -45,7 +44,7 @@ def works_only_on_a_library(function: Any, changed: set[str]) -> bool:
                 imported = [step.argval for step in steps if step.opname == "IMPORT_NAME" and step.argval]
                 if not changed.isdisjoint(code.co_names) or any(map(own_modules.is_own, imported)):
                     return False
-                uses_a_library |= not WHOLLY_SENT.issuperset(imported)
+                uses_a_library |= bool(imported)
                 for named in (it.__globals__.get(step.argval) for step in steps if step.opname == "LOAD_GLOBAL"):
                     is_own_module = type(named) is ModuleType and own_modules.is_own(named.__name__)
                     pending += map(vars(named).get, code.co_names) if is_own_module else [named]

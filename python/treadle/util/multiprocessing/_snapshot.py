@@ -23,7 +23,7 @@ from typing import Any
 import treadle
 from treadle._serialization import file_views
 from treadle._serialization.pickling import dumps
-from treadle.util.multiprocessing import _imported, _parcels, _settings
+from treadle.util.multiprocessing import _imported, _parcels
 from treadle.util.multiprocessing._parcels import (
     Call,
     Catalog,
@@ -104,7 +104,6 @@ class Snapshot:
                 sys.argv,
                 authkey,
                 {id_: it for id_ in self._digests if (it := file_views.mapping_of(self._parcels[id_].objects[0]))},
-                _settings.of_this_process(),
             )
         )
 

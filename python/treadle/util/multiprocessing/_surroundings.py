@@ -40,8 +40,8 @@ class Surroundings:
         """Its digest shows neither where the code lies, nor the order of a set of strings."""
         return _Comparer(summaries, value, self).summary()
 
-    def differ_only_in_integers(self, own: object, drivers: object, summaries: Summaries, least: int = 0) -> bool:
-        first, second = (_IntegerBlind(summaries, it, self, least).summary().digest for it in (own, drivers))
+    def differ_only_in_integers(self, own: object, drivers: object, summaries: Summaries) -> bool:
+        first, second = (_IntegerBlind(summaries, it, self).summary().digest for it in (own, drivers))
         return first == second
 
     def as_in_driver(self, text: str) -> str:
@@ -65,12 +65,8 @@ class _Comparer(Summarizer):
 
 
 class _IntegerBlind(_Comparer):
-    def __init__(self, summaries: Summaries, value: object, surroundings: Surroundings, least: int) -> None:
-        super().__init__(summaries, value, surroundings)
-        self._least = least
-
     def persistent_id(self, obj: Any) -> object:
-        return b"int" if type(obj) is int and abs(obj) >= self._least else super().persistent_id(obj)
+        return b"int" if type(obj) is int else super().persistent_id(obj)
 
 
 def _given_variables() -> dict[str, str]:
@@ -78,12 +74,11 @@ def _given_variables() -> dict[str, str]:
 
 
 def settled_names() -> set[str]:
-    """Returns the job's environment variables that the driver has too, and what its script assigns and may call."""
+    """Returns the job's environment variables that the driver has too, and the attributes that its script assigns."""
     frames = [it for it, _ in traceback.walk_stack(sys._getframe()) if it.f_globals.get("__name__") == "__main__"]
     steps = (step for frame in frames for code in codes_in(frame.f_code) for step in dis.get_instructions(code))
     assigned = {f".{step.argval}" for step in steps if step.opname == "STORE_ATTR"}
-    called = {f"{name}()" for frame in frames for code in codes_in(frame.f_code) for name in code.co_names}
-    return assigned | called | {name for name, value in _given_variables().items() if os.environ.get(name) == value}
+    return assigned | {name for name, value in _given_variables().items() if os.environ.get(name) == value}
 
 
 def source_of(module: ModuleType) -> ast.Module:
@@ -100,63 +95,8 @@ def names_from_runtime_env(tree: ast.Module, settled: set[str]) -> set[str]:
     return {name for name in names if f".{name}" not in settled}
 
 
-def names_bound_again(tree: ast.Module, settled: set[str]) -> set[str]:
-    """Returns the names to which the module's functions or the script may have assigned since the import."""
-    declared = {name for it in ast.walk(tree) if isinstance(it, ast.Global) for name in it.names}
-    return declared | {name[1:] for name in settled if name.startswith(".")}
-
-
 def names_from_addresses(tree: ast.Module, settled: set[str]) -> set[str]:
     """Returns the names that only the import sets, from hashes, addresses or descriptors, which are one process's."""
-    plain = ast.Module([it for it in tree.body if isinstance(it, ast.Assign | ast.AnnAssign)], [])
-    return _names_set_from(plain, _address_test(tree)) - names_bound_again(tree, settled)
-
-
-def tables_of_addresses(tree: ast.Module, settled: set[str]) -> set[str]:
-    """Returns the names under which the import, or a function that it calls, stores hashes or addresses."""
-    functions = {it.name: it for it in tree.body if isinstance(it, ast.FunctionDef)}
-    # The script may have called such a function again, with other data.
-    functions = {name: it for name, it in functions.items() if f"{name}()" not in settled}
-    run = [it for it in tree.body if not isinstance(it, ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef)]
-    decorators = [each for it in tree.body for each in getattr(it, "decorator_list", ())]
-    nodes = [node for it in (*run, *decorators) for node in ast.walk(it)]
-    for node in nodes:
-        if isinstance(node, ast.Name) and node.id in functions:
-            nodes += ast.walk(functions.pop(node.id))
-    is_source, names = _address_test(tree), set[str]()
-    stores = [(targets, list(ast.walk(it))) for it in nodes if (targets := _targets_of(it))]
-
-    def has_address(node: ast.AST) -> bool:
-        return is_source(node) or (isinstance(node, ast.Name) and node.id in names)
-
-    while more := {name for targets, parts in stores if any(map(has_address, parts)) for name in targets} - names:
-        names |= more
-    return {name for name in names if f".{name}" not in settled}
-
-
-def _targets_of(statement: ast.AST) -> set[str]:
-    """Returns the names that a simple statement binds, or whose objects it changes."""
-    match statement:
-        case ast.Assign(targets):
-            return {name for it in targets for name in _roots_of(it)}
-        case ast.AnnAssign(target) | ast.AugAssign(target):
-            return _roots_of(target)
-        case ast.Expr(ast.Call(ast.Attribute(holder))):
-            return _roots_of(holder)
-    return set()
-
-
-def _roots_of(target: ast.AST) -> set[str]:
-    if isinstance(target, ast.Attribute | ast.Subscript):
-        return _roots_of(target.value)
-    if isinstance(target, ast.Call):
-        return _roots_of(target.func)
-    if isinstance(target, ast.Tuple | ast.List):
-        return {name for it in target.elts for name in _roots_of(it)}
-    return {target.id} if isinstance(target, ast.Name) else set()
-
-
-def _address_test(tree: ast.Module) -> Callable[[ast.AST], bool]:
     sources = set(_OF_ONE_PROCESS)
 
     def is_source(node: ast.AST) -> bool:
@@ -165,7 +105,9 @@ def _address_test(tree: ast.Module) -> Callable[[ast.AST], bool]:
     functions = [it for it in tree.body if isinstance(it, ast.FunctionDef)]
     while more := {it.name for it in functions if it.name not in sources and any(map(is_source, ast.walk(it)))}:
         sources |= more
-    return is_source
+    assigned = {name for it in ast.walk(tree) if isinstance(it, ast.Global) for name in it.names}
+    plain = ast.Module([it for it in tree.body if isinstance(it, ast.Assign | ast.AnnAssign)], [])
+    return {name for name in _names_set_from(plain, is_source) - assigned if f".{name}" not in settled}
 
 
 def _names_set_from(tree: ast.Module, is_source: Callable[[ast.AST], bool]) -> set[str]:
