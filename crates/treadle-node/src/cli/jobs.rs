@@ -225,9 +225,13 @@ impl Stop {
         let overview = self.cluster.overview(&mut node)?;
         let (ids, job) = match runs::find(&overview, &self.job)? {
             Some(run) => {
-                // A run may have the same name as its job's id, and a job with retries would start it again.
+                // The word may mean the run's job too, and a job with retries would start the run again.
                 let history = History::connect(&self.cluster)?.all_jobs();
-                let its_job = history::with_id(&history, &self.job).filter(|job| !job.outcome.is_final());
+                let is_its = |job: &&JobView| {
+                    job.ids().any(|id| id == run.id) && (job.name == self.job || job.awaits_next_life())
+                };
+                let mut jobs = history::with_id(&history, &self.job).into_iter().chain(history.iter().filter(is_its));
+                let its_job = jobs.find(|job| !job.outcome.is_final());
                 (
                     [run.id].into_iter().chain(its_job.into_iter().flat_map(JobView::ids)).collect(),
                     serde_json::json!(run),
