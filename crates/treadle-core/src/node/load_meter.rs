@@ -38,13 +38,16 @@ impl LoadMeter {
                 label_selector: selector.clone(),
                 count,
                 spread: None,
+                domain: None,
             });
         }
         let processes = peers.processes();
         for (&owner, backlog) in &self.backlogs {
-            // A process that is paused would place nothing on a new node.
-            if processes.is_attached(owner) && peers.health(ctx, owner) < Health::GivenUp {
-                waiting.extend_from_slice(backlog);
+            // A process that is paused would place nothing on a new node, but will still need the nodes that its work names.
+            let is_awake = peers.health(ctx, owner) < Health::GivenUp;
+            if processes.is_attached(owner) {
+                waiting
+                    .extend(backlog.iter().filter(|it| is_awake || it.label_selector.named_nodes().is_some()).cloned());
             }
         }
         let has_driver = processes.last_attached_here().any(|it| it.is_driver() && processes.is_attached(it));
@@ -52,6 +55,7 @@ impl LoadMeter {
             waiting,
             tasks: executor.task_templates().count() + ctx.owners_of_undelivered_results().count(),
             replica_bytes: store.parts().memory_bytes() + store.parts().spilled_bytes(),
+            parts_of_gpus: executor.free_parts_of_gpus(),
             has_residents: has_driver
                 || executor.has_actors()
                 || executor.bundles().next().is_some()

@@ -519,6 +519,10 @@ impl Executor {
         self.tasks.iter().filter(|(_, task)| task.worker().is_none()).map(|(_, task)| &*task.batch.template)
     }
 
+    pub fn free_parts_of_gpus(&self) -> Vec<u64> {
+        self.scheduler.free_parts_of_gpus()
+    }
+
     pub fn has_worker_with_dependents(&self) -> bool {
         self.workers.iter().any(|(_, worker)| worker.has_live_dependents())
     }

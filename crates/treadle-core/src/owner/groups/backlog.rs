@@ -2,7 +2,7 @@
 
 use super::Groups;
 use crate::Map;
-use crate::protocol::backlog::Waiting;
+use crate::protocol::backlog::{Domain, Waiting};
 use crate::protocol::groups::{Bundle, GroupStrategy};
 use crate::protocol::labels::LabelSelector;
 
@@ -13,16 +13,21 @@ impl Groups {
             let missing = view.unplaced().map(|(_, bundle)| bundle);
             let is_spread = view.shape.strategy == GroupStrategy::StrictSpread;
             let spread = is_spread.then(|| (view.id, Vec::from_iter(view.nodes.iter().flatten().copied())));
+            let host = view.nodes.iter().flatten().next().copied();
+            let domain = view.shape.domain_label.clone().map(|label| Domain { group: view.id, label, host });
             match view.shape.strategy {
-                GroupStrategy::StrictPack => *counts.entry((as_one(missing), None)).or_default() += 1,
-                _ => missing.for_each(|bundle| *counts.entry((bundle.clone(), spread.clone())).or_default() += 1),
+                GroupStrategy::StrictPack => *counts.entry((as_one(missing), None, domain)).or_default() += 1,
+                _ => missing.for_each(|bundle| {
+                    *counts.entry((bundle.clone(), spread.clone(), domain.clone())).or_default() += 1
+                }),
             }
         }
-        counts.into_iter().map(|((Bundle { resources, label_selector }, spread), count)| Waiting {
+        counts.into_iter().map(|((Bundle { resources, label_selector }, spread, domain), count)| Waiting {
             resources,
             label_selector,
             count,
             spread,
+            domain,
         })
     }
 }

@@ -18,6 +18,7 @@ impl Placement {
                 label_selector: key.label_selector.clone(),
                 count,
                 spread: None,
+                domain: None,
             })
         })
     }

@@ -31,7 +31,7 @@ impl Tasks {
                 }
                 _ => selector.clone(),
             };
-            Waiting { resources: Default::default(), label_selector, count: 1, spread: None }
+            Waiting { resources: Default::default(), label_selector, count: 1, spread: None, domain: None }
         };
         ties.into_iter().map(describe).collect()
     }

@@ -125,7 +125,7 @@ impl Scale {
         let named = self.resources.iter().flatten().map(|(name, &amount)| (name.as_str(), amount));
         let amounts = named.chain([(CPU, self.cpus), (GPU, self.gpus), (MEMORY, AMPLE_BYTES as f64)]);
         let labels = self.labels.clone().unwrap_or_default();
-        Offer { resources: Resources::from_amounts(amounts), labels, store_bytes: AMPLE_BYTES }
+        Offer { resources: Resources::from_amounts(amounts), labels, store_bytes: AMPLE_BYTES, ..Offer::default() }
     }
 }
 

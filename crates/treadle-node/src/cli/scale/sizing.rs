@@ -1,10 +1,10 @@
 //! Works out, from one look at a cluster, how many nodes it lacks and which ones it could do without.
 
 use treadle_core::Set;
-use treadle_core::protocol::backlog::Waiting;
+use treadle_core::protocol::backlog::{Domain, Waiting};
 use treadle_core::protocol::ids::NodeId;
-use treadle_core::protocol::labels::Labels;
-use treadle_core::protocol::resources::Resources;
+use treadle_core::protocol::labels::{LabelRequirement, Labels};
+use treadle_core::protocol::resources::{GPU, Resources, UNIT};
 
 /// A node is spare only if the others' stores would stay within this share of their limit, so that a few bytes more do not
 /// bring it back.
@@ -22,6 +22,8 @@ pub struct Limits {
 #[derive(Clone, Debug, Default)]
 pub struct Offer {
     pub resources: Resources,
+    /// How much of those resources' GPUs lies on each GPU that is partly in use.
+    pub parts_of_gpus: Vec<u64>,
     pub labels: Labels,
     pub store_bytes: u64,
 }
@@ -73,14 +75,19 @@ impl Offer {
     /// Takes as much of the waiting work as fits, and returns whether any did.
     fn take(&self, node: Option<NodeId>, waiting: &mut Vec<Waiting>) -> bool {
         let (mut free, mut has_taken) = (self.resources.clone(), false);
+        let whole_gpus = free.get(GPU).saturating_sub(self.parts_of_gpus.iter().sum()).div_ceil(UNIT);
+        let mut gpus = [&self.parts_of_gpus[..], &vec![UNIT; whole_gpus as usize]].concat();
         let mut spread_groups = Vec::new();
         for work in waiting.iter_mut().filter(|work| work.label_selector.rank(|| self.labels.clone()).is_some()) {
             let mut count = free.fits(&work.resources).min(work.count);
             if let Some((group, hosts)) = &work.spread {
                 let has_one = spread_groups.contains(group) || node.is_some_and(|it| hosts.contains(&it));
                 count = count.min(u64::from(!has_one));
-                spread_groups.extend((count > 0).then_some(*group));
             }
+            if let wanted @ 1.. = work.resources.get(GPU) {
+                count = (0..count).take_while(|_| take_gpus(&mut gpus, wanted)).count() as u64;
+            }
+            spread_groups.extend(work.spread.as_ref().filter(|_| count > 0).map(|(group, _)| *group));
             let taken = work.resources.amounts().map(|(name, amount)| (name, amount * count as f64));
             free.subtract(&Resources::from_amounts(taken));
             work.count -= count;
@@ -91,10 +98,43 @@ impl Offer {
     }
 }
 
+/// A part of a GPU must lie on one GPU. `free` has what is left of each.
+fn take_gpus(free: &mut [u64], wanted: u64) -> bool {
+    let (count, of_each) = (wanted.div_ceil(UNIT) as usize, wanted.min(UNIT));
+    free.sort_unstable();
+    let first = free.partition_point(|&left| left < of_each);
+    free.get_mut(first..first + count).map(|chosen| chosen.iter_mut().for_each(|left| *left -= of_each)).is_some()
+}
+
+/// Confines a group's bundles to the domain that it is in, or else to one that can take them all, or else to that of new nodes.
+fn choose_domain(domain: &Domain, new: &Offer, nodes: &[WorkingNode], waiting: &mut [Waiting]) {
+    let is_its = |work: &Waiting| work.domain.as_ref() == Some(domain);
+    let value_of = |node: &WorkingNode| node.offer.labels.get(&domain.label).cloned();
+    let takes_all = |value: &String| {
+        let mut left = Vec::from_iter(waiting.iter().filter(|it| is_its(it)).cloned());
+        for node in nodes.iter().filter(|it| it.offer.labels.get(&domain.label) == Some(value)) {
+            node.offer.take(Some(node.id), &mut left);
+        }
+        left.is_empty()
+    };
+    let value = nodes.iter().find(|it| Some(it.id) == domain.host).and_then(value_of);
+    let value = value.or_else(|| nodes.iter().filter_map(value_of).find(takes_all));
+    let values = value.or_else(|| new.labels.get(&domain.label).cloned()).into_iter().collect();
+    let requirement = LabelRequirement { key: domain.label.clone(), values, is_negated: false };
+    for work in waiting.iter_mut().filter(|it| is_its(it)) {
+        // A bundle's selector has no fallbacks.
+        work.label_selector.alternatives.resize_with(1, Vec::new);
+        work.label_selector.alternatives[0].push(requirement.clone());
+    }
+}
+
 /// `new` is what each further node would offer.
 pub fn size(limits: Limits, new: &Offer, usage: &Usage) -> Sizing {
-    // The work that is hardest to place goes first, and to the nodes that are dearest to lose.
     let mut waiting = usage.waiting.clone();
+    for domain in Set::from_iter(usage.waiting.iter().filter_map(|it| it.domain.as_ref())) {
+        choose_domain(domain, new, &usage.nodes, &mut waiting);
+    }
+    // The work that is hardest to place goes first, and to the nodes that are dearest to lose.
     waiting.sort_by_key(|it| (it.resources.named().count(), !it.label_selector.is_empty(), it.resources.cpu));
     waiting.reverse();
     let must_stay = |node: &WorkingNode| node.origin != Origin::ThisPool || node.has_residents;

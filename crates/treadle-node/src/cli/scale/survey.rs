@@ -94,11 +94,19 @@ impl Survey {
                 Some(_) => Origin::OtherPool,
                 None => Origin::Unmanaged,
             };
-            let offer =
-                Offer { resources: report.available, labels: member.all_labels(), store_bytes: member.store_bytes };
+            let offer = Offer {
+                resources: report.available,
+                parts_of_gpus: report.load.parts_of_gpus,
+                labels: member.all_labels(),
+                store_bytes: member.store_bytes,
+            };
             if origin == Origin::ThisPool {
-                look.offer =
-                    Some(Offer { resources: member.resources.clone(), labels: member.labels.clone(), ..offer });
+                look.offer = Some(Offer {
+                    resources: member.resources.clone(),
+                    parts_of_gpus: Vec::new(),
+                    labels: member.labels.clone(),
+                    ..offer
+                });
             }
             look.absent_unmanaged -= usize::from(origin == Origin::Unmanaged);
             // The scaler's next start needs the node that it was pointed at.

@@ -31,6 +31,7 @@ fn work(count: u64, resource: &str, amount: f64) -> Waiting {
         label_selector: Default::default(),
         count,
         spread: None,
+        domain: None,
     }
 }
 

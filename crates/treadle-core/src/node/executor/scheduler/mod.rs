@@ -626,6 +626,10 @@ impl Scheduler {
         self.grants.get(&worker).map(|(_, grant)| grant.gpus())
     }
 
+    pub fn free_parts_of_gpus(&self) -> Vec<u64> {
+        self.slots.free_parts_of_gpus()
+    }
+
     /// Returns the resources of the worker's slot, or `None` if the worker has no slot.
     pub fn resources_of(&self, worker: OwnerId) -> Option<&Resources> {
         self.grants.get(&worker).map(|(_, grant)| grant.resources())

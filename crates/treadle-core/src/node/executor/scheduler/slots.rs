@@ -140,6 +140,10 @@ impl Slots {
         resources.named().find(is_short).map_or(CPU, |(name, _)| name)
     }
 
+    pub fn free_parts_of_gpus(&self) -> Vec<u64> {
+        self.gpus.iter().filter(|&used| (1..UNIT).contains(used)).map(|used| UNIT - used).collect()
+    }
+
     /// A fraction of a GPU comes from a single GPU, which is the fullest one that has room for it.
     pub fn choose_gpus(&self, resources: &Resources) -> Option<Vec<u32>> {
         let wanted = resources.get(GPU);
