@@ -116,3 +116,8 @@ fn a_seed_replays_exactly() {
 fn the_first_seeds_with_waves_and_lost_zones_keep_every_promise() {
     assert_all_pass(9_500_000_000..9_500_000_030_u64);
 }
+
+#[test]
+fn an_input_that_is_read_and_freed_between_two_inspections_counts_towards_the_lineages_budget() {
+    assert_all_pass([72_002_056]);
+}

@@ -59,6 +59,8 @@ pub(super) struct RecordHistory {
     pub failed_at: Option<Time>,
     pub failure_is_a_loss: bool,
     pub stored_bytes: u64,
+    /// A read shows that a record was saved, but only an inspection shows its bytes and its attempt.
+    was_inspected: bool,
     /// Since this time the owner has served its own copy of a record that was stored before.
     restored_at: Option<Time>,
     /// Each stored attempt that the owner has accepted, with the time at which the world first saw that.
@@ -73,13 +75,14 @@ impl Oracle {
 
     /// Returns whether a task has an input whose outcome no inspection has found yet.
     pub fn has_unseen_inputs(&self, task: RecordId) -> bool {
-        let is_unseen =
-            |input: &ObjectId| self.tasks.contains_key(&input.record) && !self.had_an_outcome(input.record, self.now);
+        let is_seen = |id| self.had_an_outcome(id, self.now) && self.records[&id].was_inspected;
+        let is_unseen = |input: &ObjectId| self.tasks.contains_key(&input.record) && !is_seen(input.record);
         self.tasks.get(&task).is_some_and(|task| task.inputs.iter().any(is_unseen))
     }
 
     pub fn owner_has_recorded(&mut self, record: RecordId, outcome: &Outcome) {
         let history = self.records.entry(record).or_default();
+        history.was_inspected = true;
         history.failure_is_a_loss = matches!(outcome, Outcome::Failed(failure) if failure.is_loss());
 
         let first = if matches!(outcome, Outcome::Failed(_)) { &mut history.failed_at } else { &mut history.saved_at };
