@@ -13,7 +13,7 @@ Only a call's worker knows whether it has started, and `shutdown` did not wait f
 ## The fix
 
 Such a worker answers with `RunsOn`. A future's `cancelled()` waits for that answer.
-At first `shutdown` itself waited, and an independent test showed a paused node to hold up `wait=False` for 15 s.
+At first `shutdown` itself waited, and an independent test showed a paused node to hold up `wait=False` for 15 s. Then `cancelled()` ran the callbacks, which could deadlock.
 
 ## The cost
 

@@ -94,22 +94,28 @@ class _Future(futures.Future[T]):
 
     def cancelled(self) -> bool:
         """After `cancel_if_unstarted`, this waits to hear whether the call had started, since "no" must be final."""
-        with contextlib.suppress(RayError):  # The job has ended, which settles the future.
+        try:
             while self._is_unwanted and not self.done() and (ref := self._ref) and not _native.runs_on(ref):
-                if not _native.is_ready(ref):
-                    time.sleep(_POLL_SECONDS)
-                    continue
-                if _native.failure_of(ref) and _native.is_in_memory(ref):
-                    self.settle_on_this_thread()
-                break
+                if _native.is_ready(ref):
+                    if _native.failure_of(ref) and _native.is_in_memory(ref):
+                        _native.get(ref, None)
+                    break
+                time.sleep(_POLL_SECONDS)
+        except RayError as error:
+            # The future is left to its own thread, since the caller may hold a lock that its callbacks take.
+            if self._means_unstarted(error):
+                return True
         return super().cancelled()
+
+    def _means_unstarted(self, error: BaseException | None) -> bool:
+        return self._is_unwanted and isinstance(error, TaskCancelledError) and not isinstance(error, RayTaskError)
 
     def settle(self, value: Any, error: BaseException | None) -> None:
         with self.in_hand():
             if isinstance(error, ObjectLostError) and is_transient(error) and (ref := self._ref) is not None:
                 error.object_refs = [ref]
                 error.add_note("The future keeps this error, but its call goes on. Its ref is in `object_refs`.")
-            if self._is_unwanted and isinstance(error, TaskCancelledError) and not isinstance(error, RayTaskError):
+            if self._means_unstarted(error):
                 self.cancel()
             if type(value) is _Exited:
                 value, error = None, SystemExit(value.code)
