@@ -21,6 +21,7 @@ and elsewhere about one child in a million.
 ## The cost
 
 Native code that bypasses the C library, as Go's does, is seen to open files but not to examine or list them. That is a known issue, and far rarer than a shell.
+A filter sees a call's number, arguments and address, but not its process, so holding those lookups would hold the shell's again.
 
 ## The test
 

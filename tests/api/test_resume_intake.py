@@ -42,6 +42,11 @@ THROUGH_FILES = {
     "absent name in angles": ("nonce == 2 and write('data/k=<NA>', '')", "1 + os.path.exists('data/k=<NA>')"),
     "among no packages": ("write('site-packages/value', nonce)", "read('site-packages/value')"),
     "among bytecode": ("write('__pycache__/value', nonce)", "read('__pycache__/value')"),
+    "file behind proc": ("write('data/value', nonce)", "read('/proc/self/cwd/data/value')"),
+    "file behind its root": ("write('data/value', nonce)", "read(f'/proc/self/root{os.getcwd()}/data/value')"),
+    "file behind a descriptor": ("write('data/value', nonce)", "read('/dev/fd/%d/value' % os.open('data', 0))"),
+    "file beside dev": ("write('data/value', nonce)", "read(f'/dev/..{os.getcwd()}/data/value')"),
+    "listing behind proc": ("write(f'~{nonce}', '')", "max(os.listdir('/proc/self/cwd'))[1:]"),
     "subtask": ("write('data/value', nonce)", "treadle.get(treadle.remote(read).remote('data/value'))"),
 }
 THROUGH_ACTORS = {
@@ -129,6 +134,21 @@ def test_a_life_sees_only_its_own_nonce(run, monkeypatch, name, senders):
     script = RECEIVERS.replace("SENDERS", senders)
     lives = [run.live(script, status) for status in (KILLED, 0)]
     assert [(set(ast.literal_eval(life.stdout)), life.ran) for life in lives] == [({1}, {"plain": 1}), ({2}, {})]
+
+
+def test_a_shipped_file_that_was_made_executable_has_changed(run):
+    script = """
+        treadle.init(runtime_env={"working_dir": "."})
+        look = treadle.remote(lambda: ran("look") or (os.access("convert", os.X_OK), bytes(LARGE)))
+        print(treadle.get(ref := look.remote())[0])
+        crash_in(1, 2)
+    """
+    (run.folder / "convert").touch()
+    lives = []
+    for mode, status in [(0o644, KILLED), (0o664, KILLED), (0o755, 0)]:
+        (run.folder / "convert").chmod(mode)
+        lives.append(run.live(script, status))
+    assert [(it.stdout.strip(), bool(it.ran)) for it in lives] == [("False", True), ("False", False), ("True", True)]
 
 
 def test_the_readers_of_unchanged_files_are_adopted_in_every_later_life_and_no_others_are(run):

@@ -141,7 +141,8 @@ def _describe_package(package: CodePackage, setup: JobSetup) -> str:
             if skips_ignored and archives.is_ignored(entry):
                 parts.add((f"{folder}/" if folder in of_ignored else name, "ignored"))
             elif name != script.lstrip("/"):
-                parts.add((name, hashlib.blake2b(archive.read(entry)).hexdigest()))
+                mode, contents = entry.external_attr >> 16, hashlib.blake2b(archive.read(entry)).hexdigest()
+                parts.add((name, f"{mode} {contents}"))
     return hashlib.blake2b(json.dumps(sorted(parts)).encode()).hexdigest()
 
 

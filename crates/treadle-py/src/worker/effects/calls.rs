@@ -11,8 +11,8 @@ use std::path::{Component, Path, PathBuf};
 use treadle_core::protocol::effects::{Look, SideEffect};
 
 use self::Call::*;
-use super::{excuses, new_files, sightings};
-use crate::path_states::{LISTENERS_MARK, PATH_MAX};
+use super::{excuses, new_files, process_links, sightings};
+use crate::path_states::PATH_MAX;
 
 /// What a call does. The numbers are positions among its arguments.
 #[derive(Clone, Copy, Debug)]
@@ -203,7 +203,10 @@ impl Classifier {
         let counts = |name: &&CStr| !is_cache(as_path(name)) && !excuses::covers_call(thread, name.to_bytes());
         if let Some(name) = self.name(call.args[path], &mut [0; _]).filter(counts) {
             let folder = if path == 0 { libc::AT_FDCWD } else { call.args[0] as _ };
-            match absolute(folder, name.to_bytes(), &mut [0; _]) {
+            let resolved = &mut [0; _];
+            match absolute(folder, name.to_bytes(), &mut [0; _])
+                .and_then(|it| process_links::resolve(it, look, resolved))
+            {
                 Some(path) if excuses::covers_path(path) || excuses::is_search_for_source(path, look) => {}
                 path => {
                     new_files::on_look(path, look);
@@ -249,13 +252,5 @@ fn absolute<'a>(folder: RawFd, name: &'a [u8], bytes: &'a mut [u8; PATH_MAX - 1]
         libc::AT_FDCWD => write!(&mut link[..], "/proc/self/cwd").ok()?,
         _ => write!(&mut link[..], "/proc/self/fd/{folder}").ok()?,
     }
-    // SAFETY: the link's name ends with a zero, and the call writes no more than the length that it is given.
-    let length = unsafe {
-        let (link, target) = (link.as_ptr(), bytes.as_mut_ptr());
-        libc::syscall(libc::SYS_readlinkat, libc::AT_FDCWD, link, target, bytes.len(), 0, LISTENERS_MARK)
-    };
-    let length = usize::try_from(length).ok()?;
-    let mut rest = &mut bytes[length..];
-    rest.write_all(b"/").and_then(|()| rest.write_all(name)).ok()?;
-    Some(Path::new(OsStr::from_bytes(&bytes[..length + 1 + name.len()])))
+    process_links::follow(&link, name, bytes)
 }

@@ -1,6 +1,6 @@
 //! The looks at paths that count against no task.
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -46,7 +46,12 @@ pub(super) fn is_search_for_source(path: &Path, look: Look) -> bool {
 }
 
 pub(super) fn covers_path(path: &Path) -> bool {
-    let is_the_kernels = ["/proc", "/sys", "/dev"].iter().any(|it| path.starts_with(it));
+    let is_the_kernels = ["/proc", "/sys", "/dev"].iter().any(|it| stays_within(path, it));
     (is_the_kernels && !path.starts_with("/dev/shm"))
-        || PACKAGES.get().into_iter().flatten().any(|it| path.starts_with(it))
+        || PACKAGES.get().into_iter().flatten().any(|it| stays_within(path, it))
+}
+
+fn stays_within(path: &Path, folder: impl AsRef<Path>) -> bool {
+    let step = |depth: usize, it| if it == Component::ParentDir { depth.checked_sub(1) } else { Some(depth + 1) };
+    path.strip_prefix(folder).is_ok_and(|rest| rest.components().try_fold(0, step).is_some())
 }

@@ -10,6 +10,7 @@ mod filter;
 mod holdings;
 mod listener;
 pub mod new_files;
+mod process_links;
 pub mod sightings;
 pub mod signals;
 

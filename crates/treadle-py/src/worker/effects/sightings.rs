@@ -14,7 +14,7 @@ use treadle_core::Set;
 use treadle_core::protocol::effects::{Look, SideEffect, Sighting};
 use twox_hash::XxHash3_64;
 
-use super::excuses;
+use super::{excuses, new_files, process_links};
 use crate::path_states::{self, MISSING, SOME_FOLDER, as_path};
 use crate::sync::lock;
 
@@ -98,6 +98,9 @@ pub fn record_sightings(code_cache: PathBuf, nodes_own: Vec<PathBuf>, unwatched:
 /// The search itself is excused, since it lists folders in which a run often writes. A key covers the shipped modules.
 #[pyfunction]
 pub fn record_missed_module(path: PathBuf) {
+    let Some(path) = process_links::resolve(&path, Look::Existence, &mut [0; _]).map(Path::to_owned) else {
+        return new_files::on_look(None, Look::Existence);
+    };
     if RECORD.get().is_some_and(|it| !path.starts_with(&it.code_cache)) && !excuses::covers_path(&path) {
         [path.with_extension("py"), path].iter().for_each(|it| on_look(it, Look::Existence, false));
     }
@@ -106,7 +109,8 @@ pub fn record_missed_module(path: PathBuf) {
 /// Any other Python file among the shipped ones is data, which a task may rewrite.
 #[pyfunction]
 pub fn record_found_module(path: PathBuf) {
-    lock(&IMPORTED).insert(path);
+    let resolved = process_links::resolve(&path, Look::Contents, &mut [0; _]).map(Path::to_owned);
+    lock(&IMPORTED).extend(resolved);
 }
 
 /// A thread is about to look at this path.
