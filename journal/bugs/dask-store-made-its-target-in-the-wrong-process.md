@@ -11,16 +11,15 @@ The graph's shape decided where each call ran, but it cannot tell whether a targ
 
 ## The fix
 
-Only the target's own call, and those that it is an item or a method's result of, run in the driver. The other results
-arrive as copies, whose digests are compared after the last chunk. If the store has changed one, it raises.
+None: both cases are open. One attempt, in b77bd731, ran the earlier calls on the nodes, and compared digests of their
+results' copies after the store. It was undone, since it
+[lost the output of plainer programs](dask-store-broke-targets-made-in-several-calls.md).
 
 ## The cost
 
-A call whose result cannot be sent runs twice. A target that keeps its cells or its counts in another call's result is
-refused, even if nothing else holds that result. A target of the program's own class keeps those copies in memory until
-the store ends.
+None.
 
 ## The test
 
-The two `dask_store_*` scripts in tests/fixed_issues, and
-`test_a_call_that_only_the_target_needs_runs_in_the_driver_only_if_it_opens_a_file`.
+`dask_store_fills_a_copy_of_a_target_that_a_loader_holds` and `dask_store_runs_its_targets_own_loaders_in_the_driver` in
+tests/known_issues.

@@ -298,11 +298,7 @@ def test_a_target_that_is_part_of_the_datas_source_is_filled_or_refused(enabled,
     assert np.load(path).tolist() == [[1, 2], [1, 2]]
 
 
-def test_a_call_that_only_the_target_needs_runs_in_the_driver_only_if_it_opens_a_file(enabled, tmp_path):
-    create = dask.delayed(lambda pid: zarr.full(2, pid, chunks=(1,), store=tmp_path / "pids"))
-    da.store(da.ones(1), create(dask.delayed(os.getpid)()), regions=(slice(1),))
-    one, pid = zarr.open_array(tmp_path / "pids")[:]
-    assert one == 1 and pid != os.getpid()
+def test_a_target_in_a_file_that_an_earlier_call_has_mapped_is_filled(enabled, tmp_path):
     np.save(path := tmp_path / "rows.npy", np.zeros((2, 2)))
     opened = dask.delayed(np.load)(dask.delayed(str)(path), mmap_mode="r+")
     da.store(da.ones(2, chunks=1), dask.delayed(lambda it: it[0][1])(dask.delayed(lambda it: [it])(opened)))

@@ -77,7 +77,7 @@ class _Rewriter:
         self._staging = staging
         self._zarr_blocks: list[tuple[Key, Any, Block]] = []
         self._as_fused: dict[Key, Any] = {}
-        self._delayed_targets: dict[Key, list[Key]] = {}
+        self._delayed_targets: list[Key] = []
         self._stored_chunks: list[Key] = []
         self._changed_files: set[str] = set()
         # Each target that `store` is to return, by its id, with the keys that give it.
@@ -99,8 +99,7 @@ class _Rewriter:
         if _name_of(node.func) == _STORE:
             block = block_of(*map(_constant, (*node.args[1:3], node.kwargs.get("region"))))
             self._zarr_blocks += [(key, node, block)] if block else []
-            if target_keys := Task(None, _identity, node.args[1]).dependencies:
-                self._delayed_targets[key] = list(target_keys)
+            self._delayed_targets += Task(None, _identity, node.args[1]).dependencies
             self._stored_chunks += Task(None, _identity, node.args[0]).dependencies
         if _OF_HDF in writers:
             self._changed_files |= {
@@ -117,14 +116,6 @@ class _Rewriter:
             self.nodes[key] = Write(key, _identity, staged)
 
     def keep_delayed_targets(self) -> None:
-        # Dask may have fused a target's call with those before it.
-        seen, stack = set[Key](), [key for keys in self._delayed_targets.values() for key in keys]
-        while stack:
-            if isinstance(key := stack.pop(), str) and key not in seen and type(self.nodes.get(key)) in (Task, Alias):
-                seen.add(key)
-                while isinstance(node := self.nodes[key], Task) and node.has_subgraph():
-                    self.nodes.update(_unfused(key, node))
-                stack += node.dependencies
         if self._delayed_targets:
             targets.keep(self.nodes, self._delayed_targets, self._stored_chunks, self._with_data)
 
