@@ -14,7 +14,7 @@ A killed process was only named, since it might be an idle pool's.
 
 It fails the job if it is older than every unfinished task of its worker, unless the job has `--kill-leftovers`. A pool's processes are known by the semaphores that they share, and do not count.
 
-**Still open** are a `multiprocessing` child of a worker that has a lock or a queue, which passes for a pool's, and a process whose worker is ended during a task that was sent to it before, or within 10 ms after, that process's start. Both are only named.
+`left-work-died-unseen.md` has the cases that this missed.
 
 ## The cost
 

@@ -121,6 +121,12 @@ class Hooks(Protocol):
     def describe_value(self, value: object, refs: list[ObjectRef[Any]], /) -> bytes | None:
         """Returns 16 bytes that stand for an argument in each life of a named run, or `None` if nothing can."""
 
+    def left_processes(self, has_finished: bool, /) -> list[tuple[int, str]]:
+        """The id and the name of each process that finished tasks have left. It is called as a task ends."""
+
+    def left_threads(self, has_finished: bool, /) -> list[tuple[int, str]]:
+        """The same for threads."""
+
     def has_changed_global(self) -> bool:
         """Whether any task of this worker has changed a global of one of the program's own modules."""
 
@@ -795,6 +801,12 @@ def serve(
     `install_packages` is called with an environment, before any task, if the node has started this worker to install
     that environment's packages. It returns `None`, or an error that is encoded as `encode_error` would encode it.
     """
+
+def note_submitted_job() -> None:
+    """Has this worker look for what is left running after every task, however brief."""
+
+def note_joined_threads() -> None:
+    """Tells the node which of the threads that this worker's tasks had left are still running."""
 
 def announce_hook() -> None:
     """Says that this worker's actor has a `__ray_shutdown__`."""

@@ -11,7 +11,7 @@ if not ON_RAY:
     from faultkit import Fleet
 
 PRELUDE = """
-import os, subprocess, sys, time, treadle
+import multiprocessing, os, subprocess, sys, threading, time, treadle
 folder, far_pid, far_address = sys.argv[1:]
 far = treadle.remote(resources={"far": 1})
 shell = far(lambda script: os.system(script))
@@ -41,3 +41,78 @@ def test_a_process_that_is_changing_its_program_counts(check, tmp_path):
     (script := tmp_path / "again").write_text('exec sh "$0"')
     for _ in range(8):
         check(f"treadle.get(shell.remote('sh {script} &'))", 75)
+
+
+UPLOADS = {
+    "child": "lambda: subprocess.Popen(['sleep', '600']).pid",
+    "orphan": "lambda: os.system('sleep 600 &')",
+    "thread": "lambda: threading.Thread(target=time.sleep, args=[600]).start()",
+}
+ENDLESS = "shell.remote(f'touch {folder}/began; sleep 600')"
+
+
+@pytest.mark.parametrize("ending", ["crash()", "drain()", "pass"])
+@pytest.mark.parametrize("upload", UPLOADS)
+def test_work_counts_although_the_next_task_follows_at_once_and_is_cut_short(upload, ending, check):
+    program = f"treadle.get(far({UPLOADS[upload]}).remote()); ref = {ENDLESS}; wait_for('began')"
+    check(f"{program}; {ending}", 75)
+
+
+def test_the_loss_of_work_in_a_crash_can_be_accepted(check):
+    check(f"treadle.get(far({UPLOADS['child']}).remote()); crash()", 0, "--kill-leftovers")
+
+
+@pytest.mark.parametrize("ending", ["crash()", "drain()"])
+def test_the_process_of_a_call_that_is_cut_short_does_not_count(ending, check):
+    program = """
+class Shell:
+    def run(self, script):
+        subprocess.run(script, shell=True)
+actor = far(Shell).options(max_concurrency=2).remote()
+ref = actor.run.remote(f"touch {folder}/began; sleep 600")
+wait_for("began")
+treadle.get(actor.run.remote("true"))
+"""
+    check(program + ending, 0)
+
+
+@pytest.mark.parametrize("ending", ["crash()", "pass"])
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["sys.it = subprocess.Popen(['sleep', '600'])", "sys.it.kill(); sys.it.wait()"],
+        ["sys.it = threading.Timer(600, print); sys.it.start()", "sys.it.cancel(); sys.it.join()"],
+        ["threading.Thread(target=time.sleep, args=[600], daemon=True).start()"],
+        [
+            "sys.threads = concurrent.futures.ThreadPoolExecutor(2); list(sys.threads.map(abs, [1, 2]))",
+            "sys.processes = concurrent.futures.ProcessPoolExecutor(2); list(sys.processes.map(abs, [1, 2]))",
+            "sys.pool = multiprocessing.Pool(2); sys.pool.map(abs, [1, 2])",
+        ],
+    ],
+    ids=["ended process", "ended thread", "daemon thread", "pools"],
+)
+def test_what_has_ended_or_holds_no_work_does_not_count(steps, ending, check):
+    steps = [f"import concurrent.futures, multiprocessing, subprocess, sys, threading, time; {it}" for it in steps]
+    check(f"run = far(lambda step: exec(step))\nfor step in {steps}: treadle.get(run.remote(step))\n{ending}", 0)
+
+
+def test_a_thread_that_its_worker_waits_for_does_not_count(check):
+    program = """
+write = lambda: (time.sleep(0.5), open(f"{folder}/written", "w").close())
+start = treadle.remote(max_calls=1)(lambda: threading.Thread(target=write).start() or os.getpid())
+pid = treadle.get(start.remote())
+while os.path.exists(f"/proc/{pid}"):
+    time.sleep(0.05)
+assert os.path.exists(f"{folder}/written")
+"""
+    check(program, 0)
+
+
+def test_a_child_that_shares_a_queue_counts(check):
+    program = """
+def start():
+    sys.queue = multiprocessing.Queue()
+    multiprocessing.get_context("fork").Process(target=time.sleep, args=[600]).start()
+treadle.get(far(start).remote())
+"""
+    check(program, 75)

@@ -12,6 +12,7 @@ use std::time::Duration;
 use std::{fs, mem, process, ptr, thread};
 
 use pyo3::prelude::*;
+use rustix::process::{Resource, Rlimit, setrlimit};
 use treadle_core::protocol::timing::SUSPECT_AFTER;
 
 use crate::threads;
@@ -27,6 +28,10 @@ static SHARED_CODE: OnceLock<Vec<Range<usize>>> = OnceLock::new();
 /// The other members of this worker's process group, which its tasks have started, are told to end. All its descendants and
 /// its native calls are stopped by force a moment later.
 pub fn halt() {
+    // This tells the node that whatever ends from now on has not ended by itself.
+    if let Some(mark) = mark_of(0) {
+        _ = setrlimit(Resource::Locks, Rlimit { current: Some(mark), maximum: Some(mark) });
+    }
     let spawn = |run: fn()| _ = thread::Builder::new().name("treadle-halt".to_owned()).spawn(run);
     spawn(|| _ = Python::try_attach::<_, ()>(keep_the_gil));
     spawn(stop_by_force);

@@ -47,7 +47,7 @@ def kill_orphans(living_workers: Container[int]) -> list[int]:
     The zygote adopts their children in turn, so call this again when they have ended.
     """
     killed = []
-    for pid, number in _marked_children():
+    for pid, number in _marked_children(os.getpid()):
         if number not in living_workers:
             with contextlib.suppress(OSError):
                 os.kill(pid, signal.SIGKILL)
@@ -55,18 +55,29 @@ def kill_orphans(living_workers: Container[int]) -> list[int]:
     return killed
 
 
-def left_running(ended_workers: Container[int]) -> Iterator[tuple[int, int]]:
+def left_running(workers: Container[int], zygote: int) -> Iterator[tuple[int, int]]:
     """Yields each process that these workers have left running, with its worker's number. Judge each as it comes.
 
     One that exits before it is judged leaves its children to the zygote, so the list is read until it has no news.
     """
     seen: set[tuple[int, int]] = set()
     for _ in range(_MOST_LISTINGS):
-        news = [child for child in _marked_children() if child[1] in ended_workers and child not in seen]
+        news = [child for child in _marked_children(zygote) if child[1] in workers and child not in seen]
         if not news:
             return
         seen.update(news)
         yield from (child for child in news if not _is_idle_helper(child[0]))
+
+
+def of_this_worker() -> list[int]:
+    """Lists the calling worker's children, and its orphans, which the zygote has adopted."""
+    pids: list[int] = []
+    for thread in os.listdir("/proc/self/task"):
+        with contextlib.suppress(OSError):
+            pids += map(int, Path(f"/proc/self/task/{thread}/children").read_text().split())
+    pids = [pid for pid in pids if not _is_idle_helper(pid)]
+    number = resource.getrlimit(_RLIMIT_LOCKS)[0] % _MOST_WORKERS
+    return pids + [pid for pid, _ in left_running({number}, os.getppid()) if pid != os.getpid()]
 
 
 def has_children(pid: int) -> bool:
@@ -96,13 +107,13 @@ def is_in_a_pool(pid: int) -> bool:
     return belongs and all(is_in_a_pool(int(child)) for child in children.split())
 
 
-def _marked_children() -> Iterator[tuple[int, int]]:
+def _marked_children(zygote: int) -> Iterator[tuple[int, int]]:
     """Yields the pid of each child that is a worker or descends from one, with that worker's number."""
-    zygote, _ = resource.getrlimit(_RLIMIT_LOCKS)
     with contextlib.suppress(OSError):
-        for pid in map(int, Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()):
+        mark = _libc.soft_limit(zygote, _RLIMIT_LOCKS)
+        for pid in map(int, Path(f"/proc/{zygote}/task/{zygote}/children").read_text().split()):
             with contextlib.suppress(OSError):
-                if 0 < (number := _libc.soft_limit(pid, _RLIMIT_LOCKS) - zygote) < _MOST_WORKERS:
+                if 0 < (number := _libc.soft_limit(pid, _RLIMIT_LOCKS) - mark) < _MOST_WORKERS:
                     yield pid, number
 
 

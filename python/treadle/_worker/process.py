@@ -121,6 +121,8 @@ class _Worker:
         setup.apply(self._code_cache)
         drift.note_start()
         task_folder.note_start(self._code_cache)
+        if setup.is_submitted:
+            _native.note_submitted_job()
         if setup.as_ray:
             install_as_ray()
         if setup.life_began is not None:
@@ -212,6 +214,7 @@ def main(
     try:
         _native.serve(worker.dispatch, worker.cancel, worker.install_packages, worker.run_hook)
         wind_down(worker.close)
+        _native.note_joined_threads()
     finally:
         _flush_output()
     _native.hand_over()

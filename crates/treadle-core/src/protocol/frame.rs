@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::job::DriverReport;
 use crate::protocol::member::{Health, Isolation};
-use crate::protocol::message::{Message, OwnerToNode};
+use crate::protocol::message::{LeftRunning, Message, OwnerToNode};
 use crate::protocol::portion::Portion;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
@@ -240,8 +240,25 @@ pub struct PeerHealth {
 impl Frame {
     /// Whether a worker says here how an attempt has ended, or what it has yielded.
     pub fn reports_an_attempt(&self) -> bool {
-        let Self::Packet(Packet { messages: Some(messages), .. }) = self else { return false };
-        messages.iter().any(|message| matches!(message, Message::OwnerToNode(OwnerToNode::AttemptEnded(_))))
+        self.requests().any(|request| matches!(request, OwnerToNode::AttemptEnded(_)))
+    }
+
+    pub fn reports_a_halt(&self) -> bool {
+        self.requests().any(|request| matches!(request, OwnerToNode::ProgramStopped { is_halted: true }))
+    }
+
+    pub fn left_running(&self) -> Option<&LeftRunning> {
+        self.requests()
+            .filter_map(|it| if let OwnerToNode::LeftRunning(left) = it { Some(&**left) } else { None })
+            .last()
+    }
+
+    fn requests(&self) -> impl Iterator<Item = &OwnerToNode> {
+        let messages = if let Self::Packet(packet) = self { packet.messages.as_ref() } else { None };
+        messages.into_iter().flat_map(|it| it.iter()).filter_map(|message| match message {
+            Message::OwnerToNode(request) => Some(request),
+            _ => None,
+        })
     }
 
     pub fn lane(&self) -> Lane {

@@ -51,9 +51,18 @@ impl Mark {
 
     /// Returns a process's mark, which a worker shares with its descendants and with no other process.
     pub fn of(pid: u32) -> Option<Self> {
-        let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-        // SAFETY: the call changes nothing, and writes only to `limit`.
-        let is_read = unsafe { libc::prlimit(pid as libc::pid_t, libc::RLIMIT_LOCKS, ptr::null(), &mut limit) } == 0;
-        (is_read && limit.rlim_cur >> MARKED_BIT == 1).then_some(Self(limit.rlim_cur))
+        limit_with_mark(pid).map(|limit| Self(limit.rlim_cur))
     }
+}
+
+/// A worker lowers its hard limit to its mark before it kills its own descendants.
+pub fn is_halted(worker: u32) -> bool {
+    limit_with_mark(worker).is_some_and(|limit| limit.rlim_max == limit.rlim_cur)
+}
+
+fn limit_with_mark(pid: u32) -> Option<libc::rlimit> {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: the call changes nothing, and writes only to `limit`.
+    let is_read = unsafe { libc::prlimit(pid as libc::pid_t, libc::RLIMIT_LOCKS, ptr::null(), &mut limit) } == 0;
+    (is_read && limit.rlim_cur >> MARKED_BIT == 1).then_some(limit)
 }

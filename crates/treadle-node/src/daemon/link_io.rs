@@ -11,12 +11,12 @@ use rustix::net::{Shutdown, shutdown};
 use tokio::sync::mpsc;
 use treadle_core::node::Event;
 use treadle_core::protocol::frame::Frame;
-use treadle_core::protocol::ids::Endpoint;
+use treadle_core::protocol::ids::{Endpoint, OwnerId};
 use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 use treadle_net::{Error, Link};
 
 use super::inbox::{Inbox, Input};
-use super::jobs::Custodian;
+use super::jobs::{Custodian, Leftovers};
 use super::sampler::LinkSampler;
 
 /// The channels' flow control keeps the outbox of a working link far below this limit.
@@ -71,6 +71,7 @@ pub struct LinkIo {
     sample: Option<Event>,
     /// Only the link of a submitted job's worker has this. The worker's results wait for it.
     custodian: Option<Arc<Custodian>>,
+    leftovers: Option<Leftovers>,
     /// The error that stopped sending. The frames that the other side had already sent are still read.
     send_failure: Option<Error>,
     ending: Option<Result<(), Error>>,
@@ -90,6 +91,7 @@ impl LinkIo {
             sampler,
             sample,
             custodian: None,
+            leftovers: None,
             send_failure,
             ending,
             rounds: 0,
@@ -100,8 +102,8 @@ impl LinkIo {
         Self { sampler: Some(sampler), ..self }
     }
 
-    pub fn with_custodian(self, custodian: Option<Arc<Custodian>>) -> Self {
-        Self { custodian, ..self }
+    pub fn of_worker(self, worker: OwnerId, leftovers: &Leftovers) -> Self {
+        Self { custodian: leftovers.custodian_of_worker(worker), leftovers: Some(leftovers.clone()), ..self }
     }
 
     pub fn queue(&mut self, frame: &Frame) {
@@ -123,6 +125,11 @@ impl LinkIo {
     /// lost if this future is cancelled.
     pub async fn run(&mut self, mut outgoing: Option<&mut Outgoing>) -> Result<(), Error> {
         loop {
+            if let (Some(leftovers), Endpoint::Owner(worker)) = (&self.leftovers, self.endpoint) {
+                for frame in &self.received {
+                    leftovers.on_frame(worker, frame).await;
+                }
+            }
             if let Some(custodian) = &self.custodian
                 && self.received.iter().any(Frame::reports_an_attempt)
             {

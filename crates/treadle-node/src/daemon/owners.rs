@@ -1,7 +1,5 @@
 //! The core loop's ends of the links to drivers and workers.
 
-use std::sync::Arc;
-
 use rustix::process::Pid;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -12,7 +10,7 @@ use treadle_core::{Map, Set};
 use treadle_net::Link;
 
 use super::inbox::Inbox;
-use super::jobs::Custodian;
+use super::jobs::Leftovers;
 use super::link_io::{self, LinkIo, Outbox};
 use super::process_link::ProcessLink;
 use super::sampler::LinkSampler;
@@ -61,7 +59,7 @@ impl Owners {
         moves: u32,
         pid: Option<Pid>,
         mut link: Link,
-        custodian: Option<Arc<Custodian>>,
+        leftovers: &Leftovers,
     ) -> Option<Event> {
         let is_wanted = if owner.is_driver() {
             self.handles.get(&owner).is_none_or(|handle| handle.moves <= moves)
@@ -73,8 +71,12 @@ impl Owners {
         }
         link.interleave_lanes();
         let (outbox, outgoing) = link_io::outbox();
-        let link_io = LinkIo::new(link, owner.into(), self.inbox.clone()).with_custodian(custodian);
-        let link_io = if owner.is_driver() { link_io.with_sampler(LinkSampler::new(None)) } else { link_io };
+        let link_io = LinkIo::new(link, owner.into(), self.inbox.clone());
+        let link_io = if owner.is_driver() {
+            link_io.with_sampler(LinkSampler::new(None))
+        } else {
+            link_io.of_worker(owner, leftovers)
+        };
         let process_link = ProcessLink { owner, moves, link_io, outgoing, inbox: self.inbox.clone() };
         let (ended, task) = if owner.is_driver() {
             (None, tokio::spawn(process_link.serve_driver(pid)))

@@ -2,7 +2,7 @@
 //! needed, and is ended after a long time without workers. Every requested worker is reported as ended exactly once,
 //! whatever happens to the zygote.
 //!
-//! The daemon writes `fork N` and `kill N` to the zygote's standard input. The zygote writes `killed N STARTS PROCESSES`,
+//! The daemon writes `fork N` and `kill N` to the zygote's standard input. The zygote writes `killed N PIDS STARTS PROCESSES`,
 //! `exit N REASON` and `stopped N` to its descriptor 3.
 
 use std::ffi::OsStr;
@@ -29,7 +29,7 @@ use treadle_core::protocol::wire::Blob;
 use super::Config;
 use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
-use super::jobs::Leftovers;
+use super::jobs::{Killed, Leftovers};
 
 const REPORTS: RawFd = 3;
 const PRELOAD_VARIABLE: &str = "TREADLE_PRELOAD";
@@ -140,6 +140,9 @@ impl Supervisor {
                     self.relay(&mut child, &mut reports, first).await;
                     let status = end(child).await;
                     if !status.as_ref().is_ok_and(ExitStatus::success) {
+                        for &number in &self.workers {
+                            self.leftovers.doom_work_of(OwnerId { home: self.node, number });
+                        }
                         let _ = spawn_blocking(move || mark.kill_all()).await;
                     }
                     // A zygote that is no longer wanted still says what it has killed.
@@ -213,9 +216,13 @@ impl Supervisor {
         match verb {
             "stopped" => self.inbox.send(Event::WorkerStopped(worker)).await,
             "killed" => {
-                let (starts, names) = words.next()?.split_once(' ')?;
+                let (pids, rest) = words.next()?.split_once(' ')?;
+                let (starts, names) = rest.split_once(' ')?;
+                let pids = pids.split(',').filter_map(|it| it.parse().ok()).collect();
                 let starts = starts.split(',').filter_map(|it| it.parse().ok().map(Time)).collect();
-                self.leftovers.on_processes_killed(worker, names, starts, &self.inbox).await
+                self.leftovers
+                    .on_processes_killed(worker, Killed { pids, starts, names: names.to_owned() }, &self.inbox)
+                    .await
             }
             "exit" => self.report(worker.number, words.next()?).await,
             _ => return None,

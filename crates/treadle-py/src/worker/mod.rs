@@ -12,6 +12,7 @@ pub mod zeroed_arrays;
 pub mod current_group;
 pub mod effects;
 mod functions;
+pub mod left_work;
 mod peak_memory;
 mod priority;
 mod title;

@@ -31,7 +31,7 @@ pub use self::owners::{
     ActorQuestion, EndingNews, IdleProcess, ListedActor, NamedActor, OwnerToOwner, RecordBlock, Standing, actor_name,
 };
 pub use self::pieces::{InputCursor, InputPieces, StreamId};
-pub use self::requests::OwnerToNode;
+pub use self::requests::{LeftRunning, OwnerToNode};
 pub use self::runs::IdRuns;
 pub use self::sharing::{DataDemand, Demand, NodeSet};
 pub use self::sources::{InputIndices, Sources};

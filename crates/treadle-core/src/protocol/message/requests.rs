@@ -218,4 +218,14 @@ pub enum OwnerToNode {
     /// From a worker: says that it will run no more user code, and will not report on the tasks that it still has. It
     /// stays only to hand over what it owns.
     ProgramStopped { is_halted: bool },
+    /// From a worker, ahead of a result. It replaces the last one, and only the node's shell reads it.
+    LeftRunning(Box<LeftRunning>),
+}
+
+/// What a worker's finished tasks have left running, by the kernel's ids, and with names for people.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeftRunning {
+    pub worker: u32,
+    pub processes: Vec<(u32, String)>,
+    pub threads: Vec<(u32, String)>,
 }

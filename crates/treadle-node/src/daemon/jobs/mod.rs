@@ -12,6 +12,7 @@ mod census;
 mod copy_search;
 mod database;
 mod empty_files;
+mod left_work;
 mod leftovers;
 mod lives;
 mod once;
@@ -47,7 +48,7 @@ use treadle_net::courier::TIME_TO_COPY;
 
 use self::census::{Intents, Sighting, Subject};
 pub use self::leftovers::CODE;
-pub(super) use self::leftovers::{Leftovers, leave_losses};
+pub(super) use self::leftovers::{Killed, Leftovers, leave_losses};
 use self::leftovers::{Loss, losses_for_driver};
 use self::lives::Standbys;
 pub use self::once::{Acceptance, Submitted};

@@ -410,7 +410,9 @@ impl Supervisor {
     fn notice_loss(&self, loss: &Loss) {
         let (is_accepted, advice) = match loss.what {
             Lost::Processes(_) | Lost::Elsewhere(_) => return self.add_notice(loss.to_string()),
-            Lost::Work(_) => (self.kill_leftovers, "If it may be killed, submit with --kill-leftovers."),
+            Lost::Work(_) | Lost::Running(_) => {
+                (self.kill_leftovers, "If it may be killed, submit with --kill-leftovers.")
+            }
             Lost::Files(_) | Lost::AtRisk(_) | Lost::Unknown => {
                 (self.discard_files, "If they are not needed, submit with --discard-files.")
             }

@@ -7,7 +7,7 @@
 mod calls;
 pub mod excuses;
 mod filter;
-mod holdings;
+pub(super) mod holdings;
 mod listener;
 pub mod new_files;
 mod process_links;
