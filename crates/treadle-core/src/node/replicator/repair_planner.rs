@@ -16,7 +16,7 @@
 use std::mem;
 use std::ops::Range;
 
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
 
 use super::early_repairs::EarlyRepairs;
@@ -151,11 +151,39 @@ struct Shortage {
     /// While a draining co-holder is expected to make the copies itself, this holds the group's size and when that size
     /// last changed.
     left_to_co_holder: Option<(u64, Time)>,
-    /// A copy has failed, and none has succeeded since.
+    /// No node has taken a copy, and none has succeeded since.
     has_failed: bool,
     /// When the latest copy ended, if no node took it.
     found_no_room_at: Option<Time>,
     retry_at: Time,
+    unread: Unread,
+}
+
+/// The stripes of a group that could not be read. They are passed over, and tried again one at a time until one is copied.
+#[derive(Debug, Default)]
+struct Unread {
+    stripes: IndexSet<StripeId, FxBuildHasher>,
+    on_trial: Option<StripeId>,
+    next_trial_at: Time,
+}
+
+impl Unread {
+    fn add(&mut self, now: Time, stripe: &StripeId) {
+        if self.stripes.is_empty() {
+            self.next_trial_at = now + RETRY_REPAIR_AFTER;
+        }
+        self.stripes.insert(stripe.clone());
+    }
+
+    fn next_trial(&mut self, now: Time, is_in_group: impl Fn(&StripeId) -> bool) -> Option<StripeId> {
+        if self.stripes.is_empty() || now < self.next_trial_at {
+            return None;
+        }
+        self.next_trial_at = now + RETRY_REPAIR_AFTER;
+        let end = self.stripes.iter().position(&is_in_group).map_or(self.stripes.len(), |first| first + 1);
+        self.on_trial = self.stripes.drain(..end).next_back().filter(is_in_group);
+        self.on_trial.clone()
+    }
 }
 
 /// Whether copies may start from each place.
@@ -217,6 +245,7 @@ impl RepairPlanner {
                 has_failed: false,
                 found_no_room_at: None,
                 retry_at: now,
+                unread: Unread::default(),
             };
             let mut shortage = Shortage { goal, safety, ..known.swap_remove(set).unwrap_or(fresh) };
             shortage.left_to_co_holder = match shortage.left_to_co_holder {
@@ -347,10 +376,13 @@ impl RepairPlanner {
             else {
                 continue;
             };
-            let mut next = group.stripes.after(shortage.cursor.take()).chain(group.stripes.iter());
-            let (stripe, goal) = (next.next().expect("a group is never empty"), shortage.goal);
-            shortage.cursor = Some(stripe.clone());
-            if self.running.contains_key(&stripe) {
+            let trial = shortage.unread.next_trial(now, |it| table.get(it).is_some_and(|(_, its_set)| its_set == set));
+            let stripe = trial.unwrap_or_else(|| {
+                let mut next = group.stripes.after(shortage.cursor.take()).chain(group.stripes.iter());
+                shortage.cursor.insert(next.next().expect("a group is never empty")).clone()
+            });
+            let goal = shortage.goal;
+            if self.running.contains_key(&stripe) || shortage.unread.stripes.contains(&stripe) {
                 continue;
             }
             let from_disk = is_on_disk(&stripe);
@@ -379,7 +411,10 @@ impl RepairPlanner {
 
     fn start_neighbour(&mut self, now: Time, table: &ReplicaTable, stripe: StripeId) -> Option<(StripeId, Goal)> {
         let shortage = self.shortages.get(table.get(&stripe)?.1)?;
-        let (goal, is_due) = (shortage.goal, shortage.should_this_node_copy(now) && !shortage.has_failed);
+        let (goal, is_due) = (
+            shortage.goal,
+            shortage.should_this_node_copy(now) && !shortage.has_failed && !shortage.unread.stripes.contains(&stripe),
+        );
         (is_due && !self.running.contains_key(&stripe) && self.try_to_start(table, (&stripe, goal), true))
             .then_some((stripe, goal))
     }
@@ -401,12 +436,27 @@ impl RepairPlanner {
         if from_disk { &mut self.charged_from_disk } else { &mut self.charged_from_memory }
     }
 
-    /// Call this when a copy has ended. The copy `failed` if the stripe could not be read or no node took it.
-    pub fn finished(&mut self, now: Time, stripe: &StripeId, failed: bool) {
+    fn end_copy(&mut self, stripe: &StripeId) -> Option<&mut Shortage> {
         let running = self.running.remove(stripe).expect("each copy ends once");
         *self.charged(running.from_disk) -= running.charge;
         self.may_start = true;
-        if let Some(shortage) = self.shortages.get_mut(&running.set) {
+        self.shortages.get_mut(&running.set)
+    }
+
+    /// Call this in place of [`Self::finished`] if the stripe, or a piece of it, could not be read. That holds up no other stripe.
+    pub fn failed_to_read(&mut self, now: Time, stripe: &StripeId) {
+        if let Some(shortage) = self.end_copy(stripe) {
+            shortage.unread.add(now, stripe);
+            shortage.retry_at = now;
+        }
+    }
+
+    /// Call this when a copy has ended. The copy `failed` if no node took it.
+    pub fn finished(&mut self, now: Time, stripe: &StripeId, failed: bool) {
+        if let Some(shortage) = self.end_copy(stripe) {
+            if !failed && shortage.unread.on_trial.as_ref() == Some(stripe) {
+                shortage.unread = Unread::default();
+            }
             shortage.has_failed = failed;
             shortage.retry_at = if failed { now + RETRY_REPAIR_AFTER } else { now };
         }

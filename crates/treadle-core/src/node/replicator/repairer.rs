@@ -93,14 +93,14 @@ impl Repairer {
             let extents: Vec<Extent> = sound.into_iter().map(|pieces| pieces.extent).collect();
             let now = ctx.now();
             match &extents[..] {
-                [] => self.planner.finished(ctx.now(), &stripe, true),
+                [] => self.planner.failed_to_read(now, &stripe),
                 [Extent::Memory(data)] => {
                     if let Some(replica) = self.verify(ctx, store, stripe, contents, Ok(data.clone())) {
                         self.push(ctx, peers, store, table, pusher, (replica, goal));
                     }
                 }
                 _ if !ctx.memory.has_room_for_upkeep(now, contents.bytes()) => {
-                    self.planner.finished(now, &stripe, true)
+                    self.planner.failed_to_read(now, &stripe)
                 }
                 &[Extent::Disk { file, .. }] => {
                     let bytes = contents.bytes();
@@ -150,7 +150,7 @@ impl Repairer {
             Ok(segment) if ctx.is_intact(&segment, stripe.attempt_id) => Some(Replica { stripe, segment }),
             _ => {
                 store.doubt(ctx, &stripe);
-                self.planner.finished(ctx.now(), &stripe, true);
+                self.planner.failed_to_read(ctx.now(), &stripe);
                 None
             }
         }
@@ -176,7 +176,11 @@ impl Repairer {
     pub fn on_push_ended(&mut self, ctx: &Context, store: &Store, EndedPush { stripe, holder, .. }: &EndedPush) {
         self.planner.note_room(ctx.now(), stripe, holder.is_some());
         let mut gaps = store.parts().gaps(stripe.attempt_id, stripe.indices.clone());
-        self.planner.finished(ctx.now(), stripe, holder.is_none() || gaps.any(|(_, flaw)| flaw == Flaw::Unreadable));
+        if holder.is_some() && gaps.any(|(_, flaw)| flaw == Flaw::Unreadable) {
+            self.planner.failed_to_read(ctx.now(), stripe);
+        } else {
+            self.planner.finished(ctx.now(), stripe, holder.is_none());
+        }
     }
 
     pub fn check_invariants(&self, store: &Store, pusher: &Pusher) {

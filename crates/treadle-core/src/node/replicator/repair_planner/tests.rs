@@ -200,6 +200,29 @@ fn after_a_failure_one_stripe_at_a_time_is_tried_until_one_succeeds() {
 }
 
 #[test]
+fn unreadable_stripes_hold_up_no_others_and_are_tried_again_in_turn() {
+    let mut holder = Holder::with_dead_co_holder(110, MIB);
+    let (mut running, mut failures) = (holder.tick(), 0);
+    while let Some((stripe, _)) = running.pop() {
+        if stripe.attempt_id.record.serial < 100 {
+            holder.planner.failed_to_read(holder.now, &stripe);
+            failures += 1;
+            assert!(failures <= 100);
+        } else {
+            holder.succeed(&stripe, node(3, 0));
+        }
+        running.extend(holder.start());
+    }
+    assert!(holder.tick().is_empty());
+    assert_eq!(holder.planner.shortfall().to_replace, 100 * MIB);
+    let first = holder.tick_after(RETRY_REPAIR_AFTER);
+    holder.planner.failed_to_read(holder.now, &first[0].0);
+    let second = holder.tick_after(RETRY_REPAIR_AFTER);
+    assert!(first.len() == 1 && second.len() == 1 && first != second);
+    assert_eq!(holder.copy_all(second), 100);
+}
+
+#[test]
 fn of_two_holders_on_one_machine_only_one_copies_and_only_to_another_machine() {
     for (co_holder, targets, goals) in [
         (node(1, 9), vec![node(3, 0)], vec![Goal::AnotherMachine { than: 1 }]),
