@@ -84,3 +84,21 @@ def test_an_object_that_fits_on_no_one_disk_does_not_keep_others_from_being_spil
             refs = [save([treadle.put(value(index, MIB))])[0] for index in range(50)]
             assert all(treadle.get(ref) == value(index, MIB) for index, ref in enumerate(refs))
             assert len(treadle.get(large)) == 48 * MIB
+
+
+def test_a_drain_moves_nothing_to_a_node_that_cannot_read_its_disk():
+    need(disk=True)
+    with Fleet() as fleet:
+        disk = fleet.add_disk(50 * MIB)
+        [home], [leaving] = fleet.start(), fleet.start(resources="leaving=1")
+        [bad] = fleet.start(dir=disk.path / "node", object_store_memory="1MiB", resources="bad=1")
+        with treadle.init(home.address):
+            make = treadle.remote(copies=1, max_retries=0)(value)
+            [spilled] = save([make.options(resources={"bad": 1}).remote(0, 2 * MIB)])
+            refs = save([make.options(resources={"leaving": 1}).remote(index, 300 * KIB) for index in range(30)])
+            disk.fail_reads()
+            with pytest.raises(treadle.exceptions.ObjectLostError):
+                treadle.get(spilled, timeout=60)
+            leaving.drain()
+            assert bad.metrics()["stored_parts"] == 1
+            assert treadle.get(refs) == [value(index, 300 * KIB) for index in range(30)]

@@ -80,13 +80,16 @@ impl SpillQuota {
 
     /// Gives a file of this size a disk that has room for it, and calls `write`. If that fails it tries the other disks. They
     /// take turns, but one that has more left to write comes later, so a slow disk gets fewer files. One that fails its reads
-    /// comes last.
+    /// gets none, unless they all do.
     pub fn spend<T>(&self, (file, bytes): (FileId, u64), write: impl Fn() -> Result<T, IoError>) -> Result<T, IoError> {
         let mut order = Vec::from_iter(self.disks.iter().enumerate());
         order.rotate_left(self.next_turn());
         order.sort_by_cached_key(|(_, disk)| {
             (disk.reads.load(Ordering::Relaxed), disk.unwritten.load(Ordering::Relaxed))
         });
+        if order.iter().any(|(_, disk)| disk.is_readable()) {
+            order.retain(|(_, disk)| disk.is_readable());
+        }
         let mut errors = Vec::new();
         for (nth, disk) in order {
             let (total, unwritten) =
@@ -111,7 +114,11 @@ impl SpillQuota {
             }
             self.release(file);
         }
-        Err(if errors.contains(&IoError::Full) { IoError::Full } else { errors[0] })
+        Err(if errors.contains(&IoError::Full) {
+            IoError::Full
+        } else {
+            errors.first().copied().unwrap_or(IoError::Transient)
+        })
     }
 
     /// Returns what all the files together may take. Unless `has_written`, it does so only if it has not lately.
@@ -215,6 +222,10 @@ impl SpillQuota {
 }
 
 impl SpillDisk {
+    fn is_readable(&self) -> bool {
+        self.reads.load(Ordering::Relaxed) == Reads::Work as u8
+    }
+
     /// A cleaner of old files may have removed the folder. What lies under an unmounted disk is not the node's to use.
     fn restore_folder(&self) {
         if self.folder.parent().and_then(|it| it.metadata().ok()).is_some_and(|it| Some(it.dev()) == self.device) {
@@ -251,6 +262,16 @@ mod tests {
         assert_eq!([spend(1, ""), spend(2, ""), spend(3, "b"), spend(4, "b")], ["b", "a", "a", "a"]);
         assert_eq!(quota.spend((FileId(5), 1), || Ok([spend(6, ""), spend(7, "")])), Ok(["a", "a"]));
         assert_eq!(quota.usage().total, 7);
+    }
+
+    #[test]
+    fn a_disk_that_fails_its_reads_gets_no_file_although_the_other_is_full() {
+        let quota = SpillQuota::new(&["full", "bad"].map(PathBuf::from), None);
+        let write = || if quota.position_of(FileId(1)) == 0 { Err(IoError::Full) } else { Ok(()) };
+        quota.set_reads(1, Reads::Fail);
+        assert_eq!(quota.spend((FileId(1), 1), write), Err(IoError::Full));
+        quota.set_reads(1, Reads::Work);
+        assert_eq!(quota.spend((FileId(1), 1), write), Ok(()));
     }
 
     #[test]

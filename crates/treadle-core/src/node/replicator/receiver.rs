@@ -41,8 +41,9 @@ impl Receiver {
         let is_damaged = was_intact && !ctx.is_intact(&replica.segment, replica.stripe.attempt_id);
         ctx.counters.corrupt_copies += u64::from(is_damaged);
         // Owners take all the stripes on a failing disk to be out of reach, so new pieces would be of no use to one.
-        let is_on_failing_disk =
-            store.disk_unreadable_for(ctx) >= DISK_UNUSABLE_AFTER && store.parts().is_on_disk(&replica.stripe);
+        // Any other repair would be spilled there too, and its sender may leave on the strength of it.
+        let is_on_failing_disk = store.disk_unreadable_for(ctx) >= DISK_UNUSABLE_AFTER
+            && (matches!(origin, PushOrigin::Repair(_)) || store.parts().is_on_disk(&replica.stripe));
         // Spilling frees no metadata, so spare replicas leave half of the room for that to others.
         let is_crowded = || ctx.memory.metadata_bytes() > ctx.memory.metadata_limit(ctx.member().store_bytes) / 2;
         let is_in_the_way = origin.is_spare() && (store.is_making_room(ctx) || is_crowded());
