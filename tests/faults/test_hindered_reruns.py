@@ -167,6 +167,19 @@ def test_a_rerun_that_meets_a_fault_or_a_time_limit_is_tried_again(log, hindranc
         assert get_eventually(ref) == VALUE
 
 
+@pytest.mark.parametrize("hindrance", [raising(RuntimeError("locked")), lambda: os._exit(1)], ids=["error", "crash"])
+def test_a_rerun_outlasts_a_few_failures_of_no_known_kind(log, hindrance):
+    def make():
+        if log.add() in (2, 3):
+            hindrance()
+        return VALUE
+
+    with connected_fleet(2) as fleet:
+        ref = saved_only_on(fleet.members[1], make)
+        fleet.kill(fleet.members[1])
+        assert get_eventually(ref) == VALUE
+
+
 def test_a_rerun_outlasts_more_lost_nodes_than_it_has_retries(log):
     def make():
         if log.add() in (2, 3):

@@ -17,8 +17,9 @@ use crate::protocol::resources::MEMORY;
 use crate::protocol::task::{Kind, Strategy};
 use crate::protocol::timing::AVOID_UNFIT_NODE_FOR;
 
-/// A rerun outlasts this many lost nodes beyond its retries. It has succeeded once, but it may be what kills them now.
-const FURTHER_LOST_NODES: u32 = 4;
+/// A rerun outlasts this many exceptions, crashes and lost nodes that its retries do not cover. It has succeeded once, so they may
+/// pass. But it may also be their cause now.
+const FURTHER_FAILURES: u32 = 4;
 
 /// Releases the ref that this process kept while a task was parked.
 pub(super) fn release_source(ctx: &Context, objects: &mut Objects, parking: Option<Parking>) {
@@ -65,7 +66,7 @@ impl Tasks {
         is_retryable: bool,
     ) {
         let is_rerun = self.is_wanted_rerun(objects, id);
-        if is_rerun && self.is_no_reason_to_lose_result(id, &failure) {
+        if is_rerun && self.is_no_reason_to_lose_result(id, &failure, is_retryable) {
             return self.put_off_rerun(ctx, objects, placement, id);
         }
         let has_other_attempt = self.has_other_attempt(id);
@@ -87,14 +88,16 @@ impl Tasks {
         }
     }
 
-    fn is_no_reason_to_lose_result(&self, id: RecordId, failure: &Failure) -> bool {
+    fn is_no_reason_to_lose_result(&self, id: RecordId, failure: &Failure, is_retryable: bool) -> bool {
         let task = &self.table[id];
         // No loss is final while the creator is only silent, so a stand-in that gave up would leave readers with no answer.
         let stands_in = task.template.replaces.is_some_and(|it| self.inherited.is_standing_in(it.record));
+        let may_pass = self.parked.times_put_off(id.serial) < FURTHER_FAILURES;
         match failure {
             Failure::NoRoom { .. } | Failure::OutOfMemory { .. } => true,
-            Failure::WorkerCrashed { .. } => stands_in && !task.may_retry(),
-            Failure::NodeDied(_) => !task.may_retry() && self.parked.times_put_off(id.serial) < FURTHER_LOST_NODES,
+            Failure::WorkerCrashed { .. } => (stands_in || may_pass) && !task.may_retry(),
+            Failure::Raised(_) => may_pass && !(is_retryable && task.may_retry()),
+            Failure::NodeDied(_) => may_pass && !task.may_retry(),
             _ => false,
         }
     }
