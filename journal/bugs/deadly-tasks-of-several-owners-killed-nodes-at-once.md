@@ -16,7 +16,7 @@ Before an owner gives such work to a further node, it asks the smallest usable n
 
 ## The cost
 
-The lost work of all owners shares one pace, and an owner that misses a step waits up to 4 s for the next. An idempotent task starts again after 3 s of a node's silence, not 2 s, and on one more node at a time. Each side of a partition has its own gate. A task that kills its node only after it has run for longer than a step can still be on several nodes by then.
+The lost work of all owners shares one pace, and an owner that misses a step waits up to 4 s for the next. An idempotent task starts again after 3 s of a node's silence, not 2 s, and on one more node at a time. Owners that need different nodes wait 5 s for each other. Wider steps would end that, but two deadly tasks could then again destroy both copies of an object. Each side of a partition has its own gate. A task that kills its node only after it has run for longer than a step can still be on several nodes by then.
 
 ## The test
 

@@ -88,6 +88,12 @@ impl Node {
             StoreEvent::Loaded(LoadFor::Repair(stripes), results) => {
                 replicator.on_loaded(ctx, cluster.peers_mut(), store, stripes, results);
             }
+            StoreEvent::Loaded(LoadFor::Step { push, from }, mut results) => {
+                replicator.on_step_loaded(ctx, cluster.peers_mut(), store, push, from, results.remove(0));
+            }
+            StoreEvent::Loaded(LoadFor::JoinedSteps { push, up_to }, mut results) => {
+                replicator.steps.on_joined(ctx, push, up_to, results.remove(0));
+            }
             StoreEvent::Loaded(LoadFor::Scrub, results) => replicator.on_scrubbed(ctx, store, results),
             StoreEvent::FoundCorrupt { attempt_id, indices, is_on_disk } => {
                 replicator.on_found_corrupt(ctx, store, attempt_id, indices);

@@ -362,9 +362,23 @@ impl Node {
             NodeToNode::SparesAnswered { agreed, refused } => {
                 replicator.on_spares_answered(ctx, store, agreed, refused)
             }
-            NodeToNode::InvitePush(id) => replicator.on_push_invited(ctx, store, node, id),
-            NodeToNode::WithdrawPush(id) => _ = self.invitations.close(Offer::Push(node, id)),
-            NodeToNode::Push { id, attempt_id, job, indices, segment, origin, needs_room } => {
+            NodeToNode::InvitePush(id) => replicator.on_push_invited(ctx, cluster.peers_mut(), store, (node, id), 0),
+            NodeToNode::StepTaken { id, up_to } => {
+                replicator.on_push_invited(ctx, cluster.peers_mut(), store, (node, id), up_to)
+            }
+            NodeToNode::PushStep { id, from, data, is_last } => {
+                if !replicator.steps.add(ctx, store, (node, id), from, data.0, is_last) {
+                    self.invitations.decline_push(ctx, node, id);
+                }
+            }
+            NodeToNode::WithdrawPush(id) => {
+                replicator.steps.forget((node, id));
+                self.invitations.close(Offer::Push(node, id));
+            }
+            NodeToNode::Push { id, attempt_id, job, indices, body, origin, needs_room } => {
+                let Some(segment) = replicator.steps.complete((node, id), body) else {
+                    return self.invitations.decline_push(ctx, node, id);
+                };
                 if !self.invitations.admits(ctx, Offer::Push(node, id), segment.contents.bytes()) {
                     return;
                 }

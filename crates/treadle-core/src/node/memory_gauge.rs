@@ -123,6 +123,11 @@ impl MemoryGauge {
         self.reading.as_ref().map_or(0, |reading| reading.available)
     }
 
+    /// Whether the latest sample, however old, shows no room for this many bytes even once `spillable` have been freed.
+    pub fn lacks(&self, bytes: u64, spillable: u64) -> bool {
+        self.available().saturating_add(spillable) < bytes + MARGIN_BYTES
+    }
+
     pub fn is_nearly_full(&self) -> bool {
         self.reading.as_ref().is_some_and(|it| it.available < SPILL_BELOW_BYTES.min(it.limit / 4))
     }

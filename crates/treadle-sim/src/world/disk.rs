@@ -9,7 +9,7 @@ use treadle_core::Set;
 use treadle_core::node::{Access, Event, Extent, FileId, IoError, IoJob, IoResult, RunLayout};
 use treadle_core::protocol::frame::{Frame, Packet};
 use treadle_core::protocol::ids::AttemptId;
-use treadle_core::protocol::message::{Message, NodeToNode};
+use treadle_core::protocol::message::{Message, NodeToNode, PushBody};
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::DISK_UNUSABLE_AFTER;
 
@@ -175,7 +175,10 @@ pub fn corrupt_pushed_replica(event: &mut Event, rng: &mut Rng) -> Option<(Attem
         return None;
     };
     Arc::make_mut(messages).iter_mut().find_map(|message| {
-        let Message::NodeToNode(NodeToNode::Push { attempt_id, indices, segment, .. }) = message else { return None };
+        let Message::NodeToNode(NodeToNode::Push { attempt_id, indices, body: PushBody::Whole(segment), .. }) = message
+        else {
+            return None;
+        };
         flip_a_byte(&mut segment.data.0, rng);
         Some((*attempt_id, indices.clone()))
     })

@@ -12,7 +12,7 @@ use treadle_core::protocol::frame::{Frame, Lane, Packet};
 use treadle_core::protocol::ids::{Endpoint, FunctionId, JobId, NodeId, ObjectId, OperationId, OwnerId, RecordId};
 use treadle_core::protocol::job::JobOrigin;
 use treadle_core::protocol::member::Member;
-use treadle_core::protocol::message::{Message, NodeToNode};
+use treadle_core::protocol::message::{Message, NodeToNode, PushBody};
 use treadle_core::protocol::piece;
 use treadle_core::protocol::resources::{CPU, GPU, Resources};
 use treadle_core::protocol::segment::Segment;
@@ -644,7 +644,7 @@ fn damaged(bytes: &[u8]) -> Bytes {
 fn pushed_bytes(frame: &mut Frame) -> Option<&mut Bytes> {
     let Frame::Packet(Packet { messages: Some(messages), .. }) = frame else { return None };
     Arc::make_mut(messages).iter_mut().find_map(|message| match message {
-        Message::NodeToNode(NodeToNode::Push { segment, .. }) => Some(&mut segment.data.0),
+        Message::NodeToNode(NodeToNode::Push { body: PushBody::Whole(segment), .. }) => Some(&mut segment.data.0),
         _ => None,
     })
 }

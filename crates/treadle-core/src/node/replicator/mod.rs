@@ -18,6 +18,7 @@
 //! - `pusher` sends one replica until some node keeps it, and `receiver` takes in the replicas that other nodes send.
 //! - `replica_table` lists the other holders of each stripe, and `repair_planner` decides from that list what to copy.
 //!   A new reason to copy a stripe belongs in the planner. `repairer` carries the plan out.
+//! - `steps` copies a stripe that does not fit into its holder's memory.
 //! - `early_repairs` limits what is copied while a holder is only suspect.
 //! - `restorer` stores the lost stripes of a result that has been computed again.
 //! - `gaps` knows which pieces each holder cannot serve, so that a replica with gaps is kept but not counted.
@@ -47,6 +48,7 @@ mod scrubber;
 mod spare_requests;
 mod spares;
 mod stage_plans;
+mod steps;
 mod targets;
 #[cfg(test)]
 mod tests;
@@ -73,6 +75,7 @@ use self::scrubber::Scrubber;
 use self::spare_requests::SpareRequests;
 use self::spares::Spares;
 use self::stage_plans::StagePlans;
+use self::steps::ReceivedSteps;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::event::{IoResult, JobRecordCopies};
@@ -91,6 +94,7 @@ pub(crate) struct Replicator {
     gaps: Gaps,
     pusher: Pusher,
     receiver: Receiver,
+    pub steps: ReceivedSteps,
     committer: Committer,
     stage_plans: StagePlans,
     restorer: Restorer,
@@ -252,15 +256,36 @@ impl Replicator {
         }
     }
 
-    pub fn on_push_invited(&mut self, ctx: &mut Context, store: &Store, by: NodeId, id: RequestId) {
-        self.pusher.on_invited(ctx, store, by, id);
+    pub fn on_push_invited(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        store: &mut Store,
+        push: (NodeId, RequestId),
+        from: u64,
+    ) {
+        self.pusher.on_invited(ctx, store, push, from);
+        self.handle_ended_pushes(ctx, peers, store);
+    }
+
+    pub fn on_step_loaded(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        store: &mut Store,
+        push: (NodeId, RequestId),
+        from: u64,
+        read: IoResult,
+    ) {
+        self.pusher.on_step_loaded(ctx, store, push, from, read);
+        self.handle_ended_pushes(ctx, peers, store);
     }
 
     pub fn on_pushed(
         &mut self,
         ctx: &mut Context,
         peers: &mut Peers,
-        store: &Store,
+        store: &mut Store,
         id: RequestId,
         result: PushResult,
     ) {
@@ -571,6 +596,7 @@ impl Replicator {
     /// Looks for stripes that need repair, and answers the joining nodes that have waited for this node's repairs.
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers) {
         ctx.memory.set_metadata(Tables::Replicator, self.table.metadata_bytes() + self.scrubber.metadata_bytes());
+        self.steps.forget_silent_senders(ctx, peers);
         self.gaps.keep_deferred(|stripe| self.committer.contains(stripe.attempt_id));
         self.assess(ctx, peers);
         self.answer_repair_waiters(ctx, peers);

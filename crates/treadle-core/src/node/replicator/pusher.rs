@@ -10,14 +10,18 @@ use std::time::Duration;
 
 use super::repair_planner::Goal;
 use super::replica_table::ReplicaSet;
+use super::steps::load_step;
 use super::targets::TargetSelector;
 use super::targets::{can_take_replicas, may_push_to};
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
+use crate::node::event::IoResult;
 use crate::node::store::{Store, StripeId};
 use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RESERVE_FROM_BYTES, RepairOrigin, RequestId};
+use crate::protocol::message::{
+    NodeToNode, PushBody, PushOrigin, PushResult, RESERVE_FROM_BYTES, RepairOrigin, RequestId,
+};
 use crate::protocol::replica_locations::Holders;
 use crate::protocol::segment::Segment;
 use crate::protocol::time::Time;
@@ -44,6 +48,10 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
+    pub fn whole(self) -> (StripeId, PushBody) {
+        (self.stripe, PushBody::Whole(self.segment))
+    }
+
     pub fn slice(attempt_id: AttemptId, whole: &Segment, indices: Range<u32>) -> Self {
         Self { segment: whole.slice(indices.clone()), stripe: StripeId { attempt_id, indices } }
     }
@@ -79,7 +87,8 @@ pub(super) struct EndedPush {
 
 #[derive(Debug)]
 struct Push {
-    replica: Replica,
+    stripe: StripeId,
+    body: PushBody,
     reason: PushReason,
     origin: PushOrigin,
     /// The nodes that must not be tried: this node, the nodes that have a replica, and the nodes that have refused one.
@@ -119,7 +128,7 @@ struct AbandonedPush {
 
 impl Outgoing {
     fn transfer(&self, now: Time) -> Transfer {
-        Transfer { took: now - self.sent_at, bytes: self.push.replica.segment.contents.bytes() }
+        Transfer { took: now - self.sent_at, bytes: self.push.body.contents().bytes() }
     }
 }
 
@@ -133,7 +142,7 @@ impl Pusher {
     }
 
     pub fn pushes(&self) -> impl Iterator<Item = (&StripeId, PushReason)> {
-        self.outgoing.values().map(|outgoing| (&outgoing.push.replica.stripe, outgoing.push.reason))
+        self.outgoing.values().map(|outgoing| (&outgoing.push.stripe, outgoing.push.reason))
     }
 
     pub fn in_flight(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {
@@ -157,8 +166,10 @@ impl Pusher {
     ) {
         let (reason, except) =
             (PushReason::SecondReplica { stripe, intended, is_optional }, Holders::from_elem(ctx.me(), 1));
-        let push =
-            Push { seeks_room_until, ..Push::new(replica, reason, PushOrigin::Commit { is_recomputable }, except) };
+        let push = Push {
+            seeks_room_until,
+            ..Push::new(replica.whole(), reason, PushOrigin::Commit { is_recomputable }, except)
+        };
         let is_in_wrong_zone = peers.membership().spans_zones() && intended.shares_zone_with(ctx.me());
         if may_push_to(ctx, peers, intended)
             && !is_in_wrong_zone
@@ -183,7 +194,7 @@ impl Pusher {
         let push = Push::joining(
             ctx,
             store,
-            replica,
+            replica.whole(),
             PushReason::FirstReplica { stripe, is_optional },
             set.co_holders().into(),
             set,
@@ -196,7 +207,7 @@ impl Pusher {
         ctx: &mut Context,
         peers: &mut Peers,
         store: &Store,
-        replica: Replica,
+        replica: (StripeId, PushBody),
         goal: Goal,
         set: &ReplicaSet,
     ) {
@@ -213,7 +224,11 @@ impl Pusher {
         let id = ctx.new_request_id();
         if let Some(node) = to {
             peers.watch(ctx, node);
-            match push.replica.segment.contents.bytes() {
+            match push.body.contents().bytes() {
+                // The receiver has the steps in memory while it joins them.
+                bytes if matches!(push.body, PushBody::InSteps(_)) => {
+                    ctx.send_to_node(node, NodeToNode::OfferPush { id, bytes: 2 * bytes })
+                }
                 bytes if bytes >= ctx.scale().of(RESERVE_FROM_BYTES) => {
                     ctx.send_to_node(node, NodeToNode::OfferPush { id, bytes })
                 }
@@ -223,11 +238,42 @@ impl Pusher {
         self.outgoing.insert(id, Outgoing { push, to, sent_at: ctx.now() });
     }
 
-    pub fn on_invited(&mut self, ctx: &mut Context, store: &Store, by: NodeId, id: RequestId) {
-        match self.outgoing.get(&id) {
-            Some(outgoing) => outgoing.push.send_bytes(ctx, store, by, id),
-            None => ctx.send_to_node(by, NodeToNode::WithdrawPush(id)),
+    /// The target is ready for the push's bytes, and has those before `from` already.
+    pub fn on_invited(&mut self, ctx: &mut Context, store: &mut Store, (by, id): (NodeId, RequestId), from: u64) {
+        match self.outgoing.get(&id).map(|outgoing| &outgoing.push) {
+            Some(Push { stripe, body: PushBody::InSteps(contents), .. }) if from < contents.bytes() => {
+                if !load_step(ctx, store, (by, id), stripe, contents, from) {
+                    self.withdraw(ctx, by, id);
+                }
+            }
+            Some(push) => push.send_bytes(ctx, store, by, id),
+            None => self.withdraw(ctx, by, id),
         }
+    }
+
+    pub fn on_step_loaded(
+        &mut self,
+        ctx: &mut Context,
+        store: &mut Store,
+        (to, id): (NodeId, RequestId),
+        from: u64,
+        read: IoResult,
+    ) {
+        match (self.outgoing.get(&id), read) {
+            (Some(outgoing), Ok(data)) => {
+                let is_last = from + data.len() as u64 == outgoing.push.body.contents().bytes();
+                ctx.send_to_node(to, NodeToNode::PushStep { id, from, data: data.into(), is_last });
+            }
+            (outgoing, _) => {
+                outgoing.into_iter().for_each(|it| store.doubt(ctx, &it.push.stripe));
+                self.withdraw(ctx, to, id);
+            }
+        }
+    }
+
+    fn withdraw(&mut self, ctx: &mut Context, to: NodeId, id: RequestId) {
+        ctx.send_to_node(to, NodeToNode::WithdrawPush(id));
+        self.outgoing.remove(&id).into_iter().for_each(|outgoing| self.end(outgoing.push, None));
     }
 
     fn try_next_target(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store, mut push: Push) {
@@ -240,7 +286,7 @@ impl Pusher {
             NextStep::GiveUp
                 if ctx.now() < push.seeks_room_until
                     && push.refused_by.iter().any(|it| push.except.contains(it))
-                    && !store.is_abandoned(ctx, push.replica.stripe.attempt_id) =>
+                    && !store.is_abandoned(ctx, push.stripe.attempt_id) =>
             {
                 push.wait_for_disk(push.refused_by[0], ctx.now() + RETRY_REPAIR_AFTER);
                 (push.could_make_room, push.asked_for_room) = (Some(Vec::new()), Vec::new());
@@ -253,7 +299,7 @@ impl Pusher {
     /// Looks for a target on the other machines, and then on the machine that has the other replica. Within each of
     /// those, other zones come first. A commit waits for a zone that is only suspect, but not for one that has no room.
     fn next_step(&self, ctx: &mut Context, peers: &Peers, store: &Store, push: &Push) -> NextStep {
-        if store.is_abandoned(ctx, push.replica.stripe.attempt_id) {
+        if store.is_abandoned(ctx, push.stripe.attempt_id) {
             return NextStep::GiveUp;
         }
         let (avoided, is_untried, now) = (push.machine_to_avoid(ctx, peers), push.untried(ctx.now(), peers), ctx.now());
@@ -298,7 +344,7 @@ impl Pusher {
         push: &Push,
         is_allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let job = store.job_of(push.replica.stripe.attempt_id);
+        let job = store.job_of(push.stripe.attempt_id);
         let is_promising = |node: NodeId| {
             is_allowed(node) && push.refused_by.iter().all(|refuser| refuser.machine() != node.machine())
         };
@@ -338,16 +384,16 @@ impl Pusher {
         self.next_target(ctx, peers, store, push, is_allowed).filter(|&node| !peers.is_slow(ctx, node))
     }
 
-    fn end(&mut self, Push { replica, reason, origin, refused_by, .. }: Push, holder: Option<NodeId>) {
+    fn end(&mut self, Push { stripe, reason, origin, refused_by, .. }: Push, holder: Option<NodeId>) {
         let (met_full_nodes, is_recomputable) = (!refused_by.is_empty(), origin.is_recomputable());
-        self.ended.push_back(EndedPush { stripe: replica.stripe, reason, holder, met_full_nodes, is_recomputable });
+        self.ended.push_back(EndedPush { stripe, reason, holder, met_full_nodes, is_recomputable });
     }
 
     pub fn on_pushed(
         &mut self,
         ctx: &mut Context,
         peers: &mut Peers,
-        store: &Store,
+        store: &mut Store,
         id: RequestId,
         result: PushResult,
     ) {
@@ -361,6 +407,11 @@ impl Pusher {
                 peers.record_transfer(ctx, node, transfer);
                 self.targets.forget_refusals_by(node);
                 return self.end(push, Some(node));
+            }
+            // Only the receiver has verified these bytes, so the damage may be this node's.
+            PushResult::Damaged if matches!(push.body, PushBody::InSteps(_)) => {
+                store.doubt(ctx, &push.stripe);
+                return self.end(push, None);
             }
             PushResult::NoRoom | PushResult::NoRoomUnlessMade | PushResult::Damaged => {
                 self.targets.note_refusal(ctx.now(), node);
@@ -420,7 +471,7 @@ impl Pusher {
         let Outgoing { push, to, .. } = self.outgoing.remove(&id).expect("the push was just listed");
         // The receiver of any other push announces itself.
         if let (Some(to), PushOrigin::Commit { .. }) = (to, &push.origin) {
-            self.abandoned.insert(id, AbandonedPush { to, stripe: push.replica.stripe.clone(), is_stored: false });
+            self.abandoned.insert(id, AbandonedPush { to, stripe: push.stripe.clone(), is_stored: false });
         }
         push
     }
@@ -444,11 +495,12 @@ fn is_spare(reason: PushReason) -> bool {
 }
 
 impl Push {
-    fn new(replica: Replica, reason: PushReason, origin: PushOrigin, except: Holders) -> Self {
+    fn new((stripe, body): (StripeId, PushBody), reason: PushReason, origin: PushOrigin, except: Holders) -> Self {
         let (lacking, refused_by, first_refused_at, stalled) = Default::default();
         let (could_make_room, is_hedged) = (Some(Vec::new()), false);
         Self {
-            replica,
+            stripe,
+            body,
             reason,
             origin,
             except,
@@ -465,7 +517,7 @@ impl Push {
 
     /// No node is left to try. Asks the full nodes that can to make room, and returns whether any is worth trying again.
     fn ask_for_room(&mut self, ctx: &mut Context, peers: &Peers, store: &Store) -> bool {
-        let attempt_id = self.replica.stripe.attempt_id;
+        let attempt_id = self.stripe.attempt_id;
         if self.could_make_room.as_ref().is_none_or(Vec::is_empty) || is_spare(self.reason) {
             return false;
         }
@@ -483,27 +535,27 @@ impl Push {
     }
 
     fn send_bytes(&self, ctx: &mut Context, store: &Store, to: NodeId, id: RequestId) {
-        let StripeId { attempt_id, indices } = self.replica.stripe.clone();
-        let (segment, origin, job) = (self.replica.segment.clone(), self.origin.clone(), store.job_of(attempt_id));
-        ctx.counters.bytes_pushed += segment.contents.bytes();
+        let StripeId { attempt_id, indices } = self.stripe.clone();
+        let (body, origin, job) = (self.body.clone(), self.origin.clone(), store.job_of(attempt_id));
+        ctx.counters.bytes_pushed += body.contents().bytes();
         let needs_room = self.asked_for_room.contains(&to);
-        ctx.send_to_node(to, NodeToNode::Push { id, attempt_id, job, indices, segment, origin, needs_room });
+        ctx.send_to_node(to, NodeToNode::Push { id, attempt_id, job, indices, body, origin, needs_room });
     }
 
     /// Describes a push whose receiver joins existing `holders`, and announces itself to them and to the owner.
     fn joining(
         ctx: &Context,
         store: &Store,
-        replica: Replica,
+        (stripe, body): (StripeId, PushBody),
         reason: PushReason,
         holders: Holders,
         set: &ReplicaSet,
     ) -> Self {
-        // The repairer has just verified what it pushes.
-        let was_intact =
-            matches!(reason, PushReason::Repair(_)) || ctx.is_intact(&replica.segment, replica.stripe.attempt_id);
-        let mut gaps = store.parts().gaps_in(&replica.stripe);
-        gaps.retain(|&index| replica.segment.contents.find(index).is_none());
+        // The repairer has just verified what it pushes, or else leaves that to the receiver.
+        let was_intact = matches!(reason, PushReason::Repair(_))
+            || matches!(&body, PushBody::Whole(segment) if ctx.is_intact(segment, stripe.attempt_id));
+        let mut gaps = store.parts().gaps_in(&stripe);
+        gaps.retain(|&index| body.contents().find(index).is_none());
         let origin = RepairOrigin {
             holders,
             second_copy: set.second_copy(),
@@ -513,8 +565,12 @@ impl Push {
             was_intact,
             gaps,
         };
-        let push =
-            Self::new(replica, reason, PushOrigin::Repair(origin.into()), set.whole().chain([ctx.me()]).collect());
+        let push = Self::new(
+            (stripe, body),
+            reason,
+            PushOrigin::Repair(origin.into()),
+            set.whole().chain([ctx.me()]).collect(),
+        );
         Self { lacking: set.lacking().into(), ..push }
     }
 

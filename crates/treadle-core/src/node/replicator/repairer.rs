@@ -5,6 +5,7 @@ use super::co_holder_verification::CoHolderVerification;
 use super::pusher::{EndedPush, PushReason, Pusher, Replica};
 use super::repair_planner::{ClusterView, CoHolder, Goal, RepairPlanner};
 use super::replica_table::ReplicaTable;
+use super::steps::sound_bytes;
 use super::targets::can_take_replicas;
 use crate::Map;
 use crate::node::cluster::Peers;
@@ -14,6 +15,7 @@ use crate::node::event::{Access, Extent, FileId, IoJob, IoResult};
 use crate::node::store::{Flaw, LoadFor, Store, StripeId};
 use crate::protocol::ids::NodeId;
 use crate::protocol::member::{Health, MemberStatus};
+use crate::protocol::message::PushBody;
 use crate::protocol::segment::{Contents, Segment};
 
 /// The planner is shown up to this many possible targets from each of this many machines. The number only has to exceed
@@ -87,10 +89,7 @@ impl Repairer {
         let is_on_disk = |stripe: &StripeId| store.parts().is_on_disk(stripe);
         let mut batches = Vec::<Batch>::new();
         for (stripe, goal) in self.planner.start(ctx.now(), table, is_on_disk, |it| neighbours(store, table, it)) {
-            let sound = store.parts().sound_pieces(&stripe);
-            let lengths = sound.iter().flat_map(|it| it.contents.iter()).map(|(index, at)| (index, at.end - at.start));
-            let contents = Contents::packed(lengths);
-            let extents: Vec<Extent> = sound.into_iter().map(|pieces| pieces.extent).collect();
+            let (contents, extents) = sound_bytes(store, &stripe);
             let now = ctx.now();
             match &extents[..] {
                 [] => self.planner.failed_to_read(now, &stripe),
@@ -99,9 +98,12 @@ impl Repairer {
                         self.push(ctx, peers, store, table, pusher, (replica, goal));
                     }
                 }
-                _ if !ctx.memory.has_room_for_upkeep(now, contents.bytes()) => {
-                    self.planner.failed_to_read(now, &stripe)
-                }
+                _ if !ctx.memory.has_room_for_upkeep(now, contents.bytes()) => match table.get(&stripe) {
+                    Some((_, set)) if ctx.memory.lacks(contents.bytes(), store.parts().memory_bytes()) => {
+                        pusher.push_repair(ctx, peers, store, (stripe, PushBody::InSteps(contents)), goal, set)
+                    }
+                    _ => self.planner.failed_to_read(now, &stripe),
+                },
                 &[Extent::Disk { file, .. }] => {
                     let bytes = contents.bytes();
                     self.loading.insert(stripe.clone(), RepairLoad { goal, contents });
@@ -166,7 +168,7 @@ impl Repairer {
         (replica, goal): (Replica, Goal),
     ) {
         match table.get(&replica.stripe) {
-            Some((_, set)) => pusher.push_repair(ctx, peers, store, replica, goal, set),
+            Some((_, set)) => pusher.push_repair(ctx, peers, store, replica.whole(), goal, set),
             // The stripe was freed while it was being loaded.
             None => self.planner.finished(ctx.now(), &replica.stripe, false),
         }

@@ -49,7 +49,7 @@ impl Fixture {
     }
 
     fn answer(&mut self, id: RequestId, result: PushResult) {
-        self.replicator.on_pushed(&mut self.ctx, self.cluster.peers_mut(), &self.store, id, result);
+        self.replicator.on_pushed(&mut self.ctx, self.cluster.peers_mut(), &mut self.store, id, result);
     }
 
     /// Answers the only push that has been sent, and returns its target.

@@ -116,6 +116,16 @@ pub(crate) enum StoreEvent {
 pub(crate) enum LoadFor {
     Read(ReadLoad),
     Repair(Vec<StripeId>),
+    /// One step of a repair, with the node that it goes to.
+    Step {
+        push: (NodeId, RequestId),
+        from: u64,
+    },
+    /// All the steps of a repair, with the node that they came from.
+    JoinedSteps {
+        push: (NodeId, RequestId),
+        up_to: u64,
+    },
     Scrub,
 }
 

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::inheritance::{Inheritance, LineageEntry, SavedLineage, SavedRecord, SavedTask, TransferredTask};
 pub use self::nodes::{
-    DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushOrigin, PushResult,
+    DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushBody, PushOrigin, PushResult,
     RESERVE_FROM_BYTES, Redirect, RepairOrigin,
 };
 pub use self::notices::{NodeToOwner, RetirePolicy, UnreadablePieces};
@@ -92,7 +92,8 @@ impl Message {
                 NodeToOwner::ReadResult { result: Ok(pieces), .. } | NodeToOwner::Streamed { pieces, .. },
             ) => pieces.bytes(),
             Self::OwnerToNode(OwnerToNode::Put { segment, .. } | OwnerToNode::PutForHeir { segment, .. })
-            | Self::NodeToNode(NodeToNode::Push { segment, .. }) => segment.data.len(),
+            | Self::NodeToNode(NodeToNode::Push { body: PushBody::Whole(segment), .. }) => segment.data.len(),
+            Self::NodeToNode(NodeToNode::PushStep { data, .. }) => data.len(),
             Self::OwnerToOwner(OwnerToOwner::AddBorrows { spans, .. } | OwnerToOwner::RemoveBorrows(spans)) => {
                 spans.count() * ENTRY
             }
@@ -170,6 +171,9 @@ impl Message {
 
     /// Whether later messages may overtake this message, which lets it take the bulk lane.
     pub(crate) fn may_be_overtaken(&self) -> bool {
-        matches!(self, Self::NodeToNode(NodeToNode::Push { .. } | NodeToNode::Fetched { .. }))
+        matches!(
+            self,
+            Self::NodeToNode(NodeToNode::Push { .. } | NodeToNode::PushStep { .. } | NodeToNode::Fetched { .. })
+        )
     }
 }

@@ -11,9 +11,23 @@ use crate::protocol::member::MemberState;
 use crate::protocol::replica_locations::Holders;
 use crate::protocol::report::Obstacle;
 use crate::protocol::resume::{Life, RunState};
-use crate::protocol::segment::Segment;
+use crate::protocol::segment::{Contents, Segment};
 use crate::protocol::speed::Speed;
 use crate::protocol::wire::{Blob, Blobs};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PushBody {
+    Whole(Segment),
+    /// The bytes go ahead of the push, in `PushStep`s.
+    InSteps(Contents),
+}
+
+impl PushBody {
+    pub fn contents(&self) -> &Contents {
+        let (Self::Whole(Segment { contents, .. }) | Self::InSteps(contents)) = self;
+        contents
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeToNode {
@@ -52,9 +66,13 @@ pub enum NodeToNode {
         indices: Range<u32>,
         /// The receiver has been sent `MakeRoom` for this replica. The push may overtake that message, and so repeats it.
         needs_room: bool,
-        segment: Segment,
+        body: PushBody,
         origin: PushOrigin,
     },
+    /// Some bytes of an invited push whose sender has no room for them all. Answered by `StepTaken`, or by a `Pushed` that declines.
+    PushStep { id: RequestId, from: u64, data: Blob, is_last: bool },
+    /// Answered by the next `PushStep`, by the `Push` if there is none, or by `WithdrawPush`.
+    StepTaken { id: RequestId, up_to: u64 },
     /// Takes the place of a large `Push`. Answered by `InvitePush`, or by a `Pushed` that says that there is no room.
     OfferPush { id: RequestId, bytes: u64 },
     /// Says that there is now room for a push that was offered, or whose bytes had to be dropped. Answered by a `Push`

@@ -1,0 +1,51 @@
+"""An object is copied again although its last holder has no room for it in memory."""
+
+import random
+import zlib
+
+import pytest
+
+import treadle
+from support import MIB, ON_RAY, eventually
+from support.control_groups import MemoryGroups
+
+if ON_RAY:
+    pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
+
+from faultkit import Fleet
+
+
+@treadle.remote(resources={"small": 1})
+class Model:
+    def __init__(self):
+        self.weights = []
+
+    def grow(self):
+        self.weights.append(b"w" * (10 * MIB))
+
+    def size(self):
+        return len(self.weights)
+
+
+def test_a_spilled_object_that_is_larger_than_its_holders_free_memory_is_repaired():
+    value = random.Random(0).randbytes(MIB + 1) * 360
+    with MemoryGroups() as groups, Fleet(object_store_memory="100MiB") as fleet:
+        [first] = fleet.start()
+        with groups.new(1024 * MIB):
+            [small] = fleet.start(resources="small=1")
+        with treadle.init(first.address):
+            ref = treadle.put(value)
+            treadle.wait([ref], fetch_local=False)
+            eventually(lambda: small.metrics()["store_spilled_bytes"] >= len(value))
+            [spare] = fleet.start()
+            eventually(lambda: len(treadle.nodes()) == 3 and not spare.metrics()["catching_up"])
+            model = Model.remote()
+            for _ in range(65):
+                treadle.get(model.grow.remote())
+            fleet.kill(first)
+            eventually(lambda: spare.metrics()["store_spilled_bytes"] >= len(value), within_s=60)
+            eventually(lambda: not small.metrics()["under_replicated_bytes"])
+            assert treadle.get(model.size.remote()) == 65
+            fleet.kill(small)
+            assert zlib.crc32(treadle.get(ref, timeout=60)) == zlib.crc32(value)
+        assert not groups.kills_by_kernel()
