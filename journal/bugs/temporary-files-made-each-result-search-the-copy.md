@@ -19,4 +19,4 @@ The node keeps the path of each watched folder.
 
 ## The test
 
-`tests/fixed_issues/promise/temporary_files_make_each_result_search_the_whole_copy.py`.
+`only_a_file_that_is_still_there_causes_a_whole_search` in `crates/treadle-node/src/daemon/jobs/copy_search.rs`.

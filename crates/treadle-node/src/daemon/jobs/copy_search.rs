@@ -104,3 +104,32 @@ pub fn find_written(code: &Path, job: JobId, mut on_folder: impl FnMut(&Path)) -
         names_of_copies(code, job).into_iter().filter(|it| it.starts_with(&worked_in) && !it.contains('.'));
     searched.find_map(|name| written_file(&code.join(name), &mut on_folder)).map(|path| path.display().to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use treadle_core::protocol::ids::{NodeId, OwnerId};
+    use treadle_net::copies::COPY;
+
+    use super::*;
+
+    #[test]
+    fn only_a_file_that_is_still_there_causes_a_whole_search() {
+        let (folder, job) =
+            (tempfile::tempdir().unwrap(), JobId { driver: OwnerId { home: NodeId::from_bits(1), number: 1 } });
+        let (code, copy) = (folder.path(), folder.path().join(format!("{job}-files-0")).join(COPY));
+        fs::create_dir_all(&copy).unwrap();
+        let mut search = CopySearch::default().repeat(code, job);
+        // A whole search makes this table afresh.
+        search.folder_of_watch.insert(i32::MAX, PathBuf::new());
+
+        fs::write(copy.join("scratch"), "x").unwrap();
+        fs::remove_file(copy.join("scratch")).unwrap();
+        assert!(!search.is_current());
+        search = search.repeat(code, job);
+        assert!(search.is_current() && search.found.is_none() && search.folder_of_watch.contains_key(&i32::MAX));
+
+        fs::write(copy.join("result"), "x").unwrap();
+        search = search.repeat(code, job);
+        assert!(search.found.as_deref() == Some("result") && !search.folder_of_watch.contains_key(&i32::MAX));
+    }
+}
