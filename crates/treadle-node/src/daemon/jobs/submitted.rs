@@ -309,21 +309,24 @@ struct Supervisor {
 
 impl Supervisor {
     async fn run(self, Runner { process, output, notices, .. }: Runner, tenure: watch::Receiver<Time>) {
-        let exit_status = {
+        let (exit_status, has_failed_by_itself) = {
             let has_exited = watch::Sender::new(false);
             let (output, notices) = (self.relay_output(output, has_exited.subscribe()), self.relay_notices(notices));
             let mut relay = Box::pin(async { tokio::join!(output, notices) });
             let [must_end, must_be_killed] =
                 [Interruption::NodeLeft, Interruption::Superseded].map(|least| self.handle.await_interruption(least));
-            let exit = process.run(tenure, must_end, must_be_killed);
+            let exit = async {
+                let status = process.run(tenure, must_end, must_be_killed).await;
+                (status, status != 0 && self.handle.interruption.borrow().is_none())
+            };
             tokio::pin!(exit);
             tokio::select! {
                 _ = &mut relay => exit.await,
-                exit_status = &mut exit => {
+                ended = &mut exit => {
                     has_exited.send_replace(true);
                     // The pipe has closed unless a process has escaped from the runner.
                     let _ = timeout(LONGEST_WAIT_FOR_OUTPUT, relay).await;
-                    exit_status
+                    ended
                 }
             }
         };
@@ -333,8 +336,9 @@ impl Supervisor {
             _ = interrupted.wait_for(Option::is_some) => {}
             () = self.notice_losses_of_workers() => {}
         }
-        // A job whose losses were not all heard of must not succeed.
-        let interruption = *self.handle.interruption.borrow();
+        // A job whose losses were not all heard of must not succeed. One that had failed must not be started again.
+        let interruption =
+            self.handle.interruption.borrow().filter(|&it| it != Interruption::NodeLeft || !has_failed_by_itself);
         let ending = match interruption {
             Some(Interruption::Stopped) => JobEnding::default(),
             Some(Interruption::NodeLeft) => JobEnding::new(Some(NODE_LEFT), None),
