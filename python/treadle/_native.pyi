@@ -805,6 +805,9 @@ def serve(
 def note_submitted_job() -> None:
     """Has this worker look for what is left running after every task, however brief."""
 
+def watch_mapped_files(copies: str) -> None:
+    """Shows the node, ahead of each result, the files in this folder that were written through mappings."""
+
 def note_joined_threads() -> None:
     """Tells the node which of the threads that this worker's tasks had left are still running."""
 

@@ -55,6 +55,19 @@ def test_a_crash_fails_a_job_exactly_if_a_finished_task_had_left_a_file_on_that_
     assert lost is None or "--discard-files" in done.stderr
 
 
+@pytest.mark.parametrize(("use", "status"), [("write(b'2')", 75), ("read()", 0)])
+def test_a_crash_fails_a_job_that_has_written_through_a_mapping(use, status, submit):
+    steps = ["pass", "sys.it = mmap.mmap(os.open('data', os.O_RDWR), 0)", f"sys.it.{use}"]
+    program = f"""
+run = treadle.remote(resources=dict(far=1))(lambda step: exec("import mmap, os, sys; " + step))
+for step in {steps}:
+    treadle.get(run.remote(step))
+crash()
+"""
+    done = submit(program)
+    assert (done.returncode, 'such as "data"' in done.stderr) == (status, bool(status)), done
+
+
 def test_the_scratch_file_of_a_task_that_a_crash_cuts_short_does_not_fail_its_job(submit, tmp_path):
     program = f"""
 ref = far.remote("echo 1 > scratch; echo working; touch {tmp_path}/began; sleep 600")

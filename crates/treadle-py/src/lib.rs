@@ -93,6 +93,7 @@ mod _native {
         effects::{EffectWatch, note_own_descriptor, without_signals},
         effects::{excuses::excusing_looks, new_files::note_start_of_life},
         left_work::{note_joined_threads, note_submitted_job},
+        mapped_files::watch_mapped_files,
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},
         serve::{report_failed_ending, serves_last_call},

@@ -123,6 +123,8 @@ class _Worker:
         task_folder.note_start(self._code_cache)
         if setup.is_submitted:
             _native.note_submitted_job()
+            if setup.code_packages:
+                _native.watch_mapped_files(os.path.realpath(self._code_cache.path))
         if setup.as_ray:
             install_as_ray()
         if setup.life_began is not None:

@@ -13,6 +13,7 @@ pub mod current_group;
 pub mod effects;
 mod functions;
 pub mod left_work;
+pub mod mapped_files;
 mod peak_memory;
 mod priority;
 mod title;

@@ -24,7 +24,7 @@ use crate::values::encode::{Encoded, EncodingCache};
 use crate::values::partitioned::Partitioned;
 use crate::values::{arguments, pack};
 use crate::worker::output::drain_output;
-use crate::worker::{left_work, priority};
+use crate::worker::{left_work, mapped_files, priority};
 use crate::{clock, hooks, threads};
 
 /// The pickled exception, whether the task should be retried, the non-final loss that caused it, if one did, and whether
@@ -117,6 +117,7 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     let has_finished = matches!(ending, Ending::Returned(_) | Ending::Raised { .. });
     // A task may leave no descriptor free, and its result must not fail for that. The zygote still sees its processes.
     _ = left_work::on_task_ended(py, &task.session, took, has_finished, has_other_threads);
+    mapped_files::show_writes(py);
     task.session.apply_drops()?;
     let new_peak = crate::worker::peak_memory::new_peak(took);
     let (was_full, more_is_coming) = {
