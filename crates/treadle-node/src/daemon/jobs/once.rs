@@ -53,6 +53,8 @@ fn bearing_of(latest: &JobRecord, census: &Census) -> Bearing {
     match latest.state {
         JobState::Succeeded => Bearing::Succeeded,
         JobState::Stopped if is_running => Bearing::Stopping,
+        // Any node can record a stop, but only the job's own knows that its command has ended.
+        JobState::Stopped if !census.sightings.contains_key(&latest.node) => Bearing::Orphaned,
         JobState::Stopped | JobState::Failed => Bearing::Ended,
         _ if is_running || (has_standby && latest.life.is_some_and(|life| life.retries_left > 0)) => Bearing::Running,
         // A lost job has an error only once it has ended.
