@@ -272,7 +272,9 @@ pub const QUARANTINE_STEP: Duration = Duration::from_secs(5);
 pub const QUARANTINE_OPEN_FOR: Duration = Duration::from_secs(1);
 /// Until a shortage of room has lasted this long, new objects wait, and nothing that protects a saved result is given up.
 pub const SHORTAGE_LASTS_AFTER: Duration = HARMLESS_PAUSE;
-/// A shortage is over once no object has lacked room for this long.
+/// A shortage that has cost nothing is over once no object has lacked room for this long.
+pub const BRIEF_SHORTAGE_ENDS_AFTER: Duration = Duration::from_secs(15);
+/// The same for one that has lasted, so that a job which keeps the disks full does not wait again and again.
 pub const SHORTAGE_ENDS_AFTER: Duration = Duration::from_secs(60);
 /// How long a rerun waits for the machine or the bundle that its task is tied to, before it tries elsewhere.
 pub const UNTIE_RERUN_AFTER: Duration = Duration::from_secs(5);

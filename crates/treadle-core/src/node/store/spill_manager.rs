@@ -22,7 +22,6 @@
 //! only does fewer of them.
 
 use std::collections::VecDeque;
-use std::mem;
 
 use super::disk_monitor::DiskMonitor;
 use super::io_scheduler::IO_JOBS_AT_ONCE;
@@ -39,7 +38,8 @@ use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::resources::UNIT;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    DISK_UNUSABLE_AFTER, OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER, SHORTAGE_ENDS_AFTER, SHORTAGE_LASTS_AFTER,
+    BRIEF_SHORTAGE_ENDS_AFTER, DISK_UNUSABLE_AFTER, OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER, SHORTAGE_ENDS_AFTER,
+    SHORTAGE_LASTS_AFTER,
 };
 use crate::{BUDGET, Map, Set};
 
@@ -266,10 +266,11 @@ impl SpillManager {
 
     /// All the full nodes hear of a need together, so their shortages begin together, and a replica does not wait at each in turn.
     pub fn note_need(&mut self, now: Time, attempt_id: AttemptId) {
-        if !self.lineage_keepers.is_empty()
-            && now >= mem::replace(&mut self.shortage_ends_at, now + SHORTAGE_ENDS_AFTER)
-        {
-            self.shortage_lasts_at = now + SHORTAGE_LASTS_AFTER;
+        if !self.lineage_keepers.is_empty() {
+            if now >= self.shortage_ends_at {
+                self.shortage_lasts_at = now + SHORTAGE_LASTS_AFTER;
+            }
+            self.shortage_ends_at = self.shortage_ends_at.max(now + BRIEF_SHORTAGE_ENDS_AFTER);
         }
         self.in_need.entry(attempt_id).or_insert(Need { arose_at: now, since: now });
     }
@@ -301,6 +302,9 @@ impl SpillManager {
         let Some(since) = since else { return false };
         self.next_full_disk_report_at = now + RETRY_SPILL_AFTER;
         let is_lasting = now >= self.shortage_lasts_at;
+        if is_lasting && !self.lineage_keepers.is_empty() {
+            self.shortage_ends_at = now + SHORTAGE_ENDS_AFTER;
+        }
         let is_urgent = is_lasting && now - since >= RETRY_SPILL_AFTER;
         for &keeper in &self.lineage_keepers {
             if ctx.transport.has_credit(keeper.into()) {
