@@ -18,8 +18,8 @@ stores either.
 
 ## The cost
 
-The excess passes through the driver and is written twice. On NFS, or in a folder that only the nodes see, it must fit
-in the driver's `TMPDIR`.
+The excess passes through the driver and is written twice. On NFS, or in a folder that only the nodes see, it
+[stays in the stores](shelved-output-failed-writes-that-had-room.md), and must fit there.
 
 ## The test
 

@@ -25,3 +25,27 @@ def test_files_that_were_set_aside_appear_only_with_their_commit(job, tmp_path, 
         staging.commit(batches)
     written = {path.name: path.read_bytes() for path in output.iterdir()}
     assert written == {name: content for files in attempts for name, content in files.items()}
+
+
+@pytest.mark.parametrize("is_the_callers", [True, False])
+def test_a_commit_that_fails_removes_only_the_files_that_it_has_added(job, tmp_path, monkeypatch, is_the_callers):
+    monkeypatch.setattr(Staging, "_is_seen_by_nodes", lambda *_: is_the_callers)
+    (output := tmp_path / "output").joinpath("blocked").mkdir(parents=True)
+    for name in ("old", "replaced"):
+        (output / name).write_text("0")
+    with Staging() as staging:
+        folder = staging.folder(LocalFileSystem(), str(output))
+        files = [StagedFile(folder, str(output / name), 0) for name in ("a", "b", "replaced", "blocked", "c", "d")]
+        batches = [Batch([file], treadle.put([b"1"])) for file in files]
+        batches[::2] = map(staging.set_aside, batches[::2])
+        with pytest.raises(IsADirectoryError), staging.undoing_on_failure(files):
+            staging.commit(batches)
+    assert sorted(os.listdir(output)) == ["blocked", "old", "replaced"]
+
+
+def test_files_stay_in_the_stores_if_their_disk_has_none_without_names(job, tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "O_TMPFILE", os.O_DIRECTORY)
+    with Staging() as staging:
+        folder = staging.folder(LocalFileSystem(), str(tmp_path))
+        batch = Batch([StagedFile(folder, str(tmp_path / "a"), 0)], treadle.put([b"1"]))
+        assert staging.set_aside(batch) is batch

@@ -9,20 +9,15 @@ import contextlib
 import itertools
 import mmap
 import os
-import tempfile
-from collections.abc import Iterator
 from typing import IO, NamedTuple
 
 from treadle._output.files import Contents
 
 
-def open_shelf(output: str | None) -> IO[bytes]:
-    """The output's own disk must have room for these bytes in any case. NFS, for one, has no files without names."""
-    if output is not None:
-        with contextlib.suppress(OSError):
-            os.makedirs(output, exist_ok=True)
-            return open(os.open(output, os.O_RDWR | os.O_TMPFILE, 0o600), "r+b")
-    return tempfile.TemporaryFile()
+def open_shelf(output: str) -> IO[bytes]:
+    """Only the output's own disk is sure to have room for these bytes."""
+    os.makedirs(output, exist_ok=True)
+    return open(os.open(output, os.O_RDWR | os.O_TMPFILE, 0o600), "r+b")
 
 
 class Shelved(NamedTuple):
@@ -32,17 +27,15 @@ class Shelved(NamedTuple):
     start: int
     sizes: list[int]
 
-    @contextlib.contextmanager
-    def taken(self) -> Iterator[Contents]:
-        """Frees their room afterwards, so that the disk need not hold the output twice."""
+    def take(self) -> Contents:
+        """Frees their room before they are written, so that the disk never holds any of the output twice."""
         if not any(self.sizes):
-            yield [b""] * len(self.sizes)
-            return
-        mapped = mmap.mmap(self.shelf.fileno(), sum(self.sizes), offset=self.start)
-        bounds = itertools.accumulate(self.sizes, initial=0)
-        yield [memoryview(mapped)[start:end] for start, end in itertools.pairwise(bounds)]
-        with contextlib.suppress(OSError):  # Some file systems have no holes.
-            mapped.madvise(mmap.MADV_REMOVE)
+            return [b""] * len(self.sizes)
+        with mmap.mmap(self.shelf.fileno(), sum(self.sizes), offset=self.start) as mapped:
+            copy = memoryview(mapped.read())
+            with contextlib.suppress(OSError):  # Some file systems have no holes.
+                mapped.madvise(mmap.MADV_REMOVE)
+        return [copy[start:end] for start, end in itertools.pairwise(itertools.accumulate(self.sizes, initial=0))]
 
 
 def shelve(shelf: IO[bytes], contents: Contents) -> Shelved:
@@ -51,6 +44,6 @@ def shelve(shelf: IO[bytes], contents: Contents) -> Shelved:
         sizes = [shelf.write(content) for content in contents]
         shelf.flush()
     except OSError as error:
-        advice = "Output waits on its own disk until it is committed, or else in TMPDIR. Make room there"
+        advice = "Output waits on its own disk until it is committed. Make room there"
         raise OSError(error.errno, f"{error.strerror}. {advice}") from error
     return Shelved(shelf, start, sizes)

@@ -7,9 +7,8 @@ import functools
 import os
 import posixpath
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from pickle import PickleBuffer
 from typing import IO, Any, NamedTuple
 
 from fsspec.implementations.memory import MemoryFileSystem
@@ -27,6 +26,8 @@ from treadle.exceptions import RayError, UnsupportedError
 
 # Each other write to a folder may take the sign of a look for a permit, and remove it.
 _LOOKS = 8
+# A shelved batch is in this process's memory while it is committed.
+_SHELVED_BYTES_AT_ONCE = 128 << 20
 
 
 class Batch(NamedTuple):
@@ -131,12 +132,15 @@ class Staging:
         return batch
 
     def set_aside(self, batch: Batch) -> Batch:
-        """Returns a batch of the same whole files that takes no room in the stores."""
-        if not (folders := [file.folder for file in batch.files if isinstance(file, StagedFile)]):
+        """Moves the batch's whole files from the stores to the output's disk, if this process can hide them there."""
+        folder = next((file.folder for file in batch.files if isinstance(file, StagedFile)), None)
+        if folder is None or not folder.is_local or folder in self._of_the_nodes:
             return batch
         if self._shelf is None:
-            is_ours = folders[0].is_local and folders[0] not in self._of_the_nodes
-            self._shelf = self._clean_ups.enter_context(open_shelf(folders[0].path if is_ours else None))
+            try:
+                self._shelf = self._clean_ups.enter_context(open_shelf(folder.path))
+            except OSError:  # NFS, for one, has no files without names.
+                return batch
         return Batch(batch.files, shelve(self._shelf, batch.unpack(treadle.get(batch.contents))))
 
     def start_commit(self, batch: Batch) -> Commit:
@@ -176,18 +180,28 @@ class Staging:
                 if isinstance(batch.contents, Shelved):
                     for file in batch.files:
                         self.shut_out_others(file.folder, [file.target])
-                    running.append(threads.submit(self._commit_shelved, batch).result)
+                    running.append(threads.submit(_commit_shelved, batch).result)
+                    leave_running(_SHELVED_BYTES_AT_ONCE / (sum(batch.contents.sizes) or 1))
                 else:
                     running.append(self.start_commit(batch).finish)
                 leave_running(max(cpus - 1, 0))
             leave_running(0)
 
-    def _commit_shelved(self, batch: Batch) -> None:
-        with batch.contents.taken() as contents:
-            if any(file.folder in self._of_the_nodes for file in batch.files):
-                self._errands.call_once(_commit_once, batch.files, treadle.put([*map(PickleBuffer, contents)]), list)
-            else:
-                _commit_once(batch.files, contents, list)
+    @contextlib.contextmanager
+    def undoing_on_failure(self, files: Iterable[Staged]) -> Iterator[None]:
+        """If their commit raises, removes those that it has added to a file system. A rerun would double their rows."""
+        targets: dict[Folder, list[str]] = {}
+        for file in files:
+            targets.setdefault(file.folder, []).append(file.target)
+        new = {folder: self._at(folder, _missing, paths) for folder, paths in targets.items() if folder.is_local}
+        try:
+            yield
+        except BaseException:
+            for revoke in self._revocations.values():  # A task that is still running must add no more.
+                _if_possible(revoke)
+            for folder, paths in new.items():
+                _if_possible(functools.partial(self._at, folder, _remove, paths))
+            raise
 
     def _open(self, fs: Any, path: str) -> Folder:
         self._clean_ups.callback(fs.invalidate_cache)  # Other processes will have changed what this one has listed.
@@ -236,6 +250,16 @@ def _if_possible(clean_up: Callable[[], object]) -> None:
         clean_up()
 
 
+def _missing(paths: list[str]) -> list[str]:
+    return [path for path in paths if not os.path.lexists(path)]
+
+
+def _remove(paths: list[str]) -> None:
+    for path in paths:
+        with contextlib.suppress(OSError):
+            os.remove(path)
+
+
 def _exists(fs: Any, path: str) -> bool:
     try:
         return bool(fs.exists(path))
@@ -261,6 +285,10 @@ def _commit(granted: Permits, files: Sequence[Staged], stored: Any, unpack: Call
     contents = unpack(stored)
     committed = concurrently(lambda file: file.commit(contents, granted), files)
     return [position for position, is_committed in enumerate(committed) if not is_committed]
+
+
+def _commit_shelved(batch: Batch) -> None:
+    _commit_once(batch.files, batch.contents.take(), list)
 
 
 def _commit_once(files: Sequence[Staged], stored: Any, unpack: Callable[[Any], Contents]) -> None:

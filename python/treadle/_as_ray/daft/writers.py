@@ -163,7 +163,10 @@ def _write_on_workers(
     assert sorted(committed + _targets_of(handovers)) == sorted(targets), "Daft lists the files of the tasks that count"
     if options["write_mode"] == WriteMode.Overwrite:
         staging.shut_out_all_others(folder)
-    commit(handovers)
+    is_recorded = spool.checkpoints and any(treadle.get(task.seals) for task in handovers)
+    unrecorded = [] if is_recorded else treadle.get([task.files for task in handovers])
+    with staging.undoing_on_failure(file for files in unrecorded for file in files):
+        commit(handovers)
     if options["write_mode"] == WriteMode.Overwrite:
         _remove_old_files(folder, {folder.path}, set(targets), options["io_config"])
     elif options["write_mode"] == WriteMode.OverwritePartitions:
