@@ -6,7 +6,7 @@ import time
 import pytest
 
 import treadle
-from support import MIB
+from support import MIB, eventually
 from treadle.util import placement_group, remove_placement_group
 from treadle.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 
@@ -128,6 +128,28 @@ def test_a_call_that_is_left_in_a_removed_group_does_not_cost_the_confirmed_rows
     remove_placement_group(group)
     assert not end_job()
     assert (tmp_path / "rows").read_text().startswith("row\n" * ROWS)
+
+
+def busy(writer, started):
+    writer.call.remote(lambda: started.touch() or time.sleep(1000))
+    eventually(started.exists)
+
+
+@pytest.mark.parametrize("borrower", ["driver", "task", "driver that keeps it"])
+def test_a_hook_that_a_removal_cuts_off_fails_the_job_if_a_borrower_had_dropped_its_actor(end_job, tmp_path, borrower):
+    group = placement_group([{"CPU": 1}])
+
+    def make():
+        return writer_of(Hooked, tmp_path / "rows", scheduling_strategy=PlacementGroupSchedulingStrategy(group))
+
+    if borrower == "task":
+        treadle.get(in_a_task(busy, make(), tmp_path / "started", num_cpus=0))
+    else:
+        busy(writer := treadle.get(in_a_task(make, num_cpus=0)), tmp_path / "started")
+        if borrower == "driver":
+            del writer
+    remove_placement_group(group)
+    assert ("Actor Hooked" in end_job()) == (borrower != "driver that keeps it")
 
 
 @treadle.remote(num_cpus=0)

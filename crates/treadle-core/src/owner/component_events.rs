@@ -107,7 +107,7 @@ impl Owner {
         } else if !self.resumption.as_mut().is_some_and(|it| it.retains(objects, id)) {
             inheritance.on_freed(id);
             if objects.free(ctx, id) {
-                actors.forget(id);
+                actors.forget(ctx, id);
                 if has_task {
                     tasks.forget(ctx, objects, id);
                 }

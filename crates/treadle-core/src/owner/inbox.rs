@@ -422,7 +422,10 @@ impl Owner {
             }
             NothingWindsDown(operation) => ctx.answer(operation, Answer::WindingDown(false)),
             SendReleases => actors.wind_down_mut().on_asked_for_releases(from),
-            ReleasesSent(only_called) => actors.on_releases_sent(from, only_called),
+            ReleasesSent(only_called) => {
+                actors.judge_removals(ctx, objects, tasks, from, &only_called);
+                actors.on_releases_sent(from, only_called);
+            }
             AskIfIdle(round) => {
                 if let Some(answer) = self.as_idle_process() {
                     self.ctx.send_to_owner(from, IsIdle(round, answer));

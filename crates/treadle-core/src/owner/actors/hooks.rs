@@ -118,6 +118,7 @@ impl Actors {
 
     /// The present instance has crashed, or has been killed or replaced. Its callers are told of that, so its hook is not owed.
     pub(super) fn excuse_hook(&mut self, ctx: &mut Context, id: RecordId) {
+        self.removals.remove(&id);
         if let Some(worker) = self.all.get_mut(&id).and_then(|actor| actor.listed.take().and(actor.process)) {
             ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::Excused(worker)));
         }

@@ -295,9 +295,8 @@ impl Actors {
             self.restart_or_end(ctx, objects, placement, tasks, id, &end.reason);
         } else {
             self.all[&id].instance.into_iter().for_each(|instance| self.note_orderly_end(ctx, id, instance));
-            // To remove the group of an actor that is still in use is to kill it, even if its hook may then get to run.
-            if end.reason == GROUP_REMOVED && self.calls_that_alone_keep(objects, tasks, id).is_none() {
-                self.excuse_hook(ctx, id);
+            if end.reason == GROUP_REMOVED {
+                self.on_group_removed(ctx, objects, tasks, id);
             } else {
                 self.list_with_driver(ctx, id, Standing::Ended);
             }

@@ -15,7 +15,8 @@
 //! actors that should lend their CPUs. `names` is the driver's registry of names, together with every process's
 //! requests to it. `end_order` ends an actor's own actors in turn, and `wind_down` lets a driver wait for the actors that have
 //! yet to finish their files, or that `only_called` finds. `endings` and `hooks` are the driver's account of last calls.
-//! `cycles` finds the actors that only halted workers and their actors need.
+//! `cycles` finds the actors that only halted workers and their actors need. `removals` decides whether an actor whose group
+//! is removed owes its hook.
 
 mod cycles;
 mod end_order;
@@ -27,6 +28,7 @@ mod lifecycle;
 mod loans;
 mod names;
 mod only_called;
+mod removals;
 #[cfg(test)]
 mod tests;
 mod wind_down;
@@ -40,6 +42,7 @@ use self::leases::Leases;
 pub use self::names::NameRequest;
 use self::names::{NameRegistry, NameRequests};
 use self::only_called::OnlyCalled;
+use self::removals::Removal;
 pub use self::wind_down::Question;
 use self::wind_down::WindDownQuestions;
 use super::objects::Objects;
@@ -64,6 +67,8 @@ pub struct Actors {
     endings: Endings,
     wind_down: WindDownQuestions,
     only_called: OnlyCalled,
+    /// The actors whose groups have been removed, and whose borrowers have yet to say whether they have handles.
+    removals: Map<RecordId, Removal>,
     /// The actors with lower serials were created before this worker's latest function ended.
     first_serial_of_running_task: u64,
     cycle_search: CycleSearch,
@@ -195,8 +200,12 @@ impl Actors {
     }
 
     /// The record has been removed. If it stood for an actor, that actor is dead.
-    pub fn forget(&mut self, id: RecordId) {
+    pub fn forget(&mut self, ctx: &mut Context, id: RecordId) {
         if !self.all.is_empty() {
+            // A borrower's releases go before its answer.
+            if self.removals.remove(&id).is_some() {
+                self.list_with_driver(ctx, id, Standing::Ended);
+            }
             self.all.remove(&id);
         }
     }

@@ -30,7 +30,7 @@ pub(super) fn only_called_of(creator: OwnerId, objects: &Objects, tasks: &Tasks)
     called.filter(|&(id, _)| has_only_refs(objects, id, 1)).map(|(id, calls)| (id, calls as u64)).collect()
 }
 
-fn has_only_refs(objects: &Objects, id: RecordId, count: usize) -> bool {
+pub(super) fn has_only_refs(objects: &Objects, id: RecordId, count: usize) -> bool {
     objects.get(id).is_some_and(|record| !record.is_pinned() && record.refs().count_of(0) as usize == count)
 }
 

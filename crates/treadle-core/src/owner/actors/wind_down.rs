@@ -114,7 +114,10 @@ impl WindDownQuestions {
 impl Actors {
     pub fn on_releases_sent(&mut self, holder: OwnerId, only_called: Vec<(RecordId, u64)>) {
         self.wind_down.awaited.remove(&holder);
-        self.only_called.of_holders.insert(holder, only_called.into_iter().collect());
+        // An answer about a group's removal would be out of date by the end of the job.
+        if self.wind_down.is_job_ending {
+            self.only_called.of_holders.insert(holder, only_called.into_iter().collect());
+        }
     }
 
     /// Whether any process of this driver's job may have an actor.

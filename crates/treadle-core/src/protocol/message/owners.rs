@@ -206,7 +206,7 @@ pub enum OwnerToOwner {
     /// Answers `AskIfWindingDown`, after the news of the actors that have ended on that node.
     NothingWindsDown(OperationId),
     /// From an actor's owner, before it passes that question on, to a process that may have dropped the actor's handle.
-    /// Answered by `ReleasesSent`.
+    /// It is also sent when the actor's group has been removed. Answered by `ReleasesSent`.
     SendReleases,
     /// Answers `SendReleases`, after the `RemoveBorrows` of every ref that the sender had dropped by then. It lists the
     /// asker's actors to which the sender has no handle but unfinished calls, each with the number of those.

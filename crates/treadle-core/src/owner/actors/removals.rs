@@ -1,0 +1,62 @@
+//! Whether an actor whose group has been removed owes its hook.
+//!
+//! To remove the group of an actor that is still in use is to kill it, even if its hook may then get to run. One that has only
+//! unfinished calls left has ended in good order. A borrower's ref looks the same in both cases, so the borrowers are asked.
+
+use super::Actors;
+use super::only_called::has_only_refs;
+use crate::Set;
+use crate::owner::objects::Objects;
+use crate::owner::session::Context;
+use crate::owner::tasks::Tasks;
+use crate::protocol::ids::{OwnerId, RecordId};
+use crate::protocol::message::{OwnerToOwner, Standing};
+
+#[derive(Debug)]
+pub(super) struct Removal {
+    awaited: Set<OwnerId>,
+    /// The borrowers that have answered that they have unfinished calls, and no handle.
+    callers: Set<OwnerId>,
+}
+
+fn refs_of_own_calls(tasks: &Tasks, id: RecordId) -> usize {
+    tasks.calls().unfinished_count(id).min(1)
+}
+
+impl Actors {
+    pub(super) fn on_group_removed(&mut self, ctx: &mut Context, objects: &Objects, tasks: &Tasks, id: RecordId) {
+        let of_calls_at_most = objects.other_holders_of(id).count() + refs_of_own_calls(tasks, id);
+        let awaited = Set::from_iter(objects.other_holders_of(id).filter(|&holder| !ctx.is_dead(holder)));
+        if self.calls_that_alone_keep(objects, tasks, id).is_some() {
+            self.list_with_driver(ctx, id, Standing::Ended);
+        } else if awaited.is_empty() || objects[id].refs().count_of(0) as usize > of_calls_at_most {
+            self.excuse_hook(ctx, id);
+        } else if self.all[&id].listed.is_some() {
+            awaited.iter().for_each(|&holder| ctx.send_to_owner(holder, OwnerToOwner::SendReleases));
+            self.removals.insert(id, Removal { awaited, callers: Set::default() });
+        }
+    }
+
+    /// Takes a borrower's answer to `SendReleases`.
+    pub fn judge_removals(
+        &mut self,
+        ctx: &mut Context,
+        objects: &Objects,
+        tasks: &Tasks,
+        holder: OwnerId,
+        only_called: &[(RecordId, u64)],
+    ) {
+        for (id, _) in only_called {
+            self.removals.entry(*id).and_modify(|removal| _ = removal.callers.insert(holder));
+        }
+        let answered = self.removals.extract_if(|_, it| it.awaited.remove(&holder) && it.awaited.is_empty());
+        for (id, Removal { callers, .. }) in Vec::from_iter(answered) {
+            let of_callers = objects.other_holders_of(id).filter(|it| callers.contains(it)).count();
+            if has_only_refs(objects, id, of_callers + refs_of_own_calls(tasks, id)) {
+                self.list_with_driver(ctx, id, Standing::Ended);
+            } else {
+                self.excuse_hook(ctx, id);
+            }
+        }
+    }
+}
