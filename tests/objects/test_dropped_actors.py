@@ -152,6 +152,21 @@ def test_a_hook_that_a_removal_cuts_off_fails_the_job_if_a_borrower_had_dropped_
     assert ("Actor Hooked" in end_job()) == (borrower != "driver that keeps it")
 
 
+@pytest.mark.parametrize("is_borrowed", [False, True])
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_an_endless_call_does_not_cost_a_dropped_actor_its_confirmed_rows(end_job, tmp_path, is_removed, is_borrowed):
+    group = placement_group([{"CPU": 1}])
+
+    def make():
+        return writer_of(Plain, tmp_path / "rows", scheduling_strategy=PlacementGroupSchedulingStrategy(group))
+
+    busy(treadle.get(in_a_task(make, num_cpus=0)) if is_borrowed else make(), tmp_path / "started")
+    if is_removed:
+        remove_placement_group(group)
+    assert not end_job()
+    assert (tmp_path / "rows").read_text() == "row\n" * ROWS
+
+
 @treadle.remote(num_cpus=0)
 class Feeder:
     def __init__(self, target):

@@ -86,6 +86,12 @@ def _flush(files: list[Any]) -> None:
             file.flush()
 
 
+def flush_files() -> None:
+    """Runs beside calls that are about to be cut short. They may yet write, so it closes nothing."""
+    _flush(_writable_files())
+    _native.flush_c_streams()
+
+
 def _finish_files() -> None:
     """Flushes every file. A compressed file, an archive or a library's writer adds its ending when it is closed."""
     files = _writable_files()

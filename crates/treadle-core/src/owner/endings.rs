@@ -31,6 +31,11 @@ impl Owner {
         self.worker.last_calls_mut().on_hook_returned();
     }
 
+    /// Answers `Effect::FlushFiles`.
+    pub fn files_flushed(&mut self) {
+        self.worker.on_files_flushed(&mut self.ctx);
+    }
+
     /// `what` completes a sentence that begins with the actor's name.
     pub fn report_failed_ending(&mut self, what: &str) {
         self.worker.last_calls_mut().report_failure(&mut self.ctx, what);

@@ -411,6 +411,7 @@ impl Owner {
             TurnTaken => actors.on_turn_taken(from),
             TurnBegun => actors.wind_down_mut().count_turn_of(from),
             Ending(news) => actors.endings_mut().on_news(ctx, from, news),
+            FlushFiles => worker.flush_files(ctx),
             PrintUnreadErrors => self.report_unread_errors(Unread::All),
             MayMakeLastCalls { actor, has_hook } => actors.expect_last_calls(ctx, actor, has_hook),
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),

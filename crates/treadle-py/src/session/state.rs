@@ -64,6 +64,7 @@ impl State {
             | Effect::Reattach(..)
             | Effect::Stopped
             | Effect::CollectGarbage
+            | Effect::FlushFiles
             | Effect::LineageCut(_)
             | Effect::TaskTaken { .. } => {
                 return None;

@@ -239,7 +239,7 @@ impl World {
                 self.oracle.active_until(until);
                 python.install_packages(settings, until);
             }
-            Effect::Warn(_) | Effect::Stopped | Effect::CollectGarbage => {}
+            Effect::Warn(_) | Effect::Stopped | Effect::CollectGarbage | Effect::FlushFiles => {}
             Effect::LineageCut(tasks) => {
                 self.observe();
                 let store_budget = self.plan.small_memory.is_none().then_some(self.plan.store_bytes / 2);

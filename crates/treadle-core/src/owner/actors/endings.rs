@@ -7,6 +7,8 @@ use crate::owner::session::Context;
 use crate::protocol::ids::OwnerId;
 use crate::protocol::member::Health;
 use crate::protocol::message::{EndingNews, ListedActor, OwnerToOwner, actor_name};
+use crate::protocol::time::Time;
+use crate::protocol::timing::KILLED_CALLS_LIMIT;
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -19,6 +21,9 @@ pub struct Endings {
     awaited: Set<OwnerId>,
     /// Those of the awaited workers whose hooks had yet to begin.
     owed: Set<OwnerId>,
+    /// The actors without handles that have yet to say that their files are flushed, and when they were asked.
+    flushing: Set<OwnerId>,
+    asked_at: Time,
     unprinted_failures: Vec<String>,
     first_failure: Option<String>,
 }
@@ -36,6 +41,7 @@ impl Endings {
                 self.hooks.on_begun(worker, actor);
                 self.under_way.insert(worker, actor_name(&class, actor));
             }
+            EndingNews::FilesFlushed => _ = self.flushing.remove(&worker),
             EndingNews::Over => _ = self.under_way.remove(&worker),
             EndingNews::Failed(actor, what) => {
                 if worker != actor.owner {
@@ -65,11 +71,14 @@ impl Endings {
     }
 
     pub fn needs_ticks(&self) -> bool {
-        !self.under_way.is_empty() || !self.unprinted_failures.is_empty() || self.hooks.ended().next().is_some()
+        !self.under_way.is_empty()
+            || !self.flushing.is_empty()
+            || !self.unprinted_failures.is_empty()
+            || self.hooks.ended().next().is_some()
     }
 
     pub fn watched_workers(&self) -> impl Iterator<Item = OwnerId> {
-        self.under_way.keys().chain(&self.awaited).copied().chain(self.hooks.ended())
+        self.under_way.keys().chain(&self.awaited).chain(&self.flushing).copied().chain(self.hooks.ended())
     }
 
     pub fn ask_for_last_reports(&mut self, ctx: &mut Context, objects: &Objects) {
@@ -77,10 +86,18 @@ impl Endings {
         self.awaited = self.under_way.keys().chain(&self.with_unread_errors).copied().collect();
         self.owed = self.hooks.owed(ctx, objects).collect();
         self.awaited.extend(&self.owed);
+        self.flushing = self.hooks.only_called().map(|(worker, _)| worker).chain(self.hooks.ended()).collect();
+        self.flushing.iter().for_each(|&worker| ctx.send_to_owner(worker, OwnerToOwner::FlushFiles));
+        self.asked_at = ctx.now();
     }
 
     /// Last calls are waited for only if there is `time_for_calls`.
     pub fn awaits_last_reports(&self, ctx: &Context, time_for_calls: bool) -> bool {
+        if self.flushing.iter().any(|&it| ctx.health(it) < Health::GivenUp)
+            && ctx.now() - self.asked_at < KILLED_CALLS_LIMIT
+        {
+            return true;
+        }
         self.awaited.iter().any(|worker| match ctx.health(*worker) {
             Health::Healthy if self.with_unread_errors.contains(worker) => true,
             Health::Healthy | Health::Suspect => {
@@ -102,11 +119,12 @@ impl Endings {
                 ));
             }
         }
-        if let Some(listed) = self.hooks.only_called().next() {
+        if let Some((worker, listed)) = self.hooks.only_called().max_by_key(|(it, _)| self.flushing.contains(it)) {
             ctx.warn(format!(
-                "{} had no handle left, but was still busy with a call when the job ended. It is killed, and its files are not \
-                 flushed. Have the driver wait for the call, or end the actor with kill().",
-                name_of(listed)
+                "{} had no handle left, but was still busy with a call when the job ended. It is killed, and its files are {}. \
+                 Have the driver wait for the call, or end the actor with kill().",
+                name_of(listed),
+                if self.flushing.contains(&worker) { "not flushed" } else { "flushed but not closed" }
             ));
         }
         let is_cut_short = |worker: &OwnerId, _: &mut _| self.awaited.contains(worker) && !ctx.is_dead(*worker);

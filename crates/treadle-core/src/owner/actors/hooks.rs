@@ -83,8 +83,8 @@ impl Hooks {
         self.0.get(&worker)?.has_hook.then(|| self.0.remove(&worker))?
     }
 
-    pub fn only_called(&self) -> impl Iterator<Item = &ListedActor> {
-        self.0.values().filter(|it| it.standing == Standing::OnlyCalled)
+    pub fn only_called(&self) -> impl Iterator<Item = (OwnerId, &ListedActor)> {
+        self.0.iter().filter(|(_, it)| it.standing == Standing::OnlyCalled).map(|(&worker, it)| (worker, it))
     }
 }
 

@@ -44,8 +44,8 @@ use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
-    AttemptReport, AttemptResult, Batch, Caveats, ChildPolicy, ErrorItem, Execution, NestedRefs, OutputBody,
-    OwnerToNode, OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
+    AttemptReport, AttemptResult, Batch, Caveats, ChildPolicy, EndingNews, ErrorItem, Execution, NestedRefs,
+    OutputBody, OwnerToNode, OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
 };
 use crate::protocol::piece::received_len;
 use crate::protocol::profile::Usage;
@@ -101,6 +101,8 @@ pub struct Worker {
     last_calls: LastCalls,
     intake: Intake,
     retirement: Retirement,
+    /// The driver waits to hear that the actor's files are flushed.
+    is_flush_awaited: bool,
     /// Only unacknowledged messages have kept this worker from exiting.
     awaits_acknowledgements: bool,
     /// Other work needs the GPU memory that only this worker's exit frees.
@@ -402,6 +404,22 @@ impl Worker {
 
     pub fn on_actor_killed(&mut self) {
         self.retirement.note_kill();
+    }
+
+    pub fn flush_files(&mut self, ctx: &mut Context) {
+        self.is_flush_awaited = true;
+        if self.running.is_empty() || self.has_program_stopped() {
+            self.on_files_flushed(ctx);
+        } else {
+            ctx.emit(Effect::FlushFiles);
+        }
+    }
+
+    pub fn on_files_flushed(&mut self, ctx: &mut Context) {
+        self.retirement.on_files_flushed();
+        if std::mem::take(&mut self.is_flush_awaited) {
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::FilesFlushed));
+        }
     }
 
     pub fn on_wound_down(&mut self, ctx: &Context) {
@@ -976,7 +994,12 @@ impl Worker {
         };
         // If the program is halted only now, `own_tasks` does not yet count the actors that must end with it.
         let had_program_stopped = self.retirement.has_program_stopped();
-        self.retirement.end_program(ctx, self.running.is_empty() && self.queue.is_empty(), is_needed);
+        self.retirement.end_program(
+            ctx,
+            !self.instances.is_empty(),
+            self.running.is_empty() && self.queue.is_empty(),
+            is_needed,
+        );
         // Only a halt stops a program here.
         if !had_program_stopped
             && self.retirement.has_program_stopped()

@@ -188,6 +188,9 @@ pub enum OwnerToOwner {
     Ending(EndingNews),
     /// From a driver that is about to end the job to a worker that has unread errors.
     PrintUnreadErrors,
+    /// From a driver that is about to end the job to an actor that has no handle left, and may be in a call. Answered by
+    /// `EndingNews::FilesFlushed`.
+    FlushFiles,
     /// From any process to the job's driver: asks for the names of the job's actors. Answered by `ActorNames`.
     ListActorNames(OperationId),
     /// Answers `ListActorNames`.
@@ -275,6 +278,7 @@ pub enum EndingNews {
     /// Says, for people, how a last call of this actor has failed. It comes from the actor or from its creator.
     Failed(RecordId, String),
     HasUnreadErrors(bool),
+    FilesFlushed,
 }
 
 /// An actor of which the end of the job may have to give an account.
