@@ -82,3 +82,25 @@ def test_a_worker_stays_until_its_kill_its_cancellation_and_the_end_of_its_actor
         eventually(lambda: isinstance(server.call.remote(int).future().exception(), ActorDiedError), 60)
         eventually((tmp_path / "hook").exists, 60)
         treadle.get(stopping)
+
+
+def test_the_driver_passes_on_the_kill_and_the_cancellation_of_a_worker_that_is_drained(gate):
+    def stop(server, tasks):
+        gate.hold()
+        treadle.kill(server)
+        treadle.cancel(tasks[0])
+
+    with connected_fleet(1, networked=True) as fleet:
+        [far], [leaving] = fleet.start(resources="far=20"), fleet.start(resources="leaving=1")
+        manager = on("far")
+        start = manager.call.remote(lambda: (on("far"), task_on("far", lambda: time.sleep(1000))()))
+        server, endless = treadle.get(start)
+        stopping = task_on("leaving", stop, max_retries=0)(server, [endless])
+        gate.wait_for()
+        fleet.cut_off(far)
+        gate.open()
+        treadle.get(stopping)
+        leaving.drain()
+        fleet.heal()
+        eventually(lambda: isinstance(server.call.remote(int).future().exception(), ActorDiedError), 60)
+        eventually(lambda: isinstance(endless.future().exception(60), TaskCancelledError), 60)

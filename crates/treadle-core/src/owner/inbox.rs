@@ -367,6 +367,10 @@ impl Owner {
                     ));
                 }
             }
+            PassOnCancel { record, force, children } => {
+                ctx.send_to_owner(record.owner, Cancel { record, force, children })
+            }
+            PassOnKill(actor) => ctx.send_to_owner(actor.owner, KillActor { actor, restart: None }),
             RunsOn(task) => tasks.on_running_on(task),
             SubmittedNothing => tasks.on_submitted_nothing(from),
             TakeTasks(transferred) => self.take_tasks(from, transferred),

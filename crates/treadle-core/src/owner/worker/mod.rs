@@ -41,7 +41,7 @@ use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimit
 use crate::protocol::effects::{SideEffect, Sightings};
 use crate::protocol::failure::Failure;
 use crate::protocol::frame::Frame;
-use crate::protocol::ids::{Attempt, AttemptId, NodeId, ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Batch, Caveats, ChildPolicy, EndingNews, ErrorItem, Execution, NestedRefs,
@@ -105,6 +105,8 @@ pub struct Worker {
     is_flush_awaited: bool,
     /// Only unacknowledged messages have kept this worker from exiting.
     awaits_acknowledgements: bool,
+    /// The peers to which the driver has been asked to pass on this worker's kills and cancellations.
+    left_to_driver: Set<Endpoint>,
     /// Other work needs the GPU memory that only this worker's exit frees.
     is_gpu_given_out: bool,
     unread_items: UnreadItems,
@@ -1013,8 +1015,15 @@ impl Worker {
             return;
         }
         // This comes before the handover, since a worker that has begun that confirms no more borrows.
+        let must_leave = is_in_a_hurry || self.is_gpu_given_out;
+        for peer in must_leave.then(|| ctx.peers_that_must_hear()).into_iter().flatten() {
+            let is_too_late = policy == RetirePolicy::BeforeItIsKilled || ctx.health(peer) >= Health::GivenUp;
+            if is_too_late && self.left_to_driver.insert(peer) {
+                ctx.leave_stops_to_driver(peer);
+            }
+        }
         let mut unaware = ctx.peers_that_must_hear();
-        unaware.retain(|&peer| !(is_in_a_hurry || self.is_gpu_given_out) || ctx.health(peer) < Health::GivenUp);
+        unaware.retain(|&peer| !must_leave || ctx.health(peer) < Health::GivenUp);
         if !std::mem::replace(&mut self.awaits_acknowledgements, !unaware.is_empty()) {
             unaware.iter().for_each(|&peer| _ = ctx.request_receipt(peer));
         }

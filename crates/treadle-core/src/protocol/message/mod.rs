@@ -129,11 +129,17 @@ impl Message {
     /// Whether a process must not exit until this message has been acknowledged. Only its sender would send it again, and the
     /// news of the sender's death does not take its place, as it does for a release, a question or a task.
     pub(crate) fn must_outlive_its_sender(&self) -> bool {
-        use OwnerToOwner::{Cancel, CancelChildrenOf, CancelLeftovers, Ending, KillActor};
+        use OwnerToOwner::{Cancel, CancelChildrenOf, CancelLeftovers, Ending, KillActor, PassOnCancel, PassOnKill};
         match self {
             Self::OwnerToOwner(message) => matches!(
                 message,
-                KillActor { .. } | Cancel { .. } | CancelChildrenOf { .. } | CancelLeftovers(_) | Ending(_)
+                KillActor { .. }
+                    | Cancel { .. }
+                    | CancelChildrenOf { .. }
+                    | CancelLeftovers(_)
+                    | Ending(_)
+                    | PassOnCancel { .. }
+                    | PassOnKill(_)
             ),
             Self::OwnerToNode(OwnerToNode::StopActor { .. } | OwnerToNode::CrashActor { .. }) => true,
             Self::OwnerToNode(OwnerToNode::Cancel { children, .. }) => {
