@@ -30,6 +30,8 @@ const MOST_JOBS: usize = 512;
 const MOST_BYTES: usize = 512 << 20;
 const SLOWEST_BYTES_PER_SECOND: usize = 1 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A node that is cut off for long enough forgets the others, and would then take itself for the whole cluster.
+const LONGEST_SILENCE: Duration = Duration::from_secs(FORGET_AFTER.as_secs() / 2);
 const ASK_RUNNING_LIFE_EVERY: Duration = Duration::from_secs(5);
 
 /// The jobs for which this node stands by, with their submissions and their latest known lives.
@@ -101,14 +103,15 @@ pub async fn start(context: &Arc<Context>, launch: Launch) -> bool {
 }
 
 async fn keep_standbys(context: &Arc<Context>, own: &Standby, has_standby: watch::Sender<bool>) -> Option<()> {
-    let (mut accepted, mut refused_at) = (Set::<NodeId>::default(), Map::<NodeId, Instant>::default());
+    let (mut accepted, mut refused_at) = (Map::<NodeId, Instant>::default(), Map::<NodeId, Instant>::default());
     (own.life.retries_left > 0).then_some(())?;
     loop {
         let mut membership = context.inbox.membership().await?;
+        forget_long_unheard(&mut accepted, Instant::now(), |node| status_of(&membership, node).is_running());
         refused_at.retain(|_, at| at.elapsed() < GIVE_UP_AFTER);
         membership.retain(|state| !refused_at.contains_key(&state.member.id));
         let mut asked = JoinSet::new();
-        for member in choose_standbys(&membership, own.id).into_iter().filter(|it| !accepted.contains(&it.id)) {
+        for member in choose_standbys(&membership, own.id).into_iter().filter(|it| !accepted.contains_key(&it.id)) {
             asked.spawn(ask_to_stand_by(context.clone(), member, own.clone(), GIVE_UP_AFTER));
         }
         if asked.is_empty() {
@@ -117,13 +120,19 @@ async fn keep_standbys(context: &Arc<Context>, own: &Standby, has_standby: watch
         }
         while let Some(Ok((node, has_accepted))) = asked.join_next().await {
             if has_accepted {
-                accepted.insert(node);
+                accepted.insert(node, Instant::now());
                 has_standby.send_replace(true);
             } else {
                 refused_at.insert(node, Instant::now());
             }
         }
     }
+}
+
+/// A standby drops the job after a long silence, so it must be asked again then. That silence may have been this node's own pause.
+fn forget_long_unheard(heard_at: &mut Map<NodeId, Instant>, now: Instant, is_heard: impl Fn(NodeId) -> bool) {
+    heard_at.retain(|_, at| now - *at < LONGEST_SILENCE / 2);
+    heard_at.iter_mut().filter(|(node, _)| is_heard(**node)).for_each(|(_, at)| *at = now);
 }
 
 /// Picks nodes outside the life's zone, each on a machine of its own, as far as there are any. Each life has its own order,
@@ -192,8 +201,7 @@ pub fn stand_by(context: &Arc<Context>, submission: Arc<Submission>, id: JobId, 
 /// Returns the job's next life if it falls to this node, or `None` once the job needs no other.
 async fn await_turn(context: &Arc<Context>, job: JobId) -> Option<Launch> {
     let (mut heard_at, mut asked_at, mut kept) = (Instant::now(), Instant::now(), None);
-    // A node that is cut off for long enough forgets the others, and would then take itself for the whole cluster.
-    while heard_at.elapsed() < FORGET_AFTER / 2 {
+    while heard_at.elapsed() < LONGEST_SILENCE {
         sleep(LOOK_EVERY).await;
         let watched = context.jobs.standbys.get(job).filter(|standby| standby.life.retries_left > 0)?;
         let status = status_of(&context.inbox.membership().await?, watched.node());
@@ -284,5 +292,23 @@ fn next_step(census: &Census, watched: &Standby) -> Step {
             Step::Start(Life { job, number: number + 1, retries_left: retries_left - 1 })
         }
         _ => Step::Wait,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_standby_that_may_have_dropped_the_job_is_asked_again() {
+        let ([near, cut_off], began) = ([1, 2].map(NodeId::from_bits), Instant::now());
+        let mut accepted = Map::from_iter([(near, began), (cut_off, began)]);
+        for tenths in 1..10 {
+            forget_long_unheard(&mut accepted, began + LONGEST_SILENCE * tenths / 10, |node| node == near);
+            assert!(tenths > 1 || accepted.contains_key(&cut_off));
+        }
+        assert_eq!(Vec::from_iter(accepted.keys()), [&near]);
+        forget_long_unheard(&mut accepted, began + 2 * LONGEST_SILENCE, |_| true);
+        assert!(accepted.is_empty());
     }
 }
