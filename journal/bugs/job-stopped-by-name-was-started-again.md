@@ -13,6 +13,7 @@ With a run, `stop` took the job too only if the word was its `--id`.
 ## The fix
 
 It also takes the job that the run belongs to, if that has this name or is about to be started again.
+An independent test added the case of an older run: the same user's job of that name is taken too.
 
 ## The cost
 

@@ -13,6 +13,7 @@ The backlog listed the bundles without their label.
 ## The fix
 
 The scaler chooses one domain for each such group: the one that it is in, one that can take it whole, or that of new nodes.
+An empty pool's machines may label themselves, so they are tried. The first version missed that, as an independent test showed.
 
 ## The cost
 

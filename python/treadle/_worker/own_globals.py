@@ -159,7 +159,9 @@ def _is_added_by_python(name: object, value: object, package: object) -> bool:
 def _is_plain(value: Any) -> bool:
     if type(value) is str or type(value) is bytes:
         return len(value) <= _LONGEST_KEPT_TEXT
-    return _name_of(type(value)) in _PLAIN_VALUES
+    name = _name_of(type(value))
+    is_numpy_scalar = name[0] == "numpy" and not _of_class(type(value), "__weakrefoffset__")
+    return name in _PLAIN_VALUES or is_numpy_scalar
 
 
 def _name_of(kind: type) -> tuple[str, str]:

@@ -228,7 +228,13 @@ impl Stop {
                 // The word may mean the run's job too, and a job with retries would start the run again.
                 let history = History::connect(&self.cluster)?.all_jobs();
                 let is_its = |job: &&JobView| {
-                    job.ids().any(|id| id == run.id) && (job.name == self.job || job.awaits_next_life())
+                    let (has_run, has_name) =
+                        (job.ids().any(|id| id == run.id), job.name == self.job && job.user == run.user);
+                    if has_name {
+                        has_run || job.is_current() || job.awaits_next_life()
+                    } else {
+                        has_run && job.awaits_next_life()
+                    }
                 };
                 let mut jobs = history::with_id(&history, &self.job).into_iter().chain(history.iter().filter(is_its));
                 let its_job = jobs.find(|job| !job.outcome.is_final());

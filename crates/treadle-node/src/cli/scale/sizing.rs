@@ -3,7 +3,7 @@
 use treadle_core::Set;
 use treadle_core::protocol::backlog::{Domain, Waiting};
 use treadle_core::protocol::ids::NodeId;
-use treadle_core::protocol::labels::{LabelRequirement, Labels};
+use treadle_core::protocol::labels::{LabelRequirement, Labels, NODE_ID_LABEL};
 use treadle_core::protocol::resources::{GPU, Resources, UNIT};
 
 /// A node is spare only if the others' stores would stay within this share of their limit, so that a few bytes more do not
@@ -119,8 +119,14 @@ fn choose_domain(domain: &Domain, new: &Offer, nodes: &[WorkingNode], waiting: &
     };
     let value = nodes.iter().find(|it| Some(it.id) == domain.host).and_then(value_of);
     let value = value.or_else(|| nodes.iter().filter_map(value_of).find(takes_all));
-    let values = value.or_else(|| new.labels.get(&domain.label).cloned()).into_iter().collect();
-    let requirement = LabelRequirement { key: domain.label.clone(), values, is_negated: false };
+    let value = value.or_else(|| new.labels.get(&domain.label).cloned());
+    let requirement = if value.is_none() && nodes.iter().all(|it| it.origin != Origin::ThisPool) {
+        // Machines may label themselves, which only the first will show.
+        let values = nodes.iter().map(|it| it.id.to_string()).collect();
+        LabelRequirement { key: NODE_ID_LABEL.into(), values, is_negated: true }
+    } else {
+        LabelRequirement { key: domain.label.clone(), values: value.into_iter().collect(), is_negated: false }
+    };
     for work in waiting.iter_mut().filter(|it| is_its(it)) {
         // A bundle's selector has no fallbacks.
         work.label_selector.alternatives.resize_with(1, Vec::new);
