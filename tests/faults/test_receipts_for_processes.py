@@ -116,3 +116,34 @@ def start():
 treadle.get(far(start).remote())
 """
     check(program, 75)
+
+
+def test_a_timer_that_was_cancelled_too_late_counts(check):
+    program = """
+def start():
+    began = threading.Event()
+    timer = threading.Timer(0, lambda: began.set() or time.sleep(600))
+    timer.start()
+    began.wait()
+    timer.cancel()
+treadle.get(far(start).remote())
+"""
+    check(program, 75)
+
+
+def test_a_pool_is_judged_again_only_when_it_has_started_a_process(check):
+    program = """
+class Scorer:
+    def __init__(self):
+        self.pool, self.opened = multiprocessing.get_context("fork").Pool(2), []
+        sys.addaudithook(lambda event, details: event == "open" and self.opened.append(str(details[0])))
+    def run(self, script):
+        self.pool.apply(os.system, [script])
+        return sum(path.endswith(f"/{it.pid}/maps") for path in self.opened for it in self.pool._pool)
+actor = far(Scorer).remote()
+counts = [treadle.get(actor.run.remote("true")) for _ in range(10)]
+if 0 < counts[0] == counts[-1]:
+    treadle.get(actor.run.remote("sleep 600 &"))
+    crash()
+"""
+    check(program, 75)

@@ -71,13 +71,37 @@ def left_running(workers: Container[int], zygote: int) -> Iterator[tuple[int, in
 
 def of_this_worker() -> list[int]:
     """Lists the calling worker's children, and its orphans, which the zygote has adopted."""
-    pids: list[int] = []
-    for thread in os.listdir("/proc/self/task"):
-        with contextlib.suppress(OSError):
-            pids += map(int, Path(f"/proc/self/task/{thread}/children").read_text().split())
-    pids = [pid for pid in pids if not _is_idle_helper(pid)]
-    number = resource.getrlimit(_RLIMIT_LOCKS)[0] % _MOST_WORKERS
-    return pids + [pid for pid, _ in left_running({number}, os.getppid()) if pid != os.getpid()]
+    pids = [pid for pid in _own_children() if not _is_idle_helper(pid)]
+    return pids + [pid for pid, _ in left_running({_own_number()}, os.getppid()) if pid != os.getpid()]
+
+
+def family_of_this_worker() -> dict[int, list[int]]:
+    """Gives the children of the calling worker, with its orphans, and of each descendant. It judges none."""
+    worker, own_number = os.getpid(), _own_number()
+    orphans = [pid for pid, number in _marked_children(os.getppid()) if number == own_number and pid != worker]
+    family = {worker: _own_children() + orphans}
+    unread = list(family[worker])
+    while unread:
+        if (pid := unread.pop()) not in family:
+            family[pid] = _children(pid, pid)
+            unread += family[pid]
+    return family
+
+
+def _own_number() -> int:
+    return resource.getrlimit(_RLIMIT_LOCKS)[0] % _MOST_WORKERS
+
+
+def _own_children() -> list[int]:
+    return [pid for thread in os.listdir("/proc/self/task") for pid in _children(os.getpid(), int(thread))]
+
+
+def _children(pid: int, thread: int) -> list[int]:
+    try:
+        with open(f"/proc/{pid}/task/{thread}/children", "rb", buffering=0) as file:
+            return list(map(int, file.read().split()))
+    except OSError:
+        return []
 
 
 def has_children(pid: int) -> bool:
