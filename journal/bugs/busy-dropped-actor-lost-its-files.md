@@ -12,13 +12,15 @@ Only the main thread flushed the files, after the last call had returned.
 
 ## The fix
 
-Another thread flushes them before the call is cut short. The driver asks for that as the job ends, and a worker does it before it halts its ended actor. To fail the job instead would refuse the many programs that leave an endless call behind and have no files.
+Another thread flushes them before the call is cut short. The driver asks for that as the job ends. To fail the job instead would refuse the many programs that leave an endless call behind and have no files.
 
 ## The cost
 
-The job's end waits up to 5 s for the flush, and a halt up to 2 s.
+The job's end waits up to 5 s for the flush.
 
-Three cases stay open. A call that holds the GIL keeps the flush from running. Files are not closed, since the call may still write to them, so a compressed one has no ending. And an actor on a silent node cannot be asked, while the driver does not know whether it has files.
+Flushing before a removed group's halt was tried and undone. A worker cannot tell a dropped actor from a killed one, and an independent test showed a killed one's buffer to overwrite its successor's file.
+
+Other cases stay open too. A call that holds the GIL keeps the flush from running. Files are not closed, since the call may still write to them, so a compressed one has no ending. And an actor on a silent node cannot be asked, while the driver does not know whether it has files.
 
 ## The test
 

@@ -200,8 +200,13 @@ class Staging:
             for revoke in self._revocations.values():  # A task that is still running must add no more.
                 _if_possible(revoke)
             for folder, paths in new.items():
-                _if_possible(functools.partial(self._at, folder, _remove, paths))
+                _if_possible(functools.partial(self._remove_unless_stopped, folder, paths))
             raise
+
+    def _remove_unless_stopped(self, folder: Folder, paths: list[str]) -> None:
+        # This raises in a job that has been stopped, whose successor may have written the same names.
+        treadle.get(self._errands.start(int))
+        self._at(folder, _remove, paths)
 
     def _open(self, fs: Any, path: str) -> Folder:
         self._clean_ups.callback(fs.invalidate_cache)  # Other processes will have changed what this one has listed.

@@ -1,13 +1,14 @@
 //! Has the node look at a file in a job's copy that this worker has written through a mapping, which gives no inotify event.
 
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::SystemTime;
 
 use pyo3::prelude::*;
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, utimensat};
 use treadle_core::Map;
 
 use crate::sync::lock;
@@ -39,13 +40,19 @@ pub fn show_writes(_: Python<'_>) -> Option<()> {
     for path in maps.split(|&byte| byte == b'\n').filter_map(writable_file).filter(|it| it.starts_with(&watch.copies)) {
         let Ok(at) = path.metadata().and_then(|it| it.modified()) else { continue };
         if watch.modified_at.get(path) != Some(&at) {
-            // Closing it gives the event.
-            drop(File::options().write(true).open(path));
+            give_event(path, at);
         }
         modified_at.insert(path.to_owned(), at);
     }
     (watch.mapped_pages, watch.modified_at) = (pages, modified_at);
     Some(())
+}
+
+/// Sets the time that the file already has. Opening and closing it would drop the process's locks on it, such as SQLite's.
+fn give_event(path: &Path, modified_at: SystemTime) -> Option<()> {
+    let last_modification = modified_at.duration_since(SystemTime::UNIX_EPOCH).ok()?.try_into().ok()?;
+    let times = Timestamps { last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT }, last_modification };
+    utimensat(CWD, path, &times, AtFlags::empty()).ok()
 }
 
 /// Leaves out the heap and the stacks, which change all the time.

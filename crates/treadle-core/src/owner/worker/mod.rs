@@ -418,7 +418,6 @@ impl Worker {
     }
 
     pub fn on_files_flushed(&mut self, ctx: &mut Context) {
-        self.retirement.on_files_flushed();
         if std::mem::take(&mut self.is_flush_awaited) {
             ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::FilesFlushed));
         }
@@ -996,12 +995,7 @@ impl Worker {
         };
         // If the program is halted only now, `own_tasks` does not yet count the actors that must end with it.
         let had_program_stopped = self.retirement.has_program_stopped();
-        self.retirement.end_program(
-            ctx,
-            !self.instances.is_empty(),
-            self.running.is_empty() && self.queue.is_empty(),
-            is_needed,
-        );
+        self.retirement.end_program(ctx, self.running.is_empty() && self.queue.is_empty(), is_needed);
         // Only a halt stops a program here.
         if !had_program_stopped
             && self.retirement.has_program_stopped()

@@ -24,9 +24,6 @@ enum Stage {
     Running,
     /// The actor has ended, and some of its calls are still running.
     FinishingCalls(Time),
-    /// Those calls are out of time. What the earlier ones wrote is being saved before the halt.
-    FlushingFiles(Time),
-    FilesFlushed,
     WindingDown(Time),
     /// The program ended at this time. The node is told only if the worker stays for longer than a moment.
     WoundDown(Time),
@@ -67,12 +64,6 @@ impl Retirement {
         }
     }
 
-    pub fn on_files_flushed(&mut self) {
-        if matches!(self.stage, Stage::FlushingFiles(_)) {
-            self.stage = Stage::FilesFlushed;
-        }
-    }
-
     pub fn halt(&mut self, ctx: &mut Context) {
         if !self.has_program_stopped() {
             ctx.emit(Effect::Halt);
@@ -86,26 +77,17 @@ impl Retirement {
     }
 
     /// Takes the program towards its end. `is_needed` says whether the worker could not exit yet anyway.
-    pub fn end_program(&mut self, ctx: &mut Context, is_actor: bool, is_idle: bool, is_needed: bool) {
+    pub fn end_program(&mut self, ctx: &mut Context, is_idle: bool, is_needed: bool) {
         let (now, is_urgent) = (ctx.now(), self.policy >= Some(RetirePolicy::WhenIdle));
         let limit = if self.policy == Some(RetirePolicy::OutOfTime) { SUSPECT_AFTER } else { WIND_DOWN_LIMIT };
-        let limit_for_calls = if self.is_killed { limit.min(KILLED_CALLS_LIMIT) } else { limit };
         match self.stage {
-            Stage::Running | Stage::FinishingCalls(_) | Stage::FlushingFiles(_) | Stage::FilesFlushed
-                if is_idle && (is_urgent || !is_needed) =>
-            {
+            Stage::Running | Stage::FinishingCalls(_) if is_idle && (is_urgent || !is_needed) => {
                 self.stage = Stage::WindingDown(now);
                 ctx.emit(Effect::WindDown);
             }
             Stage::Running if is_urgent => self.stage = Stage::FinishingCalls(now),
-            Stage::FinishingCalls(since) if now - since < limit_for_calls => {}
-            Stage::FinishingCalls(_) if self.policy == Some(RetirePolicy::WhenIdle) && is_actor => {
-                self.stage = Stage::FlushingFiles(now);
-                ctx.emit(Effect::FlushFiles);
-            }
-            Stage::FlushingFiles(since) if now - since < SUSPECT_AFTER => {}
-            Stage::FinishingCalls(_) | Stage::FlushingFiles(_) | Stage::FilesFlushed => self.halt(ctx),
-            Stage::WindingDown(since) if now - since >= limit => self.halt(ctx),
+            Stage::FinishingCalls(since) if self.is_killed && now - since >= KILLED_CALLS_LIMIT => self.halt(ctx),
+            Stage::FinishingCalls(since) | Stage::WindingDown(since) if now - since >= limit => self.halt(ctx),
             Stage::WoundDown(at) if now - at >= TICK => self.report_stop(ctx, false),
             _ => {}
         }
