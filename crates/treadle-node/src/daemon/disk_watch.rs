@@ -6,7 +6,7 @@
 use std::sync::Weak;
 
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use treadle_core::Set;
 use treadle_core::node::{Event, FileId};
 use treadle_core::protocol::timing::{DISK_PROBE_EVERY, DISK_UNUSABLE_AFTER, REPLACE_UNREADABLE_AFTER};
@@ -18,13 +18,17 @@ use super::spill_quota::Reads;
 
 /// Probes the disk of the folder at this position. A probe that hangs holds up only the next probe of that disk.
 pub async fn watch(disk: Weak<Disk>, folder: usize, inbox: Inbox) -> Option<()> {
+    let mut next_search_at = Instant::now();
+    let mut failing_since = None;
     for turn in 0.. {
         // Needless probes would keep the pool's idle threads from ending.
         while disk.upgrade()?.files.quota.is_empty() {
             disk.upgrade()?.files.quota.set_reads(folder, Reads::Work);
+            failing_since = None;
             sleep(DISK_PROBE_EVERY).await;
         }
         let probed = disk.upgrade()?;
+        let began_at = Instant::now();
         let mut probe = spawn_blocking(move || has_failed(&probed, folder, turn));
         let has_failed = loop {
             if let Ok(has_failed) = timeout(DISK_UNUSABLE_AFTER, &mut probe).await {
@@ -34,19 +38,25 @@ pub async fn watch(disk: Weak<Disk>, folder: usize, inbox: Inbox) -> Option<()> 
             inbox.send(Event::FilesFailing(hung)).await;
         };
         let probed = disk.upgrade()?;
-        probed.files.quota.set_reads(folder, if has_failed { Reads::Fail } else { Reads::Work });
+        failing_since = has_failed.then(|| failing_since.unwrap_or(began_at));
+        let reads = match failing_since {
+            None => Reads::Work,
+            Some(since) if Instant::now() < since + DISK_UNUSABLE_AFTER => Reads::Falter,
+            Some(_) => Reads::Fail,
+        };
+        probed.files.quota.set_reads(folder, reads);
         let mut failing = Set::default();
-        if has_failed {
+        // Only the search of all the files is put off. The probes go on, since the disk gets no files until one succeeds.
+        if has_failed && Instant::now() >= next_search_at {
             failing = spawn_blocking(move || failing_files(&probed, folder)).await.ok()?;
         } else {
             drop(probed);
         }
-        if failing.is_empty() {
-            sleep(DISK_PROBE_EVERY).await;
-        } else {
+        if !failing.is_empty() {
             inbox.send(Event::FilesFailing(failing)).await;
-            sleep(REPLACE_UNREADABLE_AFTER).await;
+            next_search_at = Instant::now() + REPLACE_UNREADABLE_AFTER;
         }
+        sleep(DISK_PROBE_EVERY).await;
     }
     None
 }

@@ -51,6 +51,8 @@ struct Space {
 #[derive(Clone, Copy)]
 pub enum Reads {
     Work,
+    /// They have failed, but too briefly for the disk to count as dead.
+    Falter,
     Fail,
     Hang,
 }
@@ -223,7 +225,7 @@ impl SpillQuota {
 
 impl SpillDisk {
     fn is_readable(&self) -> bool {
-        self.reads.load(Ordering::Relaxed) == Reads::Work as u8
+        self.reads.load(Ordering::Relaxed) <= Reads::Falter as u8
     }
 
     /// A cleaner of old files may have removed the folder. What lies under an unmounted disk is not the node's to use.
@@ -270,8 +272,11 @@ mod tests {
         let write = || if quota.position_of(FileId(1)) == 0 { Err(IoError::Full) } else { Ok(()) };
         quota.set_reads(1, Reads::Fail);
         assert_eq!(quota.spend((FileId(1), 1), write), Err(IoError::Full));
-        quota.set_reads(1, Reads::Work);
-        assert_eq!(quota.spend((FileId(1), 1), write), Ok(()));
+        for reads in [Reads::Falter, Reads::Work] {
+            quota.set_reads(1, reads);
+            assert_eq!(quota.spend((FileId(1), 1), write), Ok(()));
+            quota.release(FileId(1));
+        }
     }
 
     #[test]

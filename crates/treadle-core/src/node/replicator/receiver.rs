@@ -30,20 +30,22 @@ impl Receiver {
         replica: Replica,
         origin: PushOrigin,
     ) -> Option<Replica> {
+        let is_draining = |node| peers.membership().member_state(node).is_some_and(|state| state.has_begun_to_drain());
         // A repair is verified here, and so is anything from a draining node, because a drain or a rolling restart may
         // destroy the source as soon as the push is acknowledged.
         let was_intact = match &origin {
             PushOrigin::Repair(repair) => repair.was_intact,
-            PushOrigin::Commit { .. } => {
-                peers.membership().member_state(from).is_some_and(|state| state.has_begun_to_drain())
-            }
+            PushOrigin::Commit { .. } => is_draining(from),
         };
         let is_damaged = was_intact && !ctx.is_intact(&replica.segment, replica.stripe.attempt_id);
         ctx.counters.corrupt_copies += u64::from(is_damaged);
+        let replaces_a_copy = matches!(&origin, PushOrigin::Repair(repair)
+            if !repair.holders.contains(&from) || repair.holders.iter().any(|&holder| is_draining(holder)));
         // Owners take all the stripes on a failing disk to be out of reach, so new pieces would be of no use to one.
-        // Any other repair would be spilled there too, and its sender may leave on the strength of it.
+        // Any other repair may be spilled there too, so no sound copy may be given up for it. One that only adds a copy is
+        // better than none, and a single bad file can make a sound disk look dead.
         let is_on_failing_disk = store.disk_unreadable_for(ctx) >= DISK_UNUSABLE_AFTER
-            && (matches!(origin, PushOrigin::Repair(_)) || store.parts().is_on_disk(&replica.stripe));
+            && (replaces_a_copy || store.parts().is_on_disk(&replica.stripe));
         // Spilling frees no metadata, so spare replicas leave half of the room for that to others.
         let is_crowded = || ctx.memory.metadata_bytes() > ctx.memory.metadata_limit(ctx.member().store_bytes) / 2;
         let is_in_the_way = origin.is_spare() && (store.is_making_room(ctx) || is_crowded());
