@@ -125,7 +125,8 @@ impl Tasks {
             return None;
         }
         self.fail_to_start(ctx, objects, placement, id, failure);
-        Some(Caveats { refused_nodes: nodes?.into_iter().collect(), ..Caveats::default() })
+        // A rerun is refused all its subtasks for these nodes, even those that this run has had done there.
+        Some(Caveats { refused_nodes: nodes?.into_iter().collect(), may_not_repeat: true })
     }
 
     /// Finishes the constructor of an actor that has died, if that constructor was ever submitted. The actor's record is
