@@ -12,7 +12,7 @@ A rerun that had no retry left always ended the hope of making its result.
 
 ## The fix
 
-A rerun outlasts four exceptions, crashes or lost nodes that its retries do not cover. There is a limit, since it may be their cause, and nothing tells an unknown error that will pass from one that will not. A stand-in for a silent worker is tried again after any crash of its process.
+A rerun outlasts four exceptions, crashes or lost nodes that its retries do not cover. There is a limit, since it may be their cause, and nothing tells an unknown error that will pass from one that will not. They have a count of their own: an independent test showed that refused connections, which should spend nothing, had used up the four. A stand-in for a silent worker is tried again after any crash of its process.
 
 ## The cost
 
@@ -20,4 +20,4 @@ A rerun that always raises or crashes repeats its effects four more times, and i
 
 ## The test
 
-`test_a_rerun_outlasts_a_few_failures_of_no_known_kind`, `test_a_rerun_outlasts_more_lost_nodes_than_it_has_retries`, and `crashed_stand_in_is_not_tried_again` among the fixed issues.
+`test_a_rerun_outlasts_a_few_failures_of_no_known_kind`, `test_a_rerun_outlasts_more_lost_nodes_than_it_has_retries`, and `crashed_stand_in_is_not_tried_again` and `hindered_rerun_has_no_tries_left_for_one_exception` among the fixed issues.

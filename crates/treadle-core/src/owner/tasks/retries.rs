@@ -67,7 +67,11 @@ impl Tasks {
     ) {
         let is_rerun = self.is_wanted_rerun(objects, id);
         if is_rerun && self.is_no_reason_to_lose_result(id, &failure, is_retryable) {
-            return self.put_off_rerun(ctx, objects, placement, id);
+            self.put_off_rerun(ctx, objects, placement, id);
+            if !matches!(failure, Failure::NoRoom { .. } | Failure::OutOfMemory { .. }) {
+                self.parked.count_excused_failure(id.serial);
+            }
+            return;
         }
         let has_other_attempt = self.has_other_attempt(id);
         let has_silent_source = self.silent_source_of(id).is_some();
@@ -92,7 +96,7 @@ impl Tasks {
         let task = &self.table[id];
         // No loss is final while the creator is only silent, so a stand-in that gave up would leave readers with no answer.
         let stands_in = task.template.replaces.is_some_and(|it| self.inherited.is_standing_in(it.record));
-        let may_pass = self.parked.times_put_off(id.serial) < FURTHER_FAILURES;
+        let may_pass = self.parked.excused_failures(id.serial) < FURTHER_FAILURES;
         match failure {
             Failure::NoRoom { .. } | Failure::OutOfMemory { .. } => true,
             Failure::WorkerCrashed { .. } => (stands_in || may_pass) && !task.may_retry(),

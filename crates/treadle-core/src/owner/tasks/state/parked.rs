@@ -35,6 +35,8 @@ pub struct ParkedTasks {
 struct Entry {
     first_parked_at: Time,
     interruptions: u32,
+    /// The exceptions, crashes and lost nodes that a rerun has outlasted without a retry.
+    excused_failures: u32,
     last_occurrence: Option<u64>,
     parking: Option<Parking>,
 }
@@ -70,8 +72,14 @@ impl ParkedTasks {
         !self.all.is_empty() && self.all.contains_key(&serial)
     }
 
-    pub fn times_put_off(&self, serial: u64) -> u32 {
-        self.all.get(&serial).map_or(0, |entry| entry.interruptions)
+    pub fn excused_failures(&self, serial: u64) -> u32 {
+        self.all.get(&serial).map_or(0, |entry| entry.excused_failures)
+    }
+
+    pub fn count_excused_failure(&mut self, serial: u64) {
+        if let Some(entry) = self.all.get_mut(&serial) {
+            entry.excused_failures = entry.excused_failures.saturating_add(1);
+        }
     }
 
     pub fn has_expired(&self, now: Time, serial: u64) -> bool {
@@ -86,7 +94,8 @@ impl ParkedTasks {
 
     /// Parks a task that is not parked. `interruption` is what the task's code raised, if that code ran.
     pub fn park(&mut self, now: Time, serial: u64, interruption: Option<Interruption>, loss: Option<Arc<Failure>>) {
-        let new = Entry { first_parked_at: now, interruptions: 0, last_occurrence: None, parking: None };
+        let new =
+            Entry { first_parked_at: now, interruptions: 0, excused_failures: 0, last_occurrence: None, parking: None };
         let entry = self.all.entry(serial).or_insert(new);
         let mut pause = RETRY_PAUSE;
         if let Some(interruption) = interruption {
