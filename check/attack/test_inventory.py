@@ -39,6 +39,8 @@ PRIVATE_PATHS = [
     r"/dev/shm/sem\.\w+",  # The locks of `multiprocessing`.
 ]
 STRACE = ["strace", "--follow-forks", "--seccomp-bpf", "--successful-only", "--decode-fds=all"]
+# In one shared file, strace would split the calls that overlap, and list them even if they fail.
+STRACE += ["--output-separately", "--absolute-timestamps=unix,us"]
 STRACE += ["--trace=bind,listen,open,openat,openat2,creat,mkdir,mkdirat,mknod,mknodat"]
 
 
@@ -54,7 +56,7 @@ def modes_of_paths_in(trace: str, folder: Path) -> dict[Path, int]:
     modes: dict[Path, int] = {}
     for line in re.findall(r"^.*(?: (?:mkdir|mknod|creat)\w*\(|O_CREAT).*$", trace, re.MULTILINE):
         [(base, name)] = re.findall(r'\((?:\w+<([^>]*)>, )?"([^"]*)"', line)
-        [mode] = re.findall(r"[ =|](0[0-7]{2,})[,)]", line)
+        [mode] = re.findall(r"[ =|](0[0-7]{2,})[,) ]", line)
         path = Path(base or folder / "cwd", name)
         modes.setdefault(path.relative_to(folder) if path.is_relative_to(folder) else path, int(mode, 8))
     return modes
@@ -79,7 +81,7 @@ def test_a_library_opens_only_what_is_listed(venv: str, library: str, scratch: P
         env=os.environ | OFFLINE | places | {"PYTHONDONTWRITEBYTECODE": "1"},
         check=True,
     )
-    trace = (scratch / "trace").read_text()
+    trace = "\n".join(sorted(line for it in scratch.glob("trace.*") for line in it.read_text().splitlines()))
     modes = modes_of_paths_in(trace, scratch)
     assert sockets_in(trace) == SOCKETS
     assert Path("home") in modes and [path for path in modes if not is_allowed(path, modes)] == []

@@ -13,6 +13,7 @@ The worker opened and closed each mapped file to have its node look at it. Closi
 ## The fix
 
 It sets the file's time of modification to what it is, which needs no descriptor.
+That also has the node compare the contents, and so notice a write on a tmpfs, which changes no time.
 
 ## The cost
 
