@@ -1,3 +1,4 @@
+# shows: sometimes
 """A task leaves a thread that writes in the copy of the job's folder after the task has returned. Its node is then killed before any other
 task ends there, and the job succeeds. With `--control` the node lives.
 """
