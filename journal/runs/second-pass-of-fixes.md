@@ -69,3 +69,24 @@ and the trace shows no frame that had carried it to that node. That stays open. 
 - A resumed run adopts nothing more from a worker whose task has changed a global of the program's own modules. The comparison takes up to 5 ms a task.
 - Output beyond a quarter of the stores is written twice, which was not timed.
 - A rerun's final error comes up to 15 s later, and a job's end can wait 5 s for a flush.
+
+`bench/shuffle.py` and `bench/micro.py` ran three times on each commit, in turn, on 32 idle cores. These are the medians, and the ranges overlap in every row.
+
+| | 9896d031 | 42edeb88 |
+|---|---|---|
+| The main job | 2.54 s | 2.60 s |
+| Tasks a second from one driver | 133,713 | 127,699 |
+| Small puts a second | 257,049 | 192,016 |
+| Actor calls a second | 153,832 | 164,030 |
+
+## The runs
+
+| Run | Commit | Result |
+|---|---|---|
+| The 334 cases of the scripts that were known at 9677b56d | 42edeb88 | 330 pass. L7, a drained actor's named group and both cases of shares do not. |
+| 5,000 seeds of the simulator, from 73000000 | 42edeb88 | None fails. |
+| The main job at 300 by 300 on 32 and 70 nodes, with and without a machine powered off, and at 500 by 500 on one | 42edeb88 | Right |
+| The demo | 42edeb88 | Every byte right |
+| CI | 9896d031 and f1c5f715 | Passed |
+| CI | 3d72cf14 | One test failed, for a real loss: a process in the middle of `exec` passed for an exiting helper. |
+| CI | 666cab98 | One test failed, since the new inventory could not parse a call that strace had split. |
