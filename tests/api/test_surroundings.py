@@ -226,3 +226,58 @@ def test_a_module_of_a_namespace_package_is_overridden_too(shared_cluster, tmp_p
             treadle.get(origin.remote("rates"))
     else:
         assert treadle.get(origin.remote("rates")) == "site"
+
+
+def test_an_appended_working_dir_hides_nothing_from_a_tasks_programs(shared_cluster, tmp_path, monkeypatch):
+    names = ["colorsys", "iniconfig", "rates"]
+    write(tmp_path, {f"{name}.py": "print('sent', end='')" for name in names})
+    monkeypatch.setattr(sys, "path", [*sys.path, str(tmp_path)])
+    treadle.init(shared_cluster.address, runtime_env={"working_dir": tmp_path})
+    load = treadle.remote(lambda name: subprocess.check_output([sys.executable, "-Pc", f"import {name}"], text=True))
+    assert treadle.get([load.remote(name) for name in names]) == ["", "", "sent"]
+
+
+@pytest.mark.parametrize("runtime_env", [{"working_dir": "sent"}, {"py_modules": ["sent/rates"]}], ids=str)
+@pytest.mark.parametrize(
+    ("steps", "own", "expected"),
+    [
+        ("import rates.eu; init(runtime_env=sent); task = remote(rates.eu.rate)", 1, "refused"),
+        ("init(runtime_env=sent); import rates.eu; task = remote(rates.eu.rate)", 1, "refused"),
+        ("init(runtime_env=sent); import rates.eu; task = remote(lambda: get(remote(rate).remote()))", 1, "refused"),
+        ("import rates.eu; init(runtime_env=sent); task = remote(rates.eu.rate)", 2, "2"),
+        ("init(runtime_env=sent); task = remote(rate)", 1, "2"),
+        ("import rates.eu; init(runtime_env=sent); task = remote(runtime_env=sent)(rate)", 1, "2"),
+    ],
+    ids=["before init", "after init", "subtask", "equal", "not imported", "the task's own"],
+)
+def test_a_task_runs_no_other_module_than_its_driver_has(shared_cluster, tmp_path, runtime_env, steps, own, expected):
+    for folder, rate in {"rates": own, "sent/rates": 2}.items():
+        write(tmp_path / folder, {"__init__.py": "", "eu.py": f"def rate(): return {rate}"})
+    program = f"""if True:
+        from treadle import exceptions, get, init, remote
+        sent, rate = {runtime_env}, lambda: __import__("rates.eu").eu.rate()
+        {steps}
+        try:
+            print(get(task.remote()))
+        except exceptions.RuntimeEnvSetupError as error:
+            print("refused" if "has imported rates.eu" in str(error) else error)
+    """
+    variables = os.environ | {"TREADLE_ADDRESS": shared_cluster.address}
+    said = subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path, env=variables, text=True)
+    assert said.strip() == expected
+
+
+@pytest.mark.parametrize("is_named", [False, True], ids=["started later", "named in the node's shell"])
+def test_a_tasks_program_joins_no_other_cluster(shared_cluster, monkeypatch, request, is_named):
+    def start():
+        cluster = Cluster(initialize_head=True, head_node_args={"num_cpus": 1})
+        request.addfinalizer(cluster.shutdown)
+        return cluster
+
+    if is_named:
+        monkeypatch.setenv("TREADLE_ADDRESS", shared_cluster.address)
+    own, _later = start(), start()
+    program = "import treadle; treadle.init(); print(treadle.nodes()[0]['NodeID'], end='')"
+    with treadle.init(own.address):
+        joined = treadle.remote(lambda: subprocess.check_output([sys.executable, "-c", program], text=True))
+        assert treadle.get(joined.remote()) == treadle.nodes()[0]["NodeID"]

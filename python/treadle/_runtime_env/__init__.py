@@ -12,7 +12,8 @@ A worker either gets all that the `runtime_env` of its job and its task ask for,
 | `packages` | Stores `working_dir` and `py_modules` as objects, and fetches them on each node. |
 | `marked_paths` | Paths that stand for files already sent, or for a submitted command's folder. |
 | `overrides` | The modules of a `working_dir` that its driver takes from other folders. |
-| `modules_first` | Keeps a submitted script's `py_modules` ahead of its own folder. |
+| `namesakes` | Refuses a sent module if the driver has imported another of its name. |
+| `module_order` | Orders the module path of the Pythons that a submitted command or a task starts. |
 | `archives` | Packs folders as reproducible zip archives, and unpacks archives safely. |
 | `code_cache` | A node's copies of each job's archives and packages, which that job's workers share. |
 | `requirements` | Reads the `pip` and `uv` fields. |

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
-from treadle._runtime_env import overrides, package_versions, variables
+from treadle._runtime_env import namesakes, overrides, package_versions, variables
 from treadle._runtime_env.marked_paths import ShippedPath
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
@@ -32,6 +32,8 @@ _ENVIRONMENT = ("env_entries", "code_packages", "requirements")
 _STANDARD_LIBRARY = re.compile(r"/python\d[\d.]*t?(\.zip)?$")
 # A driver shows a line with this label only if no earlier such line began with the same word.
 PATHS_LABEL = "treadle: paths"
+# On `PYTHONPATH`, this folder puts right what that variable cannot express.
+MODULE_ORDER = os.path.join(os.path.dirname(__file__), "module_order")
 # This worker's copy of its `working_dir`.
 _working_copy = ""
 # The folder in which this worker's node was started.
@@ -50,6 +52,7 @@ class CodePackage(NamedTuple):
     excludes: tuple[str, ...]
     original: str | None  # This names the same archive in the driver's memory, if it is there.
     overridden: overrides.Overrides = ()
+    drivers_namesakes: namesakes.Namesakes = ()
 
     @staticmethod
     def of(fields: Iterable[Any]) -> CodePackage:
@@ -57,7 +60,12 @@ class CodePackage(NamedTuple):
         return package._replace(
             aliases=tuple((name, part) for name, part in package.aliases),
             overridden=tuple((name, folder) for name, folder in package.overridden),
+            drivers_namesakes=tuple((path, file) for path, file in package.drivers_namesakes),
         )
+
+    def is_behind(self, folders: set[str]) -> bool:
+        """Whether the top of this `working_dir` is among these folders, and another of them overrides some of it."""
+        return "" in map(self.part_at, folders) and any(folder in folders for _, folder in self.overridden)
 
     def as_path(self) -> ShippedPath:
         return ShippedPath.of(self.source, self.digest)
@@ -156,6 +164,14 @@ class JobSetup(NamedTuple):
         own = _native.identity()["node_id"]
         return self._replace(hash_seed=next((node["hash_seed"] for node in nodes if node["node_id"] == own), None))
 
+    def with_namesakes(self) -> JobSetup:
+        """Notes the modules that this process, if it is the driver, has by now imported in place of sent ones."""
+        noted = [
+            package._replace(drivers_namesakes=namesakes.find(package.source) or package.drivers_namesakes)
+            for package in self.code_packages
+        ]
+        return self._replace(code_packages=noted)
+
     def start_up_variables(self) -> dict[str, str]:
         """Returns the variables that a node must have been started with to serve this job."""
         return {name: value for name, value in variables.expanded(self.env_entries).items() if name in _READ_AT_START}
@@ -182,6 +198,7 @@ class JobSetup(NamedTuple):
             self._install(self.requirements, copies, working_dir, code_cache)
         if working_dir is not None:
             self._enforce_overrides(working_dir)
+        namesakes.refuse({f"{copy}/{path}": file for it, copy in copies.items() for path, file in it.drivers_namesakes})
         package_versions.warn_of_differences(self.drivers_packages)
 
     def _enforce_overrides(self, working_dir: CodePackage) -> None:
@@ -276,7 +293,11 @@ class JobSetup(NamedTuple):
             # A script in a subfolder imports its neighbours, and must find them in the copy too.
             shipped += [*self._searched_before(copy, package, own), copy]
         if shipped:  # Python programs that a task starts must find the shipped code too.
-            present = map(variables.as_entry, filter(os.path.exists, dict.fromkeys(shipped)))
+            present = list(map(variables.as_entry, filter(os.path.exists, dict.fromkeys(shipped))))
+            if any(package.is_behind(set(installed) - set(own)) for package in copies):
+                # The top of the `working_dir` is the last of these, and would hide something that is installed.
+                os.environ["TREADLE_SEARCHED_LAST"] = present.pop()
+                present.insert(0, MODULE_ORDER)
             os.environ["PYTHONPATH"] = os.pathsep.join(
                 dict.fromkeys([*present, *variables.entries_of(os.environ.get("PYTHONPATH"))])
             )

@@ -14,12 +14,12 @@ from typing import TYPE_CHECKING, Any
 
 from treadle import _native
 from treadle._runtime_env import variables
+from treadle._runtime_env.job_setup import MODULE_ORDER, JobSetup
 from treadle._runtime_env.marked_paths import CommandsFolder
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 
 if TYPE_CHECKING:
-    from treadle._runtime_env.job_setup import JobSetup
     from treadle._runtime_env.packages import PackedArchive
 
 _VARIABLE = "TREADLE_RUNTIME_ENV"
@@ -98,7 +98,7 @@ def apply(encoded: str, enclosure: str, places: Places) -> None:
         installer.activate(requirements, os.path.basename(enclosure) if os.getcwd() == scratch else None)
     shipped = list(filter(os.path.isdir, [os.path.join(scratch, _MODULES), scratch]))
     if _CLASH in fields:
-        shipped.insert(0, os.path.join(os.path.dirname(__file__), "modules_first"))
+        shipped.insert(0, MODULE_ORDER)
     module_path = [*map(variables.as_entry, shipped), os.environ.get("PYTHONPATH")]
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, module_path))
 

@@ -12,7 +12,7 @@ from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
-from treadle._runtime_env import submitted_env, variables
+from treadle._runtime_env import namesakes, submitted_env, variables
 from treadle._runtime_env.job_setup import JobSetup, working_copy
 from treadle._runtime_env.requirements import Requirements
 
@@ -54,11 +54,15 @@ class PackedRuntimeEnv(NamedTuple):
         added = self.archives
         if replaced == {True} and not kept and str(added[0].source) != setup.submitted_folder:
             added = [*added, *submitted_env.modules_inside(setup)]
-        return setup._replace(
+        setup = setup._replace(
             env_entries=variables.merged(setup.env_entries, self.env_vars),
             code_packages=[*kept, *(archive.ship(setup.code_packages, refs, is_for_job) for archive in added)],
             requirements=self.requirements or setup.requirements,
         )
+        if not is_for_job:
+            return setup
+        namesakes.note_sent(added)
+        return setup.with_namesakes()
 
 
 def adopt(environment: bytes) -> None:
@@ -82,7 +86,7 @@ def setup_of_this_process() -> JobSetup:
 def template_keywords(runtime_env: Mapping[str, Any] | PackedRuntimeEnv | None) -> dict[str, Any]:
     """Returns the keywords of a `Template` that say which environment its worker needs."""
     job = JobSetup.of_this_job()
-    setup, refs = job.with_environment(_inherited), dict(_inherited_archives)
+    setup, refs = job.with_environment(_inherited).with_namesakes(), dict(_inherited_archives)
     if runtime_env:
         packed = PackedRuntimeEnv.of(runtime_env)
         setup = packed.laid_over(setup, refs, is_for_job=False)

@@ -17,8 +17,11 @@ use self::error::unusable;
 pub use self::folder::{check_private_folder, private_folder};
 use crate::trust::user_id;
 
-/// The address that stands for the cluster that was started last on this machine.
+/// The address that stands for the node that this process descends from, or else for the cluster that was started last on this
+/// machine.
 pub const AUTO: &str = "auto";
+/// Every descendant of a node has that node's folder in this variable.
+pub const NODE_FOLDER_VARIABLE: &str = "TREADLE_NODE_DIR";
 
 /// How to reach the node that an address names.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -99,7 +102,8 @@ impl Home {
     pub fn find(&self, address: &str) -> Result<Option<Entry>, DiscoveryError> {
         let mut live = self.live()?.into_iter();
         if address == AUTO {
-            return Ok(live.find(|entry| !entry.embedded));
+            let own = path_from_env(NODE_FOLDER_VARIABLE);
+            return Ok(live.filter(|entry| !entry.embedded).min_by_key(|entry| Some(&entry.folder) != own.as_ref()));
         }
         let (host, port) = split_address(address)?;
         Ok(live.find(|entry| entry.answers_to(host, port)))

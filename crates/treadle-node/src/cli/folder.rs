@@ -23,7 +23,7 @@ pub const HISTORY: &str = "job-history";
 
 /// Every process that a node starts has the node's folder in this environment variable, so that `treadle down` can find
 /// leftover processes.
-pub const MARK: &str = "TREADLE_NODE_DIR";
+pub const MARK: &str = treadle_net::discovery::NODE_FOLDER_VARIABLE;
 
 const FAULTS_OF_A_DISK: [Errno; 9] = [
     Errno::IO,

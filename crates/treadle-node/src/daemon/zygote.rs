@@ -174,6 +174,10 @@ impl Supervisor {
         if !self.preload.is_empty() && command.as_std().get_envs().all(|(name, _)| name != "LD_PRELOAD") {
             command.envs(allocator().map(|library| ("LD_PRELOAD", library)));
         }
+        // The shell that started this node may have named another cluster. A driver's own node keeps that driver's variables.
+        if self.config.history.is_some() && std::env::var_os("TREADLE_ADDRESS").is_some() {
+            command.env("TREADLE_ADDRESS", treadle_net::discovery::AUTO);
+        }
         command.env(HASH_SEED_VARIABLE, hash_seed().to_string());
         let hand_over = move || {
             mark.apply();

@@ -1,0 +1,90 @@
+"""Keeps tasks from importing a module that `init` has sent, if their driver has imported another of the same name.
+
+Functions and classes travel by name, so the tasks would run other code than the driver meant. Which of the two the
+program wants cannot be known. What a task's own `runtime_env` sends is meant to differ, and is not checked.
+"""
+
+from __future__ import annotations
+
+import io
+import sys
+import zlib
+from collections.abc import Iterable, Mapping, Sequence
+from importlib.machinery import ModuleSpec, PathFinder
+from types import ModuleType
+from typing import TYPE_CHECKING
+
+from treadle.exceptions import RuntimeEnvSetupError
+
+if TYPE_CHECKING:
+    from treadle._runtime_env.packages import PackedArchive
+
+# Each is the path of a module in an archive, with the file that the driver has imported under that module's name.
+Namesakes = tuple[tuple[str, str], ...]
+
+# For the source of each of the job's archives, the name of each module in it, with its path and its checksum.
+_sent: dict[str, dict[str, tuple[str, int]]] = {}
+_checksums: dict[str, int | None] = {}
+
+
+def note_sent(archives: Iterable[PackedArchive]) -> None:
+    """A wheel chooses a library's version for the workers, as the field `pip` does."""
+    global _sent, _checksums
+    _sent, _checksums = {str(it.source): _modules_in(it.archive) for it in archives if it.source.suffix != ".whl"}, {}
+
+
+def _modules_in(archive: bytes) -> dict[str, tuple[str, int]]:
+    import zipfile
+
+    with zipfile.ZipFile(io.BytesIO(archive)) as opened:
+        files = sorted((it.filename, it.CRC) for it in opened.infolist() if it.filename.endswith(".py"))
+    modules = {path[:-3].removesuffix("/__init__").replace("/", "."): (path, checksum) for path, checksum in files}
+    modules.pop("__main__", None)  # The script travels by value.
+    return modules
+
+
+def find(source: str) -> Namesakes:
+    sent, found = _sent.get(source, {}), []
+    for name in sent.keys() & sys.modules.keys():
+        (path, checksum), file = sent[name], _file_of(sys.modules.get(name))
+        # The very file that was sent may have been edited since.
+        if file and not f"{file}/".startswith(f"{source}/") and _checksum_of(file) not in (checksum, None):
+            found.append((path, file))
+    return tuple(sorted(found))
+
+
+def _file_of(module: object) -> str | None:
+    """A lazy module would be loaded by any ordinary look at it."""
+    members = ModuleType.__getattribute__(module, "__dict__") if isinstance(module, ModuleType) else {}
+    return file if isinstance(file := members.get("__file__"), str) else None
+
+
+def _checksum_of(file: str) -> int | None:
+    if file not in _checksums:
+        try:
+            with open(file, "rb") as opened:
+                _checksums[file] = zlib.crc32(opened.read())
+        except OSError:
+            _checksums[file] = None
+    return _checksums[file]
+
+
+def refuse(drivers_files: Mapping[str, str]) -> None:
+    """Keeps this process from importing the files that are the keys."""
+    if drivers_files:
+        sys.meta_path.insert(sys.meta_path.index(PathFinder), _Finder(drivers_files))
+
+
+class _Finder:
+    def __init__(self, drivers_files: Mapping[str, str]) -> None:
+        self._drivers_files = drivers_files
+
+    def find_spec(self, name: str, path: Sequence[str] | None = None, _target: object = None, /) -> ModuleSpec | None:
+        spec = PathFinder.find_spec(name, path)
+        if spec and spec.origin and spec.origin in self._drivers_files:
+            raise RuntimeEnvSetupError(
+                f"The driver has imported {name} from {self._drivers_files[spec.origin]}, but the job's runtime_env "
+                "has sent another module of that name. Have the driver import the one that is sent. If they are meant "
+                "to differ, send it in the runtime_env of the task or the actor."
+            )
+        return spec
