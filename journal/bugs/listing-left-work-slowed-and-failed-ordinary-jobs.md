@@ -15,10 +15,6 @@ Any new pid on the machine made the worker judge all its children again. A cance
 
 A worker judges its processes only when their family tree has changed. It joins a cancelled timer before it lists its threads.
 
-**Still open:** an idle child that `atexit` ends, and the helper of an actor that has restarted, fail their job. The worker cannot tell
-either from an upload, and undoing the check would lose those in silence. Work that is handed to a new thread or an orphan after its
-task's end is still missed. No fix was attempted for these.
-
 ## The cost
 
 A timer that was cancelled while at work delays one result by up to 0.5 s. A process that passed for a pool's, and then changes its

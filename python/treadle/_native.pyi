@@ -121,11 +121,19 @@ class Hooks(Protocol):
     def describe_value(self, value: object, refs: list[ObjectRef[Any]], /) -> bytes | None:
         """Returns 16 bytes that stand for an argument in each life of a named run, or `None` if nothing can."""
 
-    def left_processes(self, has_finished: bool, /) -> list[tuple[int, str]]:
-        """The id and the name of each process that finished tasks have left. It is called as a task ends."""
+    def left_processes(self, has_finished: bool, /) -> tuple[list[tuple[int, str]], list[int]]:
+        """The ids and names of the processes that finished tasks have left, and the ids of those that may be killed.
 
-    def left_threads(self, has_finished: bool, /) -> list[tuple[int, str]]:
-        """The same for threads."""
+        Those that are new belong to the task that has just finished, or was cut short.
+        """
+
+    def left_processes_beside_others(
+        self, call: str, began: float, may_have_orphans: bool, /
+    ) -> tuple[list[tuple[int, str]], list[int]]:
+        """The same, as a call finishes while others run. Only what that call may have started is added."""
+
+    def left_threads(self, has_finished: bool | None, /) -> list[tuple[int, str]]:
+        """The ids and names of the threads that finished functions have left. `None` means that no task has ended."""
 
     def has_changed_global(self) -> bool:
         """Whether any task of this worker has changed a global of one of the program's own modules."""
@@ -808,7 +816,7 @@ def note_submitted_job() -> None:
 def watch_mapped_files(copies: str) -> None:
     """Shows the node, ahead of each result, the files in this folder that were written through mappings."""
 
-def note_joined_threads() -> None:
+def announce_left_threads() -> None:
     """Tells the node which of the threads that this worker's tasks had left are still running."""
 
 def announce_hook() -> None:

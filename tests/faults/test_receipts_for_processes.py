@@ -147,3 +147,93 @@ if 0 < counts[0] == counts[-1]:
     crash()
 """
     check(program, 75)
+
+
+HANDING_ON = """
+import concurrent.futures as futures
+touch = lambda name: open(f"{folder}/{name}", "w").close()
+forever = lambda: time.sleep(600)
+
+def wait_for_end(thread):
+    while os.path.exists(f"/proc/{thread}"):
+        time.sleep(0.05)
+"""
+
+
+@pytest.mark.parametrize("is_daemon", [False, True])
+@pytest.mark.parametrize("step", ["threading.Thread(target=forever, daemon=False).start()", "sys.pool.submit(forever)"])
+def test_what_a_left_thread_starts_counts(step, is_daemon, check):
+    program = f"""
+def start():
+    sys.pool = futures.ThreadPoolExecutor()
+    sys.pool.submit(abs, 1).result()
+    (thread := threading.Thread(target=lambda: (wait_for("go"), {step}), daemon={is_daemon})).start()
+    return thread.native_id
+thread = treadle.get(far(start).remote())
+touch("go")
+wait_for_end(thread)
+"""
+    check(HANDING_ON + program, 75)
+
+
+@pytest.mark.parametrize("kind", ["Thread", "Process"])
+@pytest.mark.parametrize("is_new", [False, True])
+@pytest.mark.parametrize(("ending", "status"), [("pass", 75), ("touch('go'); run(lambda: sys.work.result())", 0)])
+def test_work_in_an_executor_counts_until_it_is_done(kind, is_new, ending, status, check):
+    program = f"""
+run = lambda *steps: treadle.get(far(lambda: [step() for step in steps]).remote())
+make = lambda: setattr(sys, "pool", futures.{kind}PoolExecutor(1)) or sys.pool.submit(abs, 1).result()
+wait = f"import os, time\\nwhile not os.path.exists('{{folder}}/go'): time.sleep(0.05)"
+give = lambda: setattr(sys, "work", sys.pool.submit(exec, wait))
+{"run(make, give)" if is_new else "run(make); run(give)"}
+{ending}
+"""
+    check(HANDING_ON + program, status)
+
+
+@pytest.mark.parametrize("prefix", ["", "async "])
+@pytest.mark.parametrize("upload", ["child", "orphan"])
+def test_the_process_of_a_call_counts_although_another_call_goes_on(prefix, upload, check):
+    program = f"""
+import asyncio
+class Service:
+    {prefix}def serve(self):
+        open(f"{{folder}}/began", "w").close()
+        {"await asyncio" if prefix else "time"}.sleep(600)
+    {prefix}def upload(self):
+        ({UPLOADS[upload]})()
+actor = far(Service).options(max_concurrency=2).remote()
+ref = actor.serve.remote()
+wait_for("began")
+treadle.get(actor.upload.remote())
+crash()
+"""
+    check(program, 75)
+
+
+@pytest.mark.parametrize(
+    ("steps", "status"),
+    [("restart(); close()", 0), ("restart()", 75), ("crash()", 75), ("upload(); restart(); close()", 75)],
+)
+def test_a_restart_makes_good_only_what_the_constructor_had_started(steps, status, check):
+    program = f"""
+class Client:
+    def __init__(self):
+        self.server = subprocess.Popen(["sleep", "600"])
+    def run(self, step):
+        return step(self)
+actor = far(Client).options(max_restarts=1, max_task_retries=1).remote()
+run = lambda step: treadle.get(actor.run.remote(step))
+pid = run(lambda _: os.getpid())
+restart = lambda: (os.kill(pid, 9), run(lambda _: None))
+upload = lambda: run(lambda _: ({UPLOADS["child"]})())
+close = lambda: run(lambda it: (it.server.kill(), it.server.wait()))
+{steps}
+"""
+    check(program, status)
+
+
+@pytest.mark.parametrize(("hook", "status"), [("terminate", 0), ("wait", 75)])
+def test_a_process_that_its_program_would_kill_at_exit_does_not_count(hook, status, check):
+    start = f"lambda: bool(atexit.register(subprocess.Popen(['sleep', '600']).{hook}))"
+    check(f"import atexit; treadle.get(far({start}).remote())", status)

@@ -12,6 +12,7 @@ import contextlib
 import os
 import resource
 import signal
+import threading
 import time
 from collections.abc import Container, Iterator
 from pathlib import Path
@@ -77,15 +78,23 @@ def of_this_worker() -> list[int]:
 
 def family_of_this_worker() -> dict[int, list[int]]:
     """Gives the children of the calling worker, with its orphans, and of each descendant. It judges none."""
-    worker, own_number = os.getpid(), _own_number()
-    orphans = [pid for pid, number in _marked_children(os.getppid()) if number == own_number and pid != worker]
-    family = {worker: _own_children() + orphans}
+    worker = os.getpid()
+    family = {worker: _own_children() + orphans_of_this_worker()}
     unread = list(family[worker])
     while unread:
         if (pid := unread.pop()) not in family:
             family[pid] = _children(pid, pid)
             unread += family[pid]
     return family
+
+
+def orphans_of_this_worker() -> list[int]:
+    worker, own_number = os.getpid(), _own_number()
+    return [pid for pid, number in _marked_children(os.getppid()) if number == own_number and pid != worker]
+
+
+def children_of_this_thread() -> list[int]:
+    return _children(os.getpid(), threading.get_native_id())
 
 
 def _own_number() -> int:

@@ -16,7 +16,7 @@ from treadle._serialization import errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
-from treadle._worker import generators, known_modules, lookups, waking, zeroed_arrays
+from treadle._worker import generators, known_modules, left_processes, lookups, waking, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, may_be_a_reruns_lack
 from treadle._worker.wind_down import wind_down
@@ -165,6 +165,7 @@ def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
     if details.is_async:
         from treadle._worker.async_actor_host import AsyncHost
 
+        left_processes.follow_children_of_async_calls()
         return AsyncHost(cls, len(details.concurrency))
     return ActorHost(cls) if details.concurrency == (1,) else ThreadedHost(cls, details.concurrency)
 
@@ -216,7 +217,7 @@ def main(
     try:
         _native.serve(worker.dispatch, worker.cancel, worker.install_packages, worker.run_hook)
         wind_down(worker.close)
-        _native.note_joined_threads()
+        _native.announce_left_threads()  # The worker may exit before the node has seen them end.
     finally:
         _flush_output()
     _native.hand_over()

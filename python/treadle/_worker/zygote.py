@@ -1,6 +1,6 @@
 """The process that workers are forked from: `python -P -m treadle._worker.zygote SOCKET KEY_FILE NODE_ID`.
 
-The node writes `fork N` and `kill N` to the zygote's standard input, and reads `killed N PIDS STARTS NAMES`,
+The node writes `fork N` and `kill N` to the zygote's standard input, and reads `killed N PID:START,... NAMES`,
 `exit N REASON` and `stopped N` from the zygote's descriptor 3. The zygote never starts a
 thread, so a child never inherits a lock that is held. A node may have several zygotes, which differ in the libraries
 that they have imported (see `_runtime_env.preloading`).
@@ -184,16 +184,11 @@ def _start_in_us(pid: int) -> str:
 def _end_leftovers(ended_workers: dict[int, _Child]) -> None:
     """Kills these workers' process groups, and names to the node all that they have left running."""
     may_have_a_pool = {child.number: child.may_have_a_pool for child in ended_workers.values()}
-    left: dict[int, tuple[list[int], set[str]]] = {}
+    left: dict[int, dict[int, str]] = {}
     for pid, number in descendants.left_running(may_have_a_pool, os.getpid()) if ended_workers else ():
-        pids, starts = left.setdefault(number, ([], set()))
-        pids.append(pid)
-        if not (may_have_a_pool[number] and descendants.is_in_a_pool(pid)):
-            starts.add(_start_in_us(pid))
-    reports = [
-        f"killed {number} {','.join(map(str, pids))} {','.join(starts)} {name_processes(pids)}\n"
-        for number, (pids, starts) in left.items()
-    ]
+        is_in_a_pool = may_have_a_pool[number] and descendants.is_in_a_pool(pid)
+        left.setdefault(number, {})[pid] = f"{pid}:{'' if is_in_a_pool else _start_in_us(pid)}"
+    reports = [f"killed {number} {','.join(its.values())} {name_processes([*its])}\n" for number, its in left.items()]
     for pid in ended_workers:
         descendants.kill_group(pid)
     for report in reports:

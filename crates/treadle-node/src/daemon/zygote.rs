@@ -220,12 +220,11 @@ impl Supervisor {
         match verb {
             "stopped" => self.inbox.send(Event::WorkerStopped(worker)).await,
             "killed" => {
-                let (pids, rest) = words.next()?.split_once(' ')?;
-                let (starts, names) = rest.split_once(' ')?;
-                let pids = pids.split(',').filter_map(|it| it.parse().ok()).collect();
-                let starts = starts.split(',').filter_map(|it| it.parse().ok().map(Time)).collect();
+                let (processes, names) = words.next()?.split_once(' ')?;
+                let parse = |(pid, start): (&str, &str)| Some((pid.parse().ok()?, start.parse().ok().map(Time)));
+                let processes = processes.split(',').filter_map(|it| parse(it.split_once(':')?)).collect();
                 self.leftovers
-                    .on_processes_killed(worker, Killed { pids, starts, names: names.to_owned() }, &self.inbox)
+                    .on_processes_killed(worker, Killed { processes, names: names.to_owned() }, &self.inbox)
                     .await
             }
             "exit" => self.report(worker.number, words.next()?).await,

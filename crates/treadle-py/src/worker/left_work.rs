@@ -1,6 +1,7 @@
 //! Tells the node what this worker's finished tasks have left running, ahead of their results.
 //!
-//! `treadle._worker.left_work` makes the lists. A task may take microseconds, so this asks only if they may have changed.
+//! `left_processes` and `left_threads` in `treadle._worker` make the lists.
+//! A task may take microseconds, so this asks only if they may have changed.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,7 +9,9 @@ use std::time::Duration;
 use std::{fs, process};
 
 use pyo3::prelude::*;
+use treadle_core::protocol::ids::{AttemptId, RecordId};
 use treadle_core::protocol::message::LeftRunning;
+use treadle_core::protocol::time::Time;
 
 use super::effects::holdings::{faults_of_reaped_children, has_children};
 use crate::hooks;
@@ -20,6 +23,7 @@ const LEAST_RUN_TIME: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Default)]
 struct Look {
+    number: u64,
     left: LeftRunning,
     /// A process can become an orphan only if a child has ended.
     faults_of_children: i64,
@@ -41,63 +45,91 @@ fn last_pid() -> Option<u32> {
     fs::read_to_string("/proc/sys/kernel/ns_last_pid").ok()?.trim().parse().ok()
 }
 
-/// `has_finished` is false for a task that was cut short, whose leftovers are no loss. `has_threads` is false for an actor,
-/// whose threads are meant to end with it.
-pub fn on_task_ended(
-    py: Python<'_>,
-    session: &Session,
-    took: Duration,
-    has_finished: bool,
-    has_threads: bool,
-) -> PyResult<()> {
-    let last = lock(&LAST).clone().unwrap_or_default();
-    let may_have_changed = IS_SUBMITTED.load(Ordering::Relaxed)
-        || took >= LEAST_RUN_TIME
-        || has_threads
-        || !last.left.processes.is_empty()
-        || !last.left.threads.is_empty();
+pub struct EndedTask {
+    pub task: RecordId,
+    pub began: Time,
+    pub took: Duration,
+    /// This is false for a task that was cut short, whose leftovers are no loss.
+    pub has_finished: bool,
+    /// This is false for an actor, whose threads are meant to end with it.
+    pub has_threads: bool,
+    /// This is set if the task has made an actor.
+    pub constructor: Option<AttemptId>,
+}
+
+pub fn on_task_ended(py: Python<'_>, session: &Session, ended: EndedTask) -> PyResult<()> {
+    let EndedTask { task, began, took, has_finished, has_threads, constructor } = ended;
+    let has_left_work =
+        || lock(&LAST).as_ref().is_some_and(|it| !it.left.processes.is_empty() || !it.left.threads.is_empty());
+    let may_have_changed =
+        IS_SUBMITTED.load(Ordering::Relaxed) || took >= LEAST_RUN_TIME || has_threads || has_left_work();
     if !IS_DUE.fetch_or(may_have_changed, Ordering::Relaxed) && !may_have_changed {
         return Ok(());
     }
-    let (has_children, faults_of_children) = (has_children(), faults_of_reaped_children());
-    let last_pid = has_children.then(last_pid).flatten();
-    let may_have_new_child = has_children && (last_pid.is_none() || last_pid != last.last_pid);
-    let must_list_processes = may_have_new_child || faults_of_children != last.faults_of_children;
-    // Another call of an actor may be waiting for a process that it has started. The last call to end looks for all of them.
-    let must_wait = || PyResult::Ok(has_finished && session.state()?.running.len() > 1);
-    if must_wait()? {
-        return Ok(());
-    }
-    if !must_list_processes && !has_threads && last.left.threads.is_empty() {
-        IS_DUE.store(false, Ordering::Relaxed);
-        return Ok(());
-    }
-    let list = |hook, new_ones_count: bool| hooks::call(py, hook, (new_ones_count,))?.extract::<Vec<(u32, String)>>();
-    let processes =
-        if must_list_processes { list("left_processes", has_finished)? } else { last.left.processes.clone() };
-    let threads = list("left_threads", has_finished && has_threads)?;
-    if must_wait()? {
-        return Ok(());
-    }
-    let has_changed = processes != last.left.processes || threads != last.left.threads;
-    let left = LeftRunning { worker: process::id(), processes, threads };
-    if has_changed {
-        session.with(|owner| owner.announce_left_running(left.clone()))?;
-    }
-    IS_DUE.store(false, Ordering::Relaxed);
-    *lock(&LAST) = Some(Look { left, faults_of_children, last_pid });
+    revise(session, |look| {
+        let (has_children, faults_of_children) = (has_children(), faults_of_reaped_children());
+        let last_pid = has_children.then(last_pid).flatten();
+        let may_have_new_child = has_children && (last_pid.is_none() || last_pid != look.last_pid);
+        let may_have_orphans = faults_of_children != look.faults_of_children;
+        // Another call of an actor may be waiting for a process that it has started. The last call to end looks for all of them.
+        let is_beside_others = has_finished && session.state()?.running.len() > 1;
+        let left = &mut look.left;
+        if may_have_new_child || may_have_orphans {
+            let listing = if is_beside_others {
+                hooks::call(
+                    py,
+                    "left_processes_beside_others",
+                    (task.to_string(), began.0 as f64 / 1e6, may_have_orphans),
+                )
+            } else {
+                hooks::call(py, "left_processes", (has_finished,))
+            };
+            (left.processes, left.excused) = listing?.extract()?;
+        }
+        if has_threads || !left.threads.is_empty() {
+            left.threads = hooks::call(py, "left_threads", (has_finished && has_threads,))?.extract()?;
+        }
+        if constructor.is_some() {
+            let earlier = lock(&LAST).clone().unwrap_or_default().left.processes;
+            left.of_constructor =
+                left.processes.iter().map(|it| it.0).filter(|pid| earlier.iter().all(|it| it.0 != *pid)).collect();
+            left.constructor = constructor.filter(|_| !left.of_constructor.is_empty());
+        }
+        if !is_beside_others {
+            (look.faults_of_children, look.last_pid) = (faults_of_children, last_pid);
+            IS_DUE.store(false, Ordering::Relaxed);
+        }
+        Ok(())
+    })
+}
+
+#[pyfunction]
+pub fn announce_left_threads(py: Python<'_>) -> PyResult<()> {
+    let session = crate::session::connect::current(py)?;
+    revise(&session, |look| {
+        look.number += 1; // Another thread may be about to announce work that has just ended.
+        look.left.threads = hooks::call(py, "left_threads", (None::<bool>,))?.extract()?;
+        Ok(())
+    })?;
+    session.flush();
     Ok(())
 }
 
-/// The worker has waited for its threads, and may exit before the node has seen them end.
-#[pyfunction]
-pub fn note_joined_threads(py: Python<'_>) -> PyResult<()> {
-    let Some(Look { mut left, .. }) = lock(&LAST).clone().filter(|it| !it.left.threads.is_empty()) else {
-        return Ok(());
-    };
-    left.threads = hooks::call(py, "left_threads", (false,))?.extract()?;
-    let session = crate::session::connect::current(py)?;
-    session.with(|owner| owner.announce_left_running(left))?;
-    session.flush();
-    Ok(())
+/// `change` may give up the GIL. It is repeated if another thread has had news meanwhile, so that no older list replaces a newer.
+fn revise(session: &Session, change: impl Fn(&mut Look) -> PyResult<()>) -> PyResult<()> {
+    loop {
+        let last = lock(&LAST).clone().unwrap_or_default();
+        let mut look = last.clone();
+        change(&mut look)?;
+        look.number += u64::from(look.left != last.left);
+        if lock(&LAST).as_ref().is_none_or(|it| it.number == last.number) {
+            if look.left != last.left {
+                session.with(|owner| {
+                    owner.announce_left_running(LeftRunning { worker: process::id(), ..look.left.clone() })
+                })?;
+            }
+            *lock(&LAST) = Some(look);
+            return Ok(());
+        }
+    }
 }

@@ -20,13 +20,13 @@ use treadle_core::Map;
 use treadle_core::job_history::choose_replicas;
 use treadle_core::node::Event;
 use treadle_core::protocol::frame::Frame;
-use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
+use treadle_core::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::time::Time;
 use treadle_net::loss_notices::{self, LOSS_PREFIX};
 
 use super::copy_search::{find_written, names_of_copies};
-use super::left_work::LeftWork;
+use super::left_work::{Killed, LeftWork, Work};
 use super::receipts::Custodian;
 use super::{Config, Context, JobReply, JobRequest, LONGEST_WAIT_FOR_DISK, TIME_FOR_LAST_PUSH, routed};
 use crate::daemon::admin::{self, Request};
@@ -57,12 +57,18 @@ pub enum Lost {
     /// The copies could not be searched.
     Unknown,
     Processes(String),
-    /// Those processes again, if they were no pool, and their tasks had all returned. Nothing does their work again.
-    Work(String),
+    /// Those processes again, if they were no pool, and their tasks had all returned.
+    Work(Work),
     /// Such work that was still running at its node's last word.
-    Running(String),
+    Running(Work),
     /// Nothing is lost, but the files in this folder are not where the driver would look for them.
     Elsewhere(String),
+}
+
+impl Lost {
+    pub fn constructor(&self) -> Option<AttemptId> {
+        if let Self::Work(work) | Self::Running(work) = self { work.constructor } else { None }
+    }
 }
 
 impl Loss {
@@ -94,7 +100,7 @@ impl fmt::Display for Loss {
                 f,
                 "The node at {address} could not search the job's copy of its folder, so files that tasks wrote there may be lost."
             ),
-            Lost::Work(names) | Lost::Running(names) => write!(
+            Lost::Work(Work { names, .. }) | Lost::Running(Work { names, .. }) => write!(
                 f,
                 "What finished tasks had left running at {address} was killed, so its work may be cut short: {names}. Have the \
                  task wait for such a process."
@@ -129,15 +135,6 @@ struct State {
     /// Those of them that are part of a submitted job have one of these.
     custodians: Map<JobId, Arc<Custodian>>,
     losses: VecDeque<Loss>,
-}
-
-/// The processes that a zygote has killed with a worker.
-#[derive(Debug, Default)]
-pub struct Killed {
-    pub pids: Vec<u32>,
-    /// The time at which each of them started, unless it was part of a pool.
-    pub starts: Vec<Time>,
-    pub names: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -182,14 +179,20 @@ impl Leftovers {
         let (mut job, mut killed) = (None, None);
         self.state
             .send_modify(|it| (job, killed) = (it.job_of_worker.get(&worker).copied(), it.killed_with.remove(&worker)));
-        let (Some(job), Killed { pids, starts, names }) = (job, killed.unwrap_or_default()) else { return };
-        let announced = self.state.borrow().left_by.get(&worker).map(|it| it.names_of_lost(&pids));
-        let found_by_zygote = starts.iter().any(|&it| !was_cut_short(it)).then_some(names);
-        if let Some(names) = found_by_zygote.or(announced.clone().flatten()) {
-            self.pass_on(self.loss(job, Lost::Work(names)));
+        let Some(job) = job else { return };
+        let has_announced = self.state.borrow().left_by.contains_key(&worker);
+        let lost = self
+            .state
+            .borrow()
+            .left_by
+            .get(&worker)
+            .unwrap_or(&LeftWork::default())
+            .lost(killed.unwrap_or_default(), was_cut_short);
+        if let Some(work) = lost {
+            self.pass_on(self.loss(job, Lost::Work(work)));
         }
         self.state.send_modify(|it| _ = (it.job_of_worker.remove(&worker), it.left_by.remove(&worker)));
-        if let Some(custodian) = announced.and(self.custodian_of(job)) {
+        if let Some(custodian) = self.custodian_of(job).filter(|_| has_announced) {
             tokio::spawn(async move { custodian.send(false).await });
         }
         self.advance(job, |stage| match stage {
@@ -215,6 +218,9 @@ impl Leftovers {
                 }
                 state.left_by.entry(worker).or_default().replace(left);
             });
+            if let Some((custodian, constructor)) = self.custodian_of_worker(worker).zip(left.constructor) {
+                custodian.note_constructor(constructor);
+            }
             self.send_statement_for(worker).await;
         }
         if frame.reports_a_halt() {
@@ -224,12 +230,14 @@ impl Leftovers {
 
     async fn send_statement_for(&self, worker: OwnerId) {
         if let Some(custodian) = self.custodian_of_worker(worker) {
+            // Work that has ended may have written files, and no result need follow it.
+            custodian.clear_result().await;
             custodian.send(false).await;
         }
     }
 
     async fn follow_work_of(self, worker: OwnerId) -> Option<()> {
-        let names = || self.state.borrow().left_by.get(&worker).map(LeftWork::names);
+        let names = || self.state.borrow().left_by.get(&worker).map(LeftWork::running);
         loop {
             sleep(LOOK_AT_LEFT_WORK_EVERY).await;
             let before = names()?;
@@ -250,13 +258,15 @@ impl Leftovers {
     }
 
     pub fn has_running_work(&self) -> bool {
-        self.state.borrow().left_by.values().any(|it| it.names().is_some())
+        self.state.borrow().left_by.values().any(|it| it.running().is_some())
     }
 
-    pub(super) fn running_work(&self, job: JobId) -> Option<Lost> {
+    pub(super) fn running_work(&self, job: JobId) -> impl Iterator<Item = Lost> + use<> {
         let state = self.state.borrow();
-        let mut of_job = state.left_by.iter().filter(|(worker, _)| state.job_of_worker.get(worker) == Some(&job));
-        of_job.find_map(|(_, work)| work.names()).map(Lost::Running)
+        let of_job = state.left_by.iter().filter(|(worker, _)| state.job_of_worker.get(worker) == Some(&job));
+        // One example is enough, apart from what restarts may make good.
+        let running = of_job.filter_map(|(_, work)| work.running());
+        Map::from_iter(running.map(|it| (it.constructor, it))).into_values().map(Lost::Running)
     }
 
     pub fn workers(&self) -> Vec<OwnerId> {
@@ -275,7 +285,8 @@ impl Leftovers {
 
     pub fn keep(&self, loss: Loss) {
         self.state.send_modify(|state| {
-            let is_alike = |it: &&Loss| it.job == loss.job && discriminant(&it.what) == discriminant(&loss.what);
+            let kind = |it: &Loss| (it.job, discriminant(&it.what), it.what.constructor());
+            let is_alike = |it: &&Loss| kind(it) == kind(&loss);
             if state.losses.iter().filter(is_alike).count() < MOST_KEPT_OF_A_KIND {
                 state.losses.push_front(loss);
                 state.losses.truncate(MOST_KEPT);

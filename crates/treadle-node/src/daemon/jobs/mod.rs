@@ -47,8 +47,9 @@ use treadle_net::Link;
 use treadle_net::courier::TIME_TO_COPY;
 
 use self::census::{Intents, Sighting, Subject};
+pub(super) use self::left_work::Killed;
 pub use self::leftovers::CODE;
-pub(super) use self::leftovers::{Killed, Leftovers, leave_losses};
+pub(super) use self::leftovers::{Leftovers, leave_losses};
 use self::leftovers::{Loss, losses_for_driver};
 use self::lives::Standbys;
 pub use self::once::{Acceptance, Submitted};

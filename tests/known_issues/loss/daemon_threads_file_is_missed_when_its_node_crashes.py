@@ -1,6 +1,7 @@
 # shows: sometimes
-"""A task leaves a thread that writes in the copy of the job's folder after the task has returned. Its node is then killed before any other
-task ends there, and the job succeeds. With `--control` the node lives.
+"""A task leaves a daemon thread that writes in the copy of the job's folder after the task has returned.
+Its node is then killed before any other task ends there, and the job succeeds.
+With `--control` the node lives.
 """
 
 import sys
@@ -14,7 +15,7 @@ import os, sys, threading, time, treadle
 project = sys.argv[1]
 treadle.init(runtime_env={"working_dir": project})
 script = f"until [ -e {project}/go ]; do sleep 0.05; done; echo 1 > result; touch {project}/written"
-treadle.get(treadle.remote(resources={"far": 1})(lambda: threading.Thread(target=os.system, args=[script]).start()).remote())
+treadle.get(treadle.remote(resources={"far": 1})(lambda: threading.Thread(target=os.system, args=[script], daemon=True).start()).remote())
 open(f"{project}/go", "w").close()
 while not os.path.exists(f"{project}/written"):
     time.sleep(0.05)

@@ -1,0 +1,164 @@
+"""Lists the threads, and the work in executors, that a worker's finished functions have left.
+
+What those start in turn is left too. The node is told of that before its starter can end.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import gc
+import os
+import sys
+import threading
+import weakref
+from typing import TYPE_CHECKING, Any
+
+from treadle import _native
+from treadle._session import current
+from treadle.exceptions import RayError
+
+if TYPE_CHECKING:
+    from concurrent.futures import Future
+
+_THREAD_POOLS = "concurrent.futures.thread"
+_PROCESS_POOLS = ("concurrent.futures.process", "joblib.externals.loky.process_executor", "loky.process_executor")
+_LONGEST_WAIT_FOR_TIMER_SECONDS = 0.5
+# This attribute of a thread says whether its task has finished, or was cut short. A subclass need not be hashable.
+_IS_LEFT = "_treadle_is_left"
+
+_worker = 0
+_awaited_timers: weakref.WeakSet[threading.Timer] = weakref.WeakSet()
+# The unfinished work that thread pools were given since the last task ended.
+_new_futures: set[Future[Any]] = set()
+_judged_futures: weakref.WeakSet[Future[Any]] = weakref.WeakSet()
+_left_futures: set[Future[Any]] = set()
+
+
+def left_threads(has_finished: bool | None) -> list[tuple[int, str]]:
+    """Implements `Hooks.left_threads`."""
+    if has_finished is not None:
+        _judge_new_work(has_finished)
+    left = (it for it in threading.enumerate() if vars(it).get(_IS_LEFT) and _holds_work(it))
+    named = [(it.native_id, f"the thread {it.name!a}") for it in left if it.native_id]
+    if any(not future.done() for future in list(_left_futures)):
+        named.append((os.getpid(), "the work in an executor"))
+    return named
+
+
+def _judge_new_work(has_finished: bool) -> None:
+    if has_finished:
+        _follow_threads()
+        if any(thread.is_alive() for thread in listed(_THREAD_POOLS, "_threads_queues")):
+            _follow_thread_pools()
+    for thread in threading.enumerate():
+        if thread is not threading.main_thread():
+            vars(thread).setdefault(_IS_LEFT, has_finished)
+        if has_finished:
+            _await_if_cancelled_timer(thread)
+    futures = list(_new_futures)
+    _new_futures.difference_update(futures)
+    futures += [item.future for pool in process_pools() for item in list(pool.pending_work_items.values())]
+    for future in futures:
+        if future not in _judged_futures:
+            _judged_futures.add(future)
+            if has_finished and not future.done():
+                _leave(future)
+
+
+def _holds_work(thread: threading.Thread) -> bool:
+    """A daemon may be killed at any time, and an executor's thread outlives the work that it is given."""
+    return not (
+        thread.daemon
+        or type(thread).__module__ in _PROCESS_POOLS
+        or getattr(vars(thread).get("_target"), "__module__", None) == _THREAD_POOLS
+    )
+
+
+def _await_if_cancelled_timer(thread: threading.Thread) -> None:
+    """A cancelled timer needs only the GIL to end. One that was cancelled too late is waited for only once."""
+    if isinstance(thread, threading.Timer) and thread.finished.is_set() and thread not in _awaited_timers:
+        _awaited_timers.add(thread)
+        with contextlib.suppress(RuntimeError):  # Another thread is still starting it.
+            thread.join(0 if thread.daemon else _LONGEST_WAIT_FOR_TIMER_SECONDS)
+
+
+def _works_for_a_finished_task() -> bool:
+    """A thread that holds no work of its own may be serving the task that runs now."""
+    thread = threading.current_thread()
+    if not vars(thread).get(_IS_LEFT) or os.getpid() != _worker:
+        return False
+    return _holds_work(thread) or (current.actor is None and _native.current_task() is None)
+
+
+@functools.cache
+def _follow_threads() -> None:
+    global _worker
+    _worker, start = os.getpid(), threading.Thread.start
+
+    @functools.wraps(start)
+    def start_and_tell(thread: threading.Thread) -> None:
+        if is_left := _works_for_a_finished_task():
+            vars(thread)[_IS_LEFT] = True
+        start(thread)
+        if (is_left or vars(thread).get(_IS_LEFT)) and _holds_work(thread):
+            _tell_node()
+
+    threading.Thread.start = start_and_tell  # type: ignore[method-assign,assignment]
+
+
+@functools.cache
+def _follow_thread_pools() -> None:
+    module = sys.modules[_THREAD_POOLS]
+    submit = module.ThreadPoolExecutor.submit
+
+    @functools.wraps(submit)
+    def submit_and_note(*args: Any, **kwargs: Any) -> Future[Any]:
+        future: Future[Any] = submit(*args, **kwargs)
+        if _works_for_a_finished_task():
+            was_idle = not _left_futures
+            _leave(future)
+            if was_idle:
+                _tell_node()
+        else:
+            _note_new(future)
+        return future
+
+    module.ThreadPoolExecutor.submit = submit_and_note
+    # A pool has no list of the work that it was given before.
+    for item in gc.get_referrers(module._WorkItem):
+        if type(item) is module._WorkItem and hasattr(item, "future"):
+            _note_new(item.future)
+
+
+def _note_new(future: Future[Any]) -> None:
+    _new_futures.add(future)
+    future.add_done_callback(_new_futures.discard)
+
+
+def _leave(future: Future[Any]) -> None:
+    _left_futures.add(future)
+    future.add_done_callback(_take_back)
+
+
+def _take_back(future: Future[Any]) -> None:
+    _left_futures.discard(future)
+    if not _left_futures:
+        _tell_node()
+
+
+def _tell_node() -> None:
+    with contextlib.suppress(RayError):  # The worker has left its cluster.
+        _native.announce_left_threads()
+
+
+def process_pools() -> list[Any]:
+    """Returns the threads that manage them."""
+    return [thread for module in _PROCESS_POOLS for thread in listed(module, "_threads_wakeups")]
+
+
+def listed(module: str, name: str) -> list[Any]:
+    """Copies a module's collection, if the module is in use. Another thread may be changing that."""
+    while True:
+        with contextlib.suppress(RuntimeError):
+            return list(getattr(sys.modules.get(module), name, ()))

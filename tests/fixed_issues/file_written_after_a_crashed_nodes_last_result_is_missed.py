@@ -1,0 +1,31 @@
+"""A task leaves a thread that writes in the copy of the job's folder after the task has returned. Its node is then killed before any other
+task ends there, and the job succeeds. With `--control` the node lives.
+"""
+
+import sys
+import tempfile
+
+from faultkit import Fleet
+from support.command import attempt
+
+PROGRAM = """
+import os, sys, threading, time, treadle
+project = sys.argv[1]
+treadle.init(runtime_env={"working_dir": project})
+script = f"until [ -e {project}/go ]; do sleep 0.05; done; echo 1 > result; touch {project}/written"
+treadle.get(treadle.remote(resources={"far": 1})(lambda: threading.Thread(target=os.system, args=[script]).start()).remote())
+open(f"{project}/go", "w").close()
+while not os.path.exists(f"{project}/written"):
+    time.sleep(0.05)
+if sys.argv[2:]:
+    os.kill(int(sys.argv[2]), 9)
+"""
+
+with Fleet() as fleet, tempfile.TemporaryDirectory() as project:
+    [home] = fleet.start()
+    [far] = fleet.start(resources="far=1")
+    victim = [] if "--control" in sys.argv else [str(far.pid)]
+    done = attempt("submit", "--address", home.address, "--", "python", "-c", PROGRAM, project, *victim)
+assert done.returncode in (0, 75), done
+print("ok: the job has failed" if done.returncode else "BUG: the job succeeded, and its thread's file is gone")
+sys.exit(int(not done.returncode))
