@@ -22,7 +22,7 @@ showed a writer's handler deleting the winner's output.
 | Have each worker with leftovers ask about all their ancestors | It needs no chain of living workers. But the answer does not tell a superseded attempt from one that met a transient error, whose own children run on. |
 | Send `CancelChildrenOf` | It would cancel a task whose ref an actor has been given. |
 
-The news stops at a worker that has crashed or exited, and each worker remembers 4,096 children. Such tasks run to their end, as before.
+The news can stop at a worker that has crashed or exited ([a later fix](news-of-a-loser-stopped-at-an-idle-worker.md) says when), and each worker remembers 4,096 children. Such tasks run to their end, as before.
 
 ## The cost
 

@@ -147,6 +147,34 @@ def test_what_the_finished_children_of_a_loser_have_left_is_stopped_unless_it_is
         assert treadle.get(keeper.call.remote(lambda items: treadle.get(items[0][0]))) == "kept"
 
 
+def test_what_a_loser_has_left_is_stopped_although_the_worker_in_between_has_gone(log, gate):
+    @treadle.remote(num_cpus=0)
+    def grandchild():
+        after.options(num_cpus=0).remote(gate)
+
+    @treadle.remote(num_cpus=0, max_calls=1)
+    def child():
+        treadle.get(grandchild.remote())
+        return os.getpid()
+
+    @treadle.remote(idempotent=True)
+    def parent():
+        if not log.lines():
+            log.add(f"{os.getpid()} {treadle.get(child.remote())}")
+            time.sleep(600)
+
+    with connected_fleet(1) as fleet:
+        ref = parent.remote()
+        [left] = gate.wait_for()
+        log.wait_for(1)
+        loser, between = map(int, log.lines()[0].split())
+        eventually(lambda: is_gone(between))
+        fleet.members[0].freeze_worker(loser)
+        treadle.get(ref, timeout=60)
+        fleet.members[0].thaw()
+        eventually(lambda: is_gone(left))
+
+
 @pytest.mark.usefixtures("idempotent_job")
 def test_a_job_is_idempotent_for_its_nested_tasks_too_and_counts_their_repeats(gate):
     with connected_fleet(1, cpus=2) as fleet:

@@ -177,8 +177,10 @@ impl Owner {
         abandoned.retain(|&(id, policy)| {
             let Some(task) = tasks.get(id).filter(|_| objects[id].is_pending()) else {
                 let is_lent = objects.borrowers().of(id).next().is_some();
-                if !is_lent && let Some(ran_in) = worker.descendants().take_worker_of(id) {
-                    ctx.send_to_owner(ran_in, OwnerToOwner::AbandonChildrenOf(id, policy));
+                if !is_lent {
+                    for (task, ran_in) in worker.descendants().take_work_left_by(id) {
+                        ctx.send_to_owner(ran_in, OwnerToOwner::AbandonChildrenOf(task, policy));
+                    }
                 }
                 return is_lent;
             };

@@ -290,10 +290,10 @@ impl Owner {
                 report = passed;
             }
             let Self { ctx, objects, placement, tasks, .. } = self;
-            if let Some(worker) = report.borrower.filter(|_| !ctx.is_driver())
+            if let Some(caveats) = report.caveats.as_ref().filter(|it| !it.left_work.is_empty() && !ctx.is_driver())
                 && tasks.get(report.attempt_id.record).is_some_and(|task| task.template.kind == Kind::Function)
             {
-                self.worker.descendants().on_child_ended(report.attempt_id.record, worker);
+                self.worker.descendants().on_child_ended(report.attempt_id.record, &caveats.left_work);
             }
             let (attempt_id, cause) = (report.attempt_id, report.exception().and_then(|it| stored_cause_in(it)));
             self.progress_reporter.profiler.on_report(ctx, tasks, node, &report);

@@ -126,7 +126,7 @@ impl Tasks {
         }
         self.fail_to_start(ctx, objects, placement, id, failure);
         // A rerun is refused all its subtasks for these nodes, even those that this run has had done there.
-        Some(Caveats { refused_nodes: nodes?.into_iter().collect(), may_not_repeat: true })
+        Some(Caveats { refused_nodes: nodes?.into_iter().collect(), may_not_repeat: true, ..Caveats::default() })
     }
 
     /// Finishes the constructor of an actor that has died, if that constructor was ever submitted. The actor's record is

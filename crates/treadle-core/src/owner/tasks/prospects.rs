@@ -43,7 +43,7 @@ impl Tasks {
     }
 
     /// Call this before the report that has the caveats is acted on. The node has made whatever copy they call for.
-    pub fn note_caveats(&mut self, attempt_id: AttemptId, Caveats { may_not_repeat, refused_nodes }: Caveats) {
+    pub fn note_caveats(&mut self, attempt_id: AttemptId, Caveats { may_not_repeat, refused_nodes, .. }: Caveats) {
         if !self.in_flight.contains(attempt_id.task()) {
             return;
         }

@@ -680,6 +680,7 @@ impl Worker {
         let calls_kept = (could_be_overtaken && running.kind == Kind::Method && !running.may_be_passed)
             .then(|| self.drop_unstarted_calls(task.owner));
         let has_left_children = self.remember_children(objects, task, &running.children);
+        self.report_left_work(ctx, objects, task, &mut running, &result, has_left_children);
         let is_named = objects.start_registering_new_refs() || running.kind == Kind::Actor || has_left_children;
         let borrower = is_named.then_some(ctx.id());
         self.last_to_keep_refs = borrower.map(|_| attempt_id).or(self.last_to_keep_refs);
@@ -704,6 +705,29 @@ impl Worker {
         }
         if self.is_tainted {
             self.children_of_orphan.extend(&running.children);
+        }
+    }
+
+    fn report_left_work(
+        &mut self,
+        ctx: &Context,
+        objects: &Objects,
+        task: RecordId,
+        running: &mut RunningTask,
+        result: &AttemptResult,
+        has_left_children: bool,
+    ) {
+        let returns_refs =
+            running.yielded_items > 0 || matches!(result, AttemptResult::Succeeded(TaskOutput { nested: Some(_), .. }));
+        // Nothing shows whose work a kept thread's tasks do.
+        let is_unclear = returns_refs || self.has_leftover_thread;
+        let may_be_lent = |child| is_unclear || objects.borrowers().of(child).next().is_some();
+        let mut left_work = self.descendants.take_for_report(task, may_be_lent);
+        if has_left_children || self.descendants.may_children_have_left_any(task) {
+            left_work.push((task, ctx.id()));
+        }
+        if running.kind == Kind::Function && !task.owner.is_driver() && !left_work.is_empty() {
+            running.caveats.get_or_insert_default().left_work = left_work;
         }
     }
 

@@ -142,7 +142,7 @@ pub struct AttemptReport {
     pub caveats: Option<Box<Caveats>>,
 }
 
-/// What an attempt or one of its descendants has met that bears on its task's reruns.
+/// What an attempt or one of its descendants has met that bears on its task's reruns, and what they have left.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Caveats {
     /// Even a deterministic task may not give these bytes again. It has used an actor that was found by name, whose end its
@@ -150,6 +150,8 @@ pub struct Caveats {
     pub may_not_repeat: bool,
     /// The lost nodes that tasks or actors were tied to, and for which they were refused.
     pub refused_nodes: BTreeSet<NodeId>,
+    /// The finished functions that have left unfinished tasks, each with the worker that can have those stopped.
+    pub left_work: Vec<(RecordId, OwnerId)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
