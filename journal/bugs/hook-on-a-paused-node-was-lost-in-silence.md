@@ -14,7 +14,9 @@ The driver knew of a hook only once the actor said that it had begun, which a si
 
 An actor's creator lists it with the driver when it is constructed, and says when it has ended, or has crashed or been killed. The hook counts as lost from the end until the actor says otherwise. So do those of its own actors, and of a silent task's (`owner/actors/hooks.rs`).
 
-A silent task's actors count only if the task had ended. A black-box test of this fix found that a lost machine otherwise failed a job whose retry had done all the work.
+A black-box test of this fix found that a lost machine failed a job whose retry had done all the work. a6859e74 then excused the actors of every task that fell silent before its end,
+which hid their loss if nothing replaced that task. Now a task's owner tells the driver when it replaces an attempt, and only that attempt's actors are excused.
+So are those of a subtask whose submitter is lost too: nobody is left to speak for it, and its parent is replaced or fails with an error.
 
 ## The cost
 
@@ -22,6 +24,6 @@ Three more small messages for each actor with a hook. A submitted job now fails 
 
 ## The test
 
-`test_every_hook_that_a_silence_keeps_from_running_is_reported`, in `tests/faults/test_endings_in_silence.py`.
+`test_every_hook_that_a_silence_keeps_from_running_is_reported` and `test_only_a_replaced_attempts_actors_owe_no_hook`, in `tests/faults/test_endings_in_silence.py`.
 
 In `tests/fixed_issues`: `lost_machine_fails_a_job_whose_task_was_retried.py`.

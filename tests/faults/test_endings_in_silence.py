@@ -9,6 +9,7 @@ import treadle
 from support import eventually
 from support.fleets import connected_fleet
 from treadle.exceptions import ActorDiedError, TaskCancelledError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 pytestmark = pytest.mark.treadle_only("this is Treadle's handling of silence")
 
@@ -33,6 +34,11 @@ def task_on(node, function, **options):
     return treadle.remote(num_cpus=0, resources={node: 1}, **options)(function).remote
 
 
+def reported_actors(capsys):
+    reports = [line for line in capsys.readouterr().err.splitlines() if "A last call may be lost" in line]
+    return {line.split(" Actor ")[1].split()[0] for line in reports}
+
+
 def test_every_hook_that_a_silence_keeps_from_running_is_reported(tmp_path, monkeypatch, capsys):
     """The cases share one silence, because each takes 15 s."""
     monkeypatch.setenv("TREADLE_JOB_FAILURES", str(tmp_path / "failures"))
@@ -52,10 +58,45 @@ def test_every_hook_that_a_silence_keeps_from_running_is_reported(tmp_path, monk
         treadle.kill(killed)
         del parent, paused, dropped, killed
         treadle.shutdown()
-    reports = [line for line in capsys.readouterr().err.splitlines() if "A last call may be lost" in line]
-    named = {line.split(" Actor ")[1].split()[0] for line in reports}
-    assert named == {"OfASilentActor", "InAPausedProcess", "OnASilentNode", "OfATask", "OfASilentTask"}
+    assert reported_actors(capsys) == {
+        "OfASilentActor",
+        "InAPausedProcess",
+        "OnASilentNode",
+        "OfATask",
+        "OfASilentTask",
+    }
     assert "a last call may be lost" in (tmp_path / "failures").read_text()
+
+
+def test_only_a_replaced_attempts_actors_owe_no_hook(gate, tmp_path, capsys):
+    def work(name, silent):
+        if treadle.get_runtime_context().get_node_id() == silent:
+            _writer = on("near", hooked(name))
+            # The driver has heard of the actor once it has answered a later question of this worker's.
+            treadle.get(questions[name])
+            (tmp_path / name).touch()
+            gate.hold()
+
+    def delegate(name, silent):
+        if treadle.get_runtime_context().get_node_id() == silent:
+            treadle.get(task_on("far", work)(name, silent))
+
+    def start(function, name, retries):
+        place = NodeAffinitySchedulingStrategy(far.node_id, soft=True)
+        task = treadle.remote(num_cpus=0, max_retries=retries, scheduling_strategy=place)(function)
+        return task.remote(name, far.node_id)
+
+    with connected_fleet(1, resources="near=20") as fleet:
+        [far] = fleet.start(resources="far=20")
+        questions = {name: treadle.put(name) for name in ["Abandoned", "Replaced", "OfAReplacedParent"]}
+        abandoned = start(work, "Abandoned", 0)
+        replaced = [start(work, "Replaced", 1), start(delegate, "OfAReplacedParent", 1)]
+        eventually(lambda: all((tmp_path / name).exists() for name in questions), 60)
+        far.freeze()
+        treadle.get(replaced)
+        assert abandoned.future().exception()
+        treadle.shutdown()
+    assert reported_actors(capsys) == {"Abandoned"}
 
 
 def test_a_worker_stays_until_its_kill_its_cancellation_and_the_end_of_its_actor_have_arrived(gate, tmp_path):

@@ -414,6 +414,7 @@ impl Owner {
         if !self.objects.contains(actor) {
             self.actors.register(&mut self.objects, actor, is_named);
         }
+        self.actors.set_made_by(actor, self.worker.attempt_of_running_function());
         self.worker.last_calls_mut().announce(&mut self.ctx, false);
         // Another process may have found the actor by its name, and killed it already.
         if self.actors.is_alive(actor) {

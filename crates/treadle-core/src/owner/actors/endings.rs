@@ -37,6 +37,7 @@ impl Endings {
         match news {
             EndingNews::Listed(worker, listed) => self.hooks.list(ctx, worker, *listed),
             EndingNews::Excused(worker) => self.hooks.excuse(worker),
+            EndingNews::ReplacedBy(attempt) => self.hooks.on_replaced_by(attempt),
             EndingNews::Began(actor, class) => {
                 self.hooks.on_begun(worker, actor);
                 self.under_way.insert(worker, actor_name(&class, actor));
@@ -78,7 +79,13 @@ impl Endings {
     }
 
     pub fn watched_workers(&self) -> impl Iterator<Item = OwnerId> {
-        self.under_way.keys().chain(&self.awaited).chain(&self.flushing).copied().chain(self.hooks.ended())
+        self.under_way
+            .keys()
+            .chain(&self.awaited)
+            .chain(&self.flushing)
+            .copied()
+            .chain(self.hooks.ended())
+            .chain(self.hooks.running_creators())
     }
 
     pub fn ask_for_last_reports(&mut self, ctx: &mut Context, objects: &Objects) {

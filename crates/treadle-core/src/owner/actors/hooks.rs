@@ -7,7 +7,7 @@ use super::Actors;
 use crate::Map;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
-use crate::protocol::ids::{OwnerId, RecordId};
+use crate::protocol::ids::{AttemptId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{EndingNews, ListedActor, OwnerToOwner, Standing};
 
@@ -26,7 +26,15 @@ impl Hooks {
 
     /// The actor now answers for its hook itself. Its word may overtake its creator's, so it stays listed until it has exited.
     pub fn on_begun(&mut self, worker: OwnerId, actor: RecordId) {
-        self.0.insert(worker, ListedActor { actor, class: String::new(), has_hook: false, standing: Standing::Ended });
+        let (class, standing) = (String::new(), Standing::Ended);
+        self.0.insert(worker, ListedActor { actor, class, has_hook: false, standing, made_by: None });
+    }
+
+    pub fn on_replaced_by(&mut self, next: AttemptId) {
+        let is_replaced = |it: AttemptId| it.record == next.record && it.attempt < next.attempt;
+        for listed in self.0.values_mut().filter(|it| it.made_by.is_some_and(is_replaced)) {
+            listed.standing = listed.standing.max(Standing::OfReplacedAttempt);
+        }
     }
 
     /// The actor has not ended in good order, so neither it nor its living actors owe a hook.
@@ -55,16 +63,25 @@ impl Hooks {
         self.0.iter().filter(|(_, it)| it.standing == Standing::Ended).map(|(&worker, _)| worker)
     }
 
+    /// The workers whose unfinished functions have created actors, and the submitters of those. [`Self::owed`] needs their health.
+    pub fn running_creators(&self) -> impl Iterator<Item = OwnerId> {
+        let living = self.0.values().filter(|it| it.standing == Standing::Living);
+        living.filter_map(|it| Some([it.actor.owner, it.made_by?.record.owner])).flatten()
+    }
+
     /// The workers whose hooks are due, or would be but for an unfinished call or a silent creator.
     pub fn owed(&self, ctx: &Context, objects: &Objects) -> impl Iterator<Item = OwnerId> {
         let creator_of = |it: &ListedActor| self.0.get(&it.actor.owner);
         let is_unwanted = move |it: &ListedActor| {
             let is_held_here = objects.get(it.actor).is_some_and(|record| record.refs().contains(0));
             let has_silent_creator = creator_of(it).is_none() && ctx.health(it.actor.owner) == Health::GivenUp;
+            let has_lost_submitter = it.made_by.is_some_and(|by| ctx.health(by.record.owner) >= Health::GivenUp);
             match it.standing {
-                // A task that fell silent before its end is lost or replaced, and its actors with it, as in a crash.
-                Standing::Living => false,
-                Standing::LeftByItsTask => has_silent_creator && !is_held_here,
+                Standing::OfReplacedAttempt => false,
+                // Nobody is left to replace such a subtask. Its parent is replaced with all its work, or fails with an error.
+                Standing::Living if has_lost_submitter => false,
+                // The silence may hide that the task has dropped the actor, or has ended.
+                Standing::Living | Standing::LeftByItsTask => has_silent_creator && !is_held_here,
                 Standing::OnlyCalled | Standing::Ended => true,
             }
         };
@@ -89,6 +106,10 @@ impl Hooks {
 }
 
 impl Actors {
+    pub fn set_made_by(&mut self, id: RecordId, attempt: Option<AttemptId>) {
+        self.all.entry(id).and_modify(|actor| actor.made_by = attempt);
+    }
+
     /// Tells the driver how the actor's present instance stands, if the end of the job may have to know.
     pub(super) fn list_with_driver(&mut self, ctx: &mut Context, id: RecordId, standing: Standing) {
         let Some(actor) = self.all.get_mut(&id) else { return };
@@ -101,7 +122,8 @@ impl Actors {
             && actor.listed < Some(standing)
         {
             actor.listed = Some(standing);
-            let listed = ListedActor { actor: id, class: actor.class.clone(), has_hook: actor.has_hook, standing };
+            let (class, has_hook, made_by) = (actor.class.clone(), actor.has_hook, actor.made_by);
+            let listed = ListedActor { actor: id, class, has_hook, standing, made_by };
             ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::Listed(worker, listed.into())));
         }
     }

@@ -52,6 +52,7 @@ impl Actors {
                 has_hook: false,
                 class: String::new(),
                 listed: None,
+                made_by: None,
             },
         );
     }

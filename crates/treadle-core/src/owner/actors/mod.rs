@@ -48,7 +48,7 @@ use self::wind_down::WindDownQuestions;
 use super::objects::Objects;
 use super::session::Context;
 use super::tasks::{Task, TaskState, Tasks};
-use crate::protocol::ids::{Attempt, Endpoint, NodeId, OwnerId, RecordId};
+use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{ActorState, OwnerToNode, Standing};
 use crate::protocol::task::{Creator, Fate};
@@ -108,6 +108,8 @@ struct Actor {
     class: String,
     /// What the driver was last told of the present instance.
     listed: Option<Standing>,
+    /// The attempt that created the actor, if that was a function's.
+    made_by: Option<AttemptId>,
 }
 
 /// A node's report that one instance of an actor has ended.

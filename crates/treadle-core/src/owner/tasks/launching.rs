@@ -16,7 +16,7 @@ use crate::owner::types::Target;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, Endpoint, InputListId, NodeId, ObjectId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorCall, ChildPolicy, LostStripes, OwnerToNode, TaskSpec};
+use crate::protocol::message::{ActorCall, ChildPolicy, EndingNews, LostStripes, OwnerToNode, OwnerToOwner, TaskSpec};
 use crate::protocol::progress::Repeat;
 use crate::protocol::task::Kind;
 
@@ -140,7 +140,8 @@ impl Tasks {
         destination: Destination,
     ) {
         self.set_blocked_by(ctx, objects, id, None);
-        if let Some(repeat) = self.table[id].repeat.take() {
+        let repeat = self.table[id].repeat.take();
+        if let Some(repeat) = repeat {
             self.count_repeat(ctx, id, repeat);
         }
         let is_list_ready = self.has_ready_list(ctx, objects, id, node);
@@ -170,6 +171,10 @@ impl Tasks {
         let inline_bytes = if is_rerun { 0 } else { inline_limit(ctx, objects.bytes_in_memory()) };
         let spec = TaskSpec { is_list_ready, ..task.begin_attempt(id.serial, may_spill_back) };
         self.in_flight.add(id.serial, spec.attempt, node, room, bytes);
+        if task.template.kind == Kind::Function && matches!(repeat, Some(Repeat::LostAttempt | Repeat::Straggler)) {
+            let news = EndingNews::ReplacedBy(AttemptId { record: id, attempt: spec.attempt });
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(news));
+        }
         let (template, restarted, is_retry) =
             (&task.template, is_rerun || task.has_constructed(), task.has_spent_a_retry());
         let restores = if is_rerun { lost_stripes(ctx, &objects[id], task) } else { None };

@@ -793,6 +793,10 @@ impl Worker {
         self.running.values().next().filter(|running| running.kind == Kind::Function).map(|running| running.position)
     }
 
+    pub fn attempt_of_running_function(&self) -> Option<AttemptId> {
+        self.running_function().and(self.running.keys().next()).map(|&task| self.running_attempt(task))
+    }
+
     pub fn was_given_ready_list_by(&self, owner: OwnerId) -> bool {
         self.running.iter().next().is_some_and(|(task, running)| task.owner == owner && running.is_list_ready)
     }

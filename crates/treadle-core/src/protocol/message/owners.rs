@@ -280,6 +280,8 @@ pub enum EndingNews {
     Listed(OwnerId, Box<ListedActor>),
     /// From an actor's creator: the instance in this worker has not ended in good order, and owes no hook.
     Excused(OwnerId),
+    /// From a task's owner: this attempt does the work of the earlier ones again, so their living actors owe no hook.
+    ReplacedBy(AttemptId),
     /// The last calls of the worker's actor, whose class is named here, are under way.
     Began(RecordId, String),
     Over,
@@ -297,11 +299,15 @@ pub struct ListedActor {
     /// Whether the actor has a `__ray_shutdown__` that has yet to begin.
     pub has_hook: bool,
     pub standing: Standing,
+    /// The attempt that created the actor, if that was a function's.
+    pub made_by: Option<AttemptId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     Living,
+    /// The actor lives, and the attempt that created it has been replaced before its end.
+    OfReplacedAttempt,
     /// The actor lives, and the function that created it has ended.
     LeftByItsTask,
     /// The job is ending, and only unfinished calls keep the actor alive.
