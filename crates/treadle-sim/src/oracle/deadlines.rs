@@ -228,7 +228,7 @@ impl Oracle {
     }
 
     /// Whether another node has long been listening at this node's address, which proves that this node is dead.
-    fn death_is_known(&self, node: NodeId) -> bool {
+    pub(super) fn death_is_known(&self, node: NodeId) -> bool {
         let (life, long_ago) = (&self.lives[&node.into()], self.now.earlier_by(PROMISED_LIMIT * 2));
         let mut others = self.nodes.iter().map(|&other| &self.lives[&other.into()]);
         others.any(|other| other.site == life.site && other.born > life.born && other.born < long_ago)

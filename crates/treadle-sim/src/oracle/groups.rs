@@ -48,9 +48,18 @@ impl Oracle {
     /// Whether the task is in this group, and the task's owner has lately been unable to reach the group's creator.
     pub(super) fn awaited_silent_group(&self, id: RecordId, group: RecordId) -> bool {
         let period = Period::leading_to(self.now);
-        let has_vanished = self.lives[&group.owner.into()].ended.is_some_and(|(_, end)| end != End::Requested);
+        let (reader, node) = (Reader::Process(id.owner), group.owner.home);
+        let died_at = self.lives[&group.owner.into()].ended.filter(|&(_, end)| end != End::Requested).map(|it| it.0);
+        // Only its node can report a worker's death. A dead creator is merely silent while that node is.
+        let is_death_unheard = |time| {
+            let is_cut_off = |endpoint| self.obstructed(endpoint, node.into(), time);
+            died_at.is_some_and(|at| at <= time)
+                && !self.death_is_known(node)
+                && self.endpoints_reading(reader, period, time).into_iter().any(is_cut_off)
+        };
         self.tasks[&id].template.resources.group() == Some(group)
-            && (has_vanished || self.justify_loss(Reader::Process(id.owner), group.object(0), period).is_some())
+            && (self.moments(period).any(is_death_unheard)
+                || self.justify_loss(reader, group.object(0), period).is_some())
     }
 
     pub(super) fn lost_its_group(&self, task: &Task) -> bool {

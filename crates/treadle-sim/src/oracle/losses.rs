@@ -185,7 +185,7 @@ impl Oracle {
 
     /// Returns the endpoints that take part in a read. A process or an attempt adopts its node's view of which peers
     /// are healthy, so a node to which it moved later in `period` counts too.
-    fn endpoints_reading(&self, reader: Reader, period: Period, time: Time) -> Vec<Endpoint> {
+    pub(super) fn endpoints_reading(&self, reader: Reader, period: Period, time: Time) -> Vec<Endpoint> {
         let (process, sent_to) = match reader {
             Reader::Process(process) => (process, Vec::new()),
             Reader::Task(id) => {
