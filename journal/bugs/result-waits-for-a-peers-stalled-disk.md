@@ -15,14 +15,14 @@ answers that its disk is stalled (`replicator/pusher.rs`). The node's own store 
 
 ## The fix
 
-**Still open, and no fix was tried.** Nothing is lost, and the wait ends with the stall. The push could end at the first such answer. But the commit
-would then ask its own store to make room at the cost of lineage, and fail if the disk was still full, where it now waits and loses nothing. A safe fix
-must try the store again beside the push, and withdraw the push if that succeeds.
+Such a push ends when it could only wait for a stalled disk, and says so. Two seconds later the commit offers the replica to its own store again,
+as a plain offer that costs no lineage, and then pushes the stripes that still lack a holder. So it takes room wherever that comes first, and
+does not fail while a stalled disk may yet move.
 
 ## The cost
 
-None.
+While it waits, the node's own store is offered the result every 2 s.
 
 ## The test
 
-`a_result_that_found_no_room_on_its_node_does_not_wait_for_a_peers_stalled_disk_once_its_node_has_room`, among the staged known issues.
+`a_result_that_found_no_room_on_its_node_does_not_wait_for_a_peers_stalled_disk_once_its_node_has_room`, among the staged faults.

@@ -77,22 +77,6 @@ fn a_task_ends_in_time_although_the_only_peer_that_could_store_its_result_has_on
     assert_ne!(cluster.owner(driver).status(task), Status::Pending, "no answer");
 }
 
-/// The copy that the node could not keep is offered to the stalled peer again and again, and never to the node itself.
-#[test]
-#[should_panic(expected = "no answer")]
-fn a_result_that_found_no_room_on_its_node_does_not_wait_for_a_peers_stalled_disk_once_its_node_has_room() {
-    let mut cluster = Cluster::with_stores_of(3, LARGE as u64 / 2);
-    let (driver, (task, worker)) = (cluster.driver, cluster.start_task(cluster.driver, 0));
-    cluster.node_with_full_disk = Some(cluster.node_id(0));
-    cluster.node_with_stalled_disk = Some(cluster.node_id(1));
-    cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
-    cluster.run_for(seconds(10));
-    assert_eq!(cluster.replicas(task.object(0)), [(2, true)]);
-    cluster.node_with_full_disk = None;
-    cluster.run_for(2 * PROMISED_LIMIT);
-    assert_ne!(cluster.owner(driver).status(task), Status::Pending, "no answer");
-}
-
 /// Returns a result that only this machine's node has, and that cannot be computed again.
 pub fn save_an_only_copy(cluster: &mut Cluster, machine: usize) -> ObjectId {
     let template = Template { retries: 0, second_copy: false, ..cluster.template(machine, Returns::Fixed(1)) };

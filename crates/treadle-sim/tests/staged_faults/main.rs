@@ -12,6 +12,7 @@ mod groups;
 mod hours_of_silence;
 mod idle_reads;
 mod known_issues;
+mod late_answers;
 mod lineage_cuts;
 mod lossy_driver_links;
 mod moving_drivers;

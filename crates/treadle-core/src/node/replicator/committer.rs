@@ -4,6 +4,7 @@
 //! when the store has decided on the first replica and every stripe has been placed. If this node has no room, each
 //! stripe goes to one more node instead. If that fails too, and this node's disk is only stalled, the commit waits for
 //! the disk. If the disk is full, the store is asked to make room at the cost of lineage, and is tried once more.
+//! While it is a peer's disk that is stalled, this node's store and the peers are tried in turn.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -143,18 +144,32 @@ impl Commit {
         refusal
     }
 
-    fn push_first_replica(
+    fn search_again_soon(&mut self, now: Time, refusal: Refusal) {
+        self.first_replica = FirstReplica::Unplaced(Refusal { admission: Admission::Stalled, ..refusal });
+        self.resume_at = now + RETRY_REPAIR_AFTER;
+    }
+
+    /// Pushes each stripe that has too few holders without this node.
+    fn push_first_replicas(
         &mut self,
         ctx: &mut Context,
         peers: &mut Peers,
         store: &Store,
         pusher: &mut Pusher,
-        (attempt_id, stripe): (AttemptId, u32),
+        attempt_id: AttemptId,
     ) {
-        let replica = Replica::slice(attempt_id, self.refused_segment(), self.locations.indices_of(stripe));
-        let set = ReplicaSet::new(self.other_holders(stripe), self.second_copy).recomputable_if(self.is_recomputable);
-        pusher.push_first_replica(ctx, peers, store, replica, (stripe, self.is_already_saved), &set);
-        self.pushes += 1;
+        let wanted = if self.locations.striping.is_empty() { 1 } else { 2 };
+        for stripe in 0..self.locations.stripes() {
+            let others = self.other_holders(stripe);
+            if others.len() >= wanted {
+                self.locations.set_holders(stripe, others);
+                continue;
+            }
+            let replica = Replica::slice(attempt_id, self.refused_segment(), self.locations.indices_of(stripe));
+            let set = ReplicaSet::new(others, self.second_copy).recomputable_if(self.is_recomputable);
+            pusher.push_first_replica(ctx, peers, store, replica, (stripe, self.is_already_saved), &set);
+            self.pushes += 1;
+        }
     }
 }
 
@@ -298,6 +313,9 @@ impl Committer {
                 if let (None, FirstReplica::Pushed(refusal)) = (holder, commit.first_replica) {
                     commit.first_replica = FirstReplica::Unplaced(refusal);
                 }
+                if let (true, FirstReplica::Unplaced(refusal)) = (ended.met_stalled_disk, commit.first_replica) {
+                    commit.search_again_soon(ctx.now(), refusal);
+                }
             }
             PushReason::Repair(_) => unreachable!("a repair belongs to no commit"),
         }
@@ -324,10 +342,8 @@ impl Committer {
         if let (FirstReplica::Refused(refusal), Ok(())) = (commit.first_replica, &commit.second_replicas) {
             if refusal.of == Offer::Plain && !commit.lacks_a_second_replica() {
                 commit.first_replica = FirstReplica::Pushed(refusal);
-                for stripe in 0..commit.locations.stripes() {
-                    commit.push_first_replica(ctx, peers, store, pusher, (attempt_id, stripe));
-                }
-                return;
+                commit.push_first_replicas(ctx, peers, store, pusher, attempt_id);
+                return self.advance(ctx, peers, store, pusher, attempt_id);
             }
             commit.first_replica = FirstReplica::Unplaced(refusal);
         }
@@ -336,8 +352,7 @@ impl Committer {
                 self.stalled.insert(attempt_id);
             }
             FirstReplica::Unplaced(refusal) if ctx.now() < commit.seeks_room_until => {
-                commit.first_replica = FirstReplica::Unplaced(Refusal { admission: Admission::Stalled, ..refusal });
-                commit.resume_at = ctx.now() + RETRY_REPAIR_AFTER;
+                commit.search_again_soon(ctx.now(), refusal);
                 self.stalled.insert(attempt_id);
             }
             state => {
@@ -369,17 +384,12 @@ impl Committer {
         self.offer_again_at = ctx.now() + RETRY_REPAIR_AFTER;
         for attempt_id in std::mem::take(&mut self.stalled) {
             let commit = self.commit_mut(attempt_id);
-            let (refusal, wanted) =
-                (commit.refusal_of_stalled(), if commit.locations.striping.is_empty() { 1 } else { 2 });
+            let refusal = commit.refusal_of_stalled();
             // A stripe that lacks both of its replicas gets one now, and the other the next time.
             if !commit.lacks_a_second_replica() {
                 commit.first_replica = FirstReplica::Pushed(refusal);
             }
-            for stripe in 0..commit.locations.stripes() {
-                if commit.other_holders(stripe).len() < wanted {
-                    commit.push_first_replica(ctx, peers, store, pusher, (attempt_id, stripe));
-                }
-            }
+            commit.push_first_replicas(ctx, peers, store, pusher, attempt_id);
             if !commit.awaits_an_answer() {
                 self.end(attempt_id);
             }

@@ -82,6 +82,7 @@ pub(super) struct EndedPush {
     /// The node that keeps the replica, if any node does.
     pub holder: Option<NodeId>,
     pub met_full_nodes: bool,
+    pub met_stalled_disk: bool,
     pub is_recomputable: bool,
 }
 
@@ -281,6 +282,10 @@ impl Pusher {
         push.refused_by.retain(|node| push.except.contains(node) || peers.health(ctx, *node) < Health::GivenUp);
         match self.next_step(ctx, peers, store, &push) {
             NextStep::SendTo(node) => self.send(ctx, peers, store, push, Some(node)),
+            // This node may have room before that disk moves, so the commit tries both in turn.
+            NextStep::Wait if matches!(push.reason, PushReason::FirstReplica { .. }) && !push.stalled.is_empty() => {
+                self.ended.push_back(EndedPush { met_stalled_disk: true, ..push.ended(None) });
+            }
             NextStep::Wait => self.send(ctx, peers, store, push, None),
             NextStep::GiveUp if push.ask_for_room(ctx, peers, store) => self.try_next_target(ctx, peers, store, push),
             NextStep::GiveUp
@@ -384,9 +389,8 @@ impl Pusher {
         self.next_target(ctx, peers, store, push, is_allowed).filter(|&node| !peers.is_slow(ctx, node))
     }
 
-    fn end(&mut self, Push { stripe, reason, origin, refused_by, .. }: Push, holder: Option<NodeId>) {
-        let (met_full_nodes, is_recomputable) = (!refused_by.is_empty(), origin.is_recomputable());
-        self.ended.push_back(EndedPush { stripe, reason, holder, met_full_nodes, is_recomputable });
+    fn end(&mut self, push: Push, holder: Option<NodeId>) {
+        self.ended.push_back(push.ended(holder));
     }
 
     pub fn on_pushed(
@@ -513,6 +517,12 @@ impl Push {
             is_hedged,
             seeks_room_until: Time(0),
         }
+    }
+
+    fn ended(self, holder: Option<NodeId>) -> EndedPush {
+        let Self { stripe, reason, origin, refused_by, .. } = self;
+        let (met_full_nodes, is_recomputable) = (!refused_by.is_empty(), origin.is_recomputable());
+        EndedPush { stripe, reason, holder, met_full_nodes, met_stalled_disk: false, is_recomputable }
     }
 
     /// No node is left to try. Asks the full nodes that can to make room, and returns whether any is worth trying again.
