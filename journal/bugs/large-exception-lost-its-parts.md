@@ -27,8 +27,8 @@ so one copy is then kept.
 ## The cost
 
 If the exception cannot be stored, or the reader's node cannot hold it, the reader gets that error with the original
-traceback, and not an instance of the original class. The time to fetch it does not count towards the timeout of a
-`get`. The caller becomes the heir by a message that leaves beside the failure, so a worker that dies between the two
+traceback, and not an instance of the original class.
+The caller becomes the heir by a message that leaves beside the failure, so a worker that dies between the two
 takes the exception with it, and leaves its traceback.
 
 ## The test

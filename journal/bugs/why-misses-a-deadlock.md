@@ -1,4 +1,4 @@
-# `why` misses a deadlock beside a slow task
+# `why` missed a deadlock beside a slow task
 
 ## How it showed
 
@@ -8,17 +8,17 @@ Found by an independent tester of the operator's tools.
 
 ## The cause
 
-An explanation is a chain, so a blocked call names only one of the refs that it waits for (`first_awaited_record`).
+An explanation was a chain, so a blocked call, or a task with pending inputs, named only one of the refs that it waited for.
 
 ## The fix
 
-None yet. The chain would have to become a search, with a list of links in each answer. What `why` says is true, and it reports the
-deadlock once the slow task has ended.
+Each answer lists all the refs without which its task cannot go on, up to 4,096. If the first chain shows no deadlock and no silent process,
+`why` searches the others, depth first (`calls/why.rs`).
 
 ## The cost
 
-None.
+`why` asks about everything that a ref depends on, for up to 3 s, and misses a deadlock that it has not reached by then.
 
 ## The test
 
-`tests/known_issues/promise/why_misses_a_deadlock.py`, which is expected to fail.
+`test_a_deadlock_is_found_among_slow_tasks`, in `tests/observability/test_why.py`.

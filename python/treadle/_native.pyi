@@ -93,7 +93,7 @@ class Hooks(Protocol):
     def problem_error(self, problem: _Problem, message: str, /) -> BaseException:
         """Returns the exception for a problem that the extension found. The message tells the user what to do."""
 
-    def failure_error(self, failure: Failure, /) -> BaseException:
+    def failure_error(self, failure: Failure, timeout: float | None = None, /) -> BaseException:
         """Returns the exception that `get` raises for an object that has no value."""
 
     def lost_error(self, refs: list[ObjectRef[Any]], failure: Failure, /) -> BaseException:

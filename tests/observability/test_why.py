@@ -91,6 +91,20 @@ def test_an_actor_that_waits_for_itself_is_a_deadlock():
     says(stuck, rf"Keeper.call\(\) {RUNNING} and is waiting for Keeper.pid\(\), .* this is a deadlock\.")
 
 
+@pytest.mark.parametrize("through", ["a get", "a task's inputs"])
+@pytest.mark.parametrize("others", [2, 100])
+def test_a_deadlock_is_found_among_slow_tasks(gate, through, others):
+    keeper = Keeper.remote()
+
+    def wait_for_itself(_):
+        slow = after.remote(gate)
+        refs = [echo.remote(slow) for _ in range(others)]
+        refs.insert(others // 2, keeper.pid.remote())
+        return treadle.get(refs if through == "a get" else treadle.remote(lambda *_: None).remote(*refs))
+
+    says(keeper.call.remote(wait_for_itself), r"Keeper.call\(\) .* Keeper.pid\(\), .* this is a deadlock\.")
+
+
 @pytest.mark.parametrize("way_out", ["a timeout", "another ref"])
 def test_a_wait_that_can_end_in_another_way_is_no_deadlock(gate, way_out):
     keeper = Keeper.remote()

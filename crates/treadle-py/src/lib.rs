@@ -56,7 +56,7 @@ mod _native {
             cancel, cancel_if_unstarted, failure_of, group_by_record, is_in_memory, is_ready, lineage_store_budget,
             put, put_in_memory, runs_on, size_with_contents,
         },
-        observability::{explain, history, listing, record_metric},
+        observability::{history, listing, record_metric},
         printed_lines::PrintedLinesReceiver,
         resuming::{adoption_of, check_sightings, open_run},
         stream::Stream,
@@ -64,6 +64,7 @@ mod _native {
         template::{Function, Template},
         trust::{path_identity, this_user, weak_spot},
         wait::wait,
+        why::explain,
     };
     #[pymodule_export]
     use crate::partitions::{RowOrder, hash_partitions};

@@ -10,12 +10,14 @@ from treadle._native import ObjectRef
 from treadle._objects.generator import ObjectRefGenerator
 from treadle._serialization import errors
 from treadle._terminal import escape_for_terminal
+from treadle.exceptions import GetTimeoutError, ObjectLostError
 
 if TYPE_CHECKING:
     from treadle._native_types import ExplanationStep, MemberState
 
 # A long chain is shortened to this many tasks at each end.
 _ENDS_SHOWN = 3
+_FETCH_SECONDS = 3.0
 
 
 def why(ref: ObjectRef[Any] | ObjectRefGenerator[Any]) -> str:
@@ -37,7 +39,10 @@ def why(ref: ObjectRef[Any] | ObjectRefGenerator[Any]) -> str:
 def _state_of(ref: ObjectRef[Any]) -> str:
     chain = [] if _native.is_ready(ref) else _native.explain(ref)
     if (failure := _native.failure_of(ref)) is not None:
-        error = errors.failure_error(failure)
+        try:
+            error = errors.failure_error(failure, _FETCH_SECONDS)
+        except (GetTimeoutError, ObjectLostError):
+            return "It has failed with a large exception, which could not be fetched in time."
         state = "has failed with" if failure.interruption is None else "is held up by"
         return escape_for_terminal(f"It {state} {type(error).__name__}: {str(error).splitlines()[-1]}")
     if not chain or chain[0]["cause"] == "ready":

@@ -204,12 +204,12 @@ class _WithInit(_WithoutInit):
         return self._error.__reduce__()
 
 
-def decode(payload: bytes) -> RayTaskError:
+def decode(payload: bytes, timeout: float | None = None) -> RayTaskError:
     text, _, fields = payload.partition(b"\0")
     remote_traceback = text.decode(errors="surrogatepass").partition("\n")[2]
     task_name, pickles, pid, host, interruption = pickle.loads(fields)
     if isinstance(pickles, bytes):
-        remote_traceback, pickles = _read_stored(pickles, remote_traceback)
+        remote_traceback, pickles = _read_stored(pickles, remote_traceback, timeout)
     chain = list(map(_unpickle_cause, pickles))
     for link, its_cause in itertools.pairwise(chain):
         with contextlib.suppress(TypeError):  # A class's own `__reduce__` may have made something else.
@@ -230,24 +230,25 @@ def _unpickle_cause(pickles: list[bytes]) -> BaseException:
     return cause
 
 
-def _read_stored(name: bytes, shown: str) -> _Raised:
+def _read_stored(name: bytes, shown: str, timeout: float | None) -> _Raised:
     """If the exception cannot be read for good, the error that says why takes its place, beside its traceback."""
     try:
-        raised: _Raised = _native.get(_native.ref_named(name))
+        raised: _Raised = _native.get(_native.ref_named(name), timeout)
         return raised
     except (RayError, MemoryError) as error:
-        if interruption_behind(error) is not None:
+        if isinstance(error, exceptions.GetTimeoutError) or interruption_behind(error) is not None:
             raise
         return _Raised(
             f"{shown}This exception was stored because it is large, and cannot be read: {error}", [_pickle_cause(error)]
         )
 
 
-def failure_error(failure: Failure) -> RayError:
+def failure_error(failure: Failure, timeout: float | None = None) -> RayError:
+    """`timeout` limits the fetch of a large exception."""
     match failure.kind:
         case "raised":
             assert failure.payload is not None
-            return decode(failure.payload)
+            return decode(failure.payload, timeout)
         case "worker_crashed":
             return exceptions.WorkerCrashedError(
                 f"The worker died while running the task for object {failure.object_id}: {failure.reason}. "
@@ -276,7 +277,7 @@ def failure_error(failure: Failure) -> RayError:
                 return exceptions.TaskUnschedulableError(f"The task {advice}")
             return exceptions.ActorUnschedulableError(f"Actor {failure.actor_id} {advice}")
         case "actor_died":
-            return _actor_died(failure)
+            return _actor_died(failure, timeout)
         case "actor_unavailable":
             return exceptions.ActorUnavailableError(
                 f"Actor {failure.actor_id} is unavailable: {failure.reason}. The call may or may not have run. "
@@ -316,8 +317,8 @@ def _cancelled(failure: Failure) -> RayError:
     return RayTaskError("task", f"TaskCancelledError: {error}", error).as_instanceof_cause()
 
 
-def _actor_died(failure: Failure) -> RayError:
-    cause = None if failure.payload is None else decode(failure.payload)
+def _actor_died(failure: Failure, timeout: float | None) -> RayError:
+    cause = None if failure.payload is None else decode(failure.payload, timeout)
     if isinstance(cause, exceptions.RuntimeEnvSetupError):
         return cause
     detail = "" if cause is None else f"\n{cause}"

@@ -1,5 +1,7 @@
 //! Describes why an object has no value, in plain fields from which Python builds the exception.
 
+use std::time::Duration;
+
 use pyo3::prelude::*;
 use treadle_core::protocol::failure::{self, Interruption, Loss};
 use treadle_core::protocol::groups::GROUP_REMOVED;
@@ -70,6 +72,11 @@ impl Failure {
 
     pub fn into_error(self, py: Python<'_>) -> PyErr {
         hooks::error(py, "failure_error", (self,))
+    }
+
+    /// A large exception has to be fetched. If that takes longer than `timeout`, the error is a timeout.
+    pub fn into_error_within(self, py: Python<'_>, timeout: Option<Duration>) -> PyErr {
+        hooks::error(py, "failure_error", (self, timeout.map(|it| it.as_secs_f64())))
     }
 }
 

@@ -228,7 +228,8 @@ impl<'py, 's> GetCall<'py, 's> {
                 if failure.is_transient() {
                     self.session.lend_slot_to_rerun(object.record)?;
                 }
-                Err(Failure::new(object, &failure).into_error(self.py))
+                let left = (self.deadline != NEVER).then(|| (self.deadline - clock::now()).max(LEAST_FETCH_TIME));
+                Err(Failure::new(object, &failure).into_error_within(self.py, left))
             }
             Some(answer) => unreachable!("a get was answered with {answer:?}"),
             None => Err(timed_out()),

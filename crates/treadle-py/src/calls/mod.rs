@@ -22,3 +22,4 @@ pub mod table_batches;
 pub mod template;
 pub mod trust;
 pub mod wait;
+pub mod why;

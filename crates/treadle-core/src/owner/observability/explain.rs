@@ -73,11 +73,14 @@ fn explain_task(
     if let Some(attempt) = tasks.in_flight().of(id.serial).last() {
         return sent_to(attempt.node, attempt.attempt_id(id));
     }
-    let mut inline_inputs = task.inline_inputs().iter().map(|input| input.record);
-    let pending = inline_inputs.find(|&input| objects.status(ctx, input) == Status::Pending);
-    let pending = pending.or_else(|| Some(tasks.sought_input(objects, task)?.record));
-    if let Some(input) = pending.or_else(|| tasks.input_lists().first_unreadable(task.input_list()?)) {
-        return waits_for(PendingReason::WaitingForInput, input);
+    let is_pending = |input: &RecordId| objects.status(ctx, *input) == Status::Pending;
+    let inline = task.inline_inputs().iter().map(|input| input.record).filter(is_pending);
+    let mut listed = task.input_list().map_or(&[][..], |it| tasks.input_lists().unread(it)).iter().copied();
+    let first = tasks.sought_input(objects, task).map(|it| it.record).or(listed.next());
+    let inputs = inline.chain(first).chain(listed.take(SEARCH_LIMIT).filter(is_pending));
+    let explanation = Explanation::of(PendingReason::WaitingForInput).awaiting_all(inputs);
+    if explanation.next.is_some() {
+        return explanation;
     }
     if let Some(actor) = task.target.actor() {
         let mut calls = tasks.calls().calls_to_running_actor(actor).map(|serial| ctx.own_record(serial));
@@ -111,18 +114,23 @@ pub fn explain_as_worker(ctx: &Context, objects: &Objects, worker: &Worker, atte
         return Explanation::of(reason).see(ahead.map(ExplainTarget::Owner));
     };
     // With several tasks running, there is no way to tell which of them is the one that waits.
-    let awaited = worker.runs_one_task().then(|| first_awaited_record(ctx, objects)).flatten();
-    let has_way_out = awaited.is_some_and(|(_, operation)| ctx.has_way_out(operation));
-    Explanation::of(if has_way_out { PendingReason::BlockedWithWayOut } else { PendingReason::Running })
-        .lasting(Some(ctx.real_now() - started_at))
-        .see(awaited.map(|(record, _)| ExplainTarget::Owner(record)))
+    let mut awaited = worker.runs_one_task().then(|| awaited_records(ctx, objects)).into_iter().flatten().peekable();
+    let operation = awaited.peek().map(|&(_, operation)| operation);
+    let mut records = awaited.filter(|&(_, it)| Some(it) == operation).map(|(record, _)| record);
+    let explanation = if operation.is_some_and(|it| ctx.has_way_out(it)) {
+        Explanation::of(PendingReason::BlockedWithWayOut).see(records.next().map(ExplainTarget::Owner))
+    } else {
+        Explanation::of(PendingReason::Running).awaiting_all(records)
+    };
+    explanation.lasting(Some(ctx.real_now() - started_at))
 }
 
-fn first_awaited_record(ctx: &Context, objects: &Objects) -> Option<(RecordId, OperationId)> {
+/// Lists the pending records, once with each call that is blocked on them.
+fn awaited_records(ctx: &Context, objects: &Objects) -> impl Iterator<Item = (RecordId, OperationId)> {
     let blocked = |watcher: &Watcher| match *watcher {
         Watcher::Operation(operation, _) if ctx.is_open(operation) => Some(operation),
         _ => None,
     };
-    let mut pending = objects.iter().take(SEARCH_LIMIT).filter(|(_, record)| record.is_pending());
-    pending.find_map(|(id, record)| Some((id, record.watchers().iter().find_map(blocked)?)))
+    let pending = objects.iter().take(SEARCH_LIMIT).filter(|(_, record)| record.is_pending());
+    pending.flat_map(move |(id, record)| record.watchers().iter().filter_map(blocked).map(move |it| (id, it)))
 }

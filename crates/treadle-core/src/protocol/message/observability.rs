@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::LIST_LIMIT;
 use crate::protocol::ids::{AttemptId, Endpoint, JobId, NodeId, OwnerId, RecordId};
 use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::Resources;
@@ -39,6 +40,8 @@ pub struct Explanation {
     pub lasted: Option<Duration>,
     /// The endpoint or the task to ask about next, if there is more to find out.
     pub next: Option<ExplainTarget>,
+    /// Further records without which the task cannot go on. Any of them may lead to a deadlock.
+    pub also_awaited: Vec<RecordId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,11 +82,16 @@ pub enum PendingReason {
 
 impl Explanation {
     pub(crate) fn of(cause: PendingReason) -> Self {
-        Self { name: None, cause, lasted: None, next: None }
+        Self { name: None, cause, lasted: None, next: None, also_awaited: Vec::new() }
     }
 
     pub(crate) fn see(self, next: Option<ExplainTarget>) -> Self {
         Self { next, ..self }
+    }
+
+    pub(crate) fn awaiting_all(self, mut records: impl Iterator<Item = RecordId>) -> Self {
+        let next = records.next().map(ExplainTarget::Owner);
+        Self { next, also_awaited: records.take(LIST_LIMIT).collect(), ..self }
     }
 
     pub(crate) fn lasting(self, lasted: Option<Duration>) -> Self {

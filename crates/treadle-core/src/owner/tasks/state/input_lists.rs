@@ -320,9 +320,9 @@ impl InputLists {
         }
     }
 
-    pub fn first_unreadable(&self, id: InputListId) -> Option<RecordId> {
+    pub fn unread(&self, id: InputListId) -> &[RecordId] {
         let list = &self.all[&id];
-        list.records.get(list.progress.readable).copied()
+        list.records.get(list.progress.readable..).unwrap_or_default()
     }
 
     /// Makes the list pending until its records have been looked at again, and has the nodes' copies reviewed.

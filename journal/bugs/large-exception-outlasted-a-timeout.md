@@ -1,0 +1,24 @@
+# A large exception outlasted a timeout
+
+## How it showed
+
+A task had raised an exception of over 8 MiB, and the nodes that held it were paused. `get(ref, timeout=1)` and `why(ref)` blocked until those nodes
+were given up on, and for as long as the pause lasted in a patient job.
+
+Found by a review of the stored exceptions.
+
+## The cause
+
+Such an exception is an object of its own. It was read by a second `get`, which had no timeout.
+
+## The fix
+
+That read has what is left of the caller's timeout, and at least the second that any saved value has. `why` gives it 3 s.
+
+## The cost
+
+A `get` with a short timeout can raise `GetTimeoutError` for a task that has failed, as it can for a large value.
+
+## The test
+
+`tests/faults/test_timeouts_in_a_pause.py`.
