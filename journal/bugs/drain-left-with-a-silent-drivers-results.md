@@ -12,13 +12,19 @@ A result that its owner had not acknowledged was no load, and a drain did not wa
 
 ## The fix
 
-Such a result counts as a task, for the scaler and for a drain. A drain whose `--timeout` runs out still ends it as it does a running task, and says so.
-**Still open:** a drain with the default timeout, or less, leaves once the owner is given up on. Waiting there too held up drains for results that a paused driver had read and not yet acknowledged.
+Such a result counts as a task, for the scaler and for a drain. A node that leaves all the same first gives it to a node that stays, which
+delivers it, or passes it on if it is drained in turn. The goodbye says so, and an owner that had attempts there waits for those results before it takes them for lost.
+
+Waiting for the owner was tried first, and held up drains for results that a paused driver had read and not yet acknowledged.
+
+**Still open:** the result has only that one keeper. It is also lost if its owner hears of the node's end from something other than the goodbye, or cannot reach the keeper for 8 s after that.
 
 ## The cost
 
-Such a drain takes its whole timeout, and the scaler keeps that node for up to the hour that a silent driver has.
+A drain with a long timeout takes all of it, and the scaler keeps that node for up to the hour that a silent driver has. The protocol has two more
+messages. An attempt that such a node never reported on is retried up to 8 s later.
 
 ## The test
 
-The staged `a_drain_that_has_time_left_keeps_a_finished_result_for_its_silent_owner`.
+The staged `a_drain_that_has_time_left_keeps_a_finished_result_for_its_silent_owner` and
+`finished_results_reach_a_silent_owner_after_their_node_and_their_keepers_have_been_drained`.

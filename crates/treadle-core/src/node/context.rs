@@ -9,7 +9,7 @@ use crate::node::incident::{Incident, IncidentLog};
 use crate::node::memory_gauge::MemoryGauge;
 use crate::protocol::ids::{AttemptId, Endpoint, NodeId, OwnerId};
 use crate::protocol::member::Member;
-use crate::protocol::message::{Message, NodeToNode, NodeToOwner, RequestId};
+use crate::protocol::message::{AttemptReport, Message, NodeToNode, NodeToOwner, RequestId};
 use crate::protocol::report::Counters;
 use crate::protocol::resources::UNIT;
 use crate::protocol::scale::Scale;
@@ -56,6 +56,15 @@ impl Context {
     pub fn owners_of_undelivered_results(&self) -> impl Iterator<Item = OwnerId> {
         self.transport.undelivered_messages().filter_map(|message| match message {
             Message::NodeToOwner(NodeToOwner::AttemptEnded(report)) => Some(report.attempt_id.record.owner),
+            _ => None,
+        })
+    }
+
+    /// Lists this node's own results and those that it keeps for drained nodes, each with the node that made it.
+    pub fn undelivered_results(&self) -> impl Iterator<Item = (NodeId, &AttemptReport)> {
+        self.transport.undelivered_messages().filter_map(|message| match message {
+            Message::NodeToOwner(NodeToOwner::AttemptEnded(report)) => Some((self.me(), report)),
+            Message::NodeToOwner(NodeToOwner::ResultLeft(left)) => Some((left.node, &left.report)),
             _ => None,
         })
     }

@@ -19,6 +19,7 @@ use crate::node::cluster::{Cluster, Peers};
 use crate::node::context::Context;
 use crate::node::event::Effect;
 use crate::node::executor::Executor;
+use crate::node::left_results::LeftResults;
 use crate::node::replicator::Replicator;
 use crate::node::runs::Runs;
 use crate::protocol::ids::{NodeId, OwnerId};
@@ -41,6 +42,7 @@ pub(crate) struct Drain {
     killed_workers: Set<OwnerId>,
     /// How many workers were still there when the deadline let them wait no longer.
     abandoned_workers: Option<usize>,
+    left_results: LeftResults,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -220,7 +222,8 @@ impl Drain {
         // A silent node counts as a possible target for replicas, because it may be behind a partition that heals.
         let has_no_target = cluster.peers().membership().others().next().is_none();
         let is_done = is_idle || (is_out_of_time && executor.attached_worker_count() == 0);
-        let is_ready = is_safe && self.submitted_jobs == 0 && is_done;
+        let are_results_safe = is_done && self.left_results.hand_over(ctx, cluster.peers_mut());
+        let is_ready = is_safe && self.submitted_jobs == 0 && are_results_safe;
         if is_ready && draining.ready_since.is_none() {
             replicator.confirm_job_records(ctx);
         }
@@ -229,7 +232,7 @@ impl Drain {
             draining.ready_since.filter(|&since| replicator.have_co_holders_verified(ctx, cluster.peers(), since));
         let is_verified = since.is_some_and(|since| replicator.are_job_records_copied(ctx, cluster.peers(), since));
         if is_verified {
-            cluster.publish_end_of_drain(ctx);
+            cluster.publish_end_of_drain(ctx, self.left_results.are_kept(ctx));
         }
         // The job history, unlike a replica, is read again after a restart, so it need not wait for a silent node.
         let has_only_history = since.is_some() && replicator.may_job_records_stay_on_disk(cluster.peers());
@@ -324,7 +327,8 @@ impl Drain {
             is_moving_job_records: ready_since
                 .is_some_and(|since| !replicator.are_job_records_copied(ctx, peers, since)),
             needed_workers: if is_stopped { executor.attached_worker_count() } else { executor.idle_worker_count() },
-            undelivered_results: ctx.owners_of_undelivered_results().count(),
+            undelivered_results: ctx.undelivered_results().count(),
+            are_results_kept: peers.membership().own().has_left_results() && self.left_results.are_all_kept(ctx),
             bytes_to_move: replicator.shortfall().to_move,
             last_copy_bytes: replicator.shortfall().last_copies,
             longest_copy: replicator.longest_promising_push(ctx.now()),
@@ -366,7 +370,7 @@ impl Draining {
     }
 }
 
-/// A silent owner may come back, and its finished task would then be run again, or fail.
+/// A result is safest with its owner, since the node that would keep it otherwise may crash.
 fn is_delivering_results(ctx: &Context, peers: &mut Peers, awaits_silent_owners: bool) -> bool {
     let gone_from = if awaits_silent_owners { Health::Dead } else { Health::GivenUp };
     let owners: Set<OwnerId> = ctx.owners_of_undelivered_results().collect();

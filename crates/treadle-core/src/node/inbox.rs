@@ -416,6 +416,9 @@ impl Node {
             NodeToNode::RepairStatus { id, obstacle } => replicator.on_repair_status(node, id, obstacle),
             NodeToNode::Leaving(state) => drain.on_co_holder_leaving(ctx, cluster, node, state),
             NodeToNode::LeavingNoted(state) => drain.on_leaving_noted(ctx, cluster, node, state),
+            NodeToNode::KeepResult(left) => {
+                ctx.send_to_owner(left.report.attempt_id.record.owner, NodeToOwner::ResultLeft(left))
+            }
             NodeToNode::JobHistory(message) => ctx.emit(Effect::JobHistory { from: node, message }),
 
             NodeToNode::Fetch { id, pieces, options } => {

@@ -32,6 +32,7 @@ mod executor;
 mod inbox;
 mod incident;
 mod invitations;
+mod left_results;
 mod load_meter;
 mod memory_gauge;
 mod quarantine_gate;

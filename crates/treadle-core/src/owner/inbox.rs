@@ -137,7 +137,7 @@ impl Owner {
         self.route_component_events();
     }
 
-    fn on_node_message(&mut self, node: NodeId, mut message: NodeToOwner) {
+    pub(super) fn on_node_message(&mut self, node: NodeId, mut message: NodeToOwner) {
         use NodeToOwner::*;
         self.if_resumable(|it, below| it.on_node_message(below.ctx, below.objects, &mut message));
         let Self {
@@ -145,6 +145,7 @@ impl Owner {
         } = self;
         match message {
             AttemptEnded(report) => self.on_attempt_ended(node, report),
+            ResultLeft(result) => self.on_left_result(*result),
             Warning(warning) => self.printing.print_warning(ctx, warning),
             TaskBlocked(attempt_id) => tasks.on_slot_released(ctx, placement, attempt_id),
             WorkerFrozen { attempt_id, is_given_up } => {
@@ -464,6 +465,9 @@ impl Owner {
     fn on_membership(&mut self, from: NodeId, states: Vec<MemberState>) {
         for state in states {
             let node = state.member.id;
+            if state.has_left_results() {
+                self.expect_left_results(node);
+            }
             if self.session.update_member(&mut self.ctx, from, state) {
                 self.on_death(node.into());
             }
@@ -473,17 +477,25 @@ impl Owner {
     }
 
     fn on_health_report(&mut self, report: HealthReport) {
-        report.iter().filter(|peer| peer.health == Health::Dead).for_each(|peer| self.on_death(peer.endpoint));
+        for peer in report.iter().filter(|peer| peer.health == Health::Dead) {
+            if let (Endpoint::Node(node), true) = (peer.endpoint, peer.has_left_results) {
+                self.expect_left_results(node);
+            }
+            self.on_death(peer.endpoint);
+        }
         for endpoint in self.session.set_unhealthy(&mut self.ctx, report) {
             self.note_health_change(endpoint);
         }
         self.worker.on_health_report(&mut self.ctx);
     }
 
-    fn on_death(&mut self, endpoint: Endpoint) {
+    pub(super) fn on_death(&mut self, endpoint: Endpoint) {
         // A node's last message says that it is dead. Until this process has another node, it can talk only to that one.
         if endpoint == self.node().id.into() {
             return self.link_broke();
+        }
+        if matches!(endpoint, Endpoint::Node(node) if !self.take_left_results(node)) {
+            return;
         }
         let Self { ctx, session, objects, tasks, worker, recovery, actors, .. } = self;
         if let Endpoint::Node(node) = endpoint {

@@ -33,6 +33,7 @@ mod groups;
 mod inbox;
 mod inheritance;
 mod introspection;
+mod left_results;
 mod objects;
 mod observability;
 mod outage;
@@ -56,6 +57,7 @@ use std::sync::Arc;
 use self::actors::Actors;
 use self::groups::Groups;
 use self::inheritance::InheritanceProtocol;
+use self::left_results::LeftResults;
 use self::objects::Objects;
 use self::observability::{ClusterQueries, Metrics, Printing, ProgressReporter};
 pub use self::outage::Outage;
@@ -92,6 +94,7 @@ pub struct Owner {
     /// Only the driver of a named run has this.
     resumption: Option<Box<Resumption>>,
     groups: Groups,
+    left_results: LeftResults,
     queries: ClusterQueries,
     metrics: Metrics,
     printing: Printing,
@@ -121,6 +124,7 @@ impl Owner {
             actors: Actors::default(),
             resumption: None,
             groups: Groups::default(),
+            left_results: LeftResults::default(),
             queries: ClusterQueries::default(),
             metrics: Metrics::default(),
             printing: Printing::default(),

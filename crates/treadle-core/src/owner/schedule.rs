@@ -123,6 +123,7 @@ Resumption,
         Actors,
         Loans,
         Names,
+        LeftResults,
 Groups,
         Calls,
         UnreadErrors,
@@ -447,6 +448,7 @@ impl Owner {
             Periodic::TiedReruns => tasks.review_tied_reruns(ctx, objects, placement),
             Periodic::PacedReruns => tasks.wake_reruns_that_have_room(ctx, objects),
             Periodic::Actors => actors.check_all(ctx, objects, placement, tasks),
+            Periodic::LeftResults => self.review_left_results(),
             Periodic::Names => actors.review_name_requests(ctx),
             Periodic::Loans => actors.review_loans(ctx, objects, tasks),
             Periodic::Groups => {
@@ -472,6 +474,7 @@ impl Owner {
         match step {
             Periodic::Retransmission => session.transport_needs_ticks(ctx),
             Periodic::Link => session.needs_ticks(ctx) || ctx.open_operations() > 0 || !objects.is_empty(),
+            Periodic::LeftResults => !self.left_results.is_empty(),
             Periodic::Names => self.actors.unconfirmed_claimants().next().is_some(),
             Periodic::Groups => self.groups.has_any(),
             Periodic::Progress => {

@@ -169,6 +169,13 @@ impl MemberState {
         self.incarnation >= Self::FIRST_DRAINED_INCARNATION
     }
 
+    /// A drained node leaves with at least this incarnation if another node keeps results of its for silent owners.
+    pub const FIRST_INCARNATION_WITH_LEFT_RESULTS: u32 = 7 << 29;
+
+    pub fn has_left_results(&self) -> bool {
+        self.incarnation >= Self::FIRST_INCARNATION_WITH_LEFT_RESULTS
+    }
+
     /// Whether this state is later news than `other`. Every node picks the same winner, in any order of arrival.
     pub fn supersedes(&self, other: &MemberState) -> bool {
         let rank = |it: &MemberState| (it.status == MemberStatus::Dead, it.incarnation, it.status, !it.is_catching_up);

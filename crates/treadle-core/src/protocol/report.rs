@@ -137,6 +137,8 @@ pub struct DrainReport {
     pub needed_workers: usize,
     /// Finished tasks whose owners have not yet acknowledged the result.
     pub undelivered_results: usize,
+    /// The node has left all of those with another node.
+    pub are_results_kept: bool,
     /// The bytes of replicas that must still be copied to other nodes.
     pub bytes_to_move: u64,
     /// The part of `bytes_to_move` of which no healthy node that is staying has any replica.

@@ -105,9 +105,12 @@ impl Drain {
             tell!("warning: {prefix}the drain ran out of time, and ended {work}. {advice}");
         }
         if let Some(results) = undelivered_results(&ended) {
-            tell!(
-                "warning: {prefix}the node left with {results}. Any that did not arrive counts as a task that was ended."
-            );
+            if ended.are_results_kept {
+                tell!("warning: {prefix}another node now has the only copy of {results}.");
+            } else {
+                let fate = "Any that did not arrive counts as a task that was ended.";
+                tell!("warning: {prefix}the node left with {results}. {fate}");
+            }
         }
         say(format_args!("The node at {address} has left."))
     }

@@ -4,7 +4,7 @@ use treadle_core::node::Event;
 use treadle_core::owner::Ending;
 use treadle_core::protocol::task::Returns;
 
-use crate::cluster::{Cluster, SMALL, output, seconds};
+use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 use crate::known_issues::save_an_only_copy;
 
 /// The task has been accepted, and its input's owner may yet come back, so the driver takes the task over.
@@ -47,6 +47,23 @@ fn an_earlier_deadline_puts_off_no_step_of_the_first() {
     cluster.tell(node, Event::LeaveWithin(seconds(20)));
     let report = cluster.node(1).and_then(|node| node.report().drain).expect("the node is still draining");
     assert!(report.time_left <= seconds(3) && report.deadline_in.is_some_and(|it| it <= seconds(18)));
+}
+
+#[test]
+fn finished_results_reach_a_silent_owner_after_their_node_and_their_keepers_have_been_drained() {
+    for (bytes, drained) in [(SMALL, 1), (LARGE, 1), (SMALL, 3), (LARGE, 3)] {
+        let mut cluster = Cluster::start(5);
+        let (task, worker) = cluster.start_task(cluster.driver, 1);
+        cluster.paused.insert(cluster.driver.into());
+        cluster.run_for(seconds(20));
+        cluster.finish(worker, task, Ending::Returned(output(task, 1, bytes, &[])));
+        for machine in 1..=drained {
+            cluster.tell(cluster.node_id(machine), Event::DrainWithin(seconds(30)));
+            cluster.run_until(|cluster| cluster.node(machine).is_none().then_some(()));
+        }
+        cluster.paused.clear();
+        assert_eq!(cluster.get(cluster.driver, task.object(0)), Ok(()));
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::Set;
 use crate::node::context::Context;
 use crate::protocol::frame::{Frame, HealthReport, PeerHealth};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
-use crate::protocol::member::{Health, Isolation, MemberStatus};
+use crate::protocol::member::{Health, Isolation, MemberState, MemberStatus};
 use crate::protocol::timing::SUSPECT_AFTER;
 
 /// Watches the endpoints on which a process depends, and sends the process a report.
@@ -18,7 +18,8 @@ pub(super) fn answer_watch_request(ctx: &mut Context, peers: &mut Peers, owner: 
     let mut report = current_report(ctx, peers);
     for endpoint in watching {
         if ctx.is_dead(endpoint) {
-            report.push(PeerHealth { endpoint, health: Health::Dead, silent_for: Duration::ZERO });
+            let has_left_results = matches!(endpoint, Endpoint::Node(node) if has_left_results(peers, node));
+            report.push(PeerHealth { endpoint, health: Health::Dead, silent_for: Duration::ZERO, has_left_results });
         } else {
             peers.watch(ctx, endpoint);
         }
@@ -50,11 +51,16 @@ fn send(ctx: &mut Context, peers: &mut Peers, owner: OwnerId, report: HealthRepo
     peers.processes.send(ctx, owner, frame(report));
 }
 
+fn has_left_results(peers: &Peers, node: NodeId) -> bool {
+    peers.membership.member_state(node).is_some_and(MemberState::has_left_results)
+}
+
 fn current_report(ctx: &Context, peers: &Peers) -> HealthReport {
     let describe = |endpoint| PeerHealth {
         endpoint,
         health: peers.health(ctx, endpoint),
         silent_for: ctx.now() - peers.last_known_good(ctx, endpoint),
+        has_left_results: matches!(endpoint, Endpoint::Node(node) if has_left_results(peers, node)),
     };
     peers.detector.unhealthy().map(|(endpoint, _)| endpoint).chain(stalled_endpoints(peers)).map(describe).collect()
 }

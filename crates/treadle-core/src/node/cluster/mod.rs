@@ -367,8 +367,12 @@ impl Cluster {
     }
 
     /// Publishes that this node has left, and has taken no replica with it.
-    pub fn publish_end_of_drain(&mut self, ctx: &Context) {
-        self.publish_own_state(ctx, MemberStatus::Dead, MemberState::FIRST_DRAINED_INCARNATION);
+    pub fn publish_end_of_drain(&mut self, ctx: &Context, has_left_results: bool) {
+        let incarnation = match has_left_results {
+            true => MemberState::FIRST_INCARNATION_WITH_LEFT_RESULTS,
+            false => MemberState::FIRST_DRAINED_INCARNATION,
+        };
+        self.publish_own_state(ctx, MemberStatus::Dead, incarnation);
     }
 
     /// Announces the node through which this node is reached while it is partitioned from most others.

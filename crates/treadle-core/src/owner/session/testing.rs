@@ -40,7 +40,12 @@ impl Context {
 
     /// Makes these the only unhealthy endpoints. A death is permanent.
     pub fn set_health(&mut self, endpoints: &[Endpoint], health: Health) {
-        let report = endpoints.iter().map(|&endpoint| PeerHealth { endpoint, health, silent_for: Duration::ZERO });
+        let report = endpoints.iter().map(|&endpoint| PeerHealth {
+            endpoint,
+            health,
+            has_left_results: false,
+            silent_for: Duration::ZERO,
+        });
         self.cluster.set_unhealthy(self.now, report.collect());
         for &endpoint in endpoints.iter().filter(|_| health == Health::Dead) {
             self.outbox.transport_mut().mark_dead(self.now, endpoint);

@@ -23,7 +23,7 @@ pub use self::nodes::{
     DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushBody, PushOrigin, PushResult,
     RESERVE_FROM_BYTES, Redirect, RepairOrigin,
 };
-pub use self::notices::{NodeToOwner, RetirePolicy, UnreadablePieces};
+pub use self::notices::{LeftResult, NodeToOwner, RetirePolicy, UnreadablePieces};
 pub use self::observability::{
     ExplainTarget, Explanation, HistoryPage, Listed, Listing, ListingOf, PastRun, PendingReason, PrintedLines,
 };
@@ -86,6 +86,9 @@ impl Message {
             | Self::NodeToOwner(NodeToOwner::Subscribe(records)) => records.count() * ENTRY,
             Self::OwnerToNode(OwnerToNode::AttemptEnded(report))
             | Self::NodeToOwner(NodeToOwner::AttemptEnded(report)) => report.inline_bytes(),
+            Self::NodeToNode(NodeToNode::KeepResult(left)) | Self::NodeToOwner(NodeToOwner::ResultLeft(left)) => {
+                left.report.inline_bytes()
+            }
             Self::OwnerToNode(OwnerToNode::Fetched { pieces, .. })
             | Self::NodeToNode(NodeToNode::Fetched { pieces, .. })
             | Self::NodeToOwner(

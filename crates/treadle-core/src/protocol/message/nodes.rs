@@ -120,6 +120,8 @@ pub enum NodeToNode {
     Leaving(MemberState),
     /// Answers `Leaving`. It carries the sender's own state, since the sender may be draining too.
     LeavingNoted(MemberState),
+    /// From a draining node to one that stays, which sends it on as `ResultLeft`.
+    KeepResult(Box<super::LeftResult>),
     /// A request or a reply about job records, between two shells that cannot dial each other. The core never opens it.
     JobHistory(Blob),
     /// From a node that needs these pieces, each given by its attempt and index, to a holder. Answered by `Fetched` or

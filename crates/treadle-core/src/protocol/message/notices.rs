@@ -24,6 +24,8 @@ use crate::protocol::wire::{Blob, Blobs};
 pub enum NodeToOwner {
     /// To the owner of a task or a put: reports how an attempt that it sent with `RunTasks`, or a `Put`, has ended.
     AttemptEnded(AttemptReport),
+    /// To a task's owner, from a node that was sent `KeepResult`.
+    ResultLeft(Box<LeftResult>),
     /// To a task's owner: says that the task has given up its slot in order to wait, so the node has room for another
     /// task.
     TaskBlocked(AttemptId),
@@ -191,6 +193,15 @@ pub enum NodeToOwner {
     ActorKilled,
     /// To a worker that is exiting: other work has been given its GPU, so it must not stay for peers that have been given up on.
     GpuGivenOut,
+}
+
+/// A report that its owner had not acknowledged when its node was drained.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeftResult {
+    pub node: NodeId,
+    pub report: AttemptReport,
+    /// The node has left no later one for this owner.
+    pub is_last: bool,
 }
 
 /// Says when a worker is to exit. The variants go from the least urgent to the most. Under every policy, the worker
