@@ -22,10 +22,11 @@ Such a worker stays for as long as the silence lasts. One on a draining node sti
 
 So does one whose GPU has been given to other work. A black-box test of this fix found that it otherwise kept the GPU's memory for ever.
 
-Their messages are still lost if the driver is out of reach too. A `kill` that allows a restart is not passed on, since it would restart the actor twice if only its acknowledgement was lost. Nor is the cancellation of what a finished task has left.
+Their messages are still lost if the driver is out of reach too. The cancellation of what a finished task has left is not passed on.
+An actor's creator remembers each process's latest `kill` that allowed a restart, so that one which arrives both ways counts once.
 
 ## The test
 
 `test_a_worker_stays_until_its_kill_its_cancellation_and_the_end_of_its_actor_have_arrived` and `test_the_driver_passes_on_the_kill_and_the_cancellation_of_a_worker_that_is_drained`, in `tests/faults/test_endings_in_silence.py`.
 
-In `tests/fixed_issues`: `ended_actor_keeps_its_gpu_for_ever_for_a_dead_machine.py`.
+In `tests/fixed_issues`: `ended_actor_keeps_its_gpu_for_ever_for_a_dead_machine.py` and `drained_worker_loses_a_kill_that_allows_a_restart.py`.

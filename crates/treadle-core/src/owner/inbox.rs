@@ -371,7 +371,9 @@ impl Owner {
             PassOnCancel { record, force, children } => {
                 ctx.send_to_owner(record.owner, Cancel { record, force, children })
             }
-            PassOnKill(actor) => ctx.send_to_owner(actor.owner, KillActor { actor, restart: None }),
+            PassOnKill { actor, restart } => {
+                ctx.send_to_owner(actor.owner, KillActorFor { actor, killer: from, restart })
+            }
             RunsOn(task) => tasks.on_running_on(task),
             SubmittedNothing => tasks.on_submitted_nothing(from),
             TakeTasks(transferred) => self.take_tasks(from, transferred),
@@ -393,8 +395,15 @@ impl Owner {
             SubscribeToActor(actor) => actors.on_subscribe(ctx, objects, from, actor),
             ActorState { actor, actor_state } => tasks.on_actor_state(actor, actor_state),
             KillActor { actor, restart } => {
-                actors.on_kill(ctx, objects, placement, tasks, actor, restart.is_some());
+                if actors.is_new_kill(actor, from, restart) {
+                    actors.on_kill(ctx, objects, placement, tasks, actor, restart.is_some());
+                }
                 restart.into_iter().for_each(|request| ctx.send_to_owner(from, KillHeard { actor, request }));
+            }
+            KillActorFor { actor, killer, restart } => {
+                if actors.is_new_kill(actor, killer, restart) {
+                    actors.on_kill(ctx, objects, placement, tasks, actor, restart.is_some());
+                }
             }
             KillHeard { actor, request } => tasks.on_kill_heard(actor, request),
             ResolveActorName { operation, name, claim } => {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use super::{Actor, Actors, InstanceEnd};
-use crate::Set;
 use crate::owner::objects::Objects;
 use crate::owner::placement::Placement;
 use crate::owner::session::Context;
@@ -12,8 +11,9 @@ use crate::protocol::failure::{Failure, KILLED, Loss, lost};
 use crate::protocol::groups::{GROUP_REMOVED, GroupState};
 use crate::protocol::ids::{Attempt, AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorState, OwnerToNode, OwnerToOwner, Standing};
+use crate::protocol::message::{ActorState, OwnerToNode, OwnerToOwner, RequestId, Standing};
 use crate::protocol::task::Strategy;
+use crate::{Map, Set};
 
 fn silent(actor: RecordId) -> ActorState {
     ActorState::Unavailable(lost(actor.object(0), Loss::ActorSilent))
@@ -40,6 +40,7 @@ impl Actors {
                 process,
                 frozen,
                 killed,
+                latest_kills: Map::default(),
                 exiting: None,
                 early_end,
                 unreferenced_since,
@@ -133,6 +134,16 @@ impl Actors {
             ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::RemoveActorName(actor));
         }
         ctx.send_to_owner(actor.owner, OwnerToOwner::KillActor { actor, restart });
+    }
+
+    /// A kill may arrive both from its sender and by way of the driver, and must restart the actor only once.
+    pub fn is_new_kill(&mut self, id: RecordId, killer: OwnerId, restart: Option<RequestId>) -> bool {
+        let Some((actor, request)) = self.all.get_mut(&id).zip(restart) else { return true };
+        let is_new = actor.latest_kills.get(&killer) < Some(&request);
+        if is_new {
+            actor.latest_kills.insert(killer, request);
+        }
+        is_new
     }
 
     pub fn on_kill(

@@ -50,7 +50,7 @@ use super::session::Context;
 use super::tasks::{Task, TaskState, Tasks};
 use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{ActorState, OwnerToNode, Standing};
+use crate::protocol::message::{ActorState, OwnerToNode, RequestId, Standing};
 use crate::protocol::task::{Creator, Fate};
 use crate::protocol::time::Time;
 use crate::{Map, Set};
@@ -87,6 +87,8 @@ struct Actor {
     frozen: Option<Attempt>,
     /// The latest instance that `kill` has been called on. Callers are not sent to it.
     killed: Option<Attempt>,
+    /// Each process's latest `kill` that allowed a restart.
+    latest_kills: Map<OwnerId, RequestId>,
     /// The instance that has ended in good order, whose calls may still be running.
     exiting: Option<(NodeId, Attempt)>,
     /// The end of an instance whose constructor had yet to be reported on.

@@ -275,7 +275,7 @@ impl Context {
         use OwnerToOwner::{Cancel, KillActor, PassOnCancel, PassOnKill};
         let stops = self.outbox.transport().undelivered_to(peer).filter_map(|message| match *message {
             Message::OwnerToOwner(Cancel { record, force, children }) => Some(PassOnCancel { record, force, children }),
-            Message::OwnerToOwner(KillActor { actor, restart: None }) => Some(PassOnKill(actor)),
+            Message::OwnerToOwner(KillActor { actor, restart }) => Some(PassOnKill { actor, restart }),
             _ => None,
         });
         for stop in Vec::from_iter(stops) {

@@ -142,7 +142,7 @@ impl Message {
                     | CancelLeftovers(_)
                     | Ending(_)
                     | PassOnCancel { .. }
-                    | PassOnKill(_)
+                    | PassOnKill { .. }
             ),
             Self::OwnerToNode(OwnerToNode::StopActor { .. } | OwnerToNode::CrashActor { .. }) => true,
             Self::OwnerToNode(OwnerToNode::Cancel { children, .. }) => {

@@ -114,8 +114,17 @@ pub enum OwnerToOwner {
         force: bool,
         children: ChildPolicy,
     },
-    /// As `PassOnCancel`, for a `KillActor` that allows no restart. Any other could take effect twice.
-    PassOnKill(RecordId),
+    /// As `PassOnCancel`, for a `KillActor`.
+    PassOnKill {
+        actor: RecordId,
+        restart: Option<RequestId>,
+    },
+    /// From the driver to an actor's owner: repeats the `KillActor` of a worker, which may have arrived after all.
+    KillActorFor {
+        actor: RecordId,
+        killer: OwnerId,
+        restart: Option<RequestId>,
+    },
     /// From a worker to a task's owner: the task was cancelled `UnlessStarted`, and had started.
     RunsOn(RecordId),
     /// From a task's owner to a worker in which an attempt has ended: cancels the children that the attempt has left.
