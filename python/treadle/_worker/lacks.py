@@ -16,12 +16,12 @@ _OUTAGES = (
 )
 _STATUSES_OF_A_BUSY_SERVER = (408, 429, 500, 502, 503, 504)
 _MOST_DOUBTFUL_ATTEMPTS = 8
+_TAKEN_NAMES = (exceptions.ActorAlreadyExistsError, exceptions._GroupNameTakenError)
 _LACKS = (
     ConnectionError,
     BlockingIOError,
     InterruptedError,
-    exceptions.ActorAlreadyExistsError,
-    exceptions._GroupNameTakenError,
+    *_TAKEN_NAMES,
     MemoryError,
     TimeoutError,
     exceptions.OutOfMemoryError,
@@ -48,6 +48,11 @@ def may_be_a_reruns_lack(task: _native.Task, error: BaseException) -> bool:
         for link in with_causes(error)
     )
     return is_doubtful and task.kind == "function" and task.restarted and task.attempt < _MOST_DOUBTFUL_ATTEMPTS
+
+
+def is_a_constructors_taken_name(task: _native.Task, error: BaseException) -> bool:
+    """Whether a constructor lacked a name, which an earlier instance of its own actor may still have."""
+    return task.kind == "actor" and any(isinstance(link, _TAKEN_NAMES) for link in with_causes(error))
 
 
 def _is_itself_a_lack(error: BaseException) -> bool:

@@ -18,7 +18,7 @@ from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
 from treadle._worker import generators, known_modules, left_processes, lookups, waking, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
-from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, may_be_a_reruns_lack
+from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_constructors_taken_name, is_a_lack, may_be_a_reruns_lack
 from treadle._worker.wind_down import wind_down
 
 if TYPE_CHECKING:
@@ -178,7 +178,7 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes |
     if isinstance(error, SystemExit):
         _crash(error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
-    retry = retry or may_be_a_reruns_lack(task, error)
+    retry = retry or may_be_a_reruns_lack(task, error) or is_a_constructors_taken_name(task, error)
     return errors.encode(task.name, error, task), retry, errors.interruption_behind(error), is_a_lack(error)
 
 

@@ -683,7 +683,7 @@ impl Owner {
         watching
             .extend(tasks.in_flight().nodes().chain(tasks.calls().hosts()).chain(actors.hosts()).map(Endpoint::Node));
         watching.extend(self.resumption.iter().flat_map(|it| it.watched_nodes()).map(Endpoint::Node));
-        watching.extend(tasks.awaited_holders_of_leftovers().map(Endpoint::Owner));
+        watching.extend(tasks.awaited_holders_of_leftovers().chain(tasks.awaited_predecessors()).map(Endpoint::Owner));
         watching.extend(tasks.unwanted_reruns().nodes().map(Endpoint::Node).chain(actors.witnesses(
             ctx,
             tasks,

@@ -332,6 +332,7 @@ impl Actors {
                 self.all[&id].instance.map(|(node, _)| node).filter(|&it| ctx.health(it) >= Health::GivenUp);
             self.halt_instance(ctx, id);
             self.publish(ctx, id, ActorState::Starting);
+            self.all[&id].process.into_iter().for_each(|process| tasks.note_predecessor(id, process));
             tasks.restart_constructor(ctx, objects, placement, id, lost_with);
         } else {
             self.end(ctx, objects, placement, tasks, id, actor_died(id, reason));

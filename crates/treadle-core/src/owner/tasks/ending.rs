@@ -186,6 +186,7 @@ impl Tasks {
         self.note_progress_of_reruns(ctx, placement, id);
         self.end_turn_to_rerun(id);
         self.former_workers.forget(id);
+        self.predecessors.forget(id);
         self.early_readers.forget(id.serial);
         if self.has_tied_reruns() {
             self.tied_reruns.remove(&id.serial);

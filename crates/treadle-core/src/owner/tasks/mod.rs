@@ -27,6 +27,7 @@
 //! - `rerun_notes`: what an accepted result adds to its task's arguments.
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
 //! - `silent_sources`: what follows when the attempt that a stream comes from is given up on.
+//! - `predecessors`: when a restarted actor waits for the names that its earlier instance has.
 //! - `leftovers`: what becomes of the tasks that a failed rerun has left running.
 //! - `rerun_pacing`: how many past stages are made again at once.
 //! - `untying`: where a rerun goes when its node or its bundle cannot take it.
@@ -55,6 +56,7 @@ mod lineage_budget;
 mod list_readers;
 mod missed_inputs;
 mod needed;
+mod predecessors;
 mod prospects;
 mod repeats;
 mod rerun_notes;
@@ -80,6 +82,7 @@ use std::sync::Arc;
 use self::delays::DelayReview;
 use self::leftovers::Leftovers;
 pub use self::missed_inputs::MissedInput;
+use self::predecessors::Predecessors;
 pub use self::rerun_notes::RerunNote;
 use self::silent_sources::Silence;
 use self::state::bequeathed::BequeathedTasks;
@@ -146,6 +149,7 @@ pub struct Tasks {
     former_workers: FormerWorkers,
     losers: Losers,
     leftovers: Leftovers,
+    predecessors: Predecessors,
     calls: CallQueues,
     parked: ParkedTasks,
     /// The tasks that are tied to a node, and may still be waiting for their inputs.
@@ -193,6 +197,7 @@ impl Tasks {
             unwanted_reruns: Default::default(),
             former_workers: Default::default(),
             leftovers: Default::default(),
+            predecessors: Default::default(),
             losers: Default::default(),
             calls: Default::default(),
             parked: Default::default(),

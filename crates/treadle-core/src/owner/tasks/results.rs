@@ -48,6 +48,12 @@ impl Tasks {
             return self.on_item(ctx, objects, placement, attempt_id, result);
         }
         let result = match self.refuse_if_unreplicated(ctx, objects, attempt_id, result) {
+            // A constructor asks for a retry only if it has found a name taken.
+            result @ AttemptResult::Hindered { retryable: true, .. }
+                if self.table.get(id).is_some_and(|task| task.template.kind == Kind::Actor) =>
+            {
+                result
+            }
             AttemptResult::Hindered { error, retryable } if !self.is_wanted_rerun(objects, id) => {
                 AttemptResult::Failed { failure: Failure::Raised(error), retryable }
             }
@@ -87,6 +93,15 @@ impl Tasks {
         if let Some((actor, dropped)) = self.table[id].target.actor().zip(dropped) {
             self.take_back_calls(ctx, objects, placement, actor, dropped);
         }
+        let result = match result {
+            AttemptResult::Hindered { error, .. } if self.table[id].template.kind == Kind::Actor => {
+                if self.await_predecessor(ctx, id, borrower) {
+                    return self.try_again(ctx, objects, placement, id);
+                }
+                AttemptResult::Failed { failure: Failure::Raised(error), retryable: false }
+            }
+            result => result,
+        };
         let fate = match result {
             AttemptResult::Failed { failure: Failure::Raised(_), .. } => Some(Fate::Raised),
             AttemptResult::Failed { .. } => Some(Fate::Lost),

@@ -240,7 +240,12 @@ impl Tasks {
             }
             return self.parked.check_again_at_next_tick(serial);
         }
-        if ctx.now() < not_before || awaited.is_some() || self.waits_for_leftovers(ctx, ctx.own_record(serial)) {
+        let id = ctx.own_record(serial);
+        if ctx.now() < not_before
+            || awaited.is_some()
+            || self.waits_for_leftovers(ctx, id)
+            || self.waits_for_predecessor(ctx, id)
+        {
             // The fault may be over, so the waiters wait with the task, for its backoff or for its actor's constructor.
             if self.parked.withdraw_loss(serial) {
                 self.advance(ctx, objects, placement, ctx.own_record(serial));

@@ -1,0 +1,25 @@
+# A drain killed a restartable actor for its own names
+
+## How it showed
+
+An actor with unlimited restarts made a named group in its constructor, and had a task running in it. After a drain, the new instance found the name taken, and the
+actor was dead for good. A named actor with a call under way did the same. Found by a black-box test of drains.
+
+## The cause
+
+A halted actor is restarted at once, but its process stays for the tasks that it submitted, and keeps its groups, its actors and their names.
+
+## The fix
+
+A restart whose constructor fails for a taken name runs once more when the earlier process has gone, and the driver is warned.
+
+Waiting at the claim would hang a constructor that catches the error and uses the holder. Giving the name to the new instance would let the old one's tasks
+[find the wrong actor](restart-finds-its-childs-name-taken.md).
+
+## The cost
+
+The actor's callers wait for as long as the earlier process stays. A constructor whose name belongs to somebody else runs twice before it fails.
+
+## The test
+
+`tests/faults/test_names_after_a_drain.py`.

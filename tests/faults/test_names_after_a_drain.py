@@ -1,0 +1,68 @@
+"""A drained actor's process keeps its names for as long as its tasks run, which must not cost the actor its restart."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import treadle
+from drills.repair import drain
+from support import eventually
+from support.fleets import connected_fleet
+from support.signals import Gate
+from support.tasks import Keeper
+from treadle.util import placement_group
+
+
+@treadle.remote(resources={"far": 1}, max_restarts=1, max_task_retries=-1)
+class Coordinator:
+    def __init__(self, named, refused):
+        try:
+            self.group = placement_group([{"near": 1}], name="taken" if named == "group" else "")
+            self.child = Keeper.options(resources={"near": 1}, name="taken" if named == "actor" else None).remote()
+        except ValueError:
+            refused.touch()
+            raise
+
+    def start(self, gate):
+        self.child.call.remote(lambda _: gate.hold())
+
+    def node_id(self):
+        return treadle.get_runtime_context().get_node_id()
+
+
+@pytest.mark.parametrize("named", ["group", "actor"])
+def test_a_drained_actor_restarts_once_its_earlier_process_has_given_up_its_names(named, tmp_path):
+    gate, refused = Gate(tmp_path / "gate"), tmp_path / "refused"
+    with connected_fleet(1, cpus=2, resources="near=4") as fleet:
+        [old] = fleet.start(resources="far=1")
+        coordinator = Coordinator.remote(named, refused)
+        treadle.get(coordinator.start.remote(gate))
+        gate.wait_for()
+        [new] = fleet.start(resources="far=1")
+        with ThreadPoolExecutor() as pool:
+            drained = pool.submit(drain, old, "--timeout=0")
+            eventually(refused.exists)
+            gate.open()
+            assert drained.result().returncode == 0
+        assert treadle.get(coordinator.node_id.remote()) == new.node_id
+
+
+def test_a_restart_fails_if_another_process_has_taken_the_name(tmp_path):
+    with connected_fleet(1, cpus=2, resources="near=4,far=1"):
+        name = tmp_path / "name"
+        name.write_text("free")
+
+        @treadle.remote(max_restarts=-1, max_task_retries=-1)
+        class Maker:
+            def __init__(self):
+                self.group = placement_group([{"near": 1}], name=name.read_text())
+
+            def ping(self):
+                pass
+
+        _group, maker = placement_group([{"near": 1}], name="taken"), Maker.remote()
+        treadle.get(maker.ping.remote())
+        name.write_text("taken")
+        treadle.kill(maker, no_restart=False)
+        with pytest.raises(treadle.exceptions.ActorDiedError, match="already exists"):
+            treadle.get(maker.ping.remote())
