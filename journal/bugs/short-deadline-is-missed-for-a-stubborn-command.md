@@ -12,12 +12,12 @@ A command is told to end at half of the notice, and is killed three seconds late
 
 ## The fix
 
-**This bug is open.** Nothing has been tried. The node could kill its commands when it leaves, as it does a superseded life's.
+A node that leaves at its deadline kills its commands at once.
 
 ## The cost
 
-None yet.
+With a deadline of under 8 s, a command has less than three seconds after SIGTERM.
 
 ## The test
 
-`tests/known_issues/promise/short_deadline_is_missed_for_a_stubborn_command.py`
+`tests/faults/test_commands_at_a_deadline.py`. The script that timed a node's exit passed too.

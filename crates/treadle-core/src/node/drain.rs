@@ -43,6 +43,8 @@ pub(crate) struct Drain {
     /// How many workers were still there when the deadline let them wait no longer.
     abandoned_workers: Option<usize>,
     left_results: LeftResults,
+    /// The deadline lets the node stay no longer.
+    is_due: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -236,8 +238,8 @@ impl Drain {
         }
         // The job history, unlike a replica, is read again after a restart, so it need not wait for a silent node.
         let has_only_history = since.is_some() && replicator.may_job_records_stay_on_disk(cluster.peers());
-        let is_due = draining.deadline.is_some_and(|it| ctx.real_now() >= it.leave_at);
-        if is_verified || is_due || (draining.is_shutdown && (has_no_target || has_only_history)) {
+        self.is_due = draining.deadline.is_some_and(|it| ctx.real_now() >= it.leave_at);
+        if is_verified || self.is_due || (draining.is_shutdown && (has_no_target || has_only_history)) {
             self.leave(ctx, cluster, executor);
         }
     }
@@ -332,7 +334,10 @@ impl Drain {
             bytes_to_move: replicator.shortfall().to_move,
             last_copy_bytes: replicator.shortfall().last_copies,
             longest_copy: replicator.longest_promising_push(ctx.now()),
-            deadline_in: draining.and_then(|it| it.deadline).map(|it| it.leave_at - ctx.real_now()),
+            deadline_in: draining
+                .and_then(|it| it.deadline)
+                .map(|it| it.leave_at - ctx.real_now())
+                .or(self.is_due.then_some(Duration::ZERO)),
             abandoned_workers: self.abandoned_workers.unwrap_or(0),
             is_complete: peers.membership().own().has_drained(),
         })

@@ -114,6 +114,9 @@ impl CoreLoop {
         {
             tracing::warn!("leaving before the drain has finished, with {left}");
         }
+        if departure.as_ref().and_then(|it| it.deadline_in).is_some_and(|left| left.is_zero()) {
+            self.context.jobs.kill_commands();
+        }
         self.context.departure.send_replace(departure);
         drop(idle_wait); // This closes the inbox, which releases the tasks that wait for room in it.
         let leftovers = &self.context.jobs.leftovers;

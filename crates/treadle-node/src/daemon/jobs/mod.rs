@@ -224,6 +224,11 @@ impl Jobs {
         self.submitted.interrupt_all();
     }
 
+    /// Cuts short the commands' time between SIGTERM and SIGKILL, because the node's deadline has come.
+    pub fn kill_commands(&self) {
+        self.submitted.kill_all();
+    }
+
     pub fn start(config: &Config, context: &Arc<Context>) {
         if let Some(folder) = &config.history {
             tokio::spawn(database::keep_saved(folder.clone(), config.is_history_lasting, context.clone()));

@@ -89,6 +89,8 @@ struct Handle {
     whole_job: JobId,
     /// Set this to end the command early.
     interruption: watch::Sender<Option<Interruption>>,
+    /// Set this to kill a command that is being ended.
+    is_out_of_time: watch::Sender<bool>,
     live: watch::Sender<LiveOutput>,
     /// The position from which the submitter last asked for output, and when it stops being waited for.
     submitter: watch::Sender<Option<(u64, Instant)>>,
@@ -104,6 +106,14 @@ impl Handle {
 
     async fn await_interruption(&self, least: Interruption) {
         let _ = self.interruption.subscribe().wait_for(|why| *why >= Some(least)).await;
+    }
+
+    async fn await_kill(&self) {
+        let mut is_out_of_time = self.is_out_of_time.subscribe();
+        tokio::select! {
+            () = self.await_interruption(Interruption::Superseded) => {}
+            _ = is_out_of_time.wait_for(|&it| it) => {}
+        }
     }
 
     fn note_submitter_at(&self, position: u64) {
@@ -152,6 +162,11 @@ impl SubmittedJobs {
         for handle in self.handles().values() {
             handle.interrupt(Interruption::NodeLeft);
         }
+    }
+
+    pub fn kill_all(&self) {
+        self.interrupt_all();
+        self.handles().values().for_each(|handle| _ = handle.is_out_of_time.send_replace(true));
     }
 
     /// Ends every command, and returns once their ends are recorded.
@@ -245,8 +260,16 @@ impl Launch {
             metadata: submission.metadata.clone(),
             ..JobRecord::new(job, origin, context.member.id)
         };
-        let (interruption, live, submitter, receipts) = Default::default();
-        let handle = Handle { whole_job: record.job(), interruption, live, submitter, receipts, is_delivered: false };
+        let (interruption, is_out_of_time, live, submitter, receipts) = Default::default();
+        let handle = Handle {
+            whole_job: record.job(),
+            interruption,
+            is_out_of_time,
+            live,
+            submitter,
+            receipts,
+            is_delivered: false,
+        };
         if submission.is_followed && later_life.is_none() {
             handle.note_submitter_at(0);
         }
@@ -313,8 +336,8 @@ impl Supervisor {
             let has_exited = watch::Sender::new(false);
             let (output, notices) = (self.relay_output(output, has_exited.subscribe()), self.relay_notices(notices));
             let mut relay = Box::pin(async { tokio::join!(output, notices) });
-            let [must_end, must_be_killed] =
-                [Interruption::NodeLeft, Interruption::Superseded].map(|least| self.handle.await_interruption(least));
+            let (must_end, must_be_killed) =
+                (self.handle.await_interruption(Interruption::NodeLeft), self.handle.await_kill());
             let exit = async {
                 let status = process.run(tenure, must_end, must_be_killed).await;
                 (status, status != 0 && self.handle.interruption.borrow().is_none())
