@@ -95,6 +95,8 @@ pub struct Creator {
 pub struct Constraint {
     pub strategy: Strategy,
     pub label_selector: LabelSelector,
+    /// Unlike a task that is spread, an actor does not keep to its job's node set.
+    pub spreads_actors: bool,
 }
 
 impl Constraint {
@@ -152,7 +154,8 @@ impl Template {
         let takes_no_slot = self.kind == Kind::Actor || self.resources == Resources::default();
         let is_spread = takes_no_slot && self.strategy == Strategy::Default;
         let strategy = if is_spread { Strategy::Spread } else { self.strategy };
-        Constraint { strategy, label_selector: self.label_selector.clone() }
+        let spreads_actors = self.kind == Kind::Actor && strategy == Strategy::Spread;
+        Constraint { strategy, label_selector: self.label_selector.clone(), spreads_actors }
     }
 
     /// Returns the id to which this attempt's result or item is bound, and under which that is stored.

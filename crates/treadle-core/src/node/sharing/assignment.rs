@@ -229,6 +229,15 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn jobs_get_no_sets_on_a_cluster_whose_nodes_are_too_few_for_their_priorities() {
+        let mut requests = jobs(&[2000; 3]);
+        requests[1].claim.user = UserId::of("bob");
+        requests[2].claim.priority = "3".parse().unwrap();
+        assert!(sizes(cluster(5, 1), requests.clone()).is_empty());
+        assert_eq!(sizes(cluster(16, 1), requests), [2, 8, 6]);
+    }
+
+    #[test]
     fn a_stage_is_read_on_the_share_that_its_job_has_once_much_smaller_jobs_have_ended() {
         let mut requests = jobs(&[2000; 40]);
         for (nth, request) in requests.iter_mut().enumerate() {

@@ -8,11 +8,14 @@ use crate::Map;
 use crate::protocol::ids::JobId;
 use crate::protocol::member::Member;
 use crate::protocol::message::DataDemand;
+use crate::protocol::replica_locations::ONE_ROW_UP_TO;
 use crate::protocol::share::{self, Claim, UserId};
 use crate::protocol::time::Time;
 
 /// A job needs two nodes, on two machines if there are two, to keep its replicas within its set.
 const LEAST_NODES: usize = 2;
+/// A quota does justice to a job's priority if it is off by no more than its exact share divided by this.
+const MOST_ERROR: u64 = 8;
 /// One stage is far larger than another if it has this many times the bytes.
 pub(super) const FAR_LARGER: u64 = 5;
 /// A far larger job's weight is divided by this.
@@ -40,7 +43,7 @@ pub(super) fn nodes_wanted(ring: &[&Member], requests: &[&Request]) -> Vec<usize
     requests.iter().map(|it| most(it).min(by_cpu(it) as usize)).collect()
 }
 
-/// Returns nothing if the jobs do not compete.
+/// Returns nothing if the jobs do not compete, or if whole nodes are too coarse for their priorities. Each node then divides itself.
 pub(super) fn quotas(ring: &[&Member], requests: &[&Request]) -> Option<Vec<usize>> {
     if requests.len() < 2 || ring.len() <= LEAST_NODES || requests.iter().map(|it| it.cpu).sum::<u64>() <= all_cpu(ring)
     {
@@ -56,12 +59,22 @@ pub(super) fn quotas(ring: &[&Member], requests: &[&Request]) -> Option<Vec<usiz
         if content.is_empty() {
             // Rounding the ends of the shares, and not their sizes, leaves no node over.
             let mut before = 0;
-            for (job, weight) in rest {
+            for &(job, weight) in &rest {
                 quotas[job] = (left * (before + weight) / total - left * before / total) as usize;
                 before += weight;
             }
             quotas.iter_mut().for_each(|quota| *quota = LEAST_NODES.max(*quota));
-            if quotas.iter().sum::<usize>() > ring.len() {
+            let do_sets_overlap = quotas.iter().sum::<usize>() > ring.len();
+            let is_far_off = |&(job, weight): &(usize, u64)| {
+                (quotas[job] as u64 * total).abs_diff(left * weight) > left * weight / MOST_ERROR
+            };
+            if ring.len() <= ONE_ROW_UP_TO
+                && (do_sets_overlap || rest.iter().any(is_far_off))
+                && do_priorities_differ(requests, &capped)
+            {
+                return None;
+            }
+            if do_sets_overlap {
                 level_users(ring, requests, &capped, &mut quotas);
             }
             return Some(quotas);
@@ -69,6 +82,11 @@ pub(super) fn quotas(ring: &[&Member], requests: &[&Request]) -> Option<Vec<usiz
         left -= content.iter().map(|&(job, _)| quotas[job] as u64).sum::<u64>();
         capped = rest.into_iter().map(|(job, _)| job).collect();
     }
+}
+
+fn do_priorities_differ(requests: &[&Request], jobs: &[usize]) -> bool {
+    let mut of_users = Map::default();
+    jobs.iter().map(|&job| requests[job].claim).any(|it| *of_users.entry(it.user).or_insert(it.priority) != it.priority)
 }
 
 /// A user with many jobs gains from the least size of a set. The other users get as many nodes, and each node then shares

@@ -26,7 +26,10 @@ const WARN_AFTER: Duration = Duration::from_secs(1);
 const FORGET_CLASS_AFTER: Duration = Duration::from_secs(30);
 
 /// The nodes that could run such a task if they were healthy, each with how many it could run at once.
-fn feasible_nodes(ctx: &Context, ClassKey { resources, strategy, label_selector }: &ClassKey) -> Vec<(NodeId, u32)> {
+fn feasible_nodes(
+    ctx: &Context,
+    ClassKey { resources, strategy, label_selector, .. }: &ClassKey,
+) -> Vec<(NodeId, u32)> {
     // A worker does not wait for the membership, and may send the tasks that it submits to its own node. They must
     // arrive there before the worker blocks in `get`. The node runs the most deeply nested task first, and would
     // otherwise give the freed slot to a less deeply nested one, which takes one more process.

@@ -42,6 +42,7 @@ pub(super) struct ClassKey {
     pub resources: Resources,
     pub strategy: Strategy,
     pub label_selector: LabelSelector,
+    pub spreads_actors: bool,
 }
 
 impl ClassKey {
@@ -49,18 +50,23 @@ impl ClassKey {
         Self::new(template.resources.clone(), template.constraint())
     }
 
-    pub fn new(resources: Resources, Constraint { strategy, label_selector }: Constraint) -> Self {
-        Self { resources, strategy, label_selector }
+    pub fn new(resources: Resources, Constraint { strategy, label_selector, spreads_actors }: Constraint) -> Self {
+        Self { resources, strategy, label_selector, spreads_actors }
     }
 
     pub fn constraint(&self) -> Constraint {
-        Constraint { strategy: self.strategy, label_selector: self.label_selector.clone() }
+        Constraint {
+            strategy: self.strategy,
+            label_selector: self.label_selector.clone(),
+            spreads_actors: self.spreads_actors,
+        }
     }
 
-    /// Whether these tasks keep to the job's node set. Only tasks that need nothing but CPUs, and have neither a strategy
-    /// nor a label selector, do.
+    /// Whether these tasks keep to the job's node set. Only tasks that need nothing but CPUs, and name neither a node
+    /// nor a label, do. `SPREAD` names none, and would otherwise take a part of every other job's set.
     pub fn is_confined(&self) -> bool {
-        self.strategy == Strategy::Default
+        matches!(self.strategy, Strategy::Default | Strategy::Spread)
+            && !self.spreads_actors
             && self.label_selector.is_empty()
             && self.resources.cpu > 0
             && self.resources.bundle.is_none()

@@ -79,7 +79,7 @@ use crate::protocol::ids::{FunctionId, NodeId, ObjectId};
 use crate::protocol::message::{DataDemand, NodeSet};
 use crate::protocol::resources::Resources;
 use crate::protocol::ring::MOST_SINKS;
-use crate::protocol::task::{Constraint, Strategy, Template};
+use crate::protocol::task::{Constraint, Kind, Strategy, Template};
 use crate::protocol::time::Time;
 
 /// With this many unfinished tasks, it is worth a moment to learn how long they take before using every node.
@@ -171,10 +171,15 @@ impl Placement {
 
     /// An attempt no longer takes up room on its node. `took` is its run time, if it ran to its end.
     pub fn vacate(&mut self, ctx: &Context, template: &Template, node: NodeId, room: Room, took: Option<Duration>) {
-        self.update_capacity(&ClassKey { strategy: room.strategy, ..ClassKey::of(template) }, node, |capacity| {
-            capacity.vacate(room.work);
-            took.into_iter().for_each(|took| capacity.note_progress(ctx.now(), took));
-        });
+        let spreads_actors = template.kind == Kind::Actor && room.strategy == Strategy::Spread;
+        self.update_capacity(
+            &ClassKey { strategy: room.strategy, spreads_actors, ..ClassKey::of(template) },
+            node,
+            |capacity| {
+                capacity.vacate(room.work);
+                took.into_iter().for_each(|took| capacity.note_progress(ctx.now(), took));
+            },
+        );
     }
 
     /// Gives a node no tasks of this template's class until the given time.

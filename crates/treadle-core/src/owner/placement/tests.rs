@@ -10,8 +10,9 @@ use crate::owner::session::Context;
 use crate::protocol::ids::{NodeId, ObjectId};
 use crate::protocol::labels::{LabelRequirement, NODE_ID_LABEL};
 use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::message::OwnerToNode;
+use crate::protocol::message::{NodeSet, OwnerToNode};
 use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::ring::Stretch;
 use crate::protocol::striping::{ResultShape, Striping};
 use crate::protocol::task::{Kind, Returns, Strategy, Template};
 
@@ -119,6 +120,20 @@ fn a_task_that_is_tied_to_a_node_is_unschedulable_after_its_death_but_not_during
         assert_eq!(scheduler.place(1, &[]), []);
         scheduler.placement.tick_classes(&mut scheduler.ctx);
         assert_eq!(scheduler.placement.next_unschedulable().is_some(), health == Health::Dead);
+    }
+}
+
+#[test]
+fn spread_tasks_keep_to_their_jobs_node_set() {
+    for kind in [Kind::Function, Kind::Actor] {
+        let mut scheduler = Scheduler::new(Strategy::Spread);
+        Arc::make_mut(&mut scheduler.template).kind = kind;
+        let (nodes, home) = ([2, 3].map(sample_node), Stretch { start: 1, len: 2 });
+        scheduler.placement.demand.raise(&mut scheduler.ctx, u32::MAX.into(), Default::default());
+        scheduler
+            .placement
+            .on_node_set(&mut scheduler.ctx, NodeSet::Only { nodes: nodes.into(), home, spared: [].into() });
+        assert_eq!(Set::from_iter(scheduler.place(100, &[])) == Set::from_iter(nodes), kind == Kind::Function);
     }
 }
 
