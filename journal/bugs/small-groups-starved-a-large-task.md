@@ -18,12 +18,12 @@ Its creator is told that the node has nothing free, and so tries other nodes.
 Counting young bundles in the task's own reservation would be simpler. But a group that lasts for hours would then idle the rest of its node for as long as the task had waited, whereas now tasks still use that room.
 Holding groups back for tasks of any size would put each group behind its job's whole queue.
 
-**Still open** is a stream of short-lived actors. They are not expected to end, and most do not.
+Small actors starved large tasks and groups in the same way. An actor now gives way to a task by the same rule, and a group waits for young actors as it does for young bundles.
 
 ## The cost
 
-A small group can wait for as long again as the large task had. A node with no claim does no more work.
+A small group or actor can wait for as long again as the large task had. A node with no claim does no more work.
 
 ## The test
 
-`small_groups_that_keep_coming_do_not_starve_a_task_that_needs_their_whole_node`, among the staged faults. The script that showed it on real processes passed too.
+`small_groups_that_keep_coming_do_not_starve_a_task_that_needs_their_whole_node` and the two tests after it, among the staged faults. The script that showed it on real processes passed too.

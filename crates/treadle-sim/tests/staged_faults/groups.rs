@@ -224,3 +224,46 @@ fn small_groups_that_keep_coming_do_not_starve_a_task_that_needs_their_whole_nod
     cluster.finish(worker.expect("the task has had its turn").0, task, Ending::Returned(output(task, 1, SMALL, &[])));
     cluster.run_until(|cluster| cluster.node(0).filter(|node| node.bundles().count() == 2).map(drop));
 }
+
+/// Keeps a node full of actors of one CPU, of which one ends every second, until `is_served` says so.
+fn serve_among_small_actors(mut is_served: impl FnMut(&mut Cluster, &[RecordId]) -> bool) {
+    let mut cluster = Cluster::start(1);
+    let (driver, resources) = (cluster.driver, Resources::from_amounts([(CPU, 1.0)]));
+    let constructor = Template { kind: Kind::Actor, retries: 0, resources, ..cluster.template(0, Returns::Fixed(1)) };
+    let (mut actors, mut started) = (Vec::new(), Vec::new());
+    for second in 0..60 {
+        actors.push(cluster.submit(driver, constructor.clone()));
+        if second >= 2 {
+            cluster.owner(driver).kill_actor(actors.remove(0), false);
+        }
+        cluster.run_for(seconds(1));
+        while let Some((worker, assignment)) = cluster.try_to_start_an_attempt() {
+            let id = assignment.task;
+            started.push(id);
+            cluster.finish(worker, id, Ending::Returned(output(id, 1, SMALL, &[])));
+        }
+        if second >= 2 && is_served(&mut cluster, &started) {
+            return;
+        }
+    }
+    panic!("the small actors have kept the node");
+}
+
+#[test]
+fn small_actors_that_keep_coming_do_not_starve_a_large_task() {
+    let mut task = None;
+    serve_among_small_actors(|cluster, started| {
+        let large =
+            Template { resources: Resources::from_amounts([(CPU, 2.0)]), ..cluster.template(0, Returns::Fixed(1)) };
+        started.contains(task.get_or_insert_with(|| cluster.submit(cluster.driver, large)))
+    });
+}
+
+#[test]
+fn small_actors_that_keep_coming_do_not_starve_a_large_group() {
+    let mut group = None;
+    serve_among_small_actors(|cluster, _| {
+        group.get_or_insert_with(|| create_of(cluster, cluster.driver, Resources::from_amounts([(CPU, 2.0)]), 1));
+        cluster.node(0).is_some_and(|node| node.bundles().count() == 1)
+    });
+}

@@ -154,7 +154,7 @@ impl Scheduler {
         false
     }
 
-    /// Whether the claim would take some of a resource of which an earlier task needs more. Here young bundles are expected to end,
+    /// Whether the claim would take some of a resource of which an earlier task needs more. Here young bundles and actors are expected to end,
     /// as young tasks are. Tasks may still use what comes free, until only tasks are in the large one's way.
     fn must_let_a_task_pass(
         &self,
@@ -171,8 +171,8 @@ impl Scheduler {
                 available.get(name).saturating_sub(needed) < amount && amount < needed
             })
         };
-        let grants =
-            self.grants_with_whether_of_actors(workers).chain(self.bundles.iter().map(|(_, it)| (&it.grant, false)));
+        let grants = self.grants_from(None).map(|(_, it)| it).chain(self.bundles.iter().map(|(_, it)| &it.grant));
+        let grants = grants.map(|grant| (grant, false));
         self.shares.in_turn().any(|(job, its_turn)| {
             self.jobs[&job].heads().any(|head| {
                 let task = &tasks[head];
@@ -193,13 +193,8 @@ impl Scheduler {
     pub fn vacancy(&self, now: Time, workers: &WorkerPool) -> Vacancy {
         let Claims { ref open, highest_ticket, releases, .. } = self.claims;
         let mut claimed = Vec::from_iter(open.iter().filter_map(|it| Some((it.claim.seniority, it.earmark.clone()?))));
-        let (mut without_actors, mut held) = (self.slots.total().clone(), Vec::new());
-        for (worker, grant) in self.grants_from(None).filter(|&(worker, _)| !self.can_be_ended(workers, worker)) {
-            match workers.get(worker).and_then(|it| it.actor()) {
-                Some(_) => without_actors.subtract(&grant.in_use()),
-                None => held.push((now - grant.since(), grant.in_use())),
-            }
-        }
+        let grants = self.grants_from(None).filter(|&(worker, _)| !self.can_be_ended(workers, worker));
+        let mut held = Vec::from_iter(grants.map(|(_, grant)| (now - grant.since(), grant.in_use())));
         held.retain(|(_, resources)| *resources != Resources::default());
         for (id, bundle) in self.bundles.iter() {
             let resources = bundle.grant.resources().clone();
@@ -209,7 +204,14 @@ impl Scheduler {
                 None => held.push((now - bundle.grant.since(), resources)),
             }
         }
-        Vacancy { free: self.slots.available_to_bundles(), without_actors, held, claimed, highest_ticket, releases }
+        Vacancy {
+            free: self.slots.available_to_bundles(),
+            total: self.slots.total().clone(),
+            held,
+            claimed,
+            highest_ticket,
+            releases,
+        }
     }
 
     /// Something has ended that a pending group may have been waiting for, and that was not expected to end.

@@ -97,6 +97,8 @@ pub(super) struct Scheduler {
 #[derive(Debug, Default)]
 struct Reservations<'t> {
     resources: Option<Reservation<'t>>,
+    /// This expects young actors and bundles to end too. Most do not, so it holds back only further actors.
+    from_actors: Option<Reservation<'t>>,
     /// The arrival of the task for which memory for inputs is reserved.
     input_memory: Option<u64>,
 }
@@ -269,8 +271,13 @@ impl Scheduler {
         let review_claims_at = self.review_claims(ctx, tasks, workers);
         let heads = self.jobs.values().flat_map(JobQueues::heads).map(|attempt_id| &tasks[attempt_id]);
         let input_memory = self.admission.review(ctx, tasks, workers, heads);
-        let reservations = Reservations { resources: self.reserve_resources(ctx, tasks, workers), input_memory };
-        let has_reservation = reservations.resources.is_some() || input_memory.is_some();
+        let is_an_actor_next =
+            self.jobs.values().flat_map(JobQueues::heads).any(|head| tasks[head].batch.template.kind == Kind::Actor);
+        let from_actors = is_an_actor_next.then(|| self.reserve_resources(ctx, tasks, workers, false)).flatten();
+        let reservations =
+            Reservations { resources: self.reserve_resources(ctx, tasks, workers, true), from_actors, input_memory };
+        let has_reservation =
+            reservations.resources.is_some() || reservations.from_actors.is_some() || input_memory.is_some();
         let mut review_at = has_reservation.then(|| ctx.now() + REVIEW_RESERVATION_AFTER).or(review_claims_at);
         let mut next = None;
         for (id, turn) in self.shares.in_turn() {
@@ -320,6 +327,7 @@ impl Scheduler {
         ctx: &Context,
         tasks: &'t TaskTable,
         workers: &WorkerPool,
+        do_only_tasks_end: bool,
     ) -> Option<Reservation<'t>> {
         let jobs = self.shares.in_turn().map(|(id, turn)| (&self.jobs[&id], turn));
         let jobs = jobs.filter(|(job, _)| !has_too_much_uncommitted(ctx, job));
@@ -330,7 +338,7 @@ impl Scheduler {
             ctx,
             &self.slots,
             heads.filter(|(_, it)| it.resources().bundle.is_none()),
-            grants.chain(bundles),
+            grants.chain(bundles).map(|(grant, is_no_task)| (grant, is_no_task && do_only_tasks_end)),
         )
     }
 
@@ -391,8 +399,9 @@ impl Scheduler {
             }
         }
         if fits {
-            let is_reserved =
-                bundle.is_none() && reservations.resources.as_ref().is_some_and(|it| it.holds_back(turn, task));
+            let from_actors = reservations.from_actors.iter().filter(|_| task.batch.template.kind == Kind::Actor);
+            let is_reserved = bundle.is_none()
+                && reservations.resources.iter().chain(from_actors).any(|it| it.holds_back(turn, task));
             return is_reserved.then_some(Obstacle::Slot(None));
         }
         let due = self.extra_slot_due(ctx, workers, job, turn.position, task);

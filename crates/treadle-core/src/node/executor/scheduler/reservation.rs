@@ -4,7 +4,7 @@
 //! The large task reserves the resources that come free, but only while those look like being enough. An actor is not
 //! expected to end, and neither is a task that has run for more than half as long as the large task has waited. So
 //! among tasks of a given length, the large task waits about three times that length. A reservation never leaves slots
-//! idle for longer than its task had already waited.
+//! idle for longer than its task had already waited. A second reservation, which holds back only actors, expects young actors to end.
 
 use super::shares::Turn;
 use super::slots::{SlotGrant, Slots};
