@@ -255,6 +255,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [quarter-night](runs/quarter-night.md) | The quarter night, the equal night and single jobs on 100 real machines, with profiles. |
 | [check-of-the-groups](runs/check-of-the-groups.md) | An independent check of exclusive resources, placement groups, Tune and Train. |
 | [heavy-night](runs/heavy-night.md) | The heavy night and the equal night on 400 real machines, and waves of lost machines. |
+| [scaled-night](runs/scaled-night.md) | Heartbeats and a wave of lost machines, on small machines that one machine stands in for. |
 | [ray-data](runs/ray-data.md) | Ray Data under kills, its writers and strategies, and Modin and Daft beside each release of Ray. |
 | [waves-and-patience](runs/waves-and-patience.md) | Restored stripes, early repair, kept stages, zones and patient waiters under faults. |
 

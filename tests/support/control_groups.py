@@ -37,8 +37,11 @@ class MemoryGroups:
         counts = [dict(line.split() for line in (group / name).read_text().splitlines()) for group in self._made]
         return sum(int(count["oom_kill"]) for count in counts)
 
+    def latest(self) -> Path:
+        return self._made[-1]
+
     def add_to_latest(self, pid: int) -> None:
-        (self._made[-1] / "cgroup.procs").write_text(str(pid))
+        (self.latest() / "cgroup.procs").write_text(str(pid))
 
     @contextlib.contextmanager
     def new(self, limit: int) -> Iterator[None]:

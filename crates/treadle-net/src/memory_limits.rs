@@ -6,12 +6,18 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 const LEAST_AVAILABLE_PERCENT: u64 = 10;
+/// This much of the available memory is never for pages that wait to be written. It is what the store keeps free.
+const KEPT_CLEAN_BYTES: u64 = 128 << 20;
+/// Such pages may take this fraction of the rest, which leaves room for workers to grow before they are written.
+const UNWRITTEN_DIVISOR: u64 = 8;
 
 /// The memory of the machine or of one control group, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct MemoryLimit {
     size: u64,
     available: u64,
+    /// The part of what is available that can be used only once it has been written to a disk.
+    unwritten: u64,
 }
 
 /// The names of the files and fields in one version of control groups.
@@ -22,17 +28,20 @@ struct Names {
     /// The fields of `memory.stat` that count cached files and their metadata. Those count as used, but the kernel drops them before it
     /// kills.
     cache: &'static [&'static str],
+    unwritten: &'static [&'static str],
 }
 
 const V1: Names = Names {
     limit: "memory.limit_in_bytes",
     usage: "memory.usage_in_bytes",
     cache: &["total_active_file", "total_inactive_file"],
+    unwritten: &["total_dirty", "total_writeback"],
 };
 const V2: Names = Names {
     limit: "memory.max",
     usage: "memory.current",
     cache: &["active_file", "inactive_file", "slab_reclaimable"],
+    unwritten: &["file_dirty", "file_writeback"],
 };
 
 /// Returns the smallest of the limits, in bytes.
@@ -50,6 +59,14 @@ pub fn any_is_near() -> bool {
 pub fn tightest_and_least_available() -> (u64, u64) {
     let least = |(size, available): (u64, u64), it: &MemoryLimit| (size.min(it.size), available.min(it.available));
     limits(Path::new("/")).iter().fold((u64::MAX, u64::MAX), least)
+}
+
+/// Returns how many more bytes may be left in the kernel's cache for it to write later.
+pub fn room_for_unwritten_pages() -> u64 {
+    let room = |it: &MemoryLimit| {
+        (it.available.saturating_sub(KEPT_CLEAN_BYTES) / UNWRITTEN_DIVISOR).saturating_sub(it.unwritten)
+    };
+    limits(Path::new("/")).iter().map(room).fold(u64::MAX, u64::min)
 }
 
 /// Returns how many processes the kernel has killed for lack of memory in this process's control group, or else on the
@@ -75,7 +92,11 @@ fn limits(root: &Path) -> Vec<MemoryLimit> {
 }
 
 fn machine(meminfo: &str) -> Option<MemoryLimit> {
-    Some(MemoryLimit { size: field(meminfo, "MemTotal:")? << 10, available: field(meminfo, "MemAvailable:")? << 10 })
+    Some(MemoryLimit {
+        size: field(meminfo, "MemTotal:")? << 10,
+        available: field(meminfo, "MemAvailable:")? << 10,
+        unwritten: sum(meminfo, &["Dirty:", "Writeback:"]) << 10,
+    })
 }
 
 /// Returns the limits of the group that one line of /proc/self/cgroup names, and of the groups that enclose it.
@@ -94,8 +115,12 @@ fn group(folder: &Path, names: &Names) -> Option<MemoryLimit> {
     // Version 1 of control groups writes "no limit" as a number near 2^63.
     let size = number(names.limit).filter(|&limit| limit < 1 << 62)?;
     let stat = read(folder.join("memory.stat"));
-    let cache: u64 = names.cache.iter().filter_map(|name| field(&stat, name)).sum();
-    Some(MemoryLimit { size, available: size.saturating_sub(number(names.usage)?.saturating_sub(cache)) })
+    let used = number(names.usage)?.saturating_sub(sum(&stat, names.cache));
+    Some(MemoryLimit { size, available: size.saturating_sub(used), unwritten: sum(&stat, names.unwritten) })
+}
+
+fn sum(text: &str, names: &[&str]) -> u64 {
+    names.iter().filter_map(|name| field(text, name)).sum()
 }
 
 /// Returns the number that follows `name` at the start of a line.
@@ -123,8 +148,9 @@ mod tests {
 
     #[test]
     fn the_machine_goes_by_what_is_available_not_by_what_is_free() {
-        let limits = limits_of(&[("proc/meminfo", "MemTotal:  8 kB\nMemFree:  1 kB\nMemAvailable:  2 kB\n")]);
-        assert_eq!(limits, [MemoryLimit { size: 8192, available: 2048 }]);
+        let limits =
+            limits_of(&[("proc/meminfo", "MemTotal:  8 kB\nMemFree:  1 kB\nMemAvailable:  2 kB\nDirty: 1 kB\n")]);
+        assert_eq!(limits, [MemoryLimit { size: 8192, available: 2048, unwritten: 1024 }]);
     }
 
     #[test]
@@ -134,9 +160,12 @@ mod tests {
             ("sys/fs/cgroup/outer/inner/memory.max", "max\n"),
             ("sys/fs/cgroup/outer/memory.max", "1000\n"),
             ("sys/fs/cgroup/outer/memory.current", "990\n"),
-            ("sys/fs/cgroup/outer/memory.stat", "shmem 400\ninactive_file 30\nactive_file 20\n"),
+            (
+                "sys/fs/cgroup/outer/memory.stat",
+                "shmem 400\ninactive_file 30\nactive_file 20\nfile_dirty 4\nfile_writeback 3\n",
+            ),
         ]);
-        assert_eq!(limits, [MemoryLimit { size: 1000, available: 60 }]);
+        assert_eq!(limits, [MemoryLimit { size: 1000, available: 60, unwritten: 7 }]);
     }
 
     #[test]
@@ -147,8 +176,8 @@ mod tests {
             ("sys/fs/cgroup/memory/memory.usage_in_bytes", "5000\n"),
             ("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "1000\n"),
             ("sys/fs/cgroup/memory/job/memory.usage_in_bytes", "900\n"),
-            ("sys/fs/cgroup/memory/job/memory.stat", "inactive_file 1\ntotal_inactive_file 30\n"),
+            ("sys/fs/cgroup/memory/job/memory.stat", "inactive_file 1\ntotal_inactive_file 30\ntotal_dirty 9\n"),
         ]);
-        assert_eq!(limits, [MemoryLimit { size: 1000, available: 130 }]);
+        assert_eq!(limits, [MemoryLimit { size: 1000, available: 130, unwritten: 9 }]);
     }
 }

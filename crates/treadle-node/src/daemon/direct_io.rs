@@ -14,6 +14,8 @@ use rustix::io::{pwritev, retry_on_intr};
 use treadle_core::node::RunLayout;
 use treadle_net::memory::Buffer;
 
+use super::write_back::WriteBack;
+
 const BLOCK_BYTES: usize = RunLayout::BLOCK_BYTES as usize;
 const WRITE_BYTES: usize = 1 << 20;
 /// Fewer bytes are copied even if they lie well.
@@ -42,6 +44,7 @@ pub fn open(path: &Path, is_direct: bool) -> io::Result<File> {
 pub fn write<'p>(
     path: &Path,
     pieces: impl Iterator<Item = (u64, &'p [u8])>,
+    size: u64,
     is_cached: bool,
     on_progress: &dyn Fn(),
 ) -> io::Result<bool> {
@@ -51,7 +54,9 @@ pub fn write<'p>(
     let (mut buffer, place) = aligned(WRITE_BYTES, Buffer::private)?;
     buffer.prepare(place.clone());
     let staging = &mut buffer[place];
-    let mut writer = Writer { buffered, direct, on_progress, offset: 0, staging, queued: 0, in_place: Vec::new() };
+    let write_back = WriteBack::for_file_of(size);
+    let mut writer =
+        Writer { buffered, write_back, direct, on_progress, offset: 0, staging, queued: 0, in_place: Vec::new() };
     for (offset, piece) in pieces {
         writer.pad_to(offset)?;
         let head = piece.as_ptr().align_offset(BLOCK_BYTES);
@@ -66,12 +71,14 @@ pub fn write<'p>(
     }
     writer.pad_to(writer.offset + writer.queued.next_multiple_of(BLOCK_BYTES) as u64)?;
     writer.flush()?;
+    writer.write_back.finish(&writer.buffered)?;
     Ok(writer.direct.is_some())
 }
 
 /// Collects the bytes of one write.
 struct Writer<'w, 'p> {
     buffered: File,
+    write_back: WriteBack,
     direct: Option<File>,
     on_progress: &'w dyn Fn(),
     /// Where in the file the queued bytes go.
@@ -112,6 +119,7 @@ impl<'p> Writer<'_, 'p> {
         self.direct.take_if(|file| write_all_at(file, &mut slices.clone(), self.offset).is_err());
         if self.direct.is_none() {
             write_all_at(&self.buffered, &mut slices, self.offset)?;
+            self.write_back.wrote(&self.buffered, self.queued)?;
         }
         self.offset += mem::take(&mut self.queued) as u64;
         (self.on_progress)();
@@ -212,7 +220,7 @@ mod tests {
             end = offset + piece.len();
             (offset as u64, piece)
         });
-        let file = open(&path, write(&path, pieces.into_iter(), false, &|| {}).unwrap()).unwrap();
+        let file = open(&path, write(&path, pieces.into_iter(), u64::MAX, false, &|| {}).unwrap()).unwrap();
         assert!(pieces.iter().all(|&(at, piece)| read(&file, at..at + piece.len() as u64).unwrap() == piece));
     }
 
@@ -223,7 +231,7 @@ mod tests {
         let all = Vec::from_iter((0..2 * WRITE_BYTES + 5000).map(|offset| (offset % 251) as u8));
         for (len, piece) in [(100, 7), (WRITE_BYTES, BLOCK_BYTES), (all.len(), 1001), (all.len(), all.len())] {
             let pieces = (0..).step_by(piece).zip(all[..len].chunks(piece));
-            let file = open(&path, write(&path, pieces, false, &|| {}).unwrap()).unwrap();
+            let file = open(&path, write(&path, pieces, 0, false, &|| {}).unwrap()).unwrap();
             for range in [0..len, len / 3..len / 2, len - 1..len] {
                 assert!(read(&file, range.start as u64..range.end as u64).unwrap() == all[range]);
             }

@@ -14,6 +14,7 @@ use super::band_cache::BandCache;
 use super::loader::{Loader, steps};
 use super::run_table::{Freed, RunTable};
 use super::spill_files::{SpillFiles, failed_write, refuses_holes};
+use super::write_back::WriteBack;
 use super::{Error, direct_io};
 
 const WRITE_TOGETHER_BYTES: usize = 32 << 10;
@@ -74,7 +75,8 @@ impl Disk {
         self.files.create(file, data.iter().map(|it| it.len() as u64).sum(), |path| {
             let (layout, order) = RunLayout::new(rows, |row| data[row].as_ptr().addr() as u64);
             let pieces = order.map(|it| (it.offset, &data[it.row][it.bytes.start as usize..it.bytes.end as usize]));
-            self.files.note_run(file, direct_io::write(path, pieces, is_cached, on_progress).map_err(failed_write)?);
+            let is_direct = direct_io::write(path, pieces, layout.size(), is_cached, on_progress);
+            self.files.note_run(file, is_direct.map_err(failed_write)?);
             self.runs.insert(file, layout);
             Ok(())
         })
@@ -111,11 +113,13 @@ fn in_memory(extent: Extent, loader: &Loader) -> IoResult {
 
 fn write(path: &Path, extents: &[Extent], loader: &Loader) -> Result<(), IoError> {
     let mut out = BufWriter::with_capacity(WRITE_TOGETHER_BYTES, File::create(path).map_err(failed_write)?);
+    let mut write_back = WriteBack::for_file_of(extents.iter().map(Extent::bytes).sum());
     for step in extents.iter().flat_map(steps) {
-        out.write_all(&in_memory(step, loader)?).map_err(failed_write)?;
+        let bytes = in_memory(step, loader)?;
+        out.write_all(&bytes).and_then(|()| write_back.wrote(out.get_ref(), bytes.len())).map_err(failed_write)?;
         (loader.on_progress)();
     }
-    out.flush().map_err(failed_write)
+    out.flush().and_then(|()| write_back.finish(out.get_ref())).map_err(failed_write)
 }
 
 /// Neighbours in a file are loaded together, and a replica that is too large for that is read a block at a time.

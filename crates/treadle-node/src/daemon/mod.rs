@@ -33,6 +33,7 @@ mod peers;
 mod process_link;
 mod program_metrics;
 mod readiness;
+mod resident_code;
 mod run_table;
 mod sampler;
 mod sockets;
@@ -40,6 +41,7 @@ mod speed_test;
 mod spill_files;
 mod spill_quota;
 mod threads;
+mod write_back;
 mod zygote;
 mod zygotes;
 
@@ -121,6 +123,7 @@ impl Daemon {
     pub fn start(config: Config) -> Result<Self, Error> {
         abort_on_panic();
         memory::raise_descriptor_limit();
+        resident_code::lock();
         let (runtime, threads) = Threads::start(config.resources.cpu / UNIT)?;
         let (context, core_loop) = runtime.block_on(launch(config, threads))?;
         Ok(Self { runtime, context, core_loop })
