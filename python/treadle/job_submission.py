@@ -14,6 +14,7 @@ import secrets
 import shlex
 import subprocess
 import time
+import warnings
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -188,6 +189,7 @@ class JobSubmissionClient:
         """Yields what `get_job_logs` would return, and then the job's further output until it ends.
 
         If the reader has fallen so far behind that some output was missed, this raises `RuntimeError` at the end.
+        It warns then if the job's first output was already gone.
         """
         command = ["logs", *self._options, "--output", "--verbatim", "--follow", _ALL_LINES, f"--job={job_id}"]
         pipe, decoder = subprocess.PIPE, codecs.getincrementaldecoder("utf-8")()
@@ -205,6 +207,8 @@ class JobSubmissionClient:
                     yield lines + newline
             if await process.wait():
                 raise _failure(await complaint)
+            for line in (await complaint).decode(errors="replace").splitlines():
+                warnings.warn(line.removeprefix("warning: "), stacklevel=2)
         finally:
             complaint.cancel()
             with contextlib.suppress(ProcessLookupError):

@@ -86,3 +86,8 @@ def test_the_check_counts_the_nodes_treadle(shared_cluster, tmp_path):
         assert installed("4.0", f"treadle=={treadle.__version__}") == "4.0"
         with pytest.raises(treadle.exceptions.RuntimeEnvSetupError, match="treadle>=999"):
             installed("5.0", "treadle>=999")
+
+
+def test_a_file_that_names_itself_means_the_one_in_the_working_dir(version_from):
+    files = {"deploy/requirements.txt": "-r requirements.txt\nweft", "requirements.txt": "weft==2.0"}
+    assert version_from(files, working_dir=".") == "2.0"

@@ -125,3 +125,63 @@ def test_a_job_that_may_run_anywhere_passes_over_a_node_that_cannot_write_its_fi
         socket.with_name("treadle-submitted").touch()
         run("submit", "--no-wait", "--address", healthy.address, "sleep", "600")
         assert run("submit", "--address", healthy.address, "--working-dir", tmp_path, "cat", "greeting") == "hello"
+
+
+def start_with_folders(fleet, count):
+    nodes = [fleet.start(dir=fleet.folder / f"node-{nth}")[0] for nth in range(count)]
+    eventually(lambda: all(state_of(it, observer) == "alive" for it in nodes for observer in nodes), WITHIN_S)
+    return nodes
+
+
+def assert_that_notes_alone_refuse_the_id(fleet, node, folder):
+    """Removes all that later jobs would push out of the node's history."""
+    history = node.folder / "job-history"
+    eventually(lambda: any("Succeeded" in file.read_text() for file in history.glob("ids.jsonl")), WITHIN_S)
+    fleet.kill(*fleet.answering())
+    for file in [*history.glob("*.redb"), *history.glob("started-*")]:
+        file.unlink()
+    assert attempt(*payment(fleet.restart(node), folder, "pay")).returncode == 75
+    assert (folder / "pay").read_text() == "paid\n"
+
+
+def test_a_node_that_was_silent_hears_of_a_success_and_never_forgets_it(tmp_path):
+    with Fleet() as fleet:
+        writer, _, silent = start_with_folders(fleet, 3)
+        silent.freeze()
+        eventually(lambda: state_of(silent, writer) == "silent", WITHIN_S)
+        run(*payment(writer, tmp_path, "pay"))
+        silent.thaw()
+        assert_that_notes_alone_refuse_the_id(fleet, silent, tmp_path)
+
+
+def test_a_new_node_that_starts_first_hears_of_earlier_ids(tmp_path):
+    with Fleet() as fleet:
+        old, renewed = start_with_folders(fleet, 2)
+        run(*payment(old, tmp_path, "pay"))
+        eventually(lambda: len(list(old.folder.glob("job-history/started-*"))) == 2, WITHIN_S)
+        fleet.kill(old, renewed)
+        first, _ = fleet.restart(renewed, "none"), fleet.restart(old)
+        assert_that_notes_alone_refuse_the_id(fleet, first, tmp_path)
+
+
+@pytest.mark.parametrize("has_succeeded", [False, True])
+def test_an_id_that_was_running_as_a_node_stopped_waits_for_its_own_nodes_disk(tmp_path, has_succeeded):
+    def pay(node, *options):
+        _, *submit, script = payment(node, tmp_path, "pay")
+        return attempt("submit", *options, *submit, f"until [ -e {go} ]; do sleep 0.05; done; {script}").returncode
+
+    go = tmp_path / "go"
+    with Fleet() as fleet:
+        early, writer = start_with_folders(fleet, 2)
+        assert pay(writer, "--no-wait") == 0
+        eventually(lambda: has_record(early, "pay") and (writer.folder / "job-history/ids.jsonl").exists(), WITHIN_S)
+        fleet.kill(early)
+        if has_succeeded:
+            go.touch()
+            assert pay(writer) == 0
+        fleet.kill(writer)
+        go, first = tmp_path, fleet.restart(early)
+        assert pay(first) == 75
+        fleet.restart(writer)
+        eventually(lambda: pay(first) == 0, WITHIN_S)
+    assert (tmp_path / "pay").read_text() == "paid\n"

@@ -34,6 +34,8 @@ def _statements_in(file: Path, tops: list[Path], above: tuple[Path, ...]) -> Ite
         option, value = local_files.split_option(statement)
         kind, value = local_files.OPTIONS.get(option), value.strip("'\"")
         beside = file.parent / value
+        if tops and beside == file:  # No file means to include itself.
+            beside = tops[0].absolute() / value
         is_relative = not value.startswith(("/", "$", "~", "file:")) and "://" not in value
         if kind not in ("requirements", "links") or not is_relative or not (beside.exists() or "${" in value):
             yield statement

@@ -14,7 +14,7 @@ use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
 use treadle_node::daemon::admin::{
-    Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Reply, Request, Submission, Submitted, UnsavedStop,
+    Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Reply, Request, Subject, Submission, Submitted, UnsavedStop,
 };
 use treadle_node::logs::{Log, LogCursor, Tail};
 use treadle_node::overview::Overview;
@@ -223,6 +223,11 @@ impl Admin {
         self.time_limit = TIMEOUT;
         let reply = self.ask(Request::Jobs(JobRequest::Output(job, from, follower)));
         if let Ok(Reply::Jobs(JobReply::Output(output))) = reply { output } else { None }
+    }
+
+    pub fn knows_success_of(&mut self, id: &str) -> bool {
+        let reply = self.ask(Request::Jobs(JobRequest::Look(Subject::Id(id.to_owned()), None)));
+        matches!(reply, Ok(Reply::Jobs(JobReply::Sighting(sighting))) if sighting.has_succeeded)
     }
 
     /// Also returns whether the node has read the records on its disk.

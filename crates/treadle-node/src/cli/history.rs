@@ -73,7 +73,15 @@ impl History {
         let jobs = self.all_jobs();
         let named = || jobs.iter().filter(|job| job.name == id_or_name);
         let running: Vec<&JobView> = named().filter(|job| job.outcome == JobState::Running).collect();
+        let has_succeeded = || self.reconnect_to_any().is_some_and(|mut node| node.knows_success_of(id_or_name));
+        let is_earlier_try = |job: &JobView| {
+            job.submission_id.as_deref() == Some(id_or_name)
+                && matches!(job.outcome, JobState::Failed | JobState::Stopped)
+                && has_succeeded()
+        };
         let job = match with_id(&jobs, id_or_name) {
+            // A failed try's own node may keep its record for longer than the history keeps that of the later success.
+            Some(job) if is_earlier_try(job) => None,
             Some(job) => Some(job),
             None if running.len() > 1 => {
                 return Err(Error::SeveralJobs { name: id_or_name.into(), count: running.len() });

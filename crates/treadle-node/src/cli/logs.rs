@@ -162,6 +162,11 @@ impl JobOutput {
         let outputs = earlier_lives.into_iter().flat_map(|details| &details.earlier_output).chain([&new]);
         let lines: Vec<&str> =
             outputs.flat_map(|it| it.text.split_terminator('\n').skip(usize::from(it.start > position))).collect();
+        let lacks_beginning =
+            earlier_lives.is_some_and(|it| new.start > 0 || it.earlier_output.iter().any(|it| it.start > 0));
+        if is_following && lacks_beginning && lines.len() < most {
+            tell!("warning: the job's first output is gone. Follow it sooner, or have it write to a file.");
+        }
         lines[lines.len().saturating_sub(most)..].iter().map(|&line| line.to_owned()).collect()
     }
 }

@@ -17,7 +17,7 @@ use treadle_net::{Hello, Link};
 
 use super::accept::with_handshake_timeout;
 pub use super::jobs::{
-    Acceptance, Follower, JobReply, JobRequest, LiveOutput, Submission, SubmitError, Submitted, UnsavedStop,
+    Acceptance, Follower, JobReply, JobRequest, LiveOutput, Subject, Submission, SubmitError, Submitted, UnsavedStop,
 };
 use super::{Context, jobs};
 use crate::logs::{Log, LogCursor, Tail};

@@ -196,7 +196,7 @@ async fn members_at(address: &str, context: &Context) -> Result<Vec<MemberState>
     context.jobs.update(|recorder| recorder.set_clock(reading));
     let starts = admin::ask_peer(context, &welcome.member, &mut link, Request::Jobs(JobRequest::Starts)).await;
     let Some(Reply::Jobs(JobReply::Starts(starts))) = starts else { return Err(treadle_net::Error::Closed) };
-    context.jobs.starts.add(starts);
+    context.jobs.starts.add_those_of_seed(starts);
     match admin::ask_peer(context, &welcome.member, &mut link, Request::Membership).await {
         Some(Reply::Membership(states)) => Ok(states),
         _ => Err(treadle_net::Error::Closed),

@@ -10,13 +10,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use treadle_core::job_history::{JobRecord, JobState, Life, Stamp, choose_replicas};
+use treadle_core::job_history::{JobRecord, JobState, Life, Stamp, choose_replicas, digest_of_id};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{MemberState, MemberStatus};
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{GIVE_UP_AFTER, PROMISED_LIMIT};
 use treadle_core::{Map, Set};
 
+use super::id_facts::Fact;
 use super::routed::{self, TIME_TO_ANSWER};
 use super::starts::Start;
 use super::submission::Submission;
@@ -55,6 +56,9 @@ pub struct Sighting {
     has_read_disk: bool,
     pub records: Vec<JobRecord>,
     starts: Vec<Start>,
+    pub has_succeeded: bool,
+    /// Those nodes of the starts and records that this one has heard to their ends.
+    heard_to_their_ends: Vec<NodeId>,
     /// The records of jobs that started before this may have been dropped for lack of room.
     is_full_since: Option<Stamp>,
     /// The records whose commands are running on this node.
@@ -156,11 +160,21 @@ impl Census {
     pub fn lacks_a_record(&self) -> bool {
         let sightings = || self.sightings.values();
         let records = || sightings().flat_map(|sighting| &sighting.records);
-        let found = Set::from_iter(records().flat_map(|it| [(it.id, false), (it.id, it.state == JobState::Succeeded)]));
+        let found = Set::from_iter(records().map(|it| it.id));
         let is_full_since = sightings().filter_map(|sighting| sighting.is_full_since).max();
-        sightings().flat_map(|it| &it.starts).any(|it| {
-            !found.contains(&(it.record, it.has_succeeded)) && (it.has_succeeded || Some(it.at) > is_full_since)
-        })
+        let lacks_success =
+            sightings().any(|it| it.has_succeeded) && records().all(|it| it.state != JobState::Succeeded);
+        lacks_success
+            || sightings()
+                .flat_map(|it| &it.starts)
+                .any(|it| !found.contains(&it.record) && Some(it.at) > is_full_since)
+    }
+
+    /// A node that is not listed may only not be back yet after a restart, and its jobs may have succeeded after the others stopped.
+    pub fn knows_end_of(&self, node: NodeId) -> bool {
+        let is_listed = self.membership.iter().any(|state| state.member.id == node);
+        self.status_of(node) == MemberStatus::Dead
+            && (is_listed || self.sightings.values().any(|it| it.heard_to_their_ends.contains(&node)))
     }
 }
 
@@ -206,6 +220,7 @@ pub async fn look(context: &Context, subject: &Subject, suspect: Option<NodeId>)
     sighting.means_to_start = jobs.intents.lock().contains(subject);
     if let Subject::Id(id) = subject {
         sighting.starts = jobs.starts.with_id(id);
+        sighting.has_succeeded = jobs.starts.knows(Fact::Succeeded(digest_of_id(id)));
     }
     sighting.has_read_disk = has_read_starts && jobs.has_read_disk.load(std::sync::atomic::Ordering::Acquire);
     let recorder = jobs.recorder.borrow();
@@ -214,5 +229,7 @@ pub async fn look(context: &Context, subject: &Subject, suspect: Option<NodeId>)
     sighting.records = all.filter(|record| subject.covers(record)).map(JobRecord::summary).collect();
     sighting.running = recorder.active().filter(|record| subject.covers(record)).map(|record| record.id).collect();
     sighting.standing_by = sighting.records.iter().map(JobRecord::job).filter(|&it| jobs.standbys.has(it)).collect();
+    let nodes = sighting.starts.iter().map(|it| it.record.driver.home).chain(sighting.records.iter().map(|it| it.node));
+    sighting.heard_to_their_ends = nodes.filter(|&node| jobs.starts.knows(Fact::HeardToItsEnd(node))).collect();
     sighting
 }

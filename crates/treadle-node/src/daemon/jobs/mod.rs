@@ -12,6 +12,7 @@ mod census;
 mod copy_search;
 mod database;
 mod empty_files;
+mod id_facts;
 mod left_work;
 mod leftovers;
 mod lives;
@@ -46,7 +47,8 @@ use treadle_core::protocol::timing::{FORGET_AFTER, GIVE_UP_AFTER};
 use treadle_net::Link;
 use treadle_net::courier::TIME_TO_COPY;
 
-use self::census::{Intents, Sighting, Subject};
+pub use self::census::Subject;
+use self::census::{Intents, Sighting};
 pub(super) use self::left_work::Killed;
 pub use self::leftovers::CODE;
 pub(super) use self::leftovers::{Leftovers, leave_losses};
@@ -58,7 +60,7 @@ use self::receipts::Statement;
 pub(super) use self::replication::read_from_replicas;
 use self::routed::RoutedRequests;
 pub(super) use self::routed::receive;
-use self::starts::{Start, Starts};
+use self::starts::{Notes, Starts};
 use self::stops::Stops;
 pub use self::stops::UnsavedStop;
 pub use self::submission::{Submission, SubmitError};
@@ -95,7 +97,7 @@ pub enum JobRequest {
     /// From a node that is joining: asks which ids have been started. Answered by `Starts`.
     Starts,
     /// From a node that is about to start a command with an id, to each other. Answered by `Starts`, with none.
-    SaveStarts(Vec<Start>),
+    SaveStarts(Notes),
     /// Has every node save that these jobs were stopped. Answered by `StopsSavedExcept`.
     SaveStopsEverywhere(Vec<JobId>),
     /// From that node to each other. Answered by `StopsSaved`, within a second.
@@ -126,7 +128,7 @@ pub enum JobReply {
     /// The replica has the records in memory, and on its disk unless that disk is slow or full. This is its clock.
     Stored(Stamp),
     Clock(Stamp),
-    Starts(Vec<Start>),
+    Starts(Notes),
     /// The replica is draining, so the sender must not count on it.
     Leaving,
     StopsSavedExcept(UnsavedStop),
@@ -243,8 +245,8 @@ impl Jobs {
     /// that it has started, because it may have the only good copy of some records, and readers ask only the replicas.
     pub async fn publish_old_records(context: &Arc<Context>) {
         tokio::join!(context.jobs.await_loaded(), context.jobs.stops.await_loaded());
+        tokio::spawn(starts::publish_those_of_old_disk(context.clone()));
         if context.jobs.recorder.borrow().table().generation() > 0 {
-            tokio::spawn(starts::publish_those_of_old_records(context.clone()));
             replication::push_with_timeout(context, None).await;
         }
     }
@@ -416,7 +418,7 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
         }
         JobRequest::SaveStarts(starts) => {
             jobs.starts.save(&starts).await;
-            JobReply::Starts(Vec::new())
+            JobReply::Starts(Notes::default())
         }
         JobRequest::SaveStopsEverywhere(ids) => JobReply::StopsSavedExcept(stops::save_everywhere(context, ids).await),
         JobRequest::KeepLosses(losses) => {

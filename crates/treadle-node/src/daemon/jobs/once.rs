@@ -7,7 +7,6 @@ use tokio::time::sleep;
 use treadle_core::job_history::{JobRecord, JobState, Life};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::JobOrigin;
-use treadle_core::protocol::member::MemberStatus;
 
 use super::census::{Census, Subject, latest_lives};
 use super::runner::TIME_TO_STOP;
@@ -38,7 +37,7 @@ enum Bearing {
     Ended,
     /// The job's node has died, and its runner may still be ending the command.
     Orphaned,
-    /// The job's node is silent, and nothing would end the job if that node came back.
+    /// The job's node is silent or not yet back, and nothing would end the job if that node came back.
     Unheard,
     Stopping,
     Succeeded,
@@ -59,7 +58,7 @@ fn bearing_of(latest: &JobRecord, census: &Census) -> Bearing {
         _ if is_running || (has_standby && latest.life.is_some_and(|life| life.retries_left > 0)) => Bearing::Running,
         // A lost job has an error only once it has ended.
         _ if latest.ending.error.is_some() => Bearing::Ended,
-        _ if census.status_of(latest.node) == MemberStatus::Dead => Bearing::Orphaned,
+        _ if census.knows_end_of(latest.node) => Bearing::Orphaned,
         _ => Bearing::Unheard,
     }
 }

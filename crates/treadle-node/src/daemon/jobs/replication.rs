@@ -13,7 +13,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use treadle_core::job_history::{JobRecord, Query, REPLICAS, Version, choose_replicas};
 use treadle_core::protocol::ids::{JobId, NodeId};
-use treadle_core::protocol::member::{Member, MemberState};
+use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
 use treadle_core::{Map, Set};
 use treadle_net::Link;
 
@@ -32,9 +32,14 @@ const BYTES_IN_A_REQUEST: usize = 1 << 20;
 pub async fn keep_replicated(context: Arc<Context>) -> Option<()> {
     context.jobs.recorder.subscribe().wait_for(|recorder| recorder.table().generation() > 0).await.ok()?;
     let (mut tasks, mut pushers) = (JoinSet::new(), Map::<NodeId, AbortHandle>::default());
+    let mut members = Set::default();
     loop {
         let must_confirm = context.jobs.must_confirm.swap(false, Ordering::AcqRel);
-        let replicas = other_replicas(&context, &context.inbox.membership().await?);
+        let membership = context.inbox.membership().await?;
+        let living = membership.iter().filter(|it| it.status != MemberStatus::Dead).map(|it| it.member.id).collect();
+        let earlier = std::mem::replace(&mut members, living);
+        earlier.difference(&members).for_each(|&node| context.jobs.starts.on_node_gone(node));
+        let replicas = other_replicas(&context, &membership);
         let is_replica = |node: &NodeId| replicas.iter().any(|replica| replica.id == *node);
         context
             .jobs

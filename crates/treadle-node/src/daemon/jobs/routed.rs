@@ -78,7 +78,7 @@ pub async fn receive(context: Arc<Context>, from: NodeId, message: Blob) {
             let reply = answer(&context, request).await;
             send(&context, from, Message::Reply(id, reply)).await;
         }
-        Ok(Message::Reply(id, reply)) => drop(context.jobs.routed.awaited().remove(&id).map(|to| to.send(reply))),
+        Ok(Message::Reply(id, reply)) => _ = context.jobs.routed.awaited().remove(&id).map(|to| to.send(reply).ok()),
         Err(error) => tracing::warn!(node = %from, %error, "cannot read a message about job records"),
     }
 }

@@ -73,8 +73,8 @@ pub enum SubmitError {
     #[error("job {0} has that --id, and is still being stopped. Try again in a few seconds")]
     StillStopping(JobId),
     #[error(
-        "job {0} has that --id, and may be running on a node that does not answer. Try again when that node is back, or \
-         after `treadle stop {0}`"
+        "job {0} has that --id, and may be running or have succeeded on a node that does not answer. Try again when that \
+         node is back, or after `treadle stop {0}`"
     )]
     Unheard(JobId),
     #[error("it cannot tell whether a job has that --id: some nodes did not answer in time. Try again")]
