@@ -3,7 +3,8 @@
 ## How it showed
 
 An actor with unlimited restarts made a named group in its constructor, and had a task running in it. After a drain, the new instance found the name taken, and the
-actor was dead for good. A named actor with a call under way did the same. Found by a black-box test of drains.
+actor was dead for good. A named actor with a call under way did the same, and a drained task with a named group failed in five of six tries.
+Found by a black-box test of drains.
 
 ## The cause
 
@@ -11,14 +12,14 @@ A halted actor is restarted at once, but its process stays for the tasks that it
 
 ## The fix
 
-A restart whose constructor fails for a taken name runs once more when the earlier process has gone, and the driver is warned.
+A restart or a retry that fails for a taken name runs once more when the earlier process has gone, and the driver is warned.
 
 Waiting at the claim would hang a constructor that catches the error and uses the holder. Giving the name to the new instance would let the old one's tasks
 [find the wrong actor](restart-finds-its-childs-name-taken.md).
 
 ## The cost
 
-The actor's callers wait for as long as the earlier process stays. A constructor whose name belongs to somebody else runs twice before it fails.
+The actor's callers wait for as long as the earlier process stays. A restart or a retry whose name belongs to somebody else runs twice before it fails.
 
 ## The test
 

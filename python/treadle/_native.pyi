@@ -99,7 +99,7 @@ class Hooks(Protocol):
     def lost_error(self, refs: list[ObjectRef[Any]], failure: Failure, /) -> BaseException:
         """Returns the exception that `wait` raises when these refs are lost. `failure` is that of the first ref."""
 
-    def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool, bytes | None, bool] | None:
+    def encode_error(self, task: Task, error: BaseException, /) -> tuple[bytes, bool, bytes | None, bool, bool] | None:
         """Encodes the error that a task raised.
 
         Returns the `Failure.payload`, whether to retry the task, the `Failure.interruption` that caused the error, if

@@ -66,3 +66,31 @@ def test_a_restart_fails_if_another_process_has_taken_the_name(tmp_path):
         treadle.kill(maker, no_restart=False)
         with pytest.raises(treadle.exceptions.ActorDiedError, match="already exists"):
             treadle.get(maker.ping.remote())
+
+
+def test_a_drained_task_runs_again_once_its_earlier_process_has_given_up_its_groups_name(tmp_path):
+    gate, refused = Gate(tmp_path / "gate"), tmp_path / "refused"
+
+    @treadle.remote(resources={"far": 1}, max_retries=1)
+    def train(keeper):
+        try:
+            placement_group([{"near": 1}], name="taken")
+        except ValueError:
+            refused.touch()
+            raise
+        # A result that another process needs keeps this one alive after it has been halted.
+        step = treadle.remote(resources={"near": 1})(lambda: gate.hold()).remote()
+        treadle.get(keeper.add.remote([step]))
+        treadle.get(step)
+        return "done"
+
+    with connected_fleet(1, cpus=2, resources="near=4") as fleet, ThreadPoolExecutor() as pool:
+        keeper = Keeper.options(resources={"near": 1}, num_cpus=0).remote()
+        [old] = fleet.start(resources="far=1")
+        result = train.remote(keeper)
+        eventually(lambda: treadle.get(keeper.all.remote()))
+        fleet.start(resources="far=1")
+        drained = pool.submit(drain, old, "--timeout=0")
+        eventually(refused.exists)
+        gate.open()
+        assert treadle.get(result) == "done" and drained.result().returncode == 0

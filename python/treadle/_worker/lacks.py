@@ -50,9 +50,9 @@ def may_be_a_reruns_lack(task: _native.Task, error: BaseException) -> bool:
     return is_doubtful and task.kind == "function" and task.restarted and task.attempt < _MOST_DOUBTFUL_ATTEMPTS
 
 
-def is_a_constructors_taken_name(task: _native.Task, error: BaseException) -> bool:
-    """Whether a constructor lacked a name, which an earlier instance of its own actor may still have."""
-    return task.kind == "actor" and any(isinstance(link, _TAKEN_NAMES) for link in with_causes(error))
+def is_a_taken_name(error: BaseException) -> bool:
+    """Whether the task lacked a name, which an earlier attempt or instance of its own may still have."""
+    return any(isinstance(link, _TAKEN_NAMES) for link in with_causes(error))
 
 
 def _is_itself_a_lack(error: BaseException) -> bool:

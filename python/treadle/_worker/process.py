@@ -18,7 +18,7 @@ from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
 from treadle._worker import generators, known_modules, left_processes, lookups, waking, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
-from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_constructors_taken_name, is_a_lack, may_be_a_reruns_lack
+from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, is_a_taken_name, may_be_a_reruns_lack
 from treadle._worker.wind_down import wind_down
 
 if TYPE_CHECKING:
@@ -170,7 +170,7 @@ def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
     return ActorHost(cls) if details.concurrency == (1,) else ThreadedHost(cls, details.concurrency)
 
 
-def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None, bool] | None:
+def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes | None, bool, bool] | None:
     """Implements `Hooks.encode_error`."""
     if _ends_actor(task, error):
         current.actor_is_exiting = True
@@ -178,8 +178,9 @@ def encode_error(task: Task, error: BaseException) -> tuple[bytes, bool, bytes |
     if isinstance(error, SystemExit):
         _crash(error)
     retry = task.kind != "actor" and isinstance(error, details_of(task).retried)
-    retry = retry or may_be_a_reruns_lack(task, error) or is_a_constructors_taken_name(task, error)
-    return errors.encode(task.name, error, task), retry, errors.interruption_behind(error), is_a_lack(error)
+    retry = retry or may_be_a_reruns_lack(task, error)
+    encoded = errors.encode(task.name, error, task)
+    return encoded, retry, errors.interruption_behind(error), is_a_lack(error), is_a_taken_name(error)
 
 
 def _ends_actor(task: Task, error: BaseException) -> bool:

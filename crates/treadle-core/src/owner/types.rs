@@ -300,6 +300,8 @@ pub enum Ending {
     Hindered {
         error: Blob,
         retryable: bool,
+        /// What it lacked was the name of an actor or a group.
+        is_name_taken: bool,
     },
     /// The task was not run, because this machine's disk refused its environment with `error`.
     NodeUnfit {

@@ -61,9 +61,11 @@ impl Executor {
                     self.enqueue(ctx, attempt_id);
                     self.backpressure.time_wait_of(ctx.now(), attempt_id);
                 }
-                Err(error) => {
-                    self.end_task(ctx, attempt_id, AttemptResult::Hindered { error: error.clone(), retryable: false })
-                }
+                Err(error) => self.end_task(
+                    ctx,
+                    attempt_id,
+                    AttemptResult::Hindered { error: error.clone(), retryable: false, is_name_taken: false },
+                ),
             }
         }
     }

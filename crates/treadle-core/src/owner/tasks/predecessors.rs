@@ -1,50 +1,60 @@
-//! Keeps a restarted actor from dying for a name that its own earlier instance still has.
+//! Keeps a retried task or a restarted actor from failing for a name that its own earlier process still has.
 //!
-//! A halted instance's process stays for the tasks that it submitted, and its groups and actors keep their names meanwhile. The new
-//! constructor does not wait for such a name, since it may mean to catch the error and use the holder. But if it fails for that, it
+//! A halted process stays to hand over, and for the tasks that it submitted. Its groups and actors keep their names meanwhile. The new
+//! attempt does not wait for such a name, since it may mean to catch the error and use the holder. But if it fails for that, it
 //! runs once more when the earlier process has gone.
 
 use super::Tasks;
+use super::state::table::TaskState;
 use crate::Map;
 use crate::owner::session::Context;
 use crate::protocol::ids::{OwnerId, RecordId};
 use crate::protocol::member::Health;
+use crate::protocol::task::Kind;
 
 #[derive(Debug, Default)]
 pub(super) struct Predecessors {
-    /// The process of each restarted actor's last instance, until a constructor has waited for it.
-    of_actors: Map<RecordId, OwnerId>,
+    /// The process in which each task or actor was last stopped, until an attempt has waited for it.
+    latest: Map<RecordId, OwnerId>,
     awaited: Map<RecordId, Vec<OwnerId>>,
 }
 
 impl Predecessors {
     pub fn forget(&mut self, id: RecordId) {
-        if !self.of_actors.is_empty() || !self.awaited.is_empty() {
-            self.of_actors.remove(&id);
+        if !self.latest.is_empty() || !self.awaited.is_empty() {
+            self.latest.remove(&id);
             self.awaited.remove(&id);
         }
     }
 }
 
 impl Tasks {
-    pub fn note_predecessor(&mut self, actor: RecordId, process: OwnerId) {
-        self.predecessors.of_actors.insert(actor, process);
+    pub fn note_predecessor(&mut self, id: RecordId, process: OwnerId) {
+        self.predecessors.latest.insert(id, process);
     }
 
-    /// A constructor has found a name taken in `worker`, which may itself have other names. Returns whether it is to run again.
-    pub(super) fn await_predecessor(&mut self, ctx: &mut Context, id: RecordId, worker: Option<OwnerId>) -> bool {
-        let Some(process) = self.predecessors.of_actors.remove(&id) else { return false };
-        self.predecessors.awaited.insert(id, worker.into_iter().chain([process]).collect());
-        self.parked.back_off_further(ctx.now(), id.serial);
-        let class = self.table[id].template.name.trim_end_matches(".__init__");
+    /// Whether the task's only attempt is to be repeated if it has found a name taken.
+    pub(super) fn may_await_predecessor(&self, id: RecordId) -> bool {
+        self.predecessors.latest.contains_key(&id)
+            && self.in_flight.of(id.serial).len() == 1
+            && self.table.get(id).is_some_and(|task| {
+                task.state() == TaskState::Placed && !task.is_cancelled && task.template.retries > 0
+            })
+    }
+
+    /// An attempt has found a name taken in `worker`. A constructor's worker exits too, and may itself have other names.
+    pub(super) fn await_predecessor(&mut self, ctx: &mut Context, id: RecordId, worker: Option<OwnerId>) {
+        let template = &self.table[id].template;
+        let processes = [self.predecessors.latest.remove(&id), worker.filter(|_| template.kind == Kind::Actor)];
+        self.predecessors.awaited.insert(id, processes.into_iter().flatten().collect());
         ctx.warn(format!(
-            "Actor {class} ({id}) found a name taken as it restarted. Its constructor runs again once its earlier process \
-             has exited, which waits for the tasks and calls that it submitted. To restart at once, make the name unique."
+            "{} ({id}) found a name taken when it was started again. It runs once more when its earlier process has exited, \
+             which waits for the tasks and calls that it submitted. To avoid that wait, make the name unique.",
+            template.name
         ));
-        true
     }
 
-    /// Whether a parked constructor must stay parked.
+    /// Whether a parked task must stay parked.
     pub(super) fn waits_for_predecessor(&mut self, ctx: &Context, id: RecordId) -> bool {
         let is_there =
             self.predecessors.awaited.get(&id).into_iter().flatten().any(|&it| ctx.health(it) < Health::GivenUp);

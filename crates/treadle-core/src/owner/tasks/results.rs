@@ -48,13 +48,9 @@ impl Tasks {
             return self.on_item(ctx, objects, placement, attempt_id, result);
         }
         let result = match self.refuse_if_unreplicated(ctx, objects, attempt_id, result) {
-            // A constructor asks for a retry only if it has found a name taken.
-            result @ AttemptResult::Hindered { retryable: true, .. }
-                if self.table.get(id).is_some_and(|task| task.template.kind == Kind::Actor) =>
+            AttemptResult::Hindered { error, retryable, is_name_taken }
+                if !(self.is_wanted_rerun(objects, id) || (is_name_taken && self.may_await_predecessor(id))) =>
             {
-                result
-            }
-            AttemptResult::Hindered { error, retryable } if !self.is_wanted_rerun(objects, id) => {
                 AttemptResult::Failed { failure: Failure::Raised(error), retryable }
             }
             result => result,
@@ -93,15 +89,16 @@ impl Tasks {
         if let Some((actor, dropped)) = self.table[id].target.actor().zip(dropped) {
             self.take_back_calls(ctx, objects, placement, actor, dropped);
         }
-        let result = match result {
-            AttemptResult::Hindered { error, .. } if self.table[id].template.kind == Kind::Actor => {
-                if self.await_predecessor(ctx, id, borrower) {
-                    return self.try_again(ctx, objects, placement, id);
-                }
-                AttemptResult::Failed { failure: Failure::Raised(error), retryable: false }
-            }
-            result => result,
-        };
+        let was_stopped = matches!(
+            result,
+            AttemptResult::NotStarted
+                | AttemptResult::Failed { failure: Failure::NodeDied(_) | Failure::WorkerCrashed { .. }, .. }
+        );
+        if let Some(worker) = borrower.filter(|_| was_stopped && self.table[id].template.kind != Kind::Method) {
+            self.note_predecessor(id, worker);
+        } else if matches!(result, AttemptResult::Hindered { .. }) && !self.is_wanted_rerun(objects, id) {
+            self.await_predecessor(ctx, id, borrower);
+        }
         let fate = match result {
             AttemptResult::Failed { failure: Failure::Raised(_), .. } => Some(Fate::Raised),
             AttemptResult::Failed { .. } => Some(Fate::Lost),
@@ -208,6 +205,11 @@ impl Tasks {
                 }
             }
             (AttemptResult::Hindered { .. }, _) => {
+                if !self.is_wanted_rerun(objects, id) {
+                    // It stays parked until its predecessor has gone.
+                    self.parked.back_off_further(ctx.now(), id.serial);
+                    return self.try_again(ctx, objects, placement, id);
+                }
                 self.prefer_other_nodes(ctx, placement, id, node);
                 self.put_off_rerun(ctx, objects, placement, id);
             }

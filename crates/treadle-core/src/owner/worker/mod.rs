@@ -666,7 +666,9 @@ impl Worker {
             Ending::Raised { error, retryable } | Ending::Blocked { error, retryable, .. } => {
                 AttemptResult::Failed { failure: Failure::Raised(error), retryable }
             }
-            Ending::Hindered { error, retryable } => AttemptResult::Hindered { error, retryable },
+            Ending::Hindered { error, retryable, is_name_taken } => {
+                AttemptResult::Hindered { error, retryable, is_name_taken }
+            }
             Ending::NodeUnfit { error } => {
                 AttemptResult::NodeUnfit { failure: Failure::Raised(error), retryable: false }
             }

@@ -222,6 +222,8 @@ pub enum AttemptResult {
     Hindered {
         error: Blob,
         retryable: bool,
+        /// What it lacked was the name of an actor or a group.
+        is_name_taken: bool,
     },
     /// No replica of an input could be read. That may be the fault of the node, so it is not an outcome. If the task is
     /// an actor call, none of its caller's later calls has run, and all of those calls have been dropped.

@@ -29,7 +29,7 @@ use crate::{clock, hooks, threads};
 
 /// The pickled exception, whether the task should be retried, the non-final loss that caused it, if one did, and whether
 /// the attempt lacked something that a later run may have.
-type EncodedError = (Vec<u8>, bool, Option<Vec<u8>>, bool);
+type EncodedError = (Vec<u8>, bool, Option<Vec<u8>>, bool, bool);
 type Values = SmallVec<[Encoded; 1]>;
 
 pub fn yield_item(task: &Task, value: &Bound<'_, PyAny>) -> PyResult<()> {
@@ -80,10 +80,10 @@ pub fn with_error(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
         Ending::Cancelled
     } else {
         match hooks::call(py, "encode_error", (task, error.into_value(py)))?.extract::<Option<EncodedError>>()? {
-            Some((error, retryable, interruption, is_hindered)) => {
+            Some((error, retryable, interruption, is_hindered, is_name_taken)) => {
                 match interruption.and_then(|it| wire::from_bytes(&it).ok()) {
                     Some(by) => Ending::Blocked { error: error.into(), retryable, by, has_started: true },
-                    None if is_hindered => Ending::Hindered { error: error.into(), retryable },
+                    None if is_hindered => Ending::Hindered { error: error.into(), retryable, is_name_taken },
                     None => Ending::Raised { error: error.into(), retryable },
                 }
             }
