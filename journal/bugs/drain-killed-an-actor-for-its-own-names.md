@@ -23,4 +23,4 @@ The actor's callers wait for as long as the earlier process stays. A restart or 
 
 ## The test
 
-`tests/faults/test_names_after_a_drain.py`.
+`tests/faults/test_names_of_earlier_attempts.py`.

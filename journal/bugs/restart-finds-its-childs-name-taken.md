@@ -14,8 +14,11 @@ A name is freed when its actor's owner is proved dead, but the owner is replaced
 
 ## The fix
 
-**This is still open.** A new start now waits while the name's owner is silent, as it does for any transient loss. That is enough for
-an actor whose node was only paused. A task fails if its old attempt is still running afterwards, and both wait for a lost machine.
+A new start now waits while the name's owner is silent, as it does for any transient loss. That is enough for
+an actor whose node was only paused. A task that fails for the name before its woken attempt has been halted
+[runs once more when that process has gone](drain-killed-an-actor-for-its-own-names.md).
+
+**Still open:** both wait for a lost machine, and neither waits for the name of a silent process's group.
 
 Giving the name to the new attempt was built (92f54787) and undone. The driver kept the attempts on whose behalf each name was taken,
 and freed a loser's names when its rival failed for want of one. But an attempt that loses runs on after a pause. It found the new actor
@@ -28,4 +31,4 @@ None.
 
 ## The test
 
-`tests/known_issues/promise/restart_finds_its_childs_name_taken.py`.
+`tests/known_issues/promise/restart_finds_its_childs_name_taken.py`, and for a pause `tests/faults/test_names_of_earlier_attempts.py`.

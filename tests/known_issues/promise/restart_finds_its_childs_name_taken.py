@@ -1,6 +1,5 @@
-"""A task with retries creates a named helper. Its node is paused for 19 s, or (--kill) is killed on a machine of its own. The task
-must be run again, and end within a minute. With --actor it is an actor with unlimited restarts, which fails with --kill. The control gives
-the helper no name.
+"""A task with retries creates a named helper, and its machine is lost. The task must be run again, and end within a minute. With
+--actor it is an actor with unlimited restarts. The control gives the helper no name.
 """
 
 import sys
@@ -39,8 +38,8 @@ def task(runs, name):
 
 
 def main():
-    kills, is_task, name = "--kill" in sys.argv, "--actor" not in sys.argv, None if CONTROL else "helper"
-    with tempfile.TemporaryDirectory() as folder, connected_fleet(1, cpus=0, networked=kills) as fleet:
+    is_task, name = "--actor" not in sys.argv, None if CONTROL else "helper"
+    with tempfile.TemporaryDirectory() as folder, connected_fleet(1, cpus=0, networked=True) as fleet:
         nodes, runs = {node.node_id: node for node in fleet.start(2, cpus=2)}, Path(folder, "runs")
         eventually(lambda: len(treadle.nodes()) == 3)
         started = (treadle.remote(task) if is_task else treadle.remote(max_restarts=-1, num_cpus=1)(Parent)).remote(
@@ -49,10 +48,8 @@ def main():
         eventually(lambda: runs.exists() and runs.read_text())
         node = nodes[runs.read_text().split()[0]]
         time.sleep(1)
-        fleet.kill(node) if kills else node.freeze()
-        time.sleep(19)
-        node.thaw()
-        time.sleep(3)
+        fleet.kill(node)
+        time.sleep(22)
         return outcome_of(started if is_task else started.value.remote())
 
 

@@ -33,6 +33,7 @@ impl Tasks {
         }
         let AttemptReport { attempt_id, result, took, borrower, calls_kept, error_item, .. } = report;
         let (id, ends_in_error) = (attempt_id.record, error_item.is_some());
+        self.note_if_stopped(attempt_id, &result, borrower);
         if let Some(worker) = borrower
             && !(matches!(result, AttemptResult::Succeeded(_)) && !ends_in_error && self.in_flight.contains(attempt_id))
             && self.table.get(id).is_some_and(Task::is_unfinished)
@@ -89,14 +90,7 @@ impl Tasks {
         if let Some((actor, dropped)) = self.table[id].target.actor().zip(dropped) {
             self.take_back_calls(ctx, objects, placement, actor, dropped);
         }
-        let was_stopped = matches!(
-            result,
-            AttemptResult::NotStarted
-                | AttemptResult::Failed { failure: Failure::NodeDied(_) | Failure::WorkerCrashed { .. }, .. }
-        );
-        if let Some(worker) = borrower.filter(|_| was_stopped && self.table[id].template.kind != Kind::Method) {
-            self.note_predecessor(id, worker);
-        } else if matches!(result, AttemptResult::Hindered { .. }) && !self.is_wanted_rerun(objects, id) {
+        if matches!(result, AttemptResult::Hindered { .. }) && !self.is_wanted_rerun(objects, id) {
             self.await_predecessor(ctx, id, borrower);
         }
         let fate = match result {

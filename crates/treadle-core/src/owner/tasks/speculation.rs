@@ -132,6 +132,7 @@ impl Tasks {
         attempt_id: AttemptId,
         node: NodeId,
     ) {
+        self.expect_predecessor(attempt_id);
         self.abandon(ctx, objects, placement, attempt_id);
         self.retry_or_fail(ctx, objects, placement, attempt_id.record, Failure::NodeDied(node), true);
     }

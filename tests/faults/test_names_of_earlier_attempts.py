@@ -1,5 +1,6 @@
-"""A drained actor's process keeps its names for as long as its tasks run, which must not cost the actor its restart."""
+"""A stopped process keeps its names until it exits, which must not cost its task a retry or its actor a restart."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -94,3 +95,37 @@ def test_a_drained_task_runs_again_once_its_earlier_process_has_given_up_its_gro
         eventually(refused.exists)
         gate.open()
         assert treadle.get(result) == "done" and drained.result().returncode == 0
+
+
+def test_a_task_that_was_given_up_on_runs_again_once_its_woken_attempt_has_given_up_its_names(tmp_path):
+    first, never, refused = tmp_path / "first", Gate(tmp_path / "never"), tmp_path / "refused"
+
+    @treadle.remote(resources={"far": 1}, max_retries=1)
+    def work():
+        try:
+            helper = Keeper.options(resources={"near": 1}, name="helper").remote()
+        except Exception:
+            refused.touch()
+            raise
+        treadle.get(helper.add.remote(1))
+        if not first.exists():
+            first.touch()
+            never.hold()
+        return treadle.get(helper.all.remote())
+
+    with connected_fleet(1, cpus=2, resources="near=4") as fleet:
+        [old] = fleet.start(cpus=2, resources="far=2")
+        result = work.remote()
+        never.wait_for()
+        # The answer shows that the node has acknowledged the task.
+        treadle.get(treadle.remote(resources={"far": 1})(lambda: None).remote())
+        fleet.start(resources="far=1")
+        old.freeze()
+        eventually(refused.exists, within_s=120)
+        old.thaw()
+
+        def outcome():
+            with contextlib.suppress(treadle.exceptions.ObjectLostError):
+                return treadle.get(result)
+
+        assert eventually(outcome) == [1]
