@@ -27,4 +27,4 @@ messages. An attempt that such a node never reported on is retried up to 8 s lat
 ## The test
 
 The staged `a_drain_that_has_time_left_keeps_a_finished_result_for_its_silent_owner` and
-`finished_results_reach_a_silent_owner_after_their_node_and_their_keepers_have_been_drained`.
+`finished_results_reach_a_silent_owner_after_their_node_and_their_keepers_have_been_drained`, and `tests/faults/test_results_left_by_a_drain.py`.

@@ -2,6 +2,7 @@
 
 use treadle_core::node::Event;
 use treadle_core::owner::Ending;
+use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::task::Returns;
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
@@ -55,6 +56,8 @@ fn finished_results_reach_a_silent_owner_after_their_node_and_their_keepers_have
         let mut cluster = Cluster::start(5);
         let (task, worker) = cluster.start_task(cluster.driver, 1);
         cluster.paused.insert(cluster.driver.into());
+        let driver = cluster.driver.into();
+        cluster.loses = Box::new(move |_, _, frame| matches!(frame, Frame::Packet(it) if it.to == driver));
         cluster.run_for(seconds(20));
         cluster.finish(worker, task, Ending::Returned(output(task, 1, bytes, &[])));
         for machine in 1..=drained {
@@ -62,6 +65,7 @@ fn finished_results_reach_a_silent_owner_after_their_node_and_their_keepers_have
             cluster.run_until(|cluster| cluster.node(machine).is_none().then_some(()));
         }
         cluster.paused.clear();
+        cluster.loses = Box::new(|_, _, _| false);
         assert_eq!(cluster.get(cluster.driver, task.object(0)), Ok(()));
     }
 }
