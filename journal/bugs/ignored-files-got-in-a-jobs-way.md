@@ -20,8 +20,8 @@ again. Those for which there is no room become links that cannot be opened. Fold
 ## The cost
 
 Readers of an ignored file are not adopted even if it is the same. Keys still cover ignored code, the names of folders
-and of ignored files that lie beside others, and everything if packages are installed from local files. A task that only
-asks `os.path.exists` about a withheld file is told no. An archive holds at most a million names.
+and of ignored files that lie beside others, and everything if packages are installed from local files.
+An archive holds at most a million names.
 
 ## The test
 

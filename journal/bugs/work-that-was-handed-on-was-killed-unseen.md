@@ -23,7 +23,7 @@ Python kills it at exit too, and counting it would fail every job with a library
 
 ## The cost
 
-A worker scans its objects once when it first keeps a thread pool. A job that abandons work in an executor gets 75.
+A worker scans its objects once when it first keeps a thread pool, and then notes each future and each new thread. A job that abandons work in an executor gets 75.
 
 ## The test
 

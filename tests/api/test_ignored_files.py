@@ -33,6 +33,8 @@ def test_an_ignored_file_that_does_not_fit_fails_only_its_readers(shared_cluster
         assert treadle.get(total.remote("s*")) == 7
         with pytest.raises(OSError, match="cache/large"):
             treadle.get(total.remote("*"))
+        look = treadle.remote(lambda path: (os.path.exists(path), os.path.isfile(path)))
+        assert treadle.get([look.remote("cache/large"), look.remote("cache/none")]) == [(True,) * 2, (False,) * 2]
         shutil.rmtree("cache")
     """
     status, output = run(shared_cluster, tmp_path, program)

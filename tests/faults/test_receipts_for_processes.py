@@ -237,3 +237,20 @@ close = lambda: run(lambda it: (it.server.kill(), it.server.wait()))
 def test_a_process_that_its_program_would_kill_at_exit_does_not_count(hook, status, check):
     start = f"lambda: bool(atexit.register(subprocess.Popen(['sleep', '600']).{hook}))"
     check(f"import atexit; treadle.get(far({start}).remote())", status)
+
+
+def test_the_file_of_a_left_thread_counts_once_that_has_ended(tmp_path):
+    program = """
+treadle.init(runtime_env={"working_dir": folder})
+def write():
+    wait_for("go")
+    open("result", "w").write("1")
+treadle.get(far(lambda: threading.Thread(target=write).start()).remote())
+open(f"{folder}/go", "w").close()
+time.sleep(1)  # Nothing shows that the node has seen the thread end. The job must fail even if it has not.
+crash()
+"""
+    with Fleet() as fleet:
+        [near], [far] = fleet.start(), fleet.start(resources="far=1")
+        done = attempt("submit", "--address", near.address, "python", "-c", PRELUDE + program, tmp_path, far.pid, "")
+    assert done.returncode == 75 and ("--discard-files" in done.stderr or "--kill-leftovers" in done.stderr), done

@@ -15,6 +15,7 @@ A worker either gets all that the `runtime_env` of its job and its task ask for,
 | `namesakes` | Refuses a sent module if the driver has imported another of its name. |
 | `module_order` | Orders the module path of the Pythons that a submitted command or a task starts. |
 | `archives` | Packs folders as reproducible zip archives, and unpacks archives safely. |
+| `withheld_files` | What stands for the ignored files that an archive had no room for. |
 | `code_cache` | A node's copies of each job's archives and packages, which that job's workers share. |
 | `requirements` | Reads the `pip` and `uv` fields. |
 | `requirements_files` | Reads a requirements file, with those that it includes. |

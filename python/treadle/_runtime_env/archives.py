@@ -18,6 +18,7 @@ from pathlib import Path, PurePosixPath
 
 from treadle import _native
 from treadle._runtime_env.ignore_files import IgnoreFile
+from treadle._runtime_env.withheld_files import NOWHERE
 from treadle.exceptions import RuntimeEnvSetupError
 
 MOST_BYTES = 256 << 20
@@ -30,8 +31,6 @@ _MOST_NAMES = 1_000_000
 _CODE = (".py", ".pyc", ".so")
 # These comments mark the entries of files that a submitted command has made, and that an ignore file names.
 _IGNORED, _WITHHELD = b"treadle: ignored", b"treadle: withheld"
-# A withheld file is a link to this. No name may be so long, so libraries raise, where they would skip a missing file.
-_NOWHERE = "This ignored file was too large to send. Pass it with put() or through shared storage.".ljust(256, ".")
 
 # Each rule has the name of its source, a folder, and the gitignore patterns that apply under that folder.
 _Rules = Sequence[tuple[str, Path, IgnoreFile]]
@@ -71,7 +70,7 @@ def unpack(archive: bytes, folder: str) -> None:
             target = Path(folder, entry.filename)
             (target if entry.is_dir() else target.parent).mkdir(parents=True, exist_ok=True)
             if entry.comment == _WITHHELD:
-                target.symlink_to(_NOWHERE)
+                target.symlink_to(NOWHERE)
             elif not entry.is_dir():
                 with opened.open(entry) as source, target.open("wb") as copy:
                     shutil.copyfileobj(source, copy)
@@ -81,6 +80,11 @@ def unpack(archive: bytes, folder: str) -> None:
         of_ignored = folders_of_ignored(opened.infolist())
     for parent, _, _ in os.walk(folder):
         os.utime(parent, (_native.unpacked_time("", 0) + (os.path.relpath(parent, folder) in of_ignored),) * 2)
+
+
+def withholds_files(archive: bytes) -> bool:
+    with zipfile.ZipFile(io.BytesIO(archive)) as opened:
+        return any(entry.comment == _WITHHELD for entry in opened.infolist())
 
 
 def is_ignored(entry: zipfile.ZipInfo) -> bool:

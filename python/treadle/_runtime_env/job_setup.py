@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
-from treadle._runtime_env import namesakes, overrides, package_versions, variables
+from treadle._runtime_env import namesakes, overrides, package_versions, variables, withheld_files
 from treadle._runtime_env.marked_paths import ShippedPath
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
@@ -53,6 +53,7 @@ class CodePackage(NamedTuple):
     original: str | None  # This names the same archive in the driver's memory, if it is there.
     overridden: overrides.Overrides = ()
     drivers_namesakes: namesakes.Namesakes = ()
+    withholds_files: bool = False
 
     @staticmethod
     def of(fields: Iterable[Any]) -> CodePackage:
@@ -199,6 +200,8 @@ class JobSetup(NamedTuple):
         if working_dir is not None:
             self._enforce_overrides(working_dir)
         namesakes.refuse({f"{copy}/{path}": file for it, copy in copies.items() for path, file in it.drivers_namesakes})
+        if any(package.withholds_files for package in copies):
+            withheld_files.show_as_present()
         package_versions.warn_of_differences(self.drivers_packages)
 
     def _enforce_overrides(self, working_dir: CodePackage) -> None:

@@ -83,7 +83,15 @@ class PackedArchive(NamedTuple):
                 kept = originals.add(digest, self.archive)
             original = None if kept is None else name_of(kept)
         return CodePackage(
-            str(self.source), self.is_working_dir, digest, name, self.aliases, self.excludes, original, self.overridden
+            str(self.source),
+            self.is_working_dir,
+            digest,
+            name,
+            self.aliases,
+            self.excludes,
+            original,
+            self.overridden,
+            withholds_files=archives.withholds_files(self.archive),
         )
 
 

@@ -28,6 +28,8 @@ _LONGEST_WAIT_FOR_TIMER_SECONDS = 0.5
 _IS_LEFT = "_treadle_is_left"
 
 _worker = 0
+# This task stays the current one for a moment after its threads have been judged.
+_judged_task: str | None = None
 _awaited_timers: weakref.WeakSet[threading.Timer] = weakref.WeakSet()
 # The unfinished work that thread pools were given since the last task ended.
 _new_futures: set[Future[Any]] = set()
@@ -46,7 +48,13 @@ def left_threads(has_finished: bool | None) -> list[tuple[int, str]]:
     return named
 
 
+def _current_task() -> str | None:
+    return None if (task := _native.current_task()) is None else task.id
+
+
 def _judge_new_work(has_finished: bool) -> None:
+    global _judged_task
+    _judged_task = _current_task()
     if has_finished:
         _follow_threads()
         if any(thread.is_alive() for thread in listed(_THREAD_POOLS, "_threads_queues")):
@@ -88,7 +96,7 @@ def _works_for_a_finished_task() -> bool:
     thread = threading.current_thread()
     if not vars(thread).get(_IS_LEFT) or os.getpid() != _worker:
         return False
-    return _holds_work(thread) or (current.actor is None and _native.current_task() is None)
+    return _holds_work(thread) or (current.actor is None and _current_task() in (None, _judged_task))
 
 
 @functools.cache

@@ -14,8 +14,11 @@ PROGRAM = """
 import os, sys, threading, time, treadle
 project = sys.argv[1]
 treadle.init(runtime_env={"working_dir": project})
-script = f"until [ -e {project}/go ]; do sleep 0.05; done; echo 1 > result; touch {project}/written"
-treadle.get(treadle.remote(resources={"far": 1})(lambda: threading.Thread(target=os.system, args=[script], daemon=True).start()).remote())
+def write():
+    while not os.path.exists(f"{project}/go"):
+        time.sleep(0.05)
+    os.system(f"echo 1 > result; touch {project}/written")
+treadle.get(treadle.remote(resources={"far": 1})(lambda: threading.Thread(target=write, daemon=True).start()).remote())
 open(f"{project}/go", "w").close()
 while not os.path.exists(f"{project}/written"):
     time.sleep(0.05)

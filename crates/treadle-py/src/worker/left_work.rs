@@ -105,7 +105,7 @@ pub fn on_task_ended(py: Python<'_>, session: &Session, ended: EndedTask) -> PyR
 
 #[pyfunction]
 pub fn announce_left_threads(py: Python<'_>) -> PyResult<()> {
-    let session = crate::session::connect::current(py)?;
+    let Some(session) = crate::session::connect::existing() else { return Ok(()) };
     revise(&session, |look| {
         look.number += 1; // Another thread may be about to announce work that has just ended.
         look.left.threads = hooks::call(py, "left_threads", (None::<bool>,))?.extract()?;

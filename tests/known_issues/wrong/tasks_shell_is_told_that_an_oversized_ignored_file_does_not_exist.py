@@ -1,7 +1,7 @@
 """A submitted command makes an ignored file of 300 MiB, for which the archive has no room. `init` warns, and a task
-that opens it fails, but one that asks `os.path.exists` is told no. With `--control` the file has 1 MiB.
+that opens it fails, but one that asks `test -e` is told no. With `--control` the file has 1 MiB.
 
-Cause: `unpack` in python/treadle/_runtime_env/archives.py makes a link that cannot be followed, and `os.path.exists`
+Cause: `unpack` in python/treadle/_runtime_env/archives.py makes a link that cannot be followed, and `test -e`
 hides every error.
 """
 
@@ -38,7 +38,7 @@ def main():
         os.mkdir("cache")
         open("cache/input", "w").truncate({1 if CONTROL else 300} << 20)
         treadle.init()
-        print(treadle.get(treadle.remote(lambda: os.path.exists("cache/input")).remote()))
+        print(treadle.get(treadle.remote(lambda: not os.system("test -e cache/input")).remote()))
         shutil.rmtree("cache")
     """
     write({".gitignore": "cache/", ".rayignore": "cache/", "job.py": script})
