@@ -16,7 +16,8 @@ Functions travel by name, and workers search what was sent first.
 The driver compares the modules that it has imported with the sent ones, at `init` and at each function's first call. Workers refuse to import
 those that differ. Preferring the driver's would silently give a sent project the wrong `utils`.
 
-**Still open:** a function that was first called, or an actor that was made, before the driver's import.
+**Still open:** a function that was first called, or an actor that was made, before the driver's import. The standard library is left out: checking it
+refused a job's own `gzip.py`, because pandas had imported the standard one in the driver.
 
 ## The cost
 

@@ -39,8 +39,9 @@ def _modules_in(archive: bytes) -> dict[str, tuple[str, int]]:
     with zipfile.ZipFile(io.BytesIO(archive)) as opened:
         files = sorted((it.filename, it.CRC) for it in opened.infolist() if it.filename.endswith(".py"))
     modules = {path[:-3].removesuffix("/__init__").replace("/", "."): (path, checksum) for path, checksum in files}
-    modules.pop("__main__", None)  # The script travels by value.
-    return modules
+    # The script travels by value. Libraries import the standard modules, whether or not the program means them.
+    exempt = {"__main__", *sys.stdlib_module_names}
+    return {name: module for name, module in modules.items() if name.partition(".")[0] not in exempt}
 
 
 def find(source: str) -> Namesakes:
