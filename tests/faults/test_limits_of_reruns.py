@@ -7,7 +7,7 @@ import random
 import pytest
 
 import treadle
-from support import KIB, MIB, ON_RAY, eventually
+from support import KIB, MIB, ON_RAY, OPEN_BUGS_MAY_PASS, eventually
 from support.needs import need
 from support.processes import is_gone
 from support.tasks import Keeper
@@ -23,7 +23,7 @@ AT_WORK = {"resources": {"work": 1}, "copies": 1}
 
 def still_open(reason):
     """Only a final loss is expected. Other bytes, or errors that are never final, still fail the test."""
-    return pytest.mark.xfail(raises=ObjectLostError, strict=True, reason=reason)
+    return pytest.mark.xfail(raises=ObjectLostError, strict=not OPEN_BUGS_MAY_PASS, reason=reason)
 
 
 def get_eventually(ref):

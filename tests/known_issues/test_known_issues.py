@@ -3,22 +3,18 @@
 When a bug is fixed, a test in another folder takes its script's place, or the script moves to `fixed_issues`.
 """
 
-import os
 from pathlib import Path
 
 import pytest
 
-from support import reproducers
+from support import OPEN_BUGS_MAY_PASS, reproducers
 
 pytestmark = reproducers.MARKS
-
-# .ci/run sets this, because a bug that happens not to show says nothing against the change under test.
-MAY_PASS = "OPEN_BUGS_MAY_PASS" in os.environ
 
 
 def cases():
     for script in sorted(Path(__file__).parent.glob("*/*.py")):
-        strict = not (MAY_PASS or reproducers.declared(script, "shows"))
+        strict = not (OPEN_BUGS_MAY_PASS or reproducers.declared(script, "shows"))
         expected = pytest.mark.xfail(reason="a known issue", raises=reproducers.BugShownError, strict=strict)
         yield from reproducers.cases_of(script, expected)
 

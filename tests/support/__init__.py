@@ -1,5 +1,6 @@
 """Helpers that the tests share. Workers import this module too, so it does not import pytest."""
 
+import os
 import time
 from collections.abc import Callable
 from typing import TypeVar
@@ -9,6 +10,8 @@ import treadle
 T = TypeVar("T")
 
 ON_RAY = treadle.__name__ == "ray"
+# .ci/run sets this, because a bug that happens not to show says nothing against the change under test.
+OPEN_BUGS_MAY_PASS = "OPEN_BUGS_MAY_PASS" in os.environ
 KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 
 

@@ -235,7 +235,10 @@ impl Node {
             }
             OwnerToNode::InputsRead { attempt_id, positions } => executor.on_inputs_read(ctx, attempt_id, positions),
             OwnerToNode::ExitActor => executor.on_exit_actor(ctx, owner),
-            OwnerToNode::ProgramStopped { is_halted } => executor.on_program_stopped(ctx, owner, is_halted),
+            OwnerToNode::ProgramStopped { is_halted, last_started } => {
+                last_started.into_iter().for_each(|it| executor.on_last_started(owner, it));
+                executor.on_program_stopped(ctx, owner, is_halted);
+            }
             OwnerToNode::Group(request) => executor.on_group_request(ctx, owner, *request),
             OwnerToNode::Superseded(creator) => executor.on_creator_superseded(*creator),
             OwnerToNode::WorkerTainted => executor.on_worker_tainted(ctx, owner),

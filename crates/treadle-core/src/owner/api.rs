@@ -28,8 +28,8 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, Re
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
 use crate::protocol::message::{
-    Caveats, ChildPolicy, ErrorItem, ExplainTarget, Explanation, InputCursor, LeftRunning, ListingOf, NamedActor,
-    OwnerToNode, OwnerToOwner, PrintedLines,
+    Caveats, ChildPolicy, ErrorItem, ExplainTarget, Explanation, Inheritance, InputCursor, LeftRunning, ListingOf,
+    NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
 };
 use crate::protocol::metrics::{Measurement, Series};
 use crate::protocol::piece;
@@ -88,7 +88,10 @@ impl Owner {
     /// job ends. The caller has a ref to the object.
     pub fn mark_escaped(&mut self, object: ObjectId) {
         self.note_effect(SideEffect::CalledTreadle);
-        self.objects.mark_escaped(&self.ctx, object);
+        let Self { ctx, objects, .. } = self;
+        if objects.mark_escaped(ctx, object) && !ctx.is_driver() && !objects.owns(object.record) {
+            ctx.send_inheritance(ctx.driver_id(), Inheritance::Escaped(object.span()));
+        }
     }
 
     /// Returns the known outcomes to send along with these refs, so that the receiver need not ask for them. Such hints

@@ -246,7 +246,7 @@ impl Frame {
     }
 
     pub fn reports_a_halt(&self) -> bool {
-        self.requests().any(|request| matches!(request, OwnerToNode::ProgramStopped { is_halted: true }))
+        self.requests().any(|request| matches!(request, OwnerToNode::ProgramStopped { is_halted: true, .. }))
     }
 
     pub fn left_running(&self) -> Option<&LeftRunning> {

@@ -532,13 +532,18 @@ impl Executor {
     /// The tasks of a worker that has been stopped end as if it had been killed, but its process stays.
     fn spare(&mut self, ctx: &mut Context, id: OwnerId, memory_kill: Option<&MemoryKill>) {
         let Some((stopped, failure)) = self.workers.spare(id) else { return };
-        let sent = self.workers.get(id).map(|worker| self.tasks.in_order_sent(&worker.sent));
-        for attempt_id in sent.into_iter().flatten() {
+        let Some(worker) = self.workers.get(id) else { return };
+        let sent = self.tasks.in_order_sent(&worker.sent);
+        let last_started = worker.position_of_last_started(&sent);
+        for (position, attempt_id) in sent.into_iter().enumerate() {
             if attempt_id == stopped {
                 let task = &self.tasks[stopped];
                 self.jobs.record_runs_cut_short(ctx, task.job, id, std::iter::once(task));
                 self.end_stopped_task(ctx, id, stopped, &failure, memory_kill);
             } else {
+                if Some(position) <= last_started {
+                    self.announce_restart(ctx, id, attempt_id);
+                }
                 self.tasks.require_to_run_alone(attempt_id);
                 self.requeue(ctx, id, attempt_id);
             }
@@ -641,7 +646,7 @@ impl Executor {
         // A worker reports brief tasks together, so several of those may have run unreported. Otherwise only the first
         // has.
         let is_batch = sent.len() > 1 && sent.iter().any(|&attempt_id| self.tasks[attempt_id].batch.is_brief());
-        let last_started = sent.iter().position(|attempt_id| Some(attempt_id.fingerprint()) == worker.last_started);
+        let last_started = worker.position_of_last_started(&sent);
         // A worker that names some other task died before it began these. A task that must not run twice fails anyway.
         let has_begun_none = worker.last_started.is_some()
             && sent.first().is_some_and(|&attempt_id| self.tasks[attempt_id].may_be_rerun_here());

@@ -290,6 +290,10 @@ impl Worker {
         self.has_dependents && !self.is_frozen()
     }
 
+    pub fn position_of_last_started(&self, sent: &[AttemptId]) -> Option<usize> {
+        sent.iter().position(|attempt_id| Some(attempt_id.fingerprint()) == self.last_started)
+    }
+
     pub fn has_been_used(&self) -> bool {
         self.gpus.is_some()
     }

@@ -87,12 +87,13 @@ impl InheritanceProtocol {
             }
             Inheritance::HandOver { id, saved, escaped, no_other_borrowers } => {
                 objects.accept_standby_records(ctx, from, saved);
-                escaped.iter().flat_map(|span| span.objects()).for_each(|object| objects.mark_escaped(ctx, object));
+                escaped.iter().flat_map(|span| span.objects()).for_each(|object| _ = objects.mark_escaped(ctx, object));
                 if no_other_borrowers {
                     self.takeovers.waive_grace_period(ctx.now(), from);
                 }
                 ctx.send_inheritance(from, Inheritance::HandedOver(id));
             }
+            Inheritance::Escaped(span) => span.objects().for_each(|object| _ = objects.mark_escaped(ctx, object)),
             Inheritance::Lineage { position, lineage } => {
                 ctx.send_inheritance(from, Inheritance::LineageKept(position));
                 if !ctx.is_driver() {

@@ -198,10 +198,13 @@ impl Objects {
         &self.in_transit
     }
 
-    pub fn mark_escaped(&mut self, ctx: &Context, object: ObjectId) {
-        if self.escaped.insert(object) {
+    /// Returns whether the object had not escaped before.
+    pub fn mark_escaped(&mut self, ctx: &Context, object: ObjectId) -> bool {
+        let is_new = self.escaped.insert(object);
+        if is_new {
             self.add_refs(ctx, &[object.span()]);
         }
+        is_new
     }
 
     pub fn escaped(&self) -> impl Iterator<Item = Span> {

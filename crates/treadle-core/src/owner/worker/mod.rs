@@ -454,6 +454,7 @@ impl Worker {
         }
         let AttemptId { record: task, attempt } = attempt_id;
         (self.tasks_started, self.last_started_at) = (self.tasks_started + 1, ctx.now());
+        self.retirement.note_start(attempt_id);
         self.ticks_without_a_start = 0;
         if self.running.is_empty() {
             self.latest_concurrent_calls.clear();

@@ -5,6 +5,7 @@
 
 use crate::owner::session::Context;
 use crate::owner::types::Effect;
+use crate::protocol::ids::AttemptId;
 use crate::protocol::message::{OwnerToNode, RetirePolicy};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{KILLED_CALLS_LIMIT, SUSPECT_AFTER, TICK, WIND_DOWN_LIMIT};
@@ -14,6 +15,7 @@ use crate::protocol::timing::{KILLED_CALLS_LIMIT, SUSPECT_AFTER, TICK, WIND_DOWN
 pub(super) struct Retirement {
     policy: Option<RetirePolicy>,
     stage: Stage,
+    last_started: Option<AttemptId>,
     /// Whether `kill` was called on the actor when it was exiting already.
     is_killed: bool,
 }
@@ -58,6 +60,10 @@ impl Retirement {
         matches!(self.stage, Stage::WoundDown(_) | Stage::Stopped | Stage::Exiting)
     }
 
+    pub fn note_start(&mut self, attempt_id: AttemptId) {
+        self.last_started = Some(attempt_id);
+    }
+
     pub fn on_wound_down(&mut self, now: Time) {
         if matches!(self.stage, Stage::WindingDown(_)) {
             self.stage = Stage::WoundDown(now);
@@ -73,7 +79,10 @@ impl Retirement {
 
     fn report_stop(&mut self, ctx: &mut Context, is_halted: bool) {
         self.stage = Stage::Stopped;
-        ctx.send_to_own_node(OwnerToNode::ProgramStopped { is_halted });
+        ctx.send_to_own_node(OwnerToNode::ProgramStopped {
+            is_halted,
+            last_started: self.last_started.map(AttemptId::fingerprint),
+        });
     }
 
     /// Takes the program towards its end. `is_needed` says whether the worker could not exit yet anyway.

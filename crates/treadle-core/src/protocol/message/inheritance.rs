@@ -33,6 +33,9 @@ pub enum Inheritance {
     HandOver { id: RequestId, saved: Vec<SavedRecord>, escaped: Vec<Span>, no_other_borrowers: bool },
     /// From the driver to a worker, in answer to `HandOver`: says that the driver has the records.
     HandedOver(RequestId),
+    /// From a worker to the driver: says that a borrowed ref has been pickled by hand. The driver keeps the object until the
+    /// job ends, since the worker's own borrow would end if it crashed.
+    Escaped(Span),
 
     /// From a worker to the driver, or to an heir that is to pass it on to a slow driver: gives the next part of a worker's
     /// lineage. The sender numbers its messages by `position`. Answered by `LineageKept`.

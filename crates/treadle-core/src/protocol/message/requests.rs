@@ -217,7 +217,8 @@ pub enum OwnerToNode {
     WorkerYieldsGpus,
     /// From a worker: says that it will run no more user code, and will not report on the tasks that it still has. It
     /// stays only to hand over what it owns.
-    ProgramStopped { is_halted: bool },
+    /// `last_started` is the fingerprint of the last attempt that it began.
+    ProgramStopped { is_halted: bool, last_started: Option<u64> },
     /// From a worker, ahead of a result. It replaces the last one, and only the node's shell reads it.
     LeftRunning(Box<LeftRunning>),
 }
