@@ -7,7 +7,10 @@ On real processes, a result whose task had called such an actor ends in a final 
 
 The first fix missed a handle inside an object, an actor that was found by name, and a task that was submitted after the actor's end.
 
-Found by the simulator, and by a black-box test of reruns.
+The second missed a handle that was pickled by hand, a running generator's items, a subtask's subtask, a submitter that exited at once, and
+the inputs of the tasks that a worker left to the driver.
+
+Found by the simulator, by black-box tests of reruns, and by a check of a record of requests.
 
 ## The cause
 
@@ -19,6 +22,10 @@ its resources.
 When an actor ends, the wanted results of the tasks that were given its handle get a further copy, and so do those made from them. A process does not
 hear of the end of another's actor, or of one whose handle is deep inside objects, so a result with `copies=1` then gets its copy at once. So does one whose task
 or subtask found an actor by name. A later task keeps such a result for its own reruns, as it would an actor's. One lost node then costs nothing.
+
+A handle that was pickled by hand counts as a name. Two copies are also made at once for a generator that calls any actor, and for a task whose subtask returns
+refs of its own, since it is not told what their tasks have met. A worker reviews its lineage before it leaves any to the driver and before it exits, and has the
+driver keep the inputs that it would have kept itself.
 
 **The rest is open:** the result is still lost if every copy goes, or its only one before the further copy is made.
 Three ways to compute it again were built, and each did more harm than it cured.
@@ -51,6 +58,7 @@ constant, except by running its constructor and its calls again, with the effect
 ## The cost
 
 Such results take the room of one more copy, while nothing else needs it. Those that later tasks keep count towards the lineage's budget.
+A copy that is made at once needs its room, as with `copies=2`.
 
 ## The test
 

@@ -1,5 +1,8 @@
 """A deterministic task's result with `copies=1` outlives its node, even where a rerun may not repeat it."""
 
+import os
+import pickle
+
 import pytest
 
 import treadle
@@ -15,12 +18,13 @@ from faultkit import Fleet
 
 SIZE = 300 * KIB
 at_work = treadle.remote(resources={"work": 1}, copies=1)
+at_home = treadle.remote(num_cpus=0, resources={"home": 0.01})
 
 
 @pytest.fixture
 def fleet():
     with Fleet() as fleet:
-        [home], _ = fleet.start(resources="home=1"), fleet.start(resources="work=1")
+        [home], _ = fleet.start(resources="home=2"), fleet.start(resources="work=1")
         with treadle.init(home.address):
             yield fleet
 
@@ -89,6 +93,71 @@ def test_a_result_whose_task_found_an_ended_actor_by_name(fleet, finder):
     del actor
     eventually(lambda: is_gone(pid))
     assert get_after_restart(fleet, result) == bytes(SIZE)
+
+
+def score_with(actor=None):
+    return treadle.get((actor or treadle.get_actor("model")).pid.remote()) and bytes(SIZE)
+
+
+def test_a_result_whose_task_used_a_handle_that_was_pickled_by_hand(fleet):
+    actor, _ = start_actor()
+    result = saved(at_work(lambda it: score_with(pickle.loads(it))).remote(pickle.dumps(actor)))
+    treadle.kill(actor)
+    assert get_after_restart(fleet, result) == bytes(SIZE)
+
+
+def test_an_item_of_a_running_generator_that_used_an_actor(fleet, gate):
+    def generate(actor):
+        yield score_with(actor)
+        gate.hold()
+
+    actor, _ = start_actor()
+    items = at_work(generate).remote(actor)
+    item = saved(next(items))
+    treadle.kill(actor)
+    assert get_after_restart(fleet, item) == bytes(SIZE)
+
+
+def test_a_result_whose_task_read_the_subtask_of_a_subtask_that_used_an_actor(fleet, gate):
+    def ask():
+        gate.hold()
+        return len(score_with())
+
+    def make():
+        answer = treadle.get(at_home(lambda: at_home(ask).remote()).remote())
+        gate.open()
+        return bytes(treadle.get(answer))
+
+    actor, _ = start_actor()
+    result = saved(at_work(make).remote())
+    treadle.kill(actor)
+    assert get_after_restart(fleet, result) == bytes(SIZE)
+
+
+@pytest.mark.parametrize("is_drivers_actor", [False, True])
+def test_results_that_used_an_actor_and_whose_submitters_exit_at_once(fleet, is_drivers_actor):
+    class Planner:
+        def plan(self, actor):
+            self.actor = actor or Keeper.options(num_cpus=0, resources={"home": 0.01}).remote()
+            return os.getpid(), saved(at_work(score_with).remote(self.actor))
+
+    actor, pid = start_actor()
+    plans = [treadle.get(at_home(Planner).remote().plan.remote(is_drivers_actor and actor)) for _ in range(4)]
+    pids, results = zip(*plans, strict=True)
+    treadle.kill(actor)
+    eventually(lambda: all(map(is_gone, [pid, *pids])) and fleet.total("stored_parts") == 2 * len(results))
+    assert get_after_restart(fleet, list(results)) == [bytes(SIZE)] * len(results)
+
+
+def test_a_workers_result_whose_dropped_input_used_an_actor(fleet):
+    def plan():
+        return os.getpid(), saved(at_work(lambda it: it + b"x").remote(at_home(score_with).remote()))
+
+    actor, _ = start_actor()
+    pid, result = treadle.get(treadle.remote(max_calls=1, num_cpus=0, resources={"home": 0.01})(plan).remote())
+    treadle.kill(actor)
+    eventually(lambda: is_gone(pid))
+    assert get_after_restart(fleet, result) == bytes(SIZE) + b"x"
 
 
 @pytest.mark.parametrize("is_put", [False, True])

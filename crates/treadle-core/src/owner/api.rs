@@ -28,8 +28,8 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, Re
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
 use crate::protocol::message::{
-    Caveats, ChildPolicy, ErrorItem, ExplainTarget, Explanation, Inheritance, InputCursor, LeftRunning, ListingOf,
-    NamedActor, OwnerToNode, OwnerToOwner, PrintedLines,
+    ChildPolicy, ErrorItem, ExplainTarget, Explanation, Inheritance, InputCursor, LeftRunning, ListingOf, NamedActor,
+    OwnerToNode, OwnerToOwner, PrintedLines,
 };
 use crate::protocol::metrics::{Measurement, Series};
 use crate::protocol::piece;
@@ -92,6 +92,11 @@ impl Owner {
         if objects.mark_escaped(ctx, object) && !ctx.is_driver() && !objects.owns(object.record) {
             ctx.send_inheritance(ctx.driver_id(), Inheritance::Escaped(object.span()));
         }
+    }
+
+    /// A ref that was pickled by hand has been acquired. If it is an actor's, the pickle has served as that actor's name.
+    pub fn note_unpickled_by_hand(&mut self, record: RecordId) {
+        self.objects.mark_found_by_name(record);
     }
 
     /// Returns the known outcomes to send along with these refs, so that the receiver need not ask for them. Such hints
@@ -322,8 +327,11 @@ impl Owner {
 
     pub(super) fn start_task(&mut self, id: RecordId, mut submission: Submission) {
         self.worker.intake().note_doubt(SideEffect::CalledTreadle);
-        // An earlier task may have looked the actor up, and left its handle in a global.
-        if submission.target.actor().and_then(|it| self.objects.get(it)).is_some_and(|it| it.was_found_by_name()) {
+        // An earlier task may have looked the actor up, and left its handle in a global. A generator's items are saved before its
+        // owner looks for handles among its arguments.
+        if let Some(actor) = submission.target.actor().and_then(|it| self.objects.get(it))
+            && (actor.was_found_by_name() || self.worker.is_running_a_generator())
+        {
             self.note_unrepeatable();
         }
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
@@ -471,7 +479,7 @@ impl Owner {
 
     /// A rerun of the running task cannot be counted on for the same bytes, even if the task is deterministic.
     pub fn note_unrepeatable(&mut self) {
-        self.worker.note_caveats(&Caveats { may_not_repeat: true, ..Caveats::default() });
+        self.worker.note_unrepeatable();
     }
 
     /// Asks whether an actor that was found by its name still lives, now that this process has acquired its handle. The

@@ -12,7 +12,7 @@ from treadle._native import ObjectRef
 from treadle.exceptions import StaleReferenceError
 
 
-def _usable_ref_or_nil(name: bytes) -> ObjectRef[Any]:
+def _usable_ref_or_nil(name: bytes, _was_pickled_by_hand: bool = False) -> ObjectRef[Any]:
     ref = _native.ref_named(name)
     try:
         _native.name_of_ref(ref)

@@ -14,6 +14,7 @@ use bytes::Bytes;
 
 use super::Tasks;
 use super::lineage::as_held;
+use super::prospects::may_count_on;
 use super::state::held::Hold;
 use super::state::table::Task;
 use crate::owner::objects::{Objects, Record, RecordState};
@@ -114,6 +115,9 @@ impl Tasks {
         let task = &self.table[id];
         let Target::Function(function) = &task.target else { return None };
         let inputs: Vec<ObjectId> = self.inputs(task).collect();
+        let is_alive = |span: &Span| {
+            objects.get(span.record).is_some_and(|it| it.keeps_alive(span.indices())) || objects.can_revive(*span)
+        };
         // The refs inside a value may be of objects that its task made, which another run would make anew.
         let can_be_made = |input: &&ObjectId| {
             let is_plain = |record: &Record| !record.is_in_memory() && !record.has_refs_inside();
@@ -121,12 +125,10 @@ impl Tasks {
                 && !self.is_being_cut(input.record)
                 && objects.get(input.record).is_some_and(is_plain)
                 && !self.may_outlive_task_of(task, input.record)
+                && (may_count_on(&task.template, self.prospect_of(input.record)) || !is_alive(&input.span()))
         };
         let leaves = inputs.iter().filter(|input| !can_be_made(input)).map(|input| input.span());
         let held: Vec<Span> = leaves.chain(task.nested_refs().iter().copied()).collect();
-        let is_alive = |span: &Span| {
-            objects.get(span.record).is_some_and(|it| it.keeps_alive(span.indices())) || objects.can_revive(*span)
-        };
         held.iter().all(is_alive).then(|| SavedTask {
             id,
             template: task.template.clone(),

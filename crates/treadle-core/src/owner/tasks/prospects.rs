@@ -56,7 +56,8 @@ impl Tasks {
         }
     }
 
-    pub(super) fn copy_what_rests_on_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
+    /// The driver does not review the tasks that it inherits. So a worker calls this before it leaves it any, and before it exits.
+    pub fn copy_what_rests_on_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
         let mut serials = mem::take(&mut self.lineage.unreviewed);
         if mem::take(&mut self.lineage.has_actor_ended) {
             serials.append(&mut self.lineage.resting_on_actors);
