@@ -18,7 +18,7 @@ Attributes are read through Python's own descriptors. The caches of enums and `s
 
 ## The cost
 
-Each comparison is slower. It misses a long string, or a library's object without weak references, that is freed and then replaced at the same address.
+Each comparison is slower. Each long string is hashed once, since its address alone missed a replacement. It misses a library's object without weak references that is freed and then replaced at the same address.
 
 ## The test
 

@@ -13,7 +13,7 @@ SETTINGS = """
 import argparse, dataclasses, enum, functools, logging, warnings, os as backend
 from sys import modules
 
-ARGS, RATE = argparse.Namespace(salt=0), float(0)
+ARGS, RATE, TEXT = argparse.Namespace(salt=0), float(0), "0" * 40_000_000
 
 def kept(table={}):
     return table
@@ -47,6 +47,7 @@ CASES = [
     ("settings.kept()['salt'] = salt", "settings.kept().get('salt')"),
     ("settings.backend = [settings.enum, settings.logging][salt - 1]", "int(settings.backend is settings.enum)"),
     ("settings.RATE = None; settings.RATE = float(salt)", "settings.RATE"),
+    ("settings.TEXT = None; settings.TEXT = str(salt) * 40_000_000", "settings.TEXT[0]"),
 ]
 
 

@@ -43,6 +43,8 @@ class _Note(NamedTuple):
     # A new value may be given a freed one's address. So plain values are kept, and the end of others is watched for.
     kept: list[object]
     watched: list[weakref.ref[Any]]
+    # A long text can be neither kept nor watched. Python computes its hash only once. These are by position.
+    hashes: dict[int, int]
 
 
 _modules: weakref.WeakValueDictionary[str, ModuleType] = weakref.WeakValueDictionary()
@@ -87,6 +89,8 @@ def _is_as_noted() -> bool:
         length, parts = _contents(found[note.holder]) or (-1, [])
         if length != note.length or list(map(id, parts)) != note.parts or any(it() is None for it in note.watched):
             return False
+        if any(not _is_text(parts[at]) or hash(parts[at]) != noted for at, noted in note.hashes.items()):
+            return False
         found.update(zip(note.parts, parts, strict=True))
     return True
 
@@ -102,7 +106,8 @@ def _survey() -> Iterator[_Note]:
             pending += (it for it in parts if not issubclass(type(it), ModuleType))
             count += 10 + len(parts)
             watched = [weakref.ref(it) for it in parts if _of_class(type(it), "__weakrefoffset__")]
-            yield _Note(id(holder), length, list(map(id, parts)), list(filter(_is_plain, parts)), watched)
+            hashes = {at: hash(it) for at, it in enumerate(parts) if _is_text(it) and not _is_plain(it)}
+            yield _Note(id(holder), length, list(map(id, parts)), list(filter(_is_plain, parts)), watched, hashes)
 
 
 def _own_modules() -> list[ModuleType]:
@@ -156,8 +161,12 @@ def _is_added_by_python(name: object, value: object, package: object) -> bool:
     return name.endswith("__") or name in ("_value2member_map_", "_inverted_")
 
 
+def _is_text(value: object) -> bool:
+    return type(value) is str or type(value) is bytes
+
+
 def _is_plain(value: Any) -> bool:
-    if type(value) is str or type(value) is bytes:
+    if _is_text(value):
         return len(value) <= _LONGEST_KEPT_TEXT
     name = _name_of(type(value))
     is_numpy_scalar = name[0] == "numpy" and not _of_class(type(value), "__weakrefoffset__")
