@@ -94,6 +94,24 @@ def test_a_result_that_needs_an_actor_which_has_ended():
             assert get_eventually(result) == bytes(MIB)
 
 
+def test_a_result_that_needs_an_ended_actor_gives_a_final_error_once_all_its_copies_are_gone():
+    with Fleet() as fleet:
+        [home], [doomed] = fleet.start(resources="home=1"), fleet.start(resources="work=1")
+        with treadle.init(home.address):
+            actor = Keeper.options(resources={"home": 1}).remote()
+            pid = treadle.get(actor.pid.remote())
+            result = treadle.remote(**AT_WORK)(lambda it: treadle.get(it.pid.remote()) and bytes(MIB)).remote(actor)
+            treadle.wait([result], fetch_local=False)
+            del actor
+            eventually(lambda: is_gone(pid) and fleet.total("stored_parts") == 2)
+            fleet.start(resources="work=1")
+            eventually(lambda: len(treadle.nodes()) == 3)
+            fleet.kill(home, doomed)
+            with pytest.raises(ObjectLostError) as raised:
+                treadle.get(result, timeout=30)
+            assert raised.value.is_final
+
+
 @pytest.mark.parametrize("lost", [1, pytest.param(2, marks=still_open("the bytes of such a set depend on addresses"))])
 def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart(lost):
     class Token:

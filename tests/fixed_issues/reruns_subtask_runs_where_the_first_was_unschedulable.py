@@ -1,5 +1,5 @@
 """A task tries a subtask on a node that has a cache (`soft=False`), and does the work itself on `TaskUnschedulableError`. That node
-died before the task's first run, so the task is deterministic. The node with its result is restarted.
+died before the task's first run, so the task is deterministic. Both nodes with its result are killed.
 
 The result must be computed again (C13: "A rerun sees the same context as the first run"). Instead the rerun's subtask is
 not refused as the first was: it runs on some other node and fails, and the result is lost for good. `--control` keeps the cache alive.
@@ -15,6 +15,7 @@ import traceback
 
 import treadle
 from faultkit import Fleet
+from support import eventually
 from treadle.exceptions import ObjectLostError, TaskUnschedulableError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -33,6 +34,7 @@ def fetch(disks, cache):
         tie = NodeAffinitySchedulingStrategy(cache, soft=False)
         return treadle.get(read_cache.options(scheduling_strategy=tie).remote(disks))
     except TaskUnschedulableError:
+        (disks / f"refused-on-{treadle.get_runtime_context().get_node_id()}").touch()
         return bytes(SIZE)
 
 
@@ -45,15 +47,18 @@ def main():
                 fleet.kill(cache)
             result = fetch.remote(fleet.folder, cache.node_id)
             treadle.wait([result], fetch_local=False)
-            fleet.restart(far)
+            [successor] = fleet.start(resources="far=1")
+            eventually(lambda: successor.node_id in {node["NodeID"] for node in treadle.nodes()})
+            fleet.kill(home, far)
             deadline = time.monotonic() + 60
             while time.monotonic() < deadline:
                 try:
                     assert treadle.get(result, timeout=60) == bytes(SIZE)
+                    assert "--control" in sys.argv or (fleet.folder / f"refused-on-{successor.node_id}").exists()
                     return None
                 except ObjectLostError as error:
                     if error.is_final:
-                        return "a deterministic result is lost for good after one restart"
+                        return "a deterministic result is lost for good with its copies"
                     time.sleep(0.5)
             return "the result did not come back"
 

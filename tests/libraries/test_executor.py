@@ -53,6 +53,22 @@ def test_arrays_are_copies_that_may_be_written_to():
     assert (result == 2).all()
 
 
+def test_a_shutdown_that_cancels_frees_the_slots_and_wakes_those_who_wait(gate, log):
+    executor = treadle.Executor()
+    started = [executor.submit(gate.hold) for _ in range(6)]
+    gate.wait_for(6)
+    other = treadle.Executor()
+    futures = [other.submit(log.add) for _ in range(14)]
+    other.shutdown(cancel_futures=True)
+    assert all(future.cancelled() for future in futures)
+    assert not concurrent.futures.wait(futures, timeout=0).not_done
+    gate.open()
+    executor.shutdown(cancel_futures=True)
+    assert not concurrent.futures.wait(started, timeout=0).not_done
+    eventually(lambda: treadle.available_resources().get("CPU") == 6)
+    assert not log.lines()
+
+
 def test_cancelling_frees_the_slots_and_wakes_those_who_wait(gate):
     executor = treadle.Executor()
     futures = [executor.submit(gate.hold) for _ in range(20)]

@@ -73,7 +73,7 @@ def test_a_shutdown_that_cancels_futures_lets_started_calls_finish(gate):
             gate.wait_for(len(started))
             others = [executor.submit(gate.hold) for _ in range(10)]
             executor.shutdown(wait=False, cancel_futures=True)
-            eventually(lambda: all(future.cancelled() for future in others))
+            assert all(future.cancelled() for future in others)
         finally:
             gate.open()
     assert [future.exception(timeout=0) for future in started] == [None] * len(started)
