@@ -245,6 +245,8 @@ fn the_driver_does_not_run_a_task_that_its_silent_creator_may_have_dropped_with_
     cluster.owner(parent.owner).release(parent.span(0..1));
     cluster.run_for(seconds(40));
     assert!(cluster.owner(creator).tasks_in_lineage().all(|task| task != objects[2].record));
+    // It keeps only the two arguments, until the driver has confirmed that it will not run their tasks.
+    assert_eq!(cluster.owner(creator).census().owned_records, 2);
     assert!(cluster.try_to_start_an_attempt().is_none(), "a task was given a ref to a freed object");
     cluster.heal();
     cluster.run_until(|it| (!it.is_running(creator) || it.owner(creator).census().owned_records == 0).then_some(()));
