@@ -67,3 +67,11 @@ def test_a_value_can_be_sent_while_numpy_is_being_imported(monkeypatch):
         patch.setitem(sys.modules, "numpy", types.ModuleType("numpy"))
         ref = treadle.put(day := datetime.date(2000, 1, 1))
     assert treadle.get(ref) == day
+
+
+def test_an_array_whose_memory_is_its_own_base_is_sent():
+    class Memory(bytearray):
+        base = property(lambda self: self)  # So it is for what Cython allocates.
+
+    array = np.frombuffer(Memory(b"abc"), np.uint8)
+    assert treadle.get(treadle.put({"array": array}))["array"].tobytes() == b"abc"

@@ -76,7 +76,9 @@ def is_of_ctypes(value: object) -> bool:
 
 def _leads_to_a_file(view: Any) -> bool:
     memmap = getattr(sys.modules.get("numpy"), "memmap", ())
-    while view is not None:
+    seen: dict[int, object] = {}
+    while view is not None and id(view) not in seen:  # Memory that Cython has allocated is its own base.
+        seen[id(view)] = view
         if isinstance(view, memmap):
             return getattr(view, "mode", None) not in ("r", "c", None)
         if isinstance(view, mmap.mmap):
