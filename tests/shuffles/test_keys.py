@@ -17,6 +17,7 @@ from support import ON_RAY, frames
 if ON_RAY:
     pytest.skip("treadle_only: Ray has no such module", allow_module_level=True)
 
+import treadle
 from treadle import tables
 from treadle.exceptions import UnsupportedError
 
@@ -152,3 +153,11 @@ UNPROVED = [
 def test_any_other_key_is_refused(column):
     with pytest.raises(UnsupportedError, match=r"The key 'key' has the type .* by_row"):
         partitions(column)
+
+
+def test_a_column_may_have_categories_that_overlap():
+    bands = pd.Categorical.from_codes([0, 1, 0], pd.IntervalIndex.from_breaks([0, 10, 20], closed="both"))
+    frame = pd.DataFrame({"id": [1, 2, 3], "band": bands}, index=[4, 5, 7])
+    with treadle.init(num_cpus=1):
+        pieces = treadle.get(treadle.remote(num_returns=2)(lambda: tables.by_key(frame, "id", 2)).remote())
+    pd.testing.assert_frame_equal(pd.concat(pieces).sort_index(), frame)

@@ -78,7 +78,7 @@ def _arrays(pa: Any, column: Any) -> list[Any]:
         if dtype.categories.dtype == object:
             _labels(dtype.categories)
         # Some operations leave codes wider than a new categorical's would be.
-        if values.codes.dtype == pd.Categorical([], dtype=dtype).codes.dtype:
+        if values.codes.dtype == pd.Categorical.from_codes([], dtype=dtype).codes.dtype:
             return [raw(values.codes)]
     elif type(values) in (pd.arrays.DatetimeArray, pd.arrays.PeriodArray):
         return [raw(values.asi8)]
