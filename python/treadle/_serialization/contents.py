@@ -16,7 +16,7 @@ _IMMUTABLE = {
     "decimal": ("Decimal",),
     "fractions": ("Fraction",),
 }
-_CONTAINERS: tuple[Any, ...] = (OrderedDict, dict, list, deque)
+_CONTAINERS: tuple[Any, ...] = (OrderedDict, dict, list, deque, set)
 
 
 def immutable_base(kind: type) -> Any:
@@ -60,7 +60,7 @@ def make_container(kind: Any, *arguments: Any) -> Any:
     try:
         return kind(*arguments)
     except Exception:  # The constructor may expect quite other arguments.
-        return (container_base(kind) or set).__new__(kind)
+        return container_base(kind).__new__(kind)
 
 
 def make_set(kind: Any, members: list[Any]) -> Any:
@@ -84,5 +84,7 @@ def fill(value: Any, items: list[Any]) -> None:
     if issubclass(base, dict):
         for key, item in items:
             base.__setitem__(value, key, item)
+    elif base is set:
+        base.update(value, items)
     else:
         base.extend(value, items)

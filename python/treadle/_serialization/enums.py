@@ -41,7 +41,10 @@ def completed(kind: Any, reduced: Any, may_send: Callable[[object], bool], *, is
             else:
                 incomplete.add(name)
     values = {name: member._value_ for name, member in named.items()}
-    if (_has_own_constructor(kind) or type(kind) is not type(kind.__bases__[-1])) and _can_make_members(kind):
+    is_date = attributes.package_of(kind._member_type_) == "datetime"  # Its constructor does not take its own value.
+    if (is_date or _has_own_constructor(kind) or type(kind) is not type(kind.__bases__[-1])) and _can_make_members(
+        kind
+    ):
         make, values = (
             make_enum,
             {name: (it, _payload(named[name]), name in incomplete, named[name]._name_) for name, it in values.items()},
@@ -81,6 +84,8 @@ def _can_make_members(kind: Any) -> bool:
 def _payload(member: Any) -> Any:
     if base := contents.immutable_base(type(member)):
         return contents.arguments_of(base, member)
+    if isinstance(member, set):  # A result puts a plain set in order.
+        return set(contents.items_of(member))
     return contents.items_of(member) if contents.container_base(type(member)) else ()
 
 

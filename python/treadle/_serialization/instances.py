@@ -27,7 +27,9 @@ _PROTOCOL = 5
 _REDUCE, _REDUCE_EX, _GETSTATE = object.__reduce__, object.__reduce_ex__, object.__getstate__
 _STATE_HOOKS = frozenset({"__getstate__", "__setstate__"})
 _HOOKS = _STATE_HOOKS | {"__reduce_ex__", "__reduce__"}
-_MAKING_HOOKS = frozenset({"__reduce_ex__", "__reduce__", "__getnewargs__", "__getnewargs_ex__"})
+_BY_PRECEDENCE = ("__reduce_ex__", "__reduce__", "__getnewargs_ex__", "__getnewargs__")
+_MAKING_HOOKS = frozenset(_BY_PRECEDENCE)
+_STANDARD = FORGETFUL | {"builtins"}
 # Pickle passes a container's items through these.
 _CHANNELS = frozenset({"__new__", "__setitem__", "__iter__", "items", "append", "extend"})
 _CONTAINERS = (object, set, deque, OrderedDict, defaultdict, Counter)
@@ -74,8 +76,21 @@ def _author(kind: type, hooks: frozenset[str]) -> Any:
     return next((base for base in kind.__mro__ if any(name in vars(base) for name in hooks)), object)
 
 
+def _pickled_by(kind: type, hooks: frozenset[str]) -> Any:
+    """Returns the class that says how this one is pickled.
+
+    Pickle prefers one hook to another wherever they are defined. So a mixin, such as `Enum`, overrules a builtin that
+    comes before it and has only a lesser hook.
+    """
+    owners = (_author(kind, frozenset({name})) for name in _BY_PRECEDENCE if name in hooks)
+    if package_of(first := _author(kind, hooks)) not in _STANDARD or first is object:
+        return first
+    called = next((it for it in owners if it is not object), object)
+    return first if package_of(called) in _STANDARD else called
+
+
 def _is_forgetful_subclass(kind: type) -> bool:
-    return package_of(kind) not in FORGETFUL and package_of(_author(kind, _HOOKS)) in FORGETFUL
+    return package_of(kind) not in FORGETFUL and package_of(_pickled_by(kind, _HOOKS)) in FORGETFUL
 
 
 def _may_change_slots(kind: Any) -> bool:
@@ -83,14 +98,14 @@ def _may_change_slots(kind: Any) -> bool:
     return (
         type(kind.__setattr__) is FunctionType
         and hasattr(kind, "__slots__")
-        and _author(kind, _HOOKS) in (object, set, frozenset)
+        and _pickled_by(kind, _HOOKS) in (object, set, frozenset)
     )
 
 
 def _may_change_contents(kind: Any) -> bool:
     """Whether pickle would pass a builtin base's contents through methods that were not written for that."""
     if issubclass(kind, dict | list | set | deque):
-        if (author := _author(kind, _MAKING_HOOKS)) not in _CONTAINERS:
+        if (author := _pickled_by(kind, _MAKING_HOOKS)) not in _CONTAINERS:
             return False
         if _may_be_its_own_dict(kind):
             return True
@@ -101,7 +116,7 @@ def _may_change_contents(kind: Any) -> bool:
         )
     if kind.__new__ is object.__new__ or (base := contents.immutable_base(kind)) in (None, kind):
         return False
-    author = _author(kind, _MAKING_HOOKS)
+    author = _pickled_by(kind, _MAKING_HOOKS)
     is_named_tuple = base is tuple and getattr(kind.__getnewargs__, "__module__", None) == "collections"
     if author is not base and not (is_named_tuple and "_fields" in vars(author) and _is_plain(kind)):
         return False
@@ -127,9 +142,9 @@ def _with_exact_contents(value: Any, reduced: Any, may_send: Callable[[object], 
     kind = type(value)
     make, arguments, state, items, pairs, set_state = _padded(reduced)
     if isinstance(value, set):
-        return partial(contents.make_set, kind), (sets.Members(set.__iter__(value)),), *reduced[2:]
+        return partial(contents.make_set, kind), (_members_of(set, value),), *reduced[2:]
     if base := contents.immutable_base(kind):
-        arguments = (sets.Members(base.__iter__(value)),) if base is frozenset else contents.arguments_of(base, value)
+        arguments = (_members_of(base, value),) if base is frozenset else contents.arguments_of(base, value)
         return partial(contents.make_immutable, kind, make is kind), arguments, *reduced[2:]
     # The class may store what cannot be pickled, such as weak references, and show pickle something else.
     if not may_send(stored := contents.items_of(value)):
@@ -149,6 +164,16 @@ def _with_exact_contents(value: Any, reduced: Any, may_send: Callable[[object], 
     return make, arguments, whole, None, None, _set_contents_and_state
 
 
+def _members_of(base: Any, value: Any) -> sets.Members:
+    """Returns what a set stores, in the order in which it shows that, since its constructor may record the order."""
+    members = sets.Members(base.__iter__(value))
+    if sets.has_own_order(type(value)):
+        with contextlib.suppress(TypeError):  # It may show something else, which cannot be hashed.
+            places = {it: place for place, it in enumerate(value)}
+            members.sort(key=lambda it: places.get(it, len(places)))
+    return members
+
+
 def _worth_passing(value: Any, items: Any, pairs: Any, may_send: Callable[[object], bool]) -> tuple[Any, Any]:
     """Returns what pickle would pass through the container's methods, if they may make what cannot be copied.
 
@@ -156,7 +181,7 @@ def _worth_passing(value: Any, items: Any, pairs: Any, may_send: Callable[[objec
     """
     stored, is_mapping = contents.items_of(value), isinstance(value, dict)
     kinds = {type(it[1] if is_mapping else it) for it in stored}
-    may_lack_parts = any(_is_programs(_author(it, _HOOKS)) for it in kinds)
+    may_lack_parts = any(_is_programs(_pickled_by(it, _HOOKS)) for it in kinds)
     may_hide_keys = is_mapping and type(type(value).items) is FunctionType and all(type(it) is int for it, _ in stored)
     if (may_lack_parts or may_hide_keys) and may_send(shown := (list(items or ()), list(pairs or ()))):
         return shown
@@ -206,7 +231,7 @@ def _extends_a_library(kind: type) -> bool:
     """Whether this is the program's subclass of a library's class, whose pickling never looks at a subclass's dict."""
     if not _is_programs(kind) or issubclass(kind, type | enum.Enum | BaseException):
         return False
-    if package_of(author := _author(kind, _HOOKS)) in ("builtins", "treadle", *FORGETFUL) or _is_programs(author):
+    if package_of(author := _pickled_by(kind, _HOOKS)) in ("builtins", "treadle", *FORGETFUL) or _is_programs(author):
         return False
     hooks = [hook for name in _HOOKS if type(hook := getattr(kind, name, None)) is FunctionType]
     return not _is_plain(kind) and all({"__dict__", "vars"}.isdisjoint(it.__code__.co_names) for it in hooks)

@@ -403,6 +403,8 @@ class _ResultPickler(_Pickler):
         if issubclass(kind, _SETS):
             match reduced:
                 case (maker, (sets.Members() as members,), *state):
+                    if sets.has_own_order(kind):
+                        return maker, (sets.in_own_order(obj, members),), *state
                     return maker, (self._orderer.in_order(members),), *state
         return _with_items_as(iter, reduced)
 

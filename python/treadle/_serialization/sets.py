@@ -8,6 +8,7 @@ state, may differ between runs, and is never read. Members that are alike are so
 
 from __future__ import annotations
 
+import operator
 import zlib
 from collections.abc import Callable, Collection, Iterable
 from itertools import chain, count, islice, repeat
@@ -33,6 +34,19 @@ class Members(list[Any]):
 
 
 _UNORDERED = {set, frozenset, Members}
+
+
+def has_own_order(kind: Any) -> bool:
+    return kind.__iter__ not in (set.__iter__, frozenset.__iter__)
+
+
+def in_own_order(value: Any, members: Members) -> list[Any]:
+    """Takes a set that `has_own_order`. Its method may only pass on the order of hashes that are addresses."""
+    base: Any = set if isinstance(value, set) else frozenset
+    is_by_hash = len(members) > 1 and all(map(operator.is_, members, base.__iter__(value)))
+    if is_by_hash and set(map(type, members)) not in _COMPARABLE:
+        note_unrepeatable()
+    return list(members)
 
 
 class Orderer:
