@@ -10,6 +10,7 @@ import pytest
 from dask.utils import SerializableLock
 
 import treadle
+from treadle._dask import generators
 from treadle.exceptions import UnsupportedError
 from treadle.util.dask import enable_dask_on_treadle
 
@@ -104,3 +105,16 @@ def test_a_lock_excludes_the_tasks_of_other_workers(gate, tmp_path):
     total.write_text("0")
     dask.compute([dask.delayed(add_one)(given) for given in [lock, dask.delayed(lock)] * 10])
     assert total.read_text() == "20" and da.from_array(np.ones(4), chunks=2, lock=lock).sum().compute() == 4
+
+
+def test_a_draw_counts_although_its_task_has_ended_before_the_driver_goes_on():
+    @treadle.remote(max_calls=1)
+    def draw(generator):
+        with generators.checking_draws(0):
+            return generator.random()
+
+    shared, twin, watch = random.Random(0), random.Random(0), generators.Watch()
+    with watch.sending():
+        drawn = treadle.get(draw.remote(shared))
+    watch.advance_originals()
+    assert [drawn, shared.random()] == [twin.random(), twin.random()]

@@ -55,8 +55,6 @@ class Watch:
             yield
         finally:
             generator_watcher.reset(token)
-        if self._sent and self._claims is None:
-            self._claims = _claims_of(self._graph)
 
     def advance_originals(self) -> None:
         for original, pickled in treadle.get(self._claims.copies.remote()).items() if self._sent else ():
@@ -64,6 +62,8 @@ class Watch:
             ours.__setstate__(theirs.__getstate__())
 
     def _reduce(self, generator: Any) -> tuple[Any, ...]:
+        if self._claims is None:  # If a task were to create the actor, it would end with that task's handle.
+            self._claims = _claims_of(self._graph)
         self._sent[id(generator)] = generator
         return _marked(generator, _Origin(self._graph, id(generator)))
 
