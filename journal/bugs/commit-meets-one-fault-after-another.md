@@ -18,6 +18,9 @@ had 15 s of its own.
 would save a result with one copy because of two pauses that are each harmless, although a second node could be reached, and
 that trades a late answer for a risk to data.
 
+A limit of 25 s on only the time that faults have cost a push was built. It passed the test and spared two harmless pauses. It was taken out again, because
+a value is promised two machines until every other has been given up on, and three short pauses would break that.
+
 ## The cost
 
 None.

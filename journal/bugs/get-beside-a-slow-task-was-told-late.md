@@ -15,13 +15,16 @@ A `get` reads nothing until all its objects are ready, and only a read finds dam
 The rule: a `get` that has waited for 2 s reads each of its ready objects once, up to 1 MiB and 64 objects in all, and fails if that read does (`owner/reads/get/probes.rs`). The holders verify those pieces,
 since no caller will. Without that, the first version passed the seed and still missed damage.
 
-**Still open** are larger gets, remote drivers, and a fault that begins after the probe. The bytes are thrown away, so probing more or again would load the network for as long as a task runs.
-A whole cure has the `get` keep each piece as it becomes ready, which changes how much memory a waiting caller holds.
+After 20 s, a `get` of any size, and a remote driver's, has the holders verify its other ready objects where they lie, if they are spilled. No bytes move, and
+the owner hears of damage as it does from the background checks. Their owner already watches whether the holders answer.
+
+**Still open** are damage that begins after that check, and packet loss on the path of a large object. Only moving or reading the bytes again and again could show them.
+Keeping each piece as it becomes ready would too, but every blocked task would then hold its inputs after lending its CPU.
 
 ## The cost
 
-Up to 1 MiB of stored objects, and 64 small values, are read twice by a `get` that takes over 2 s. Any other pays a look at an empty map.
+Up to 1 MiB of stored objects, and 64 small values, are read twice by a `get` that takes over 2 s. One that takes over 20 s has each holder read its spilled pieces once. Any other pays a look at an empty map.
 
 ## The test
 
-`a_get_that_also_waits_for_a_slow_task_is_told_in_time_of_a_loss_that_only_a_read_can_find`, among the staged faults, and the seed. Its large twin is expected to fail.
+`a_get_that_also_waits_for_a_slow_task_is_told_in_time_of_a_loss_that_only_a_read_can_find`, among the staged faults, and the seed. Its twins for a large and a long `get` are in `late_answers.rs`.

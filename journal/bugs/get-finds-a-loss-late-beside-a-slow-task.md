@@ -15,8 +15,8 @@ damage, or a lossy path that still passes heartbeats, only when somebody reads.
 
 ## The fix
 
-This is still open. The error does come within 30 s of the read. To find damage at any moment, every waiting get would have to
-read its ready objects again every few seconds, and that was not built.
+A waiting get [checks its ready objects once](get-beside-a-slow-task-was-told-late.md). To find damage at any moment, it would have to
+read them again every few seconds, and that was not built. The error does come within 30 s of the read.
 
 ## The cost
 
@@ -24,5 +24,4 @@ None.
 
 ## The test
 
-The staged test `a_get_that_also_waits_for_a_slow_task_is_told_in_time_of_a_loss_that_only_a_read_can_find`, which is expected
-to fail.
+The staged test `a_get_that_also_waits_for_a_slow_task_is_told_in_time_of_a_loss_that_only_a_read_can_find`.

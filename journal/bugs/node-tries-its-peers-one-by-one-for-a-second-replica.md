@@ -14,18 +14,17 @@ out of reach only when a transfer to it is tried. The node tries a few at a time
 
 ## The fix
 
-A node that finds its own transfers failing now tests its links to all its other peers at once, if there are no more than 24 of them.
+A node that finds its own transfers failing tests its links to 24 peers at once, and doubles that sample each time that as many links have failed.
+So all its peers are given up on within seconds of each other, and a large cluster is dialled whole only if most of it is out of reach.
 
-With more peers this is **still open**, since such a node would dial a large cluster whole over a failing network. The wait ends by itself,
-and a task that may be retried runs elsewhere meanwhile. To commit on a sample's evidence would save one copy although a second
-node might have been reached, which the promises do not allow.
+To commit on one sample's evidence would save one copy although a second node might have been reached, which the promises do not allow.
 
 ## The cost
 
-Such a node sends up to 24 more test transfers of 128 KiB each time that it becomes degraded. Its results are saved with one copy sooner,
+Such a node sends 24 more test transfers of 128 KiB, or up to twice as many as it has failing links. Its results are saved with one copy sooner,
 about 20 s into the fault.
 
 ## The test
 
-The staged test `a_task_with_no_retry_ends_in_time_although_its_node_cannot_push_the_result_to_any_of_many_peers`. The one for
-`very_many_peers` is expected to fail.
+The staged test `a_task_with_no_retry_ends_in_time_although_its_node_cannot_push_the_result_to_any_of_many_peers`, and the one for
+`very_many_peers`, which has up to 60.

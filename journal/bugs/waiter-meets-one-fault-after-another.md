@@ -17,8 +17,11 @@ seems to have recovered, and its silence is counted afresh. A restarted actor ha
 
 ## The fix
 
-**Still open, and no fix was tried.** Nothing is lost, and the answer comes 15 s into any fault that lasts. Adding the two silences up
+**Still open.** Nothing is lost, and the answer comes 15 s into any fault that lasts. Adding the two silences up
 [gave needless errors](old-silence-is-added-to-a-new-one.md) for faults that were each harmless.
+
+For the call, a rule was built that carried the first node's silence over to a new node that had not been seen to work. It did not help, and was taken out. The restart
+waits 5 s in quarantine, so it begins 20 s after the first fault. At 30 s the second fault is under 10 s old, and nothing can tell it from a pause that must cause no error.
 
 ## The cost
 

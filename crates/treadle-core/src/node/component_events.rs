@@ -95,6 +95,11 @@ impl Node {
                 replicator.steps.on_joined(ctx, push, up_to, results.remove(0));
             }
             StoreEvent::Loaded(LoadFor::Scrub, results) => replicator.on_scrubbed(ctx, store, results),
+            StoreEvent::Loaded(LoadFor::Waiter(stripe), results) => {
+                if results.iter().any(Result::is_err) {
+                    store.doubt(ctx, &stripe);
+                }
+            }
             StoreEvent::FoundCorrupt { attempt_id, indices, is_on_disk } => {
                 replicator.on_found_corrupt(ctx, store, attempt_id, indices);
                 if is_on_disk {

@@ -300,6 +300,9 @@ impl Node {
             OwnerToNode::CheckRead(id) => {
                 ctx.send_to_owner(owner, NodeToOwner::ReadChecked { id, is_under_way: reader.is_reading(owner, id) });
             }
+            OwnerToNode::VerifyPieces(pieces) => {
+                pieces.into_iter().for_each(|(attempt_id, indices)| store.verify_if_spilled(ctx, attempt_id, indices));
+            }
             OwnerToNode::HasRefs(objects) => reader.on_refs_reported(ctx.now(), objects),
             OwnerToNode::Fetched { id, pieces } => {
                 reader.on_fetched(ctx, cluster.peers_mut(), store, id, pieces, FetchStatus::Whole);

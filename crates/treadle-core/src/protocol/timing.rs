@@ -259,6 +259,9 @@ pub const LOOK_AHEAD_EVERY: Duration = Duration::from_secs(2);
 const _: () =
     assert!(fit_within(&[LOSS_DEADLINE, TIME_TO_LOCATE, TICK, LOOK_AHEAD_EVERY, TICK], Duration::from_secs(25)));
 
+/// A get that has waited this long for a task has the holders verify its other objects.
+pub const VERIFY_AWAITED_AFTER: Duration = Duration::from_secs(20);
+
 /// How long a task is parked after an attempt that met a transient loss.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The pause before a retry doubles each time that the task's own code is interrupted by a transient loss, up to this

@@ -2,17 +2,14 @@
 //! is expected to fail, and moves to another file when its bug is fixed.
 
 use treadle_core::node::{Event, MemorySample};
-use treadle_core::owner::{Answer, Ending, Status, Waited};
+use treadle_core::owner::{Answer, Ending, Status, Step, Waited};
 use treadle_core::protocol::frame::{Frame, Lane};
 use treadle_core::protocol::ids::{Endpoint, ObjectId};
 use treadle_core::protocol::task::{Kind, Returns, Strategy, Template};
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 
 use crate::cluster::{Cluster, Get, LARGE, SMALL, output, seconds};
-use crate::deadlines::{
-    assert_a_get_beside_a_slow_task_is_told_of_damage, assert_is_told_in_time,
-    assert_task_ends_in_time_on_a_node_that_cannot_push,
-};
+use crate::deadlines::assert_is_told_in_time;
 
 /// Under packet loss one channel can stand still behind a large message, while small ones on other channels pass.
 #[test]
@@ -29,18 +26,19 @@ fn a_waiter_is_told_in_time_although_its_owners_news_is_held_up_and_that_owner_a
     assert_is_told_in_time(&mut cluster, get, fault_at);
 }
 
-/// A get reads only its small objects before all are ready.
+/// A get that waits for a task has its other objects checked only once.
 #[test]
 #[should_panic(expected = "no answer")]
-fn a_large_get_that_also_waits_for_a_slow_task_is_told_in_time_of_a_loss_that_only_a_read_can_find() {
-    assert_a_get_beside_a_slow_task_is_told_of_damage(2 << 20);
-}
-
-/// A node with more peers than it tests at once tries them one after another, and waits until it has given up on the last.
-#[test]
-#[should_panic(expected = "no answer")]
-fn a_task_with_no_retry_ends_in_time_although_its_node_cannot_push_the_result_to_any_of_very_many_peers() {
-    assert_task_ends_in_time_on_a_node_that_cannot_push(40);
+fn a_get_that_has_long_waited_for_a_slow_task_is_told_in_time_of_new_damage() {
+    let mut cluster = Cluster::with_stores_of(1, LARGE as u64 / 2);
+    let driver = cluster.driver;
+    let awaited = [cluster.put(driver, LARGE).span(), cluster.start_task(driver, 0).0.object(0).span()];
+    let Step::Pending(get) = cluster.owner(driver).get(&awaited, None) else { panic!("the task has not ended") };
+    cluster.run_for(PROMISED_LIMIT);
+    cluster.damage_files();
+    assert_eq!(cluster.replicas(awaited[0].first()), [(0, false)]);
+    cluster.run_for(PROMISED_LIMIT);
+    assert!(cluster.owner(driver).take_answer(get).is_some(), "no answer");
 }
 
 /// The reader's node never hears of the move, so it takes two short faults of different nodes for one long silence.

@@ -1,10 +1,13 @@
 //! A wait ends in time whatever else it waits for, and goes on only while its source may be working.
 
-use treadle_core::owner::{Ending, Status};
+use treadle_core::owner::{Answer, Ending, Status};
 use treadle_core::protocol::task::Returns;
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 
 use crate::cluster::{Cluster, LARGE, output, seconds};
+use crate::deadlines::{
+    assert_a_get_beside_a_slow_task_is_told_of_damage, assert_task_ends_in_time_on_a_node_that_cannot_push,
+};
 
 #[test]
 fn a_result_that_found_no_room_on_its_node_does_not_wait_for_a_peers_stalled_disk_once_its_node_has_room() {
@@ -30,4 +33,27 @@ fn a_result_that_found_no_room_on_its_node_does_not_wait_for_a_peers_stalled_dis
             assert_eq!(cluster.get(driver, object), Ok(()));
         }
     }
+}
+
+#[test]
+fn a_large_get_that_also_waits_for_a_slow_task_is_told_in_time_of_a_loss_that_only_a_read_can_find() {
+    assert_a_get_beside_a_slow_task_is_told_of_damage(2 << 20);
+}
+
+#[test]
+fn a_task_with_no_retry_ends_in_time_although_its_node_cannot_push_the_result_to_any_of_very_many_peers() {
+    [40, 60].into_iter().for_each(assert_task_ends_in_time_on_a_node_that_cannot_push);
+}
+
+#[test]
+fn a_long_get_that_also_waits_for_a_slow_task_is_told_in_time_of_damage() {
+    let mut cluster = Cluster::with_stores_of(2, LARGE as u64 / 2);
+    let driver = cluster.driver;
+    let (object, (task, _)) = (cluster.put(driver, LARGE), cluster.start_task(driver, 1));
+    cluster.run_for(seconds(5));
+    cluster.damage_files();
+    let queue = cluster.owner(driver).open_completion_queue();
+    let get = cluster.owner(driver).begin_long_get(vec![[task.object(0).span()].into(), [object.span()].into()], queue);
+    cluster.run_for(PROMISED_LIMIT);
+    assert!(matches!(cluster.owner(driver).take_answer(get), Some(Answer::Failed(lost, _)) if lost == object));
 }

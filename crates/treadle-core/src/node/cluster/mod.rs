@@ -51,6 +51,7 @@ pub(super) use self::failure_detector::RelayRoute;
 use self::gossip::Gossip;
 pub(super) use self::grid::{Grid, Relays};
 use self::link_tester::LinkTester;
+use self::local_health::ISOLATION_SAMPLE;
 pub(super) use self::local_health::LocalHealth;
 use self::lost_neighbours::LostNeighbours;
 pub(super) use self::outliers::Transfer;
@@ -81,6 +82,8 @@ pub(crate) struct Cluster {
     lost_neighbours: LostNeighbours,
     scout: Scout,
     link_tester: LinkTester,
+    /// How many links this node has set out to test since it last became degraded.
+    links_tested: usize,
     speed_monitor: SpeedMonitor,
     partition_notifier: PartitionNotifier,
     /// The node has been told to join a cluster, and has not reached any member yet.
@@ -140,6 +143,7 @@ impl Cluster {
             lost_neighbours: LostNeighbours::default(),
             scout: Scout::default(),
             link_tester,
+            links_tested: 0,
             speed_monitor,
             partition_notifier,
             is_looking_for_cluster: false,
@@ -906,19 +910,27 @@ impl Cluster {
                 ctx.counters.times_found_slow += u64::from(is_slow);
                 self.publish_own_status(ctx, MemberStatus::Degraded);
                 self.events.extend(is_slow.then_some(ClusterEvent::FoundSlow));
+                self.links_tested = 0;
                 if !is_slow {
                     self.test_other_links(ctx);
                 }
             }
+            (MemberStatus::Degraded, true) if self.links_tested >= ISOLATION_SAMPLE => self.test_other_links(ctx),
             (MemberStatus::Degraded, false) => self.publish_own_status(ctx, MemberStatus::Alive),
             _ => {}
         }
     }
 
     /// Heartbeats pass on a link that loses packets, so only a transfer shows that it fails. A commit would otherwise find that
-    /// out for one peer after another, and wait until the last had been given up on.
+    /// out for one peer after another, and wait until the last had been given up on. The sample doubles only once as many
+    /// links have failed as were tested, so a large cluster is dialled whole only if most of it is out of reach.
     fn test_other_links(&mut self, ctx: &mut Context) {
-        for node in self.peers.healthy_peers_if_few(ctx) {
+        if self.peers.transfer_monitor.unhealthy().count() < self.links_tested {
+            return;
+        }
+        let count = self.links_tested.max(ISOLATION_SAMPLE);
+        self.links_tested += count;
+        for node in self.peers.sample_of_healthy_peers(ctx, count) {
             self.watch_over_direct_link(ctx, node);
             self.send_link_test(LinkTest { node, lane: Lane::Bulk, padding_bytes: TEST_TRANSFER_BYTES, echo: false });
         }

@@ -254,10 +254,10 @@ impl Peers {
         untried.take(count).collect::<Vec<_>>().into_iter().for_each(|node| self.watch(ctx, node));
     }
 
-    /// Lists the peers whose links are not known to fail, unless there are more of them than a sample may have.
-    pub(super) fn healthy_peers_if_few(&self, ctx: &Context) -> Vec<NodeId> {
+    /// Returns up to `count` of the peers whose links are not known to fail.
+    pub(super) fn sample_of_healthy_peers(&self, ctx: &mut Context, count: usize) -> Vec<NodeId> {
         let healthy = Vec::from_iter(self.membership.others().filter(|&node| self.is_healthy(ctx, node)));
-        if healthy.len() <= ISOLATION_SAMPLE { healthy } else { Vec::new() }
+        if healthy.len() <= count { healthy } else { self.in_order_of_probing(ctx, healthy).take(count).collect() }
     }
 
     /// The nodes of one machine fall silent together, so every machine has a turn before any has a second. The nodes

@@ -127,6 +127,8 @@ pub(crate) enum LoadFor {
         up_to: u64,
     },
     Scrub,
+    /// A check of pieces that a process is waiting to read.
+    Waiter(StripeId),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -675,6 +677,14 @@ impl Store {
     pub fn doubt(&mut self, ctx: &Context, stripe: &StripeId) {
         let parts: Vec<PartId> = self.parts.parts_with(stripe).map(|part| part.id).collect();
         parts.into_iter().for_each(|part| self.doubt_part(ctx, stripe.attempt_id, part));
+    }
+
+    pub fn verify_if_spilled(&mut self, ctx: &mut Context, attempt_id: AttemptId, indices: Range<u32>) {
+        let stripe = StripeId { attempt_id, indices };
+        let pieces = if self.parts.is_on_disk(&stripe) { self.parts.sound_pieces(&stripe) } else { Vec::new() };
+        if !pieces.is_empty() {
+            self.load(ctx, Consumer::Maintenance, IoJob::Verify(pieces), LoadFor::Waiter(stripe));
+        }
     }
 
     pub fn doubt_files(&mut self, ctx: &Context, files: &Set<FileId>) {

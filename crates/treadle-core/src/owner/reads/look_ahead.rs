@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::get::Gets;
+use super::get::{Gets, ask_holders_to_verify};
 use super::wait::Waits;
 use crate::Map;
 use crate::owner::objects::{Objects, Readability};
@@ -19,7 +19,7 @@ use crate::owner::types::{Answer, Step};
 use crate::protocol::ids::{NodeId, OperationId, OwnerId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{LONGEST_GAP_BETWEEN_READ_MISSES, LOOK_AHEAD_EVERY};
+use crate::protocol::timing::{LONGEST_GAP_BETWEEN_READ_MISSES, LOOK_AHEAD_EVERY, VERIFY_AWAITED_AFTER};
 
 /// A long get's completion queue is given this token when the get has failed. `take_answer` then returns the failure.
 pub const LONG_GET_FAILED: u64 = u64::MAX;
@@ -64,13 +64,26 @@ struct LongGet {
     next_scan_at: Option<Time>,
     /// The get that is reading ahead, if there is one.
     probe: Option<OperationId>,
+    began_at: Time,
+    /// The holders have been asked to verify the chunks before this one.
+    first_unverified: usize,
 }
 
 impl LookAhead {
     pub fn begin(&mut self, ctx: &mut Context, chunks: Vec<Arc<[Span]>>, queue: OperationId) -> OperationId {
         let (operation, next_scan_at) = (ctx.open_operation(), Some(ctx.now() + LOOK_AHEAD_EVERY));
-        self.long_gets
-            .insert(operation, LongGet { chunks, first_unread: 0, blocked_on: queue, next_scan_at, probe: None });
+        self.long_gets.insert(
+            operation,
+            LongGet {
+                chunks,
+                first_unread: 0,
+                blocked_on: queue,
+                next_scan_at,
+                probe: None,
+                began_at: ctx.now(),
+                first_unverified: 0,
+            },
+        );
         operation
     }
 
@@ -136,6 +149,11 @@ impl LookAhead {
             long_get.next_scan_at = Some(ctx.now() + LOOK_AHEAD_EVERY);
             return;
         };
+        let has_long_waited = long_get.first_unread == 0 && ctx.now() - long_get.began_at >= VERIFY_AWAITED_AFTER;
+        if has_long_waited && position == long_get.first_unverified {
+            long_get.first_unverified += 1;
+            ask_holders_to_verify(ctx, objects, chunk.iter().copied());
+        }
         let may_probe = long_get.probe.is_none();
         self.scans.push_back((operation, position + 1));
 

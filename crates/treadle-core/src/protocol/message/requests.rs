@@ -151,6 +151,8 @@ pub enum OwnerToNode {
     Read { id: RequestId, sources: Sources, input_indices: InputIndices, verify: bool },
     /// Asks whether the node is still working on a `Read` that has had no answer for a while. Answered by `ReadChecked`.
     CheckRead(RequestId),
+    /// To a holder: asks it to check these pieces, if they are on its disk. Any damage is reported to their owner.
+    VerifyPieces(Vec<(AttemptId, Range<u32>)>),
     /// Asks the node to store and replicate a value that the process has made. Answered by `AttemptEnded`.
     Put { attempt_id: AttemptId, segment: Segment, second_copy: bool },
     /// From a driver on another machine, before a `Put` of this size. Answered by `InvitePut`, or by `AttemptEnded`.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use self::probes::Probe;
+pub(super) use self::probes::ask_holders_to_verify;
 use super::progress::ReadProgress;
 use super::read_ahead::{Found, ReadAhead, send_read};
 use crate::owner::objects::{Objects, Readability, Watcher};

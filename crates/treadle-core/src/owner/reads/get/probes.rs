@@ -2,14 +2,19 @@
 //! waits for a slow task reads each of its small, ready objects once meanwhile, and fails if that read does.
 //!
 //! The bytes are thrown away, so no get probes more than a small read's worth, and nothing is probed over a remote driver's link.
+//! The holders of the other ready objects are asked, once, to verify them where they lie.
+
+use std::mem;
 
 use super::{GetState, Gets, SMALL_READ_BYTES, SMALL_READ_OBJECTS};
+use crate::Map;
 use crate::owner::objects::{Objects, Readability};
 use crate::owner::outage::Outage;
 use crate::owner::session::Context;
 use crate::owner::types::{Answer, Step};
 use crate::protocol::ids::{OperationId, Span};
-use crate::protocol::timing::LOOK_AHEAD_EVERY;
+use crate::protocol::message::{LIST_LIMIT, OwnerToNode};
+use crate::protocol::timing::{LOOK_AHEAD_EVERY, VERIFY_AWAITED_AFTER};
 
 #[derive(Debug, Default)]
 pub(super) struct Probe {
@@ -18,6 +23,7 @@ pub(super) struct Probe {
     probed: Vec<Span>,
     bytes: u64,
     objects: usize,
+    has_asked_holders: bool,
 }
 
 impl Probe {
@@ -37,6 +43,24 @@ impl Probe {
             self.probed.push(span);
         }
         is_admitted
+    }
+}
+
+/// Has the holders verify those of these pieces that are ready.
+pub fn ask_holders_to_verify(ctx: &mut Context, objects: &Objects, spans: impl Iterator<Item = Span>) {
+    let mut by_holder = Map::<_, Vec<_>>::default();
+    for span in spans {
+        let Some(locations) = objects.get(span.record).and_then(|it| it.locations()) else { continue };
+        for stripe in locations.stripe_of(span.start)..=locations.stripe_of(span.end - 1) {
+            let held = locations.indices_of(stripe);
+            let pieces = (locations.stored_as(span.record), held.start.max(span.start)..held.end.min(span.end));
+            for holder in locations.holders(stripe).into_iter().filter(|&it| !ctx.is_dead(it)) {
+                by_holder.entry(holder).or_default().push(pieces.clone());
+            }
+        }
+    }
+    for (holder, pieces) in by_holder {
+        pieces.chunks(LIST_LIMIT).for_each(|it| ctx.send_to_node(holder, OwnerToNode::VerifyPieces(it.into())));
     }
 }
 
@@ -66,6 +90,22 @@ impl Gets {
                 }
                 Some(Step::Done(answer)) => ended.push((get, answer)),
                 None => {}
+            }
+        }
+        for (&operation, get) in &self.unanswered {
+            if matches!(get.state, GetState::Waiting)
+                && get.spans.len() > 1
+                && !get.is_probe
+                && ctx.now() - get.began_at >= VERIFY_AWAITED_AFTER
+            {
+                let probe = self.probes.entry(operation).or_default();
+                if !mem::replace(&mut probe.has_asked_holders, true) {
+                    ask_holders_to_verify(
+                        ctx,
+                        objects,
+                        get.spans.iter().copied().filter(|it| !probe.probed.contains(it)),
+                    );
+                }
             }
         }
         for (get, answer) in ended {
