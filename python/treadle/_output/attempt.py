@@ -78,11 +78,14 @@ class Attempt:
 
     @contextlib.contextmanager
     def stand_in_for(self, folder: Folder) -> Iterator[str]:
-        """Gives a private folder of this machine, and then takes each file in it."""
+        """Gives a private folder of this machine, and then takes each file in it or above it."""
         scratch = self._clean_ups.enter_context(tempfile.TemporaryDirectory(dir=scratch_folder()))
-        yield scratch
+        # A file's name may begin with `../`, so this has as many folders above it as the real one.
+        private = Path(scratch, *(".up" for _ in Path(os.path.realpath(folder.path)).parts))
+        private.mkdir(parents=True)
+        yield str(private)
         for path in sorted(os.path.join(parent, name) for parent, _, names in os.walk(scratch) for name in names):
-            self.take(folder, posixpath.join(folder.path, os.path.relpath(path, scratch)), path)
+            self.take(folder, posixpath.join(folder.path, os.path.relpath(path, private)), path)
 
     def remove(self, folder: Folder, targets: list[str]) -> None:
         self.staged += [StagedRemoval(folder, target) for target in targets]
