@@ -24,7 +24,7 @@ LIMITS = {
     "pandas": {"system_calls": 0.95, "bytes_copied": 7_200, "python_calls": 65},
 }
 # A busy machine stretches a run, so the calls that a node makes by the clock are limited by the second.
-MOST_CLOCK_CALLS_PER_S = 5_000
+MOST_CLOCK_CALLS_PER_S = dict.fromkeys(LIMITS, 2_000) | {"spilled": 5_000, "bytes": 3_000}
 
 
 def counts_of(case):
@@ -42,5 +42,5 @@ def test_a_small_task_makes_no_more_system_calls_than_it_did():
 
 @pytest.mark.parametrize("case", LIMITS)
 def test_a_piece_costs_no_more_than_it_did(case):
-    counts, limits = counts_of(case), LIMITS[case] | {"clock_calls_per_s": MOST_CLOCK_CALLS_PER_S}
+    counts, limits = counts_of(case), LIMITS[case] | {"clock_calls_per_s": MOST_CLOCK_CALLS_PER_S[case]}
     assert {name: counts[name] for name, limit in limits.items() if not 0 < counts[name] <= limit} == {}
