@@ -109,9 +109,10 @@ def covers(new, old):
     return len(new) == len(old) and all(map(covers, new, old)) if isinstance(old, list) else new == old
 
 
-def test_a_history_that_release_0_1_0_wrote_opens_whole_and_survives_being_added_to(tmp_path):
-    # The sample has that release's folder, and what its own `treadle jobs JOB --json` said of each job.
-    sample = Path(__file__).parent / "samples/history-0.1.0.tar.gz"
+@pytest.mark.parametrize("build", ["a92818d", "d757a03a", "0.1.0", "9677b56d"])
+def test_a_history_that_an_earlier_build_wrote_opens_whole_and_survives_being_added_to(build, tmp_path):
+    # The sample has that build's folder, and what its own `treadle jobs JOB --json` said of each job.
+    sample = Path(__file__).parent / f"samples/history-{build}.tar.gz"
     subprocess.run(["tar", "--extract", "--no-same-owner", "--file", sample], cwd=tmp_path, check=True)
     old_jobs = json.loads((tmp_path / "jobs.json").read_text())
     assert [job["outcome"] for job in old_jobs] == ["succeeded", "failed", "stopped", "failed"]
@@ -119,6 +120,6 @@ def test_a_history_that_release_0_1_0_wrote_opens_whole_and_survives_being_added
         up("--history-dir", tmp_path / "history")
         eventually(lambda: len(ask("jobs", "--all")["jobs"]) == len(old_jobs) + restarts)  # noqa: B023
         assert [old["name"] for old in old_jobs if not covers(past_job(old["job_id"]), old)] == []
-        assert "has no profile" in run("jobs", "nightly", "--profile")
+        assert ("parse" if build == "9677b56d" else "has no profile") in run("jobs", "nightly", "--profile")
         run("submit", "true")
         run("down")
