@@ -100,7 +100,7 @@ def test_a_restart_of_all_merges_current_old_damaged_and_empty_disks(tmp_path):
 
         current, damaged, empty = sorted(nodes[1:], key=lambda node: not has_saved(node, "Zero"))
         for file in damaged.folder.glob("job-history/*"):
-            file.write_bytes(file.read_bytes().replace(b"the result", b"the insult"))
+            file.write_bytes(file.read_bytes().replace(b"the result", b"the insult").replace(b'"bad"', b'"bat"'))
         restarted = [fleet.restart(nodes[0], while_running), fleet.restart(empty, "none"), fleet.restart(damaged)]
         await_membership(restarted)
         assert history_at(restarted[1]) == {"good": "lost"}
@@ -115,7 +115,7 @@ def test_a_node_saves_the_history_again_if_its_file_is_replaced_while_it_runs(mi
     with Fleet() as fleet:
         [node] = fleet.start(history_dir=fleet.folder / "history")
         run("submit", "--address", node.address, "--name=good", "--", "echo", "the result")
-        [file] = eventually(lambda: list(fleet.folder.glob("history/*")))
+        [file] = eventually(lambda: list(fleet.folder.glob("history/*.redb")))
         backup = file.read_bytes()
         attempt("submit", "--address", node.address, "--name=bad", "--", "python", "-c", "1 / 0")
         time.sleep(2)  # The node's last write ends in this time.

@@ -32,7 +32,7 @@ export function drawJobs(jobs) {
 }
 
 export function drawPastJobs({ jobs, has_unread_disk }) {
-  const warning = element("span", "bad", "Jobs may be missing, because a node could not yet read the history's disk.");
+  const warning = element("span", "bad", "Jobs may be missing, because a node could not read all of the history on its disk.");
   const rows = [...(has_unread_disk ? [emptyRow(7, warning)] : []), ...jobs.map(pastJobRow)];
   show(byId("past-jobs"), rows.length ? rows : [emptyRow(7, "No job has ended yet.")]);
 }

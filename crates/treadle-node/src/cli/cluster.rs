@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use treadle_core::Map;
-use treadle_core::job_history::{JobRecord, Query};
+use treadle_core::job_history::Query;
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::report::DrainReport;
@@ -14,7 +14,8 @@ use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
 use treadle_node::daemon::admin::{
-    Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Reply, Request, Subject, Submission, Submitted, UnsavedStop,
+    Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Records, Reply, Request, Subject, Submission, Submitted,
+    UnsavedStop,
 };
 use treadle_node::logs::{Log, LogCursor, Tail};
 use treadle_node::overview::Overview;
@@ -230,21 +231,20 @@ impl Admin {
         matches!(reply, Ok(Reply::Jobs(JobReply::Sighting(sighting))) if sighting.has_succeeded)
     }
 
-    /// Also returns whether the node has read the records on its disk.
-    pub fn job_records(&mut self, query: Query) -> Result<(Vec<JobRecord>, bool), Error> {
+    pub fn job_records(&mut self, query: Query) -> Result<Records, Error> {
         self.records(JobRequest::Records(query))
     }
 
     /// Does what [`Self::job_records`] does, and has the node add the copies of the history's replicas.
-    pub fn job_records_of_replicas(&mut self, query: Query) -> Result<(Vec<JobRecord>, bool), Error> {
+    pub fn job_records_of_replicas(&mut self, query: Query) -> Result<Records, Error> {
         self.records(JobRequest::RecordsOfReplicas(query))
     }
 
-    fn records(&mut self, request: JobRequest) -> Result<(Vec<JobRecord>, bool), Error> {
+    fn records(&mut self, request: JobRequest) -> Result<Records, Error> {
         self.time_limit = TIMEOUT;
         let reply = self.ask(Request::Jobs(request))?;
-        let Reply::Jobs(JobReply::Records { records, is_complete }) = reply else { return Err(self.wrong_reply()) };
-        Ok((records, is_complete))
+        let Reply::Jobs(JobReply::Records(records)) = reply else { return Err(self.wrong_reply()) };
+        Ok(records)
     }
 
     /// Drains the node, and calls `on_progress` about once a second until the node has left. Returns the report of the

@@ -8,6 +8,7 @@ use std::time::Duration;
 use treadle_core::job_history::{JobState, Query};
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
+use treadle_node::daemon::admin::Gap;
 use treadle_node::job_view::JobView;
 
 use super::cluster::{Admin, ClusterOptions, Directory, in_parallel};
@@ -58,10 +59,16 @@ impl History {
         let (jobs, answers) = self.ask(Query::Latest(usize::MAX), |_| true);
         let living = self.membership.iter().filter(|state| state.status != MemberStatus::Dead).count();
         warn_of_silence(living.saturating_sub(answers.len()));
-        if let unread @ 1.. = answers.iter().filter(|&&is_complete| !is_complete).count() {
+        if let unread @ 1.. = answers.iter().filter(|&&gap| gap == Some(Gap::UnreadDisk)).count() {
             let nodes = count_nodes(unread);
             tell!(
                 "warning: jobs may be missing, because {nodes} could not yet read the history's disk. See `treadle logs`"
+            );
+        }
+        if answers.contains(&Some(Gap::DamagedFile)) {
+            tell!(
+                "warning: jobs may be missing, because a file of the history is damaged. `treadle logs` names it. \
+                 Restore a backup if need be, and then delete that file"
             );
         }
         jobs
@@ -122,17 +129,27 @@ impl History {
         }
     }
 
-    /// Returns the jobs that the selected nodes know of, and for each node that answered, whether it has read its disk.
-    fn ask(&self, query: Query, is_asked: impl Fn(&Member) -> bool) -> (Vec<JobView>, Vec<bool>) {
+    /// Returns the jobs that the selected nodes know of, and for each node that answered, why it may lack some.
+    fn ask(&self, query: Query, is_asked: impl Fn(&Member) -> bool) -> (Vec<JobView>, Vec<Option<Gap>>) {
         let asked: Vec<&Member> = self.running().filter(|member| is_asked(member)).collect();
         let mut answers = in_parallel(&asked, |member| self.directory.connect_to(member)?.job_records(query).ok());
+        let living = self.membership.iter().filter(|state| state.status != MemberStatus::Dead).count();
+        let have_all_answered = answers.iter().flatten().count() == living;
         // Through a tunnel, no node answers at the address that it advertises.
         if answers.iter().all(Option::is_none) && asked.len() == self.running().count() {
             let first = self.directory.reconnect(&self.first_address);
             answers.push(first.and_then(|mut node| node.job_records_of_replicas(query).ok()));
         }
-        let (records, are_complete): (Vec<_>, _) = answers.into_iter().flatten().unzip();
-        (JobView::list(records.into_iter().flatten(), &self.membership), are_complete)
+        let records = answers.iter_mut().flatten().flat_map(|answer| answer.records.drain(..));
+        let mut jobs = JobView::list(records, &self.membership);
+        // Standbys keep a command only in memory, so its retries end with the last of them.
+        for job in jobs.iter_mut().filter(|job| have_all_answered && job.awaits_next_life()) {
+            let has_standby = answers.iter().flatten().any(|answer| answer.standing_by.contains(&job.id));
+            if !has_standby && self.running().all(|member| member.id != job.node) {
+                job.retries_left = 0;
+            }
+        }
+        (jobs, answers.iter().flatten().map(|answer| answer.gap).collect())
     }
 
     fn running(&self) -> impl Iterator<Item = &Member> {

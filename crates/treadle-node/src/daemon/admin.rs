@@ -17,7 +17,8 @@ use treadle_net::{Hello, Link};
 
 use super::accept::with_handshake_timeout;
 pub use super::jobs::{
-    Acceptance, Follower, JobReply, JobRequest, LiveOutput, Subject, Submission, SubmitError, Submitted, UnsavedStop,
+    Acceptance, Follower, Gap, JobReply, JobRequest, LiveOutput, Records, Subject, Submission, SubmitError, Submitted,
+    UnsavedStop,
 };
 use super::{Context, jobs};
 use crate::logs::{Log, LogCursor, Tail};

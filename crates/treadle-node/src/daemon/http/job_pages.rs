@@ -59,8 +59,8 @@ impl JobPages {
         let _turn = self.reads.acquire().await;
         self.context.await_join().await;
         let membership = self.context.inbox.membership().await.ok_or(Denial::Leaving)?;
-        let (records, has_unread_disk) = read_from_replicas(&self.context, &membership, query).await;
-        Ok((JobView::list(records, &membership), has_unread_disk))
+        let (records, gap) = read_from_replicas(&self.context, &membership, query).await;
+        Ok((JobView::list(records, &membership), gap.is_some()))
     }
 }
 

@@ -22,7 +22,7 @@ use treadle_core::protocol::ids::JobId;
 use treadle_core::{Map, Set};
 use treadle_net::discovery::private_folder;
 
-use super::Context;
+use super::{Context, salvage};
 use crate::daemon::catch_panic;
 
 /// Maps a job's id to its record as JSON.
@@ -38,21 +38,29 @@ pub type Error = Box<dyn std::error::Error + Send + Sync>;
 
 pub async fn keep_saved(folder: PathBuf, is_lasting: bool, context: Arc<Context>) -> Option<()> {
     let (jobs, mut recorder) = (&context.jobs, context.jobs.recorder.subscribe());
-    let (mut database, mut is_failing) = (None, false);
+    let (mut database, mut own, mut is_failing) = (None, None::<PathBuf>, false);
     loop {
         let (generation, records): (u64, Vec<_>) = {
             let recorder = recorder.borrow_and_update();
             (recorder.table().generation(), recorder.table().records().cloned().collect())
         };
-        let folder = folder.clone();
+        let (folder, last_used) = (folder.clone(), own.clone());
+        let had_damage = jobs.has_damaged_file.load(Ordering::Acquire);
         // If a file is damaged while it is open, redb may panic. The file is checked when it is next opened.
-        let outcome = spawn_blocking(move || catch_panic(|| step(&folder, database, &records))).await.ok()?;
+        let work = move || {
+            let outcome = catch_panic(|| step(&folder, database, last_used.as_deref(), &records));
+            let has_opened = matches!(outcome, Some(Ok(Step::Opened(..))));
+            (outcome, (had_damage || has_opened) && !salvage::files_in(&folder).is_empty())
+        };
+        let (outcome, has_damage) = spawn_blocking(work).await.ok()?;
+        jobs.has_damaged_file.store(has_damage, Ordering::Release);
         match outcome.unwrap_or_else(|| Err("the file is damaged".into())) {
             Ok(Step::Opened(opened, found)) => {
                 super::announce_stops(&context, &found).await;
                 jobs.update(|recorder| recorder.merge(found));
                 jobs.has_read_disk.store(!opened.has_unread_neighbour, Ordering::Release);
                 jobs.on_disk_answered();
+                own = Some(opened.path.clone());
                 database = Some(opened);
             }
             Ok(Step::Saved(used)) => {
@@ -65,7 +73,7 @@ pub async fn keep_saved(folder: PathBuf, is_lasting: bool, context: Arc<Context>
                     jobs.on_saved_to_lasting_disk(generation);
                 }
                 let _ = timeout(PAUSE_AFTER_WRITE, jobs.save_is_awaited.notified()).await;
-                if has_read_all {
+                if has_read_all && !has_damage {
                     recorder.changed().await.ok()?;
                 } else {
                     let _ = timeout(PAUSE_AFTER_FAILURE, recorder.changed()).await;
@@ -93,49 +101,69 @@ enum Step {
 
 /// Opens a database if none is open, and otherwise saves the records. An error closes the database, because redb
 /// refuses all further writes after one has failed. So does a change that something else has made to the file.
-fn step(folder: &Path, database: Option<Database>, records: &[Arc<JobRecord>]) -> Result<Step, Error> {
+/// `last_used` is the file that this node opened last.
+fn step(
+    folder: &Path,
+    database: Option<Database>,
+    last_used: Option<&Path>,
+    records: &[Arc<JobRecord>],
+) -> Result<Step, Error> {
+    let failed = last_used.filter(|_| database.is_none());
     if let Some(mut database) = database.filter(Database::is_untouched) {
         database.save(records)?;
         database.delete_absorbed()?;
         if database.has_unread_neighbour {
-            let (others, error) = open_unused(folder)?;
-            let found = database.absorb(others, error.is_some());
-            if !database.absorbed.is_empty() {
+            let known = salvage::files_in(folder);
+            let (others, error) = open_unused(folder, None)?;
+            let mut found = database.absorb(others, error.is_some());
+            let damaged = Vec::from_iter(salvage::files_in(folder).into_iter().filter(|it| !known.contains(it)));
+            found.extend(damaged.iter().flat_map(|path| salvage::records_in(path)));
+            if !database.absorbed.is_empty() || !damaged.is_empty() {
                 return Ok(Step::Opened(database, found));
             }
         }
         return Ok(Step::Saved(Some(database)));
     }
-    let (unused, error) = open_unused(folder)?;
+    let (unused, error) = open_unused(folder, failed)?;
+    let damaged = salvage::files_in(folder);
     let (mut unused, has_unread_neighbour) = (unused.into_iter(), error.is_some());
     match error {
-        Some(error) if unused.len() == 0 => return Err(error),
+        // A failing disk would get another file at each try.
+        Some(error) if unused.len() == 0 && failed.is_some_and(Path::exists) => return Err(error),
         Some(error) => tracing::warn!(%error, "cannot read one of the job history's files. This node tries again"),
         None => {}
     }
     let (path, file) = match unused.next() {
         Some(locked) => locked,
-        None if records.is_empty() => return Ok(Step::Saved(None)),
-        None => {
-            let name = format!("jobs-{:016x}.{EXTENSION}", u64::from_ne_bytes(treadle_net::random()));
-            let path = private_folder(folder)?.join(name);
-            let file = builder().create(&path)?;
-            (path, file)
-        }
+        None if records.is_empty() && damaged.is_empty() && !has_unread_neighbour => return Ok(Step::Saved(None)),
+        None => create(folder)?,
     };
     let mut found = read_all(&file)?;
     let saved = found.iter().map(|record| (record.id, record.version())).collect();
     let mut database =
         Database { file, stamp: stamp_of(&path)?, path, saved, absorbed: Vec::new(), has_unread_neighbour };
     found.extend(database.absorb(unused, has_unread_neighbour));
+    found.extend(damaged.iter().flat_map(|path| salvage::records_in(path)));
     Ok(Step::Opened(database, found))
 }
 
 type LockedFile = (PathBuf, redb::Database);
 
+/// The file gets its name only once it is a database, so that a crash or a full disk leaves nothing that looks damaged.
+fn create(folder: &Path) -> Result<LockedFile, Error> {
+    let name = format!("jobs-{:016x}.{EXTENSION}", u64::from_ne_bytes(treadle_net::random()));
+    let path = private_folder(folder)?.join(name);
+    let unfinished = tempfile::NamedTempFile::new_in(folder)?.into_temp_path();
+    let file = builder().create(&unfinished)?;
+    unfinished.persist(&path)?;
+    fs::File::open(folder)?.sync_all()?;
+    Ok((path, file))
+}
+
 /// Opens every database in the folder that no other node has locked, the most recently written first. A damaged file is
-/// deleted, since other nodes have its records too. A file that cannot be read is left alone, and its error is returned.
-fn open_unused(folder: &Path) -> Result<(Vec<LockedFile>, Option<Error>), Error> {
+/// set aside, unless it is the one that has `failed` under this node, which has all its records in memory. A file that cannot be
+/// read is left alone, and its error is returned.
+fn open_unused(folder: &Path, failed: Option<&Path>) -> Result<(Vec<LockedFile>, Option<Error>), Error> {
     let (mut opened, mut unreadable) = (Vec::new(), None);
     if !folder.try_exists()? {
         return Ok((opened, unreadable));
@@ -149,22 +177,25 @@ fn open_unused(folder: &Path) -> Result<(Vec<LockedFile>, Option<Error>), Error>
             // Another node may have absorbed the file and deleted it, before or while it was being opened here.
             _ if !path.try_exists()? => {}
             Ok(file) => opened.push((path, file)),
-            Err(DatabaseError::Storage(error)) if is_damage(&error) => {
+            Err(DatabaseError::DatabaseAlreadyOpen | DatabaseError::LockProtocolMismatch) => {}
+            Err(error) if is_damage(&error) && failed == Some(&path) => {
                 tracing::warn!(%error, path = %path.display(), "deleted a damaged copy of the job history");
                 fs::remove_file(path)?;
             }
-            Err(DatabaseError::Storage(error)) => unreadable = Some(format!("{}: {error}", path.display()).into()),
-            // Another node has the file, or another version of Treadle wrote it.
-            Err(_) => {}
+            Err(error) if is_damage(&error) && salvage::set_aside(&path).is_ok() => {}
+            Err(error) => unreadable = Some(format!("{}: {error}", path.display()).into()),
         }
     }
     Ok((opened, unreadable))
 }
 
-fn is_damage(error: &StorageError) -> bool {
+fn is_damage(error: &DatabaseError) -> bool {
     match error {
-        StorageError::Corrupted(_) => true,
-        StorageError::Io(error) => matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof),
+        // Every version of Treadle has written the same format, so any other is a damaged header.
+        DatabaseError::Storage(StorageError::Corrupted(_)) | DatabaseError::UpgradeRequired(_) => true,
+        DatabaseError::Storage(StorageError::Io(error)) => {
+            matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+        }
         _ => false,
     }
 }
@@ -248,7 +279,7 @@ impl Database {
             table.remove(&*job.to_string())?;
         }
         for record in changed {
-            table.insert(&*record.id.to_string(), &*serde_json::to_vec(record)?)?;
+            table.insert(&*record.id.to_string(), &*salvage::encode(record)?)?;
         }
         drop(table);
         transaction.commit()?;
@@ -280,7 +311,7 @@ mod tests {
     }
 
     fn open(folder: &Path) -> (Database, Vec<Arc<JobRecord>>) {
-        match step(folder, None, &[record(0, 0)]).unwrap() {
+        match step(folder, None, None, &[record(0, 0)]).unwrap() {
             Step::Opened(database, found) => (database, found),
             Step::Saved(_) => panic!("there was a record to save"),
         }
@@ -295,7 +326,7 @@ mod tests {
     fn nodes_that_share_a_folder_each_get_a_file_and_only_when_they_have_records() {
         let parent = tempfile::tempdir().unwrap();
         let folder = parent.path().join("history");
-        assert!(matches!(step(&folder, None, &[]), Ok(Step::Saved(None))) && !folder.exists());
+        assert!(matches!(step(&folder, None, None, &[]), Ok(Step::Saved(None))) && !folder.exists());
         let (mut first, mut second) = (open(&folder).0, open(&folder).0);
         first.save(&[record(1, 0), record(2, 0)]).unwrap();
         first.save(&[record(2, 0)]).unwrap();
@@ -314,13 +345,13 @@ mod tests {
         let (database, mut found) = open(folder.path());
         found.sort_by_key(|record| record.id);
         assert_eq!(found, records);
-        drop(step(folder.path(), Some(database), &found).unwrap());
+        drop(step(folder.path(), Some(database), None, &found).unwrap());
         only_file(folder.path());
         assert_eq!(open(folder.path()).1, records);
     }
 
     #[test]
-    fn a_damaged_file_gives_its_true_records_or_none() {
+    fn a_damaged_file_gives_only_true_records_and_is_kept_if_it_lacks_any() {
         let folder = tempfile::tempdir().unwrap();
         let records: Vec<_> = (0..8).map(|nth| record(nth, 3000)).collect();
         open(folder.path()).0.save(&records).unwrap();
@@ -330,9 +361,15 @@ mod tests {
             let mut overwritten = intact.clone();
             overwritten[at + 2..][..200].fill(0xa5);
             for damaged in [&overwritten, &intact[..at + 100]] {
-                fs::write(only_file(folder.path()), damaged).unwrap();
+                let folder = tempfile::tempdir().unwrap();
+                fs::write(folder.path().join("jobs-0.redb"), damaged).unwrap();
                 let found = open(folder.path()).1;
-                assert!(found.is_empty() || found == records, "damage at byte {at}");
+                assert!(found.iter().all(|it| records.contains(it)), "damage at byte {at}");
+                assert!(found == records || salvage::files_in(folder.path()).len() == 1, "damage at byte {at}");
+                for record in &records {
+                    let is_sound = memchr::memmem::find(damaged, &salvage::encode(record).unwrap()).is_some();
+                    assert_eq!(found.contains(record), is_sound, "damage at byte {at}");
+                }
             }
         }
     }

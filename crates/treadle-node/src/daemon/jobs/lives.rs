@@ -60,6 +60,10 @@ impl Standby {
 }
 
 impl Standbys {
+    pub fn jobs(&self) -> Vec<JobId> {
+        self.lock().keys().copied().collect()
+    }
+
     fn lock(&self) -> MutexGuard<'_, Map<JobId, Standby>> {
         self.0.lock().expect("a panic ends the daemon")
     }

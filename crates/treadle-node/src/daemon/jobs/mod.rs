@@ -21,6 +21,7 @@ mod receipts;
 mod replication;
 mod routed;
 mod runner;
+mod salvage;
 mod starts;
 mod stops;
 mod submission;
@@ -118,11 +119,7 @@ pub enum JobReply {
     StandingBy(bool),
     /// This holds `None` if the node does not run the command, and has not run it lately.
     Output(Option<LiveOutput>),
-    /// `is_complete` is false until the node has read the records on its disk.
-    Records {
-        records: Vec<JobRecord>,
-        is_complete: bool,
-    },
+    Records(Records),
     /// Lists the offered records that the replica lacks.
     Wanted(Vec<JobId>),
     /// The replica has the records in memory, and on its disk unless that disk is slow or full. This is its clock.
@@ -138,6 +135,21 @@ pub enum JobReply {
         losses: Vec<Loss>,
         is_complete: bool,
     },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Records {
+    pub records: Vec<JobRecord>,
+    pub gap: Option<Gap>,
+    /// The jobs that the answering node would start again.
+    pub standing_by: Vec<JobId>,
+}
+
+/// Why a node may lack records that its disk once had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Gap {
+    DamagedFile,
+    UnreadDisk,
 }
 
 impl JobReply {
@@ -157,6 +169,7 @@ pub(super) struct Jobs {
     /// Ends the pause between two writes.
     save_is_awaited: Notify,
     has_read_disk: AtomicBool,
+    has_damaged_file: AtomicBool,
     /// Which replicas have the table, for the core loop.
     copies: watch::Sender<JobRecordCopies>,
     /// Wakes the task that chooses the replicas.
@@ -187,6 +200,7 @@ impl Jobs {
             saved,
             save_is_awaited,
             has_read_disk,
+            has_damaged_file: false.into(),
             copies,
             review,
             must_confirm,
@@ -198,6 +212,11 @@ impl Jobs {
             stops: Stops::new(config.history.is_some()),
             submitted: SubmittedJobs::new(config),
         }
+    }
+
+    fn gap(&self) -> Option<Gap> {
+        let unread = (!self.has_read_disk.load(Ordering::Acquire)).then_some(Gap::UnreadDisk);
+        unread.or(self.has_damaged_file.load(Ordering::Acquire).then_some(Gap::DamagedFile))
     }
 
     pub fn copies(&self) -> watch::Receiver<JobRecordCopies> {
@@ -384,14 +403,15 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
         JobRequest::Output(job, from, follower) => JobReply::Output(jobs.submitted.output(job, from, follower).await),
         JobRequest::Records(query) => {
             jobs.await_loaded().await;
-            let is_complete = jobs.has_read_disk.load(Ordering::Acquire);
-            JobReply::Records { records: jobs.recorder.borrow().query(query), is_complete }
+            // A life is recorded before its node ceases to stand by, so the two must be read in the opposite order.
+            let (gap, standing_by) = (jobs.gap(), jobs.standbys.jobs());
+            JobReply::Records(Records { records: jobs.recorder.borrow().query(query), gap, standing_by })
         }
         JobRequest::RecordsOfReplicas(query) => {
             jobs.await_loaded().await;
             let membership = context.inbox.membership().await.unwrap_or_default();
-            let (records, has_unread_disk) = replication::read_from_replicas(context, &membership, query).await;
-            JobReply::Records { records, is_complete: !has_unread_disk }
+            let (records, gap) = replication::read_from_replicas(context, &membership, query).await;
+            JobReply::Records(Records { records, gap, standing_by: jobs.standbys.jobs() })
         }
         JobRequest::Offer(offered) => {
             for &(job, _) in offered.iter().filter(|(_, version)| !version.is_final()) {

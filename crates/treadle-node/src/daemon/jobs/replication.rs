@@ -17,7 +17,7 @@ use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
 use treadle_core::{Map, Set};
 use treadle_net::Link;
 
-use super::{Context, JobReply, JobRequest, routed};
+use super::{Context, Gap, JobReply, JobRequest, routed};
 use crate::daemon::admin::{self, Reply, Request};
 
 const CHECK_MEMBERSHIP_EVERY: Duration = Duration::from_secs(1);
@@ -80,14 +80,13 @@ pub async fn push_with_timeout(context: &Arc<Context>, only: Option<JobId>) {
 
 /// Collects the copies that this node and the replicas have. For one job, it also asks the nodes that are still writing
 /// the job's records, because the replicas have only the last checkpoint. Nodes that do not answer are left out.
-/// The flag says that one of the nodes has not yet read the records on its disk.
 pub async fn read_from_replicas(
     context: &Arc<Context>,
     membership: &[MemberState],
     query: Query,
-) -> (Vec<JobRecord>, bool) {
-    let (mut records, mut has_unread_disk) = read_from(context, other_replicas(context, membership), query).await;
-    has_unread_disk |= !context.jobs.has_read_disk.load(Ordering::Acquire);
+) -> (Vec<JobRecord>, Option<Gap>) {
+    let (mut records, mut gap) = read_from(context, other_replicas(context, membership), query).await;
+    gap = gap.max(context.jobs.gap());
     records.extend(context.jobs.recorder.borrow().query(query));
     if let Query::Job(_) = query {
         let writers: Set<NodeId> = records.iter().filter(|it| !it.state.is_final()).map(|it| it.node).collect();
@@ -95,22 +94,22 @@ pub async fn read_from_replicas(
         let others = running.filter(|member| member.id != context.member.id && writers.contains(&member.id));
         records.extend(read_from(context, others.collect(), query).await.0);
     }
-    (records, has_unread_disk)
+    (records, gap)
 }
 
-async fn read_from(context: &Arc<Context>, nodes: Vec<Arc<Member>>, query: Query) -> (Vec<JobRecord>, bool) {
+async fn read_from(context: &Arc<Context>, nodes: Vec<Arc<Member>>, query: Query) -> (Vec<JobRecord>, Option<Gap>) {
     let read = |node| {
         let mut peer = Peer::new(context, node);
         async move {
             match timeout(READ_TIMEOUT, peer.ask(JobRequest::Records(query))).await {
-                Ok(Some(JobReply::Records { records, is_complete })) => (records, !is_complete),
+                Ok(Some(JobReply::Records(answer))) => (answer.records, answer.gap),
                 _ => Default::default(),
             }
         }
     };
     let answers = nodes.into_iter().map(read).collect::<JoinSet<_>>().join_all().await;
-    let has_unread_disk = answers.iter().any(|(_, is_unread)| *is_unread);
-    (answers.into_iter().flat_map(|(records, _)| records).collect(), has_unread_disk)
+    let gap = answers.iter().filter_map(|(_, gap)| *gap).max();
+    (answers.into_iter().flat_map(|(records, _)| records).collect(), gap)
 }
 
 fn other_replicas(context: &Context, membership: &[MemberState]) -> Vec<Arc<Member>> {
