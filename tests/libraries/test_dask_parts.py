@@ -252,3 +252,11 @@ def test_columns_are_selected_and_hashed_as_by_their_names(seed):
         assign = AssignPartitioningIndex.operation, frame, names, "_partitions", 1000, meta, False
         for function, *arguments in (assign, (operator.getitem, frame, names)):
             assert outcome(faster(function), *arguments) == outcome(function, *arguments)
+
+
+def test_a_shuffle_keeps_a_nan_that_is_a_value_of_a_level():
+    rows = pd.DataFrame({"a": [1.0, np.nan, np.nan], "b": [1, 2, 3], "_partitions": 0})
+    frame = rows.groupby(["a", "b"], dropna=False).sum()
+    for frames in ([frame], [frame.iloc[:2], frame.iloc[2:]]):
+        [part, *_], _ = shuffled(frames, frame.iloc[:0])
+        assert len(part.index.dropna()) == len(_concat(frames).index.dropna())

@@ -146,6 +146,8 @@ def _is_plain(index: Any, targets: Any) -> bool:
     """
     if not isinstance(index, pd.MultiIndex):
         return getattr(index, "freq", None) is None or index.take(_order_of(targets)).freq is None
+    if any(level.hasnans for level in index.levels):  # Such a NaN would come back as a missing code.
+        return False
     levels = zip(index.levels, index.codes, strict=True)
     return index.nlevels > 1 and not any(level.dtype.kind in "iu" and -1 in codes for level, codes in levels)
 
