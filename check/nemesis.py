@@ -567,7 +567,7 @@ class Nemesis:
     def _freeze_node(self, seconds: float) -> None:
         machine = self._rng.choice(self._cluster.nodes)
         with self._recorded("freeze", "node frozen", [machine]):
-            _freeze(machine.node_processes(), seconds)
+            _freeze(machine.node_processes(), seconds, [machine])
 
     def _suspend(self, seconds: float) -> None:
         """Suspends a whole machine with its driver. Its kernel answers nothing, and it wakes to another time of day."""
@@ -579,8 +579,7 @@ class Nemesis:
         processes, driver = [*machine.node_processes(), machine.driver], (machine.name, machine.driver.pid)
         with self._recorded("freeze", "machine suspended", [machine], processes=[driver]):
             network.unplug(machine.network_host)
-            signal_all(processes, "suspend")
-            time.sleep(seconds)
+            _hold_suspended(processes, seconds, [machine])
             self._set_clock_wrong(machine)
             network.plug_in(machine.network_host)
             signal_all(processes, "resume")
@@ -590,7 +589,7 @@ class Nemesis:
         # The processes are listed first. Listing is slow, and would make a harmless pause look long enough for errors.
         processes = [each for machine in self._cluster.nodes for each in machine.node_processes()]
         with self._recorded("freeze", "all nodes frozen", self._cluster.nodes):
-            _freeze(processes, seconds)
+            _freeze(processes, seconds, self._cluster.nodes)
 
     def _freeze_workers(self, seconds: float) -> None:
         self._freeze_processes("workers frozen", self._some_workers(), seconds)
@@ -697,9 +696,21 @@ def _keep_full(disks: Sequence[Disk], seconds: float) -> None:
         time.sleep(0.1)
 
 
-def _freeze(processes: Sequence[psutil.Process], seconds: float) -> None:
+def _hold_suspended(processes: list[psutil.Process], seconds: float, machines: Sequence[Machine]) -> None:
+    """What `machines` have forked since `processes` was listed is suspended too, and added to that list."""
     signal_all(processes, "suspend")
+    until = time.monotonic() + seconds
+    while time.monotonic() < until:
+        forked = [each for machine in machines for each in machine.node_processes() if each not in processes]
+        if not forked:
+            break
+        processes += forked
+        signal_all(forked, "suspend")
+    time.sleep(max(0, until - time.monotonic()))
+
+
+def _freeze(processes: list[psutil.Process], seconds: float, machines: Sequence[Machine] = ()) -> None:
     try:
-        time.sleep(seconds)
+        _hold_suspended(processes, seconds, machines)
     finally:
         signal_all(processes, "resume")

@@ -1,9 +1,11 @@
 """A slow machine does not set a job's time, and a task that is merely long does not run twice."""
 
 import contextlib
+import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 
@@ -37,8 +39,27 @@ def start_long_task(node, gate, **options):
     return ref
 
 
+def give_spare_cpu_time(nodes):
+    """A node is slow only beside peers that are fast, so on a busy machine the nodes' sessions go before other processes."""
+    for node in nodes:
+        with contextlib.suppress(PermissionError, FileNotFoundError):
+            Path(f"/proc/{node.pid}/autogroup").write_text("-20")
+
+
+@contextlib.contextmanager
+def punctually_slowed(node):
+    """The throttle's thread inherits this one's policy. If it woke late, the node would run at far over a tenth of its speed."""
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(PermissionError):
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        stack.enter_context(slowed(node.pid))
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+        yield
+
+
 def test_only_the_idempotent_tasks_on_a_slow_node_that_may_be_retried_are_started_again(tmp_path):
     with connected_fleet(4, cpus=2) as fleet:
+        give_spare_cpu_time(fleet.members)
         _, healthy, _, slow = fleet.members
         gates = movable, not_retryable, merely_long, default = [Gate(tmp_path / name) for name in "abcd"]
         refs = [
@@ -47,7 +68,7 @@ def test_only_the_idempotent_tasks_on_a_slow_node_that_may_be_retried_are_starte
             start_long_task(healthy, merely_long, idempotent=True),
             start_long_task(slow, default, num_cpus=0),
         ]
-        with slowed(slow.pid):
+        with punctually_slowed(slow):
             _, backup = movable.wait_for(2)
             assert backup not in [worker.pid for worker in slow.workers()]
             eventually(lambda: states(healthy)[slow.node_id] == "degraded")
