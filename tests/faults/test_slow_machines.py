@@ -40,7 +40,7 @@ def start_long_task(node, gate, **options):
 
 
 def give_spare_cpu_time(nodes):
-    """A node is slow only beside peers that are fast, so on a busy machine the nodes' sessions go before other processes."""
+    """A node is slow only beside peers that are fast, so on a busy machine these go before other processes."""
     for node in nodes:
         with contextlib.suppress(PermissionError, FileNotFoundError):
             Path(f"/proc/{node.pid}/autogroup").write_text("-20")
@@ -48,7 +48,7 @@ def give_spare_cpu_time(nodes):
 
 @contextlib.contextmanager
 def punctually_slowed(node):
-    """The throttle's thread inherits this one's policy. If it woke late, the node would run at far over a tenth of its speed."""
+    """The throttle's thread inherits this one's policy. If it woke late, the node would hardly be slowed."""
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(PermissionError):
             os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
