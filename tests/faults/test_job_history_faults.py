@@ -52,7 +52,7 @@ def history_folder(node):
 
 
 def has_saved(node, words):
-    return any(words.encode() in file.read_bytes() for file in history_folder(node).glob("*"))
+    return any(words.encode() in file.read_bytes() for file in history_folder(node).glob("*.redb"))
 
 
 def restart_all(fleet, nodes):
