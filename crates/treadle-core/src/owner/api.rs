@@ -325,14 +325,18 @@ impl Owner {
         self.start_task(id, submission);
     }
 
+    /// An earlier task may have looked the actor up, and left its handle in a global. A generator's items are saved before its
+    /// owner looks for handles among its arguments.
+    fn note_use_of_actor(&mut self, actor: RecordId) {
+        if self.objects.get(actor).is_some_and(|it| it.was_found_by_name() || self.worker.is_running_a_generator()) {
+            self.note_unrepeatable();
+        }
+    }
+
     pub(super) fn start_task(&mut self, id: RecordId, mut submission: Submission) {
         self.worker.intake().note_doubt(SideEffect::CalledTreadle);
-        // An earlier task may have looked the actor up, and left its handle in a global. A generator's items are saved before its
-        // owner looks for handles among its arguments.
-        if let Some(actor) = submission.target.actor().and_then(|it| self.objects.get(it))
-            && (actor.was_found_by_name() || self.worker.is_running_a_generator())
-        {
-            self.note_unrepeatable();
+        if let Some(actor) = submission.target.actor() {
+            self.note_use_of_actor(actor);
         }
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
         let parent = submission.parent;
@@ -425,7 +429,9 @@ impl Owner {
         if !self.objects.contains(actor) {
             self.actors.register(&mut self.objects, actor, is_named);
         }
-        self.actors.set_made_by(actor, self.worker.attempt_of_running_function());
+        let above = submission.template.tenure.iter().flat_map(|it| it.creators.iter().copied());
+        let works_for = above.chain(self.worker.as_creators(&self.ctx, None)).map(|it| it.attempt_id).collect();
+        self.actors.set_origin(actor, self.worker.attempt_of_running_function(), works_for);
         self.worker.last_calls_mut().announce(&mut self.ctx, false);
         // Another process may have found the actor by its name, and killed it already.
         if self.actors.is_alive(actor) {
@@ -440,6 +446,7 @@ impl Owner {
     /// borrowed handle from a ref to a small value, which a finished task would keep alive.
     pub fn mark_actor(&mut self, actor: RecordId) {
         self.objects.mark_actor(actor);
+        self.note_use_of_actor(actor);
     }
 
     /// The number of this process's calls to the actor that have not ended.

@@ -451,7 +451,7 @@ impl Template {
             && let Some(ancestry) = ancestry::of_child(py)?
         {
             arguments.set_ancestry(ancestry);
-            if template.needs_tenure() {
+            if template.kind == Kind::Actor || template.needs_tenure() {
                 Arc::make_mut(&mut template).tenure = Some(ancestry::tenure_of_child(py)?.into());
             }
         }

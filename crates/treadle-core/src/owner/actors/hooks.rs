@@ -27,12 +27,15 @@ impl Hooks {
     /// The actor now answers for its hook itself. Its word may overtake its creator's, so it stays listed until it has exited.
     pub fn on_begun(&mut self, worker: OwnerId, actor: RecordId) {
         let (class, standing) = (String::new(), Standing::Ended);
-        self.0.insert(worker, ListedActor { actor, class, has_hook: false, standing, made_by: None });
+        self.0.insert(
+            worker,
+            ListedActor { actor, class, has_hook: false, standing, made_by: None, works_for: Vec::new() },
+        );
     }
 
     pub fn on_replaced_by(&mut self, next: AttemptId) {
-        let is_replaced = |it: AttemptId| it.record == next.record && it.attempt < next.attempt;
-        for listed in self.0.values_mut().filter(|it| it.made_by.is_some_and(is_replaced)) {
+        let is_replaced = |it: &AttemptId| it.record == next.record && it.attempt < next.attempt;
+        for listed in self.0.values_mut().filter(|it| it.made_by.iter().chain(&it.works_for).any(is_replaced)) {
             listed.standing = listed.standing.max(Standing::OfReplacedAttempt);
         }
     }
@@ -106,8 +109,8 @@ impl Hooks {
 }
 
 impl Actors {
-    pub fn set_made_by(&mut self, id: RecordId, attempt: Option<AttemptId>) {
-        self.all.entry(id).and_modify(|actor| actor.made_by = attempt);
+    pub fn set_origin(&mut self, id: RecordId, made_by: Option<AttemptId>, works_for: Vec<AttemptId>) {
+        self.all.entry(id).and_modify(|actor| (actor.made_by, actor.works_for) = (made_by, works_for));
     }
 
     /// Tells the driver how the actor's present instance stands, if the end of the job may have to know.
@@ -123,7 +126,8 @@ impl Actors {
         {
             actor.listed = Some(standing);
             let (class, has_hook, made_by) = (actor.class.clone(), actor.has_hook, actor.made_by);
-            let listed = ListedActor { actor: id, class, has_hook, standing, made_by };
+            let listed =
+                ListedActor { actor: id, class, has_hook, standing, made_by, works_for: actor.works_for.clone() };
             ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::Listed(worker, listed.into())));
         }
     }

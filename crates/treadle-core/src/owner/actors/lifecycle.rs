@@ -54,6 +54,7 @@ impl Actors {
                 class: String::new(),
                 listed: None,
                 made_by: None,
+                works_for: Vec::new(),
             },
         );
     }

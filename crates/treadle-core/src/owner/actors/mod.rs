@@ -112,6 +112,8 @@ struct Actor {
     listed: Option<Standing>,
     /// The attempt that created the actor, if that was a function's.
     made_by: Option<AttemptId>,
+    /// The attempts above that one, and the instances of the actors above this one.
+    works_for: Vec<AttemptId>,
 }
 
 /// A node's report that one instance of an actor has ended.

@@ -12,8 +12,8 @@ use crate::owner::placement::{Placement, is_tied_to_expired_node};
 use crate::owner::session::Context;
 use crate::owner::types::CannotForce;
 use crate::protocol::failure::Failure;
-use crate::protocol::ids::RecordId;
-use crate::protocol::message::{Caveats, ChildPolicy, OwnerToNode, OwnerToOwner};
+use crate::protocol::ids::{Attempt, AttemptId, RecordId};
+use crate::protocol::message::{Caveats, ChildPolicy, EndingNews, OwnerToNode, OwnerToOwner};
 use crate::protocol::task::Kind;
 
 impl Tasks {
@@ -46,6 +46,10 @@ impl Tasks {
         }
         for attempt in self.in_flight.of(id.serial) {
             ctx.send_to_node(attempt.node, OwnerToNode::Cancel { attempt_id: attempt.attempt_id(id), force, children });
+        }
+        if force && self.in_flight.has_any(id.serial) {
+            let news = EndingNews::ReplacedBy(AttemptId { record: id, attempt: Attempt(u32::MAX) });
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(news));
         }
         if self.in_flight.has_any(id.serial) {
             // A speculative attempt that is queued must not be sent.

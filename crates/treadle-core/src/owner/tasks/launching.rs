@@ -171,7 +171,12 @@ impl Tasks {
         let inline_bytes = if is_rerun { 0 } else { inline_limit(ctx, objects.bytes_in_memory()) };
         let spec = TaskSpec { is_list_ready, ..task.begin_attempt(id.serial, may_spill_back) };
         self.in_flight.add(id.serial, spec.attempt, node, room, bytes);
-        if task.template.kind == Kind::Function && matches!(repeat, Some(Repeat::LostAttempt | Repeat::Straggler)) {
+        let replaces_others = match task.template.kind {
+            Kind::Function => matches!(repeat, Some(Repeat::LostAttempt | Repeat::Straggler)),
+            Kind::Actor => spec.attempt.0 > 0 && !task.has_constructed(),
+            Kind::Method => false,
+        };
+        if replaces_others {
             let news = EndingNews::ReplacedBy(AttemptId { record: id, attempt: spec.attempt });
             ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(news));
         }

@@ -289,7 +289,7 @@ pub enum EndingNews {
     Listed(OwnerId, Box<ListedActor>),
     /// From an actor's creator: the instance in this worker has not ended in good order, and owes no hook.
     Excused(OwnerId),
-    /// From a task's owner: this attempt does the work of the earlier ones again, so their living actors owe no hook.
+    /// From a task's owner: the attempts before this one have been replaced or cancelled by force, so their living actors owe no hook.
     ReplacedBy(AttemptId),
     /// The last calls of the worker's actor, whose class is named here, are under way.
     Began(RecordId, String),
@@ -310,6 +310,8 @@ pub struct ListedActor {
     pub standing: Standing,
     /// The attempt that created the actor, if that was a function's.
     pub made_by: Option<AttemptId>,
+    /// The attempts above that one, and the instances of the actors above this one.
+    pub works_for: Vec<AttemptId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
