@@ -729,7 +729,9 @@ class Task:
         Call it only once, and pass any error to `fail`.
         """
 
-    def reserve_item(self, task_limit: int | None, actor_limit: int | None, block: bool) -> bool:
+    def reserve_item(
+        self, task_limit: int | None, actor_limit: int | None, blocks_event_loop: bool, block: bool
+    ) -> bool:
         """Takes room for this stream's next item, and returns whether there was room. With `block`, waits for room.
 
         The limits are on the items that have not been read: this task's, and those of all of this worker's tasks.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from functools import partial
 from typing import Any, NoReturn
@@ -25,8 +26,17 @@ def _with_backpressure(function: Callable[..., Any], limits: UnreadLimits, /, *a
     """Resumes the generator only when there is room for the next item that it would yield."""
     task, items = _native.current_task(), function(*args, **kwargs)
     assert task is not None
-    reserve_item = partial(task.reserve_item, *limits)
-    return _paced_async(items, reserve_item) if isinstance(items, AsyncIterable) else _paced(items, reserve_item)
+    if isinstance(items, AsyncIterable):
+        return _paced_async(items, partial(task.reserve_item, *limits, blocks_event_loop=False))
+    return _paced(items, partial(task.reserve_item, *limits, blocks_event_loop=_is_on_event_loop()))
+
+
+def _is_on_event_loop() -> bool:
+    if "asyncio" not in sys.modules:  # It is slow to import.
+        return False
+    import asyncio
+
+    return asyncio._get_running_loop() is not None
 
 
 def _paced(items: Iterable[Any], reserve_item: Callable[..., bool]) -> Iterator[Any]:

@@ -224,6 +224,7 @@ impl Node {
                 executor.on_standby_records(ctx, attempt_id, records)
             }
             OwnerToNode::WorkerBlocked(is_blocked) => executor.on_worker_blocked(ctx, owner, is_blocked),
+            OwnerToNode::CallStalled(call) => executor.on_call_stalled(call),
             OwnerToNode::ReaderSilent(is_silent) => executor.on_reader_silent(ctx, owner, is_silent),
             OwnerToNode::ConfirmItems(item) => executor.confirm_items(ctx, owner, item),
             OwnerToNode::PackagesInstalled(result) => executor.on_packages_installed(ctx, owner, result),

@@ -604,8 +604,13 @@ impl Owner {
 
     /// Reserves room for a running stream's next item. If there is none, call this again when the operation is woken. That
     /// also happens when the task is cancelled.
-    pub fn reserve_item(&mut self, task: RecordId, limits: UnreadLimits) -> Result<(), Backpressure> {
-        self.worker.reserve_item(&mut self.ctx, task, limits)
+    pub fn reserve_item(
+        &mut self,
+        task: RecordId,
+        limits: UnreadLimits,
+        blocks_event_loop: bool,
+    ) -> Result<(), Backpressure> {
+        self.worker.reserve_item(&mut self.ctx, task, limits, blocks_event_loop)
     }
 
     /// Says whether a generator may go on after a yield, or must wait for its node to store its items.

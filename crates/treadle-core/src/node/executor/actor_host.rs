@@ -48,6 +48,14 @@ struct Window {
     bytes: u64,
     /// The call that filled the window, if one has.
     last_call: Option<AttemptId>,
+    /// The window is full, but one call may pass if its caller is not that of `last_call`.
+    admits_another_caller: bool,
+}
+
+impl Window {
+    fn admits(&self, caller: OwnerId) -> bool {
+        self.last_call.is_none_or(|last| self.admits_another_caller && last.record.owner != caller)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -217,6 +225,23 @@ impl ActorHost {
         }
     }
 
+    /// Lets one call of another caller pass each window that a single caller has filled. `sent` lists the worker's calls.
+    pub fn admit_another_caller(
+        &mut self,
+        actor: RecordId,
+        tasks: &TaskTable,
+        sent: impl Iterator<Item = AttemptId> + Clone,
+    ) {
+        let Some(hosted) = self.actors.get_mut(&actor) else { return };
+        for (&group, window) in hosted.windows.iter_mut().filter(|(_, window)| !window.admits_another_caller) {
+            let mut in_group = sent.clone().filter(|&call| tasks[call].batch.template.concurrency_group == group);
+            if window.last_call.is_some_and(|last| in_group.all(|call| call.record.owner == last.record.owner)) {
+                window.admits_another_caller = true;
+                self.dirty.extend(hosted.callers.keys().map(|&caller| (actor, caller)));
+            }
+        }
+    }
+
     pub fn on_input_missing(&mut self, actor: RecordId, caller: OwnerId) {
         if let Some(queue) = self.actors.get_mut(&actor).and_then(|hosted| hosted.callers.get_mut(&caller)) {
             queue.may_have_miss = true;
@@ -265,7 +290,7 @@ impl ActorHost {
                 let mut calls = queue.iter().filter_map(|&call| tasks.get(call)).peekable();
                 let is_stuck = calls.peek().is_some_and(|next| {
                     let window = actor.windows.get(&next.batch.template.concurrency_group);
-                    !matches!(next.inputs, Inputs::Coming) && window.is_none_or(|it| it.last_call.is_none())
+                    !matches!(next.inputs, Inputs::Coming) && window.is_none_or(|it| it.admits(caller))
                 });
                 assert!(!is_stuck || self.dirty.contains(&(id, caller)), "a call would never be sent: to {id:?}");
                 queued += calls.count();
@@ -292,14 +317,14 @@ impl CallQueue {
         let (mut ready, mut awaiting_inputs) = (Vec::new(), Vec::new());
         for (&group, calls) in &mut self.groups {
             let window = windows.entry(group).or_default();
-            while let Some(&call) = calls.front().filter(|_| window.last_call.is_none()) {
+            while let Some(&call) = calls.front().filter(|call| window.admits(call.record.owner)) {
                 if let Some(task) = tasks.get(call) {
                     if !task.has_inputs() {
                         awaiting_inputs.push(call);
                         break;
                     }
                     window.bytes += task.queued_bytes();
-                    if window.bytes >= WINDOW_BYTES {
+                    if !mem::take(&mut window.admits_another_caller) && window.bytes >= WINDOW_BYTES {
                         window.last_call = Some(call);
                         tasks.end_window_with(call);
                     }

@@ -17,6 +17,8 @@ pub(super) struct CallPacing {
     held: Map<OwnerId, OwnerId>,
     /// The workers that have been found to have several callers since the last tick. This spares a search at each result.
     shared: Set<OwnerId>,
+    /// The generators that have waited for a silent reader. Some of them may have ended since the last tick.
+    stalled_calls: Set<AttemptId>,
 }
 
 impl CallPacing {
@@ -58,6 +60,24 @@ impl Executor {
                 self.resume_actor(ctx, id);
             }
         }
+        self.admit_other_callers_to_stalled_actors();
+    }
+
+    /// An actor that is held back, or whose generator waits for a silent reader, goes on once its worker has another
+    /// caller's call. A full window would keep that call out, and cannot open until the actor goes on.
+    fn admit_other_callers_to_stalled_actors(&mut self) {
+        self.pacing.stalled_calls.retain(|&call| self.tasks.get(call).is_some());
+        let with_generators = self.pacing.stalled_calls.iter().filter_map(|&call| self.tasks[call].worker());
+        let stalled: Set<OwnerId> = with_generators.chain(self.pacing.held.keys().copied()).collect();
+        for worker in stalled.into_iter().filter_map(|id| self.workers.get(id)) {
+            if let Some(actor) = worker.actor() {
+                self.actors.admit_another_caller(actor, &self.tasks, worker.sent.iter().copied());
+            }
+        }
+    }
+
+    pub fn on_call_stalled(&mut self, call: AttemptId) {
+        self.pacing.stalled_calls.insert(call);
     }
 
     /// Call this as the worker is sent these calls.

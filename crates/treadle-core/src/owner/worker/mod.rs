@@ -157,9 +157,14 @@ struct RunningTask {
 
 impl RunningTask {
     /// A function that waits for a silent reader lends its slot.
-    fn set_reader_silent(&mut self, ctx: &mut Context, is_silent: bool) {
-        if self.kind == Kind::Function && std::mem::replace(&mut self.has_silent_reader, is_silent) != is_silent {
+    fn set_reader_silent(&mut self, ctx: &mut Context, task: RecordId, is_silent: bool) {
+        if std::mem::replace(&mut self.has_silent_reader, is_silent) == is_silent {
+            return;
+        }
+        if self.kind == Kind::Function {
             ctx.send_to_own_node(OwnerToNode::ReaderSilent(is_silent));
+        } else if is_silent {
+            ctx.send_to_own_node(OwnerToNode::CallStalled(AttemptId { record: task, attempt: self.attempt }));
         }
     }
 }
@@ -871,7 +876,7 @@ impl Worker {
         let Some(running) = self.running.get_mut(&task) else { return Ok(()) };
         let latest = AttemptId { record: RecordId { item: running.yielded_items, ..task }, attempt: running.attempt };
         let room = running.item_window.check_room(ctx, latest, delays_others || running.has_named_resources);
-        running.set_reader_silent(ctx, room.is_err() && running.item_window.is_caller_silent());
+        running.set_reader_silent(ctx, task, room.is_err() && running.item_window.is_caller_silent());
         room
     }
 
@@ -903,11 +908,14 @@ impl Worker {
         ctx: &mut Context,
         task: RecordId,
         limits: UnreadLimits,
+        blocks_event_loop: bool,
     ) -> Result<(), Backpressure> {
+        // An async actor's calls leave the queue at once, and then wait for its event loop.
+        let delays_started_calls = blocks_event_loop && self.running.keys().any(|it| it.owner != task.owner);
         let Some(running) = self.running.get_mut(&task) else { return Ok(()) };
-        let delays_others = || self.queue.has_tasks_of_others(task.owner);
+        let delays_others = || delays_started_calls || self.queue.has_tasks_of_others(task.owner);
         let room = self.unread_items.reserve(ctx, task, running.yielded_items, limits, delays_others);
-        running.set_reader_silent(ctx, room.is_err() && ctx.health(task.owner) >= Health::GivenUp);
+        running.set_reader_silent(ctx, task, room.is_err() && ctx.health(task.owner) >= Health::GivenUp);
         room
     }
 

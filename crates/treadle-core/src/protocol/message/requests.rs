@@ -187,6 +187,8 @@ pub enum OwnerToNode {
     /// From a worker: says that its function has begun (`true`) or ceased (`false`) to be a generator that waits for a
     /// reader who has been given up on. The node may then kill it for its resources, if it may be retried.
     ReaderSilent(bool),
+    /// From an actor's worker: this generator waits for a reader that has been given up on.
+    CallStalled(AttemptId),
     /// From a worker: asks to be told when this item of a generator, and all before it, have been reported to their owner.
     ConfirmItems(AttemptId),
     /// From a worker: says that it has started a call that ends a window, and so has room for the inputs of more calls.

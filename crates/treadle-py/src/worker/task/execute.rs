@@ -219,10 +219,13 @@ impl Task {
         py: Python<'_>,
         task_limit: Option<u32>,
         actor_limit: Option<u32>,
+        blocks_event_loop: bool,
         block: bool,
     ) -> PyResult<bool> {
         let limits = UnreadLimits { of_task: task_limit, of_actor: actor_limit };
-        self.wait_for_room(py, block, SlotPolicy::Release, |owner| owner.reserve_item(self.record, limits))
+        self.wait_for_room(py, block, SlotPolicy::Release, |owner| {
+            owner.reserve_item(self.record, limits, blocks_event_loop)
+        })
     }
 
     fn keep_pace_with_node(&self, py: Python<'_>, block: bool) -> PyResult<bool> {
