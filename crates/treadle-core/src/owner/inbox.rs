@@ -240,6 +240,7 @@ impl Owner {
             ForgetFunctions => worker.forget_functions(),
             Execute { batch, mut executions } => {
                 reads.complete_inputs(&mut executions);
+                objects.on_attempts_arrived(ctx, executions.iter().map(|it| it.attempt_id));
                 worker.on_execute(ctx, batch, executions);
             }
             Interrupt { attempt_id, children } => {
@@ -332,7 +333,7 @@ impl Owner {
             }
             BorrowsAdded(id) => objects.confirm_request(id),
             RemoveBorrows(spans) => objects.remove_borrows(ctx, from, &spans.unfold()),
-            FlushBorrows(attempt_id) => objects.send_once_registered(from, BorrowsFlushed(attempt_id)),
+            FlushBorrows(attempt_id) => objects.release_arguments(from, attempt_id),
             BorrowsFlushed(attempt_id) => objects.unpin_arguments(ctx, attempt_id),
             ArgumentsReleased(attempt_id) => tasks.on_arguments_released(ctx, objects, attempt_id),
             UnpinResultRefs(attempt_id) => objects.unpin_result_refs(ctx, attempt_id),

@@ -33,6 +33,15 @@ impl Objects {
         self.borrowed.send_once_registered(to, message);
     }
 
+    pub fn on_attempts_arrived(&mut self, ctx: &Context, attempts: impl Iterator<Item = AttemptId>) {
+        self.borrowed.on_attempts_arrived(ctx, attempts);
+    }
+
+    /// Lets an attempt's owner stop keeping its arguments, once the borrows that may have come from them are confirmed.
+    pub fn release_arguments(&mut self, to: OwnerId, attempt_id: AttemptId) {
+        self.borrowed.release_arguments(to, attempt_id);
+    }
+
     /// Releases nothing, and passes no borrow barrier, until [`Self::confirm_request`] is called with this id.
     pub fn delay_releases_until(&mut self, confirmed: RequestId) {
         self.borrowed.delay_releases_until(confirmed);
@@ -82,6 +91,7 @@ impl Objects {
         if !self.lookups.is_scanning() && !self.lookups.has_unsent() {
             self.borrowed.stop_awaiting_needless_confirmations(ctx);
         }
+        self.borrowed.note_arrivals_while_an_owner_is_silent(ctx);
         self.borrowers.expire(ctx, &self.barrier);
     }
 

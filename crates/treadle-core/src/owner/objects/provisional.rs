@@ -20,7 +20,7 @@ impl Objects {
         if !is_unregistered {
             self.add_refs_for_rerun(ctx, &[span]);
         } else if self.table.add_refs(span) == Some(NewBorrow::Record) {
-            self.borrowed.on_borrowed(id, NewBorrow::Record);
+            self.borrowed.on_borrowed(ctx, id, NewBorrow::Record);
             self.provisional.insert(id, None);
         }
         self.table[id].set_abandoned(is_unregistered);

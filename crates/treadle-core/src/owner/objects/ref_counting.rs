@@ -53,7 +53,7 @@ impl Objects {
     #[inline]
     fn add_ref(&mut self, ctx: &Context, span: Span) -> Option<NewBorrow> {
         let borrow = self.table.add_refs(span)?;
-        self.borrowed.on_borrowed(span.record, borrow);
+        self.borrowed.on_borrowed(ctx, span.record, borrow);
         if borrow == NewBorrow::Record && !span.record.owner.is_driver() {
             self.on_borrowed_from_worker(ctx, span.record);
         }

@@ -105,6 +105,35 @@ fn nothing_is_released_until_the_borrows_taken_before_it_are_confirmed() {
 }
 
 #[test]
+fn a_release_overtakes_only_the_registrations_that_were_sent_before_its_arrival() {
+    let (mut ctx, mut objects) = worker();
+    let released_to = |ctx: &mut Context, objects: &mut Objects| -> Vec<_> {
+        for _ in 0..3 {
+            objects.tick_borrows(ctx);
+            objects.register_borrows(ctx);
+        }
+        objects.check_invariants();
+        let sent = ctx.take_sent_to_owners().into_iter();
+        sent.filter(|(_, it)| matches!(it, OwnerToOwner::RemoveBorrows(_))).map(|(to, _)| to).collect()
+    };
+    let [earlier, silent, later, inside_later] =
+        [1, 2, 3, 4].map(|it| RecordId { owner: other_worker(it), ..sample_record(1) }.span(0..1));
+    ctx.set_health(&[silent.record.owner.into()], Health::GivenUp);
+    for span in [earlier, silent, later] {
+        objects.add_refs(&ctx, &[span]);
+        released_to(&mut ctx, &mut objects);
+        if span != silent {
+            objects.confirm_request(ctx.last_request());
+        }
+    }
+    objects.add_refs(&ctx, &[inside_later]);
+    objects.release_all(&ctx, &[earlier, later]);
+    assert_eq!(released_to(&mut ctx, &mut objects), []);
+    objects.confirm_request(ctx.last_request());
+    assert_eq!(released_to(&mut ctx, &mut objects), [later.record.owner]);
+}
+
+#[test]
 fn a_borrower_keeps_an_object_alive_and_is_told_of_its_loss_and_of_its_return() {
     let (mut ctx, mut objects) = worker();
     let (id, borrower) = (ctx.own_record(1), other_worker(1));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 
 use super::Objects;
+use super::state::arrivals::Arrival;
 use super::state::borrowed_refs::register_with_result_worker;
 use super::state::nested_refs::UncountedRefs;
 use super::state::table::{Record, RecordState};
@@ -258,7 +259,8 @@ impl Objects {
             let NestedRefs { worker, by_piece, records } = *nested;
             self.accept_standby_records(ctx, worker, records.expect("a node reports a result only with its records"));
             // The first part is counted at once, so that the record is known to have refs inside.
-            self.count_nested_refs(ctx, UncountedRefs::new(id, attempt_id, worker, by_piece));
+            let arrival = Some(ctx.last_request());
+            self.count_nested_refs(ctx, UncountedRefs::new(id, attempt_id, worker, by_piece), arrival);
         }
         match output.body {
             OutputBody::Restored => unreachable!("restored stripes join the result that has been accepted"),
@@ -351,11 +353,11 @@ impl Objects {
         if let Some(refs) = self.nested.pop() {
             // Some or all of the record may have been released since the last part was counted.
             self.table.mark_for_gc(refs.record());
-            self.count_nested_refs(ctx, refs);
+            self.count_nested_refs(ctx, refs, None);
         }
     }
 
-    fn count_nested_refs(&mut self, ctx: &mut Context, mut refs: UncountedRefs) {
+    fn count_nested_refs(&mut self, ctx: &mut Context, mut refs: UncountedRefs, arrival: Arrival) {
         let (id, attempt_id, worker, mut budget) = (refs.record(), refs.attempt_id(), refs.worker(), BUDGET);
         while !refs.is_empty() && self.table.contains(id) {
             let Some((index, part)) = (budget > 0).then(|| refs.take_part(budget)).flatten() else {
@@ -368,6 +370,6 @@ impl Objects {
             self.note_cycle_candidate(ctx, id, &part);
             self.table[id].add_nested_refs(index, part);
         }
-        self.borrowed.send_once_registered(worker, OwnerToOwner::UnpinResultRefs(attempt_id));
+        self.borrowed.release_once_registered(worker, OwnerToOwner::UnpinResultRefs(attempt_id), arrival);
     }
 }

@@ -2,23 +2,26 @@
 //!
 //! One rule keeps an object from being freed early. **A process releases nothing until the borrows that it took before then
 //! are confirmed.** Whatever a ref came from, be it a task's arguments or another object, is kept alive by someone until
-//! this process releases it, and so the ref is always covered by some count.
+//! this process releases it, and so the ref is always covered by some count. While an owner is silent, what arrived after
+//! a registration was sent does not wait for it, because the registered refs cannot have come from there (see `arrivals`).
 //!
 //! Borrows are registered late, in rounds, so a ref that a task uses and drops costs no message at all.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
+use super::arrivals::{Arrival, Arrivals};
 use super::deferral::RegistrationDeferral;
 use super::table::{CountedBy, NewBorrow, ObjectTable, Record};
 use crate::owner::session::Context;
-use crate::protocol::ids::{OwnerId, RecordId, Span};
+use crate::protocol::ids::{AttemptId, OwnerId, RecordId, Span};
+use crate::protocol::member::Health;
 use crate::protocol::message::{IdRuns, OwnerToOwner, RequestId};
 use crate::protocol::time::Time;
 use crate::{BUDGET, Map, Set, count_down};
 
-/// A message that releases something, with its addressee.
-type Release = (OwnerId, OwnerToOwner);
+/// A message that releases something, with its addressee and the arrival of what it releases.
+type Release = (OwnerId, OwnerToOwner, Arrival);
 
 #[derive(Debug, Default)]
 pub struct BorrowedRefs {
@@ -42,6 +45,10 @@ pub struct BorrowedRefs {
     other_unconfirmed: BTreeSet<RequestId>,
     /// The releases of finished rounds. Each list waits until every request up to the given one is confirmed.
     delayed_releases: VecDeque<(RequestId, Vec<Release>)>,
+    /// This is kept only while a registration waits for a silent owner.
+    arrivals: Option<Arrivals>,
+    /// The delayed releases are searched for later arrivals once a tick, since many may be stuck.
+    is_search_due: bool,
 }
 
 /// The process that counts this process's refs to a borrowed record.
@@ -69,8 +76,9 @@ impl BorrowedRefs {
         self.records_by_owner.len() + self.counted_by_driver
     }
 
-    pub fn on_borrowed(&mut self, id: RecordId, what: NewBorrow) {
+    pub fn on_borrowed(&mut self, ctx: &Context, id: RecordId, what: NewBorrow) {
         if what == NewBorrow::Record {
+            self.arrivals.iter_mut().for_each(|it| it.add_record(id, ctx.last_request()));
             *self.records_by_owner.entry(id.owner).or_default() += 1;
         }
         self.mark_changed(id);
@@ -85,6 +93,7 @@ impl BorrowedRefs {
     /// This process no longer borrows a record that `counted_by` counted.
     pub fn on_removed(&mut self, id: RecordId, counted_by: OwnerId) {
         count_down(&mut self.records_by_owner, counted_by);
+        self.arrivals.iter_mut().for_each(|it| it.remove_record(id));
         self.counted_by_driver -= usize::from(counted_by != id.owner);
         self.deferral.on_source_removed(self.source_count());
     }
@@ -112,8 +121,24 @@ impl BorrowedRefs {
 
     /// Sends a message once every borrow that this process has taken so far is confirmed.
     pub fn send_once_registered(&mut self, to: OwnerId, message: OwnerToOwner) {
-        self.next_releases.push((to, message));
+        self.release_once_registered(to, message, None);
+    }
+
+    /// Sends a release once every borrow that may have come from what it releases is confirmed.
+    pub fn release_once_registered(&mut self, to: OwnerId, message: OwnerToOwner, arrival: Arrival) {
+        self.next_releases.push((to, message, arrival));
         self.is_round_due = true;
+    }
+
+    pub fn on_attempts_arrived(&mut self, ctx: &Context, attempts: impl Iterator<Item = AttemptId>) {
+        if let Some(arrivals) = &mut self.arrivals {
+            attempts.for_each(|id| arrivals.add_attempt(id, ctx.last_request()));
+        }
+    }
+
+    pub fn release_arguments(&mut self, to: OwnerId, attempt_id: AttemptId) {
+        let arrival = self.arrivals.as_ref().and_then(|it| it.of_attempt(attempt_id));
+        self.release_once_registered(to, OwnerToOwner::BorrowsFlushed(attempt_id), arrival);
     }
 
     pub fn delay_releases_until(&mut self, confirmed: RequestId) {
@@ -150,7 +175,7 @@ impl BorrowedRefs {
     }
 
     pub fn has_work(&self) -> bool {
-        self.is_round_due || self.round.is_some()
+        self.is_round_due || self.round.is_some() || self.is_search_due
     }
 
     /// Whether a round is due or under way, or a confirmation is awaited.
@@ -176,6 +201,12 @@ impl BorrowedRefs {
         self.unconfirmed.retain(|_, owner| self.records_by_owner.contains_key(owner) && !is_gone(*owner));
     }
 
+    pub fn note_arrivals_while_an_owner_is_silent(&mut self, ctx: &Context) {
+        let is_any_silent = self.unconfirmed.values().any(|&owner| ctx.health(owner) >= Health::Suspect);
+        self.arrivals = is_any_silent.then(|| self.arrivals.take().unwrap_or_default());
+        self.is_search_due = is_any_silent;
+    }
+
     /// Registers part of the current round, and sends the releases that need wait no longer. Returns the records that now
     /// have no refs, pins or registrations, which the caller removes. A record may be listed twice.
     pub fn advance_round(&mut self, ctx: &mut Context, table: &mut ObjectTable) -> Vec<RecordId> {
@@ -195,15 +226,32 @@ impl BorrowedRefs {
         let oldest = self.unconfirmed.keys().next().into_iter().chain(self.other_unconfirmed.first()).min().copied();
         let is_clear = |(last, _): &mut (RequestId, Vec<Release>)| oldest.is_none_or(|id| id > *last);
         while let Some((_, releases)) = self.delayed_releases.pop_front_if(is_clear) {
-            releases.into_iter().for_each(|(to, message)| ctx.send_to_owner(to, message));
+            releases.into_iter().for_each(|(to, message, _)| ctx.send_to_owner(to, message));
+        }
+        if mem::take(&mut self.is_search_due) {
+            self.send_releases_that_cover_nothing(ctx);
         }
         unused
+    }
+
+    /// Sends each release for which every registration is confirmed that was sent between its arrival and its round's end.
+    fn send_releases_that_cover_nothing(&mut self, ctx: &mut Context) {
+        self.delayed_releases.retain_mut(|(last, releases)| {
+            if self.other_unconfirmed.first().is_none_or(|id| id > last) {
+                let newest = self.unconfirmed.range(..=*last).next_back().map(|(&id, _)| id);
+                for (to, message, _) in releases.extract_if(.., |(_, _, arrival)| *arrival >= newest) {
+                    ctx.send_to_owner(to, message);
+                }
+            }
+            !releases.is_empty()
+        });
     }
 
     /// Tells a record's owner which objects this process now borrows. Owners count registrations, so a new one may
     /// safely overtake an earlier release of the same object.
     fn register(&mut self, ctx: &mut Context, table: &mut ObjectTable, records: Vec<RecordId>) -> Vec<RecordId> {
-        let (mut changes, mut unused) = (Map::<OwnerId, (Vec<Span>, Vec<Span>)>::default(), Vec::new());
+        let (mut changes, mut unused) =
+            (Map::<OwnerId, (Vec<Span>, BTreeMap<Arrival, Vec<Span>>)>::default(), Vec::new());
         for id in records {
             if !table.borrows(id) {
                 continue;
@@ -212,7 +260,10 @@ impl BorrowedRefs {
             let (all_added, all_removed) = changes.entry(counting_process(ctx, id, record)).or_default();
             let (added, removed) = record.update_registered();
             all_added.extend(added.into_iter().map(|indices| id.span(indices)));
-            all_removed.extend(removed.into_iter().map(|indices| id.span(indices)));
+            for indices in removed {
+                let arrival = self.arrivals.as_ref().and_then(|it| it.of_record(id));
+                all_removed.entry(arrival).or_default().push(id.span(indices));
+            }
             unused.extend((!record.has_refs() && !record.is_pinned()).then_some(id));
         }
         for (owner, (added, removed)) in changes {
@@ -221,8 +272,8 @@ impl BorrowedRefs {
                 self.unconfirmed.insert(id, owner);
                 ctx.send_to_owner(owner, OwnerToOwner::AddBorrows { id, spans: IdRuns::of(&added) });
             }
-            if !removed.is_empty() {
-                self.send_once_registered(owner, OwnerToOwner::RemoveBorrows(IdRuns::of(&removed)));
+            for (arrival, spans) in removed {
+                self.release_once_registered(owner, OwnerToOwner::RemoveBorrows(IdRuns::of(&spans)), arrival);
             }
         }
         unused
@@ -241,8 +292,8 @@ impl BorrowedRefs {
         let delayed = self.delayed_releases.drain(..).flat_map(|(_, releases)| releases);
         let in_round = self.round.take().into_iter().flat_map(|(_, releases)| releases);
         let last =
-            registered.into_iter().map(|(owner, spans)| (owner, OwnerToOwner::RemoveBorrows(IdRuns::of(&spans))));
-        for (to, message) in delayed.chain(in_round).chain(self.next_releases.drain(..)).chain(last) {
+            registered.into_iter().map(|(owner, spans)| (owner, OwnerToOwner::RemoveBorrows(IdRuns::of(&spans)), None));
+        for (to, message, _) in delayed.chain(in_round).chain(self.next_releases.drain(..)).chain(last) {
             ctx.send_to_owner(to, message);
         }
     }

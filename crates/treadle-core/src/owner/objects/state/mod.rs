@@ -1,6 +1,7 @@
 //! The data structures that hold the state of the `objects` component. Each keeps its fields private, and can be tested
 //! alone. `table` holds the records themselves, and the others are passed the table when they need it.
 
+pub mod arrivals;
 pub mod barrier;
 pub mod blocked;
 pub mod borrowed_refs;
