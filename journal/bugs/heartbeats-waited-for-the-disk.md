@@ -22,11 +22,13 @@ A task's own files can do the same harm, so the node also locks its code in memo
 Counting unwritten pages as used was weighed. A task that writes files would then be paused or killed for memory that is about to come back.
 Locking only the pages that a started node has used would not fit the usual limit either, since the kernel maps nine tenths of the code around them.
 
-**A user who may lock only the usual 8 MiB may not get the code locked.** The systemd unit raises that limit. Elsewhere such a node is safe only from its own spills.
+Most users may lock only 8 MiB, which is less than the code. That mattered: on 100 machines of 192 MiB, the heartbeat threads of such nodes waited for the disk 13,177 times.
+So a node that listens beyond loopback gives itself a private copy of the code that it could not lock. Only swap can evict that.
+**A node has neither** if it may not lock the code and is on loopback, on Linux before 5.14, or where writable code is forbidden.
 
 ## The cost
 
-On a machine with little memory to spare, spills go at the disk's speed. The night above took 34 to 37 s, against 31, at about the same load. Up to 20 MiB of code cannot be evicted, once for each machine.
+On a machine with little memory to spare, spills go at the disk's speed. The night above took 34 to 37 s, against 31, at about the same load. Up to 20 MiB of code cannot be evicted, once for each machine, or for each node that has a copy.
 
 ## The test
 

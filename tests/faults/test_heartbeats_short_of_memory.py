@@ -36,9 +36,24 @@ def test_spills_do_not_fill_a_small_machine_with_unwritten_pages(size):
     assert sum(map(int, unwritten)) < 48 * MIB
 
 
+def mapping_of_code(node):
+    maps, program = Path(f"/proc/{node.pid}/smaps").read_text(), os.readlink(f"/proc/{node.pid}/exe")
+    fields = re.search(rf"r-xp [^\n]*{re.escape(program)}\n(.*?VmFlags:[^\n]*)", maps, re.DOTALL)[1]
+    return {name: value.split() for name, value in (line.split(":") for line in fields.splitlines())}
+
+
 def test_a_node_locks_its_code_in_memory():
     need(networked=True)  # Root may lock any amount.
     with Fleet() as fleet:
-        maps = Path(f"/proc/{fleet.start()[0].pid}/smaps").read_text()
-    code = re.search(rf"r-xp [^\n]*{re.escape(str(_daemon.PROGRAM.resolve()))}\n.*?VmFlags:([^\n]*)", maps, re.DOTALL)
-    assert "lo" in code[1].split()
+        assert "lo" in mapping_of_code(fleet.start()[0])["VmFlags"]
+
+
+def test_a_node_that_may_lock_nothing_has_its_own_copy_of_its_code(tmp_path, monkeypatch):
+    need(networked=True)
+    launcher = tmp_path / "treadle"
+    launcher.write_text(f'#!/bin/sh\nexec prlimit --memlock=0 setpriv --bounding-set=-ipc_lock {_daemon.PROGRAM} "$@"')
+    launcher.chmod(0o700)
+    monkeypatch.setattr(_daemon, "PROGRAM", launcher)
+    with Fleet(networked=True) as fleet:
+        code = mapping_of_code(fleet.start()[0])
+    assert code["Anonymous"] == code["Size"]

@@ -123,7 +123,8 @@ impl Daemon {
     pub fn start(config: Config) -> Result<Self, Error> {
         abort_on_panic();
         memory::raise_descriptor_limit();
-        resident_code::lock();
+        // Nodes on loopback may be hundreds, which cannot each have a copy.
+        resident_code::keep(!config.listen.ip().is_loopback());
         let (runtime, threads) = Threads::start(config.resources.cpu / UNIT)?;
         let (context, core_loop) = runtime.block_on(launch(config, threads))?;
         Ok(Self { runtime, context, core_loop })
