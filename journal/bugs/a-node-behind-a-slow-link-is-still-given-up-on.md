@@ -28,8 +28,17 @@ the monitor's verdicts too.
 Longer limits for a dial were weighed and not built: they would delay the news of every partition. Discounting only the failed dials
 would have left the single connections that a full queue starves.
 
-At 0.5 Mbit/s, none of 8 runs now gives up. **At 0.25 Mbit/s, 2 of 8 still do.** The queue is then over 5 s long, and an answer to a heartbeat
-that is so old is ignored, since it may come from a node that has since been paused.
+At 0.5 Mbit/s, none of 8 runs now gives up. At 0.25 Mbit/s, 2 of 8 still did, and later 2 of 20. A round trip there takes up to 8 s, and three more things went wrong.
+
+- An answer to a heartbeat that was over 5 s old was ignored, since its node may since have been paused. It now counts from when the ping was sent.
+- TCP's retransmission timer was capped at 1 s, so on some connections 40 to 60% of the bytes were needless repeats, which kept the queue full. The cap, and the time after which the kernel
+  closes a stalled link, now grow with a round trip of a second or more (`treadle-net/src/link/progress.rs`).
+- A link that carried only probes was never sampled, so the kernel could close it after 8 s of such repeats, and no dial can succeed behind that queue. It is now sampled while it is retransmitting.
+
+None of 30 runs at 0.25 Mbit/s now gives up. The three changes were not measured apart.
+
+**A link whose round trip nears 15 s is still given up on,** as at 0.1 Mbit/s with the same queue. All that a node then knows of its peer is as old as the silence of a paused one,
+whose waiters must have an answer within 30 s. Only keeping the queue short could help, by pacing all of a machine's connections together. That was not tried.
 
 ## The cost
 
@@ -39,4 +48,5 @@ A link that both loses its large packets and has a round trip of over a second i
 
 `neither_end_gives_up_behind_a_long_queue_but_one_late_heartbeat_excuses_nothing` in the transfer monitor, and
 `test_a_node_whose_link_is_very_slow_and_full_is_not_given_up_on`, which is unchanged.
+`a_stale_heartbeat_counts_from_when_it_was_sent` is in the failure detector.
 `tests/known_issues/promise/node_behind_a_very_slow_link_is_given_up_on.py` shows what is left.

@@ -25,15 +25,18 @@ Relaying heartbeats, as SWIM does, needs no handshake, but has the same fault, a
 
 In two runs no node was given up on, the paths were adopted 9 s after the cut, and there were 2 and 5 errors, none final.
 
-**Workers behind such a backlog can still be given up on,** as 9 were in one of the runs. The probes of a direct link stay on the main connection, where they
-show that messages get through, and only they report on processes. That gives errors that are not final.
+Workers behind such a backlog could still be given up on, as 9 were in one of the runs. The probes of a direct link stay on the main connection, where they
+show that messages get through, and only they reported on processes. Now a probe that is late while a transfer moves is also sent on the connection for checks
+(`Frame::OvertakingProbe`). Its answer counts for the processes alone, so a node whose main connection is stuck is given up on as early as before.
+**A node that is reached through the grid's relay,** in a cluster of over 64, has no such probe. That case was not run.
 
 ## The cost
 
 One more connection between a relay and each node that it serves, from the first search on. A path of last resort may be one that cannot
-carry large values, until its relay notices.
+carry large values, until its relay notices. A backlog of over a second can open that connection too, and the protocol has one more frame.
 
 ## The test
 
 `test_a_node_that_is_reached_only_through_a_slow_and_full_link_is_not_given_up_on` in `tests/faults/test_slow_machines.py`, and
 `a_path_that_is_too_slow_for_a_full_size_check_is_taken_only_as_a_last_resort` in `node/router/fallback`.
+`tests/faults/test_probes_behind_a_backlog.py` is for the workers.

@@ -38,7 +38,7 @@ fn tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_LIMIT.as_millis() as u32)?;
-    limit_retransmission_backoff(&socket);
+    limit_retransmission_backoff(&socket, LONGEST_RETRANSMISSION_TIMEOUT);
     if *LARGEST_BUFFER_ALLOWED >= BUFFER_BYTES {
         sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES)?;
         sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES)?;
@@ -47,13 +47,19 @@ fn tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 }
 
 /// Kernels before Linux 6.15 refuse this option. There a stalled link waits out its backoff, or is closed and redialled.
-fn limit_retransmission_backoff(socket: &TcpSocket) {
+pub(crate) fn limit_retransmission_backoff(socket: impl AsFd, longest: Duration) {
     const TCP_RTO_MAX_MS: libc::c_int = 44;
-    let limit = LONGEST_RETRANSMISSION_TIMEOUT.as_millis() as libc::c_int;
+    let limit = longest.as_millis() as libc::c_int;
     let length = size_of_val(&limit) as libc::socklen_t;
     // SAFETY: the kernel reads `length` bytes, which is the one integer that this option takes.
     unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, (&raw const limit).cast(), length)
+        libc::setsockopt(
+            socket.as_fd().as_raw_fd(),
+            libc::IPPROTO_TCP,
+            TCP_RTO_MAX_MS,
+            (&raw const limit).cast(),
+            length,
+        )
     };
 }
 

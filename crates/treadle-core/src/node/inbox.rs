@@ -154,6 +154,7 @@ impl Node {
                     }
                 }
             }
+            (Frame::OvertakingProbe(probe), Endpoint::Node(_)) => cluster.on_overtaking_probe(ctx, *probe),
             (Frame::FinalReport(report), Endpoint::Owner(driver)) => {
                 if report.shows_success() {
                     self.runs.forget(ctx, cluster, &mut self.store, driver);

@@ -55,6 +55,7 @@ impl Owner {
             | Frame::RelayStatus { .. }
             | Frame::SourceRouted(_)
             | Frame::Probes(_)
+            | Frame::OvertakingProbe(_)
             | Frame::FinalReport(_)
             | Frame::HasEstate(_)
             | Frame::TestTransfer { .. } => debug_assert!(false, "a node sent an owner {frame:?}"),

@@ -73,6 +73,9 @@ pub enum Frame {
     /// From a worker to its node, whenever the answer changes: says whether anything could be lost with the worker. It is
     /// not a message on a channel, because it must reach the node before any packet can tell of a new record.
     HasEstate(bool),
+    /// From one node to another: a probe or a reply that overtakes the backlog of their link. It counts only for the processes
+    /// that it is about, since it does not show that messages get through.
+    OvertakingProbe(Box<Probe>),
 }
 
 /// A failure detector's probe, or the reply to one. A node forwards a probe that is addressed to another node.
@@ -281,6 +284,7 @@ impl Frame {
     pub fn connection(&self) -> Connection {
         match (self.lane(), self) {
             (Lane::Main, Self::SourceRouted(routed)) if routed.only_asks_through_a_relay() => Connection::Checks,
+            (Lane::Main, Self::OvertakingProbe(_)) => Connection::Checks,
             (Lane::Main, _) => Connection::Main,
             (Lane::Bulk, Self::SourceRouted(_)) => Connection::Fallback,
             (Lane::Bulk, _) => Connection::Bulk,
@@ -351,7 +355,8 @@ pub enum Connection {
     /// not wait behind a value of the relay's own, which may take any time.
     Fallback,
     /// Carries the small checks and the probes of fallback paths. Those are the only sign of life of a node that is reached
-    /// through a relay, since no heartbeat is relayed, so they must not wait behind the backlog of a slow link.
+    /// through a relay, since no heartbeat is relayed, so they must not wait behind the backlog of a slow link. Nor must
+    /// a [`Frame::OvertakingProbe`].
     Checks,
 }
 

@@ -36,6 +36,8 @@ pub fn heartbeat_interval(peers: usize) -> Duration {
     (HEARTBEAT_INTERVAL * peers as u32 / PEERS_AT_FULL_RATE).clamp(HEARTBEAT_INTERVAL, LONGEST_HEARTBEAT_INTERVAL)
 }
 
+/// An answer to a heartbeat that took this long shows only that its node was running when the heartbeat was sent.
+pub const HEARTBEAT_STALE_AFTER: Duration = Duration::from_secs(5);
 /// How often a healthy node is probed, and an idle local process pinged, when no other traffic shows that it answers.
 pub const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// The longest that a probe and its reply are held for batching: a tick at the relay each way, and one at the far node.

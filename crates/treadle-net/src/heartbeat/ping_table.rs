@@ -10,14 +10,12 @@ use std::time::Duration;
 use treadle_core::Map;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::heartbeat_interval;
+use treadle_core::protocol::timing::{HEARTBEAT_STALE_AFTER, heartbeat_interval};
 
 use super::Metrics;
 
 /// Answers wait this long for the rest of their round, so that the core loop is woken once for all of them.
 const GATHER_FOR: Duration = Duration::from_millis(50);
-/// An answer that took longer than this says too little about the node's present health, and is not reported.
-const STALE_AFTER: Duration = Duration::from_secs(5);
 /// The latest pings of this many nodes are remembered, which is far more than ever watch one node at a time.
 const MOST_PINGERS: usize = 1 << 16;
 /// A node that watches no more than this many pings them all, since answers that come together wake its core loop only once.
@@ -164,12 +162,9 @@ impl PingTable {
         self.awaited -= usize::from(stamp == watched.last_pinged);
         self.metrics.round_trips.observe((now - stamp).as_secs_f64());
         self.metrics.slowest.observe(now, now - stamp);
-        let is_recent = now - stamp < STALE_AFTER;
-        if is_recent {
-            self.answered.push((node, now - stamp));
-            self.report_by = Some(if self.awaited == 0 { now } else { self.report_by.unwrap_or(now + GATHER_FOR) });
-        }
-        is_recent
+        self.answered.push((node, now - stamp));
+        self.report_by = Some(if self.awaited == 0 { now } else { self.report_by.unwrap_or(now + GATHER_FOR) });
+        now - stamp < HEARTBEAT_STALE_AFTER
     }
 
     pub fn take_answered(&mut self, now: Time) -> Option<Vec<(NodeId, Duration)>> {
@@ -268,7 +263,7 @@ mod tests {
         let later = START + HEARTBEAT_INTERVAL * 20;
         assert_eq!(ping_table.take_due(later).len(), 1);
         assert_eq!(ping_table.take_due(later), []);
-        ping_table.answered(node, START, later);
-        assert_eq!(ping_table.take_answered(later + HEARTBEAT_INTERVAL), None, "that answer is stale");
+        assert!(!ping_table.answered(node, START, later), "that answer is stale");
+        assert_eq!(ping_table.take_answered(later + HEARTBEAT_INTERVAL), Some(vec![(node, later - START)]));
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::net::sockopt;
 use treadle_core::protocol::link_quality::{DriverLinkSample, LinkSample, Segments};
-use treadle_core::protocol::timing::UNACKNOWLEDGED_LIMIT;
+use treadle_core::protocol::timing::{LONGEST_RETRANSMISSION_TIMEOUT, UNACKNOWLEDGED_LIMIT};
 
 use crate::framing::FRAGMENT_BYTES;
 use crate::socket;
@@ -53,12 +53,20 @@ pub struct ProgressMeter {
     stalled_for: Duration,
     /// Whether the link has [`LIMIT_DURING_PROGRESS`].
     is_progressing: bool,
+    /// The round trip, in whole seconds, for which the kernel's timers have been lengthened.
+    long_round_trip: Duration,
 }
 
 impl ProgressMeter {
     /// Returns a meter that also fits the kernel's queue to the path, for a link whose lanes take turns.
     pub fn for_interleaved_lanes() -> Self {
         Self { recent_bytes: Some(0.0), ..Self::default() }
+    }
+
+    /// Whether the kernel's timers may no longer fit the path: they have been lengthened, or one has expired.
+    pub fn needs_sample(&self, socket: BorrowedFd<'_>) -> bool {
+        !self.long_round_trip.is_zero()
+            || tcp_info(socket).is_some_and(|(info, _)| info.tcpi_retrans > 0 || info.tcpi_retransmits > 0)
     }
 
     /// Describes what has happened on the socket since the last call, which is taken to have lasted for `period`.
@@ -78,18 +86,24 @@ impl ProgressMeter {
             recent_bytes: self.recent_bytes,
             stalled_for: Duration::ZERO,
             is_progressing: false,
+            // A driver judges its own link, by the retransmissions too.
+            long_round_trip: if self.recent_bytes.is_none() { long_round_trip(&info) } else { Duration::ZERO },
         };
         let before = mem::replace(self, now);
         let has_backlog = info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0;
+        let stall_limit = UNACKNOWLEDGED_LIMIT + self.long_round_trip * STALLED_AFTER_ROUND_TRIPS;
         let has_progressed = self.arrived_bytes > before.arrived_bytes;
         if has_backlog && !has_progressed {
             self.stalled_for = before.stalled_for + period;
         }
-        self.is_progressing = has_backlog
-            && (has_progressed || before.is_progressing)
-            && self.stalled_for + period < UNACKNOWLEDGED_LIMIT;
-        if self.is_progressing != before.is_progressing {
-            let limit = if self.is_progressing { LIMIT_DURING_PROGRESS } else { UNACKNOWLEDGED_LIMIT };
+        self.is_progressing =
+            has_backlog && (has_progressed || before.is_progressing) && self.stalled_for + period < stall_limit;
+        if self.long_round_trip != before.long_round_trip {
+            // A timer that is shorter than the round trip has every segment sent several times, which keeps the queue full.
+            socket::limit_retransmission_backoff(socket, LONGEST_RETRANSMISSION_TIMEOUT + 2 * self.long_round_trip);
+        }
+        if (self.is_progressing, self.long_round_trip) != (before.is_progressing, before.long_round_trip) {
+            let limit = if self.is_progressing { LIMIT_DURING_PROGRESS } else { stall_limit };
             let _ = sockopt::set_tcp_user_timeout(socket, limit.as_millis() as u32);
         }
         if let Some(recent) = &mut self.recent_bytes {
@@ -132,6 +146,15 @@ impl ProgressMeter {
     }
 }
 
+/// A lost acknowledgement makes one round trip very long, which raises the deviation too. A queue makes all of them long.
+fn usual_round_trip(info: &libc::tcp_info) -> Duration {
+    Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_rttvar / 2).into())
+}
+
+fn long_round_trip(info: &libc::tcp_info) -> Duration {
+    Duration::from_secs(usual_round_trip(info).as_secs()).min(UNACKNOWLEDGED_LIMIT)
+}
+
 /// Measures both directions of a remote driver's link.
 #[derive(Debug, Default)]
 pub(crate) struct DriverLinkMeter {
@@ -151,8 +174,7 @@ impl DriverLinkMeter {
     pub fn sample(&mut self, socket: BorrowedFd<'_>, period: Duration) -> Option<DriverLinkSample> {
         let (sending, (info, _)) = (self.sending.sample(socket, period)?, tcp_info(socket)?);
         let growth = |counter: &mut u32, now: u32| now.wrapping_sub(mem::replace(counter, now));
-        // A lost acknowledgement makes one round trip very long, which raises the deviation too. A queue makes all of them long.
-        let round_trip = Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_rttvar / 2).into());
+        let round_trip = usual_round_trip(&info);
         let received_bytes = info.tcpi_bytes_received;
         let has_delivered = growth(&mut self.delivered_segments, info.tcpi_delivered) > 0;
         Some(DriverLinkSample {

@@ -107,7 +107,7 @@ impl LinkIo {
     }
 
     pub fn queue(&mut self, frame: &Frame) {
-        self.sampler.iter_mut().for_each(|sampler| sampler.note_queued(frame));
+        self.sampler.iter_mut().for_each(|sampler| sampler.note_queued(frame, &self.link));
         self.link.queue_in(frame.ordered_within(), frame);
     }
 

@@ -10,7 +10,7 @@ use std::task::{Context, Poll, ready};
 
 use tokio::time::{Instant, Sleep, sleep};
 use treadle_core::node::Event;
-use treadle_core::protocol::frame::{Frame, Lane};
+use treadle_core::protocol::frame::{Connection, Frame, Lane};
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::timing::LINK_SAMPLE_PERIOD;
 use treadle_net::{Link, ProgressMeter};
@@ -23,19 +23,23 @@ pub struct LinkSampler {
     timer: Pin<Box<Sleep>>,
     is_running: bool,
     is_under_test: bool,
+    /// A link that has only probes under way is sampled so that its meter keeps it open. The failure detector judges those.
+    has_data: bool,
 }
 
 impl LinkSampler {
     pub fn new(peer: Option<(NodeId, Lane)>) -> Self {
         let meter = if peer.is_some() { ProgressMeter::default() } else { ProgressMeter::for_interleaved_lanes() };
         let timer = Box::pin(sleep(LINK_SAMPLE_PERIOD));
-        Self { peer, meter, timer, is_running: false, is_under_test: false }
+        Self { peer, meter, timer, is_running: false, is_under_test: false, has_data: false }
     }
 
     /// Call this for each frame that is queued on the link.
-    pub fn note_queued(&mut self, frame: &Frame) {
+    pub fn note_queued(&mut self, frame: &Frame, link: &Link) {
         self.is_under_test |= matches!(frame, Frame::TestTransfer { .. });
-        if !self.is_running && frame.carries_data() {
+        self.has_data = frame.carries_data() || (self.has_data && self.is_running);
+        let is_probe = matches!(frame, Frame::Probes(_)) || frame.connection() == Connection::Checks;
+        if !self.is_running && (self.has_data || (is_probe && self.meter.needs_sample(link.as_fd()))) {
             self.start_period();
         }
     }
@@ -56,7 +60,7 @@ impl LinkSampler {
             if sample.has_backlog {
                 self.start_period();
             }
-            match self.peer {
+            match self.peer.filter(|_| self.has_data) {
                 Some((node, lane)) if is_wanted => return Poll::Ready(Event::LinkSample { node, lane, sample }),
                 Some((node, _)) if sample.shows_progress() => return Poll::Ready(Event::TransferProgress(node)),
                 _ => {}

@@ -62,6 +62,8 @@ struct WatchedNode {
     /// Messages reach the node through the relays of a fallback path. Heartbeats still test the direct link.
     is_on_fallback_path: bool,
     probed_at: Time,
+    /// When a transfer over the direct link last made progress.
+    transfer_moved_at: Option<Time>,
     /// Nothing listened at the node's address when it was last dialled.
     refused: bool,
     unhealthy_at: Option<Time>,
@@ -106,6 +108,8 @@ struct RemoteProcess {
 pub(crate) struct Due {
     /// The nodes to probe, each with the processes to ask it about.
     pub probes: Vec<(NodeId, Vec<OwnerId>)>,
+    /// Those of the probes that wait behind a moving transfer, and must also be sent past it for the processes' sake.
+    pub overtaking_probes: Vec<(NodeId, Vec<OwnerId>)>,
     /// The local processes to ping.
     pub pings: Vec<OwnerId>,
 }
@@ -122,6 +126,7 @@ impl WatchedNode {
             relay: None,
             is_on_fallback_path: false,
             probed_at: now,
+            transfer_moved_at: None,
             refused: false,
             unhealthy_at: None,
             burst: None,
@@ -391,18 +396,27 @@ impl FailureDetector {
 
     /// On a slow link a probe can wait behind data for longer than any limit. A stream moves only while both machines hear
     /// each other, and a node answers heartbeats only while it runs, so the two together count as a round trip. They say
-    /// nothing of the node's processes.
+    /// nothing of the node's processes, which are asked about past the backlog.
     pub fn transfer_progressed(&mut self, now: Time, node: NodeId) {
         let is_direct = |it: &&WatchedNode| it.relay.is_none() && !it.is_on_fallback_path && !it.refused;
         let heartbeat_at = self.nodes.get(&node).filter(is_direct).and_then(|watched| watched.heartbeat_at);
         if let Some(at) = heartbeat_at {
-            self.update_node(now, node, |watched| watched.was_good_at(at.min(now)));
+            self.update_node(now, node, |watched| {
+                watched.transfer_moved_at = Some(now);
+                watched.was_good_at(at.min(now));
+            });
         }
     }
 
     pub fn heartbeat(&mut self, now: Time, node: NodeId) {
         let until = now + self.heartbeat_slack;
         self.update_node(now, node, |watched| (watched.heartbeat_at, watched.heard_until) = (Some(now), until));
+    }
+
+    /// Takes an answer that has waited in a long queue. The node may have been paused since, so it counts from the ping.
+    pub fn stale_heartbeat(&mut self, now: Time, node: NodeId, round_trip: Duration) {
+        let sent_at = Some(now.earlier_by(round_trip));
+        self.update_node(now, node, |watched| watched.heartbeat_at = watched.heartbeat_at.max(sent_at));
     }
 
     /// Call this when nothing listens at the node's address. A firewall can refuse connections to a healthy node, so
@@ -443,13 +457,13 @@ impl FailureDetector {
             process.health != Health::Healthy || !is_no_longer_needed(now, process.wanted_at, process.last_good)
         });
         let pings = self.local_processes.tick(now, &self.score, is_idle, &mut self.changes);
-        Due { probes: self.take_due_probes(now), pings }
+        Due { pings, ..self.take_due_probes(now) }
     }
 
-    fn take_due_probes(&mut self, now: Time) -> Vec<(NodeId, Vec<OwnerId>)> {
+    fn take_due_probes(&mut self, now: Time) -> Due {
         let mut by_node = Map::<NodeId, Vec<OwnerId>>::default();
         self.remote_processes.iter().for_each(|(&owner, it)| by_node.entry(it.node).or_default().push(owner));
-        let mut probes = Vec::new();
+        let mut due = Due::default();
         for (&id, node) in &mut self.nodes {
             let owners = by_node.remove(&id).unwrap_or_default();
             let processes = owners.iter().map(|owner| &self.remote_processes[owner]);
@@ -458,10 +472,14 @@ impl FailureDetector {
             });
             if node.is_due_a_probe(now, oldest, worst, self.heartbeat_slack) {
                 node.probed_at = now;
-                probes.push((id, owners));
+                let is_moving = node.transfer_moved_at.is_some_and(|at| now - at < SUSPECT_AFTER);
+                if is_moving && !owners.is_empty() && now - oldest > PROBE_EVERY + LATE_AFTER + self.heartbeat_slack {
+                    due.overtaking_probes.push((id, owners.clone()));
+                }
+                due.probes.push((id, owners));
             }
         }
-        probes
+        due
     }
 
     pub fn has_changes(&self) -> bool {

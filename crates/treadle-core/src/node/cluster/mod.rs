@@ -70,7 +70,7 @@ use crate::protocol::member::{Health, Isolation, Member, MemberState, MemberStat
 use crate::protocol::message::{Demand, DriverState, DriverStatus, GossipUpdate, NodeToNode, NodeToOwner};
 use crate::protocol::speed::Speed;
 use crate::protocol::time::Time;
-use crate::protocol::timing::GIVE_UP_AFTER;
+use crate::protocol::timing::{GIVE_UP_AFTER, HEARTBEAT_STALE_AFTER};
 use crate::{Map, Set};
 
 #[derive(Debug)]
@@ -674,6 +674,11 @@ impl Cluster {
 
     pub fn on_heartbeats(&mut self, ctx: &mut Context, round_trips: Vec<(NodeId, Duration)>) {
         for (node, round_trip) in round_trips {
+            if round_trip >= HEARTBEAT_STALE_AFTER {
+                self.peers.detector.stale_heartbeat(ctx.now(), node, round_trip);
+                self.peers.transfer_monitor.on_stale_heartbeat(ctx.now(), node, round_trip);
+                continue;
+            }
             if self.scout.on_heartbeat(ctx, &self.peers, node) {
                 self.watch_over_direct_link(ctx, node);
                 // Gossip is never relayed, so it makes the other end use the direct link too.
@@ -691,7 +696,26 @@ impl Cluster {
     }
 
     /// Takes a probe or a reply that is addressed to this node. Returns the reply to a probe.
-    pub fn on_probe(&mut self, ctx: &mut Context, Probe { from, asked_at, body, .. }: Probe) -> Option<Probe> {
+    pub fn on_probe(&mut self, ctx: &mut Context, probe: Probe) -> Option<Probe> {
+        if let ProbeBody::Reply(_) = probe.body {
+            self.peers.detector.probe_answered(ctx.now(), probe.from, probe.asked_at);
+        }
+        self.exchange_reports(ctx, probe)
+    }
+
+    pub fn on_overtaking_probe(&mut self, ctx: &mut Context, probe: Probe) {
+        if let Some(reply) = self.exchange_reports(ctx, probe) {
+            self.send_overtaking_probe(ctx, reply);
+        }
+    }
+
+    fn send_overtaking_probe(&self, ctx: &mut Context, probe: Probe) {
+        if self.peers.is_addressable(ctx, probe.to) {
+            ctx.emit(Effect::Send { link: probe.to.into(), frame: Frame::OvertakingProbe(Box::new(probe)) });
+        }
+    }
+
+    fn exchange_reports(&mut self, ctx: &mut Context, Probe { from, asked_at, body, .. }: Probe) -> Option<Probe> {
         match body {
             ProbeBody::Request(processes) => {
                 let reports =
@@ -699,7 +723,6 @@ impl Cluster {
                 Some(Probe { from: ctx.me(), to: from, asked_at, body: ProbeBody::Reply(reports.collect()) })
             }
             ProbeBody::Reply(reports) => {
-                self.peers.detector.probe_answered(ctx.now(), from, asked_at);
                 reports.into_iter().for_each(|(owner, report)| self.on_process_report(ctx, from, owner, report));
                 None
             }
@@ -740,10 +763,10 @@ impl Cluster {
                 ctx.transport.probe(ctx.now(), owner.into());
             }
         }
-        due.probes
-            .into_iter()
-            .map(|(to, owners)| Probe { from: ctx.me(), to, asked_at: ctx.now(), body: ProbeBody::Request(owners) })
-            .collect()
+        let (from, asked_at) = (ctx.me(), ctx.now());
+        let probe = |(to, owners)| Probe { from, to, asked_at, body: ProbeBody::Request(owners) };
+        due.overtaking_probes.into_iter().for_each(|due| self.send_overtaking_probe(ctx, probe(due)));
+        due.probes.into_iter().map(probe).collect()
     }
 
     pub fn has_health_changes(&self) -> bool {

@@ -214,6 +214,14 @@ impl TransferMonitor {
         });
     }
 
+    /// A stale answer shows nothing but the length of the queue.
+    pub fn on_stale_heartbeat(&mut self, now: Time, node: NodeId, round_trip: Duration) {
+        self.update(now, node, |peer| {
+            peer.heartbeat_round_trip = round_trip;
+            peer.excuse_long_queue(now);
+        });
+    }
+
     /// Takes the peer's notice of whether its transfers to this node are failing.
     pub fn on_stall_notice(&mut self, now: Time, node: NodeId, is_stalled: bool) {
         if is_stalled {

@@ -206,6 +206,20 @@ fn a_transfer_that_holds_up_the_probes_keeps_a_node_healthy_only_while_the_node_
 }
 
 #[test]
+fn a_stale_heartbeat_counts_from_when_it_was_sent() {
+    let (mut fixture, round_trip) = (Fixture::watching([node(1).into()]), Duration::from_secs(9));
+    (fixture.sending_heartbeats, fixture.replying) = (Vec::new(), Vec::new());
+    for _ in 0..4 * GIVE_UP_AFTER.as_micros() / TICK.as_micros() {
+        fixture.run_for(TICK);
+        fixture.detector.stale_heartbeat(fixture.now, node(1), round_trip);
+        fixture.detector.transfer_progressed(fixture.now, node(1));
+        assert!(fixture.detector.health(node(1).into()) < Health::GivenUp);
+    }
+    fixture.run_for(GIVE_UP_AFTER - round_trip);
+    assert_eq!(fixture.detector.health(node(1).into()), Health::GivenUp);
+}
+
+#[test]
 fn a_node_that_ends_a_long_silence_is_probed_at_once_so_that_its_next_silence_is_a_new_one() {
     let (mut fixture, peer) = (Fixture::watching([node(1).into()]), node(1).into());
     (fixture.sending_heartbeats, fixture.replying) = (Vec::new(), Vec::new());
