@@ -1,7 +1,9 @@
 """Runs and judges the quarter night, scaled to one machine that stands in for many small ones. It needs root.
 
-    python scaled.py                             24 machines on a core each, with more data than memory
-    python scaled.py --machines 100 --wave 10    a tenth vanish, and so does the largest job's driver
+    python scaled.py    24 machines on a core each, with more data than memory
+    python scaled.py --machines 100 --memory-mib 320 --size 700 --shrink 6 --midway 2 --wave 3
+
+At the wave a tenth of the machines vanish, and so does the largest job's driver.
 
 It prints one line of JSON, whose "broken" lists the promises that did not hold, and then exits with status 1.
 "machines_own_delay_ms" is how late the cores woke an idle process meanwhile. No node can be quicker than that.
@@ -141,7 +143,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--machines", type=int, default=24)
     parser.add_argument("--cores", type=int, default=24, help="machines share a core if there are more of them")
-    parser.add_argument("--memory-mib", type=int, default=256, help="of each machine")
+    parser.add_argument("--memory-mib", type=int, default=272, help="of each machine, including 16 for the code")
     parser.add_argument("--size", type=int, default=380, help="of an ordinary job")
     parser.add_argument("--shrink", type=int, default=2, help="divides the pieces' sizes; the defaults make 11 GB")
     parser.add_argument("--midway", type=float, default=10, help="when the last job starts")
@@ -151,11 +153,12 @@ def main() -> int:
     with small_machines(sorted(os.sched_getaffinity(0))[-args.cores :], args.memory_mib << 20) as machines:
         report = night(machines, args)
     report["jobs"] = of_jobs(report["jobs"])
+    lost = args.machines // 10 if args.wave else 0
     promises = {
         "every job is right": report["jobs"]["right"] == len(plan("quarter", args.size)) + 1,
         "no node dies": not report["nodes_that_died"],
         "heartbeats stay under 100 ms": not report["heartbeats"]["nodes_over"],
-        "nobody is given up on": args.wave or not report["heartbeats"]["given_up"],
+        "no more are given up on than were lost": report["heartbeats"]["given_up"] <= args.machines * lost,
     }
     print(json.dumps(report | {"broken": [promise for promise, holds in promises.items() if not holds]}))
     return int(not all(promises.values()))

@@ -29,6 +29,7 @@ So a node that listens beyond loopback gives itself a private copy of the code t
 ## The cost
 
 On a machine with little memory to spare, spills go at the disk's speed. The night above took 34 to 37 s, against 31, at about the same load. Up to 20 MiB of code cannot be evicted, once for each machine, or for each node that has a copy.
+A task that fitted only because the code was evicted now fails for memory, as one did on a machine of 256 MiB.
 
 ## The test
 

@@ -27,6 +27,9 @@ that did not cure this case. On a busy machine the six nodes that were not starv
 handshakes between starved nodes outlasted their 10 s. Such a node answers nobody for 15 s, which no observer can tell from
 a pause, and a paused node must be given up on.
 
+Counting answers to heartbeats that are over 5 s old did not cure it either. In that run some of the nodes that were given up on
+had answered no heartbeat for 5 to 15 s, while others still answered heartbeats but no probe.
+
 ## The cost
 
 Waiters may get an error that is not final, and a task on such a node may spend a retry. Nothing is deleted.

@@ -44,7 +44,7 @@ Together that is about 20 s. The rest needs fewer packets for each byte, or one 
 
 ### The stormy night
 
-**It has not yet finished at either size.**
+**It has not yet finished at either size,** but only [scaled down, on one machine](scaled-night.md).
 
 | Machines | Commit | The wave | What happened |
 |---|---|---|---|

@@ -1,5 +1,5 @@
 # shows: sometimes
-"""One node of three has a link of 0.25 Mbit/s that its transfers keep full. It must not be given up on, but can be.
+"""One node of three has a link of 0.1 Mbit/s that its transfers keep full. It must not be given up on, but can be.
 With `--control` its link is not slowed.
 """
 
@@ -15,7 +15,7 @@ from treadle.exceptions import GetTimeoutError, NodeDiedError, ObjectLostError
 with connected_fleet(3, networked=True) as fleet:
     *others, slow = fleet.members
     if "--control" not in sys.argv:
-        fleet.network.throttle(slow.host, mbit_s=0.25)
+        fleet.network.throttle(slow.host, mbit_s=0.1)
     refs = [pinned(make, node).options(max_retries=0).remote(MIB) for node in [slow] * 2 + others * 19]
     # Which of these ends the get is a race. The nodes' own count is what shows the bug.
     try:
