@@ -12,15 +12,14 @@ Every process that a finished task had left counted as work that nothing does ag
 
 ## The fix
 
-A loss names the run of the constructor that started it, and a later run that starts processes makes it good. A process whose own `terminate` or `kill`
-is an exit hook is killed as its program asked.
-
-**Still open:** any other hook. It may be waiting for an upload, which only running it can tell, and a job's end runs none.
+**Still open.** Excusing these processes was tried and undone: see `excused-helpers-were-unfinished-uploads.md`. Nothing that a worker can see
+tells an idle helper from an upload, and a needless 75 is better than a silent loss.
 
 ## The cost
 
-None.
+Such a job needs `--kill-leftovers`.
 
 ## The test
 
-`tests/faults/test_receipts_for_processes.py`, and `tests/fixed_issues/restarted_actor_with_a_helper_fails_its_job.py`.
+`idle_helper_with_an_exit_hook_fails_its_job`, `idle_helper_with_a_graceful_exit_hook_fails_its_job` and `restarted_actor_with_a_helper_fails_its_job`
+in `tests/known_issues/promise`.

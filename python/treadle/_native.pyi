@@ -121,15 +121,13 @@ class Hooks(Protocol):
     def describe_value(self, value: object, refs: list[ObjectRef[Any]], /) -> bytes | None:
         """Returns 16 bytes that stand for an argument in each life of a named run, or `None` if nothing can."""
 
-    def left_processes(self, has_finished: bool, /) -> tuple[list[tuple[int, str]], list[int]]:
-        """The ids and names of the processes that finished tasks have left, and the ids of those that may be killed.
+    def left_processes(self, has_finished: bool, /) -> list[tuple[int, str]]:
+        """The ids and names of the processes that finished tasks have left.
 
         Those that are new belong to the task that has just finished, or was cut short.
         """
 
-    def left_processes_beside_others(
-        self, call: str, began: float, may_have_orphans: bool, /
-    ) -> tuple[list[tuple[int, str]], list[int]]:
+    def left_processes_beside_others(self, call: str, began: float, may_have_orphans: bool, /) -> list[tuple[int, str]]:
         """The same, as a call finishes while others run. Only what that call may have started is added."""
 
     def left_threads(self, has_finished: bool | None, /) -> list[tuple[int, str]]:

@@ -213,9 +213,15 @@ crash()
 
 @pytest.mark.parametrize(
     ("steps", "status"),
-    [("restart(); close()", 0), ("restart()", 75), ("crash()", 75), ("upload(); restart(); close()", 75)],
+    [
+        ("close()", 0),
+        ("restart(); close()", 75),
+        ("restart()", 75),
+        ("crash()", 75),
+        ("upload(); restart(); close()", 75),
+    ],
 )
-def test_a_restart_makes_good_only_what_the_constructor_had_started(steps, status, check):
+def test_a_restart_excuses_no_process(steps, status, check):
     program = f"""
 class Client:
     def __init__(self):
@@ -233,10 +239,11 @@ close = lambda: run(lambda it: (it.server.kill(), it.server.wait()))
     check(program, status)
 
 
-@pytest.mark.parametrize(("hook", "status"), [("terminate", 0), ("wait", 75)])
-def test_a_process_that_its_program_would_kill_at_exit_does_not_count(hook, status, check):
+@pytest.mark.parametrize("ending", ["crash()", "pass"])
+@pytest.mark.parametrize("hook", ["terminate", "wait"])
+def test_an_exit_hook_excuses_no_process(hook, ending, check):
     start = f"lambda: bool(atexit.register(subprocess.Popen(['sleep', '600']).{hook}))"
-    check(f"import atexit; treadle.get(far({start}).remote())", status)
+    check(f"import atexit; treadle.get(far({start}).remote()); {ending}", 75)
 
 
 def test_the_file_of_a_left_thread_counts_once_that_has_ended(tmp_path):

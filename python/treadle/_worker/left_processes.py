@@ -2,13 +2,11 @@
 
 from __future__ import annotations
 
-import atexit
 import contextlib
 import functools
 import os
 import sys
 from collections.abc import Container
-from types import MethodType
 from typing import Any
 
 from treadle import _native
@@ -16,14 +14,13 @@ from treadle._process_names import name_processes, start_of_process
 from treadle._worker import descendants
 from treadle._worker.left_threads import listed, process_pools
 
-# The ids and names of those that count, and the ids of those that the program would kill as it exits.
-_Listing = tuple[list[tuple[int, str]], list[int]]
-_KILLS = ("BaseProcess.terminate", "BaseProcess.kill", "Popen.terminate", "Popen.kill")
+# The ids and names of those that count.
+_Listing = list[tuple[int, str]]
 
 # The pid and the start of each process that has been judged, with whether a finished task has left it.
 _seen: dict[tuple[int, float], bool] = {}
 _judged_family: dict[int, list[int]] = {}
-_left: _Listing = [], []
+_left: _Listing = []
 # This is kept only in an async actor, whose calls all have the same thread.
 _children_of_calls: dict[str, set[int]] | None = None
 
@@ -77,11 +74,10 @@ def _judge_processes(has_finished: bool, only: Container[int] | None) -> _Listin
     global _seen
     waited_for, processes = _children_that_python_waits_for(), _with_starts(descendants.of_this_worker())
     _seen = {it: _seen.get(it, has_finished) for it in processes if it in _seen or only is None or it[0] in only}
-    excused = _children_that_are_killed_at_exit() if processes else []
-    pids = [pid for (pid, _), counts in _seen.items() if counts and pid not in excused]
+    pids = [pid for (pid, _), counts in _seen.items() if counts]
     if pids and descendants.may_have_a_pool(os.getpid()):
         pids = [pid for pid in pids if pid in waited_for or not descendants.is_in_a_pool(pid)]
-    return [(pid, name_processes([pid])) for pid in pids], [pid for pid, _ in processes if pid in excused]
+    return [(pid, name_processes([pid])) for pid in pids]
 
 
 def _children_that_python_waits_for() -> set[int]:
@@ -92,25 +88,3 @@ def _children_that_python_waits_for() -> set[int]:
     managed |= {id(child) for pool in process_pools() for child in list(pool.processes.values())}
     started = (child._popen for child in children if id(child) not in managed)
     return {process.pid for process in started if process}
-
-
-def _children_that_are_killed_at_exit() -> list[int]:
-    hooks = _ExitHooks()
-    atexit.unregister(hooks)  # type: ignore[arg-type]
-    kills = [it for it in hooks.found if type(it) is MethodType and getattr(it, "__qualname__", None) in _KILLS]
-    # A `Process` that has been closed refuses to give its id.
-    started = [vars(kill.__self__).get("_popen", kill.__self__) for kill in kills]
-    return [process.pid for process in started if process and process.returncode is None]
-
-
-class _ExitHooks:
-    """`atexit` lists its functions to nobody, but compares each with what it is asked to remove."""
-
-    def __init__(self) -> None:
-        self.found: list[object] = []
-
-    def __eq__(self, hook: object) -> bool:
-        self.found.append(hook)
-        return False
-
-    __hash__ = object.__hash__

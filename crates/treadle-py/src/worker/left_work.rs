@@ -9,7 +9,7 @@ use std::time::Duration;
 use std::{fs, process};
 
 use pyo3::prelude::*;
-use treadle_core::protocol::ids::{AttemptId, RecordId};
+use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::message::LeftRunning;
 use treadle_core::protocol::time::Time;
 
@@ -53,12 +53,10 @@ pub struct EndedTask {
     pub has_finished: bool,
     /// This is false for an actor, whose threads are meant to end with it.
     pub has_threads: bool,
-    /// This is set if the task has made an actor.
-    pub constructor: Option<AttemptId>,
 }
 
 pub fn on_task_ended(py: Python<'_>, session: &Session, ended: EndedTask) -> PyResult<()> {
-    let EndedTask { task, began, took, has_finished, has_threads, constructor } = ended;
+    let EndedTask { task, began, took, has_finished, has_threads } = ended;
     let has_left_work =
         || lock(&LAST).as_ref().is_some_and(|it| !it.left.processes.is_empty() || !it.left.threads.is_empty());
     let may_have_changed =
@@ -84,16 +82,10 @@ pub fn on_task_ended(py: Python<'_>, session: &Session, ended: EndedTask) -> PyR
             } else {
                 hooks::call(py, "left_processes", (has_finished,))
             };
-            (left.processes, left.excused) = listing?.extract()?;
+            left.processes = listing?.extract()?;
         }
         if has_threads || !left.threads.is_empty() {
             left.threads = hooks::call(py, "left_threads", (has_finished && has_threads,))?.extract()?;
-        }
-        if constructor.is_some() {
-            let earlier = lock(&LAST).clone().unwrap_or_default().left.processes;
-            left.of_constructor =
-                left.processes.iter().map(|it| it.0).filter(|pid| earlier.iter().all(|it| it.0 != *pid)).collect();
-            left.constructor = constructor.filter(|_| !left.of_constructor.is_empty());
         }
         if !is_beside_others {
             (look.faults_of_children, look.last_pid) = (faults_of_children, last_pid);

@@ -233,9 +233,4 @@ pub struct LeftRunning {
     pub worker: u32,
     pub processes: Vec<(u32, String)>,
     pub threads: Vec<(u32, String)>,
-    /// The processes that the program itself would kill as it exits.
-    pub excused: Vec<u32>,
-    /// The run of the actor's constructor, if that has left processes, and which those are.
-    pub constructor: Option<AttemptId>,
-    pub of_constructor: Vec<u32>,
 }

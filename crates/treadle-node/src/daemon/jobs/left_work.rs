@@ -1,7 +1,5 @@
 //! Follows the processes and threads that one worker's finished tasks have left running, until they end by themselves.
 
-use serde::{Deserialize, Serialize};
-use treadle_core::protocol::ids::AttemptId;
 use treadle_core::protocol::message::LeftRunning;
 use treadle_core::protocol::time::Time;
 
@@ -9,13 +7,6 @@ use crate::daemon::descendants;
 use crate::processes::{Process, is_dying};
 
 const MOST_NAMED: usize = 5;
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Work {
-    pub names: String,
-    /// The run of an actor's constructor that started all of it. A later run starts it again.
-    pub constructor: Option<AttemptId>,
-}
 
 /// The processes that a zygote has killed with a worker.
 #[derive(Debug, Default)]
@@ -27,7 +18,7 @@ pub struct Killed {
 
 #[derive(Debug, Default)]
 pub struct LeftWork {
-    announced: LeftRunning,
+    worker: u32,
     running: Vec<Item>,
     /// All of it is killed by something other than the zygote, whose report will therefore not name it.
     pub is_doomed: bool,
@@ -38,7 +29,6 @@ struct Item {
     process: Process,
     name: String,
     is_thread: bool,
-    is_of_constructor: bool,
 }
 
 impl LeftWork {
@@ -48,9 +38,8 @@ impl LeftWork {
             process: Process::running(*pid).unwrap_or(Process { pid: *pid, started: 0 }),
             name: name.clone(),
             is_thread,
-            is_of_constructor: left.of_constructor.contains(pid),
         };
-        (self.announced, self.running) = (left.clone(), all.map(item).collect());
+        (self.worker, self.running) = (left.worker, all.map(item).collect());
         self.forget_ended();
     }
 
@@ -58,13 +47,12 @@ impl LeftWork {
     pub fn forget_ended(&mut self) {
         let (mut running, ended): (Vec<_>, Vec<_>) =
             self.running.iter().cloned().partition(|it| it.process.is_running());
-        let worker = self.announced.worker;
+        let worker = self.worker;
         if let Some(first) = ended.iter().min_by_key(|it| it.process.started) {
-            let is_of_constructor = ended.iter().all(|it| it.is_of_constructor);
             // A launcher's work goes on in its orphans.
             for (process, name) in descendants::orphans_of(worker) {
                 if process.started >= first.process.started && running.iter().all(|it| it.process != process) {
-                    running.push(Item { process, name, is_thread: false, is_of_constructor });
+                    running.push(Item { process, name, is_thread: false });
                 }
             }
             if !self.is_doomed && !descendants::is_halted(worker) && !is_dying(worker) {
@@ -73,24 +61,22 @@ impl LeftWork {
         }
     }
 
-    pub fn running(&self) -> Option<Work> {
-        self.describe(self.running.iter())
+    pub fn running(&self) -> Option<String> {
+        name(self.running.iter())
     }
 
-    /// Returns what has died with the worker.
-    pub fn lost(&self, killed: Killed, was_cut_short: impl Fn(Time) -> bool) -> Option<Work> {
-        let is_known =
-            |pid| self.announced.excused.contains(&pid) || self.running.iter().any(|it| it.process.pid == pid);
+    /// Names what has died with the worker.
+    pub fn lost(&self, killed: Killed, was_cut_short: impl Fn(Time) -> bool) -> Option<String> {
+        let is_known = |pid| self.running.iter().any(|it| it.process.pid == pid);
         if killed.processes.iter().any(|&(pid, start)| !is_known(pid) && start.is_some_and(|it| !was_cut_short(it))) {
-            return Some(Work { names: killed.names, constructor: None });
+            return Some(killed.names);
         }
         let was_killed = |item: &Item| killed.processes.iter().any(|&(pid, _)| pid == item.process.pid);
-        self.describe(self.running.iter().filter(|it| self.is_doomed || it.is_thread || was_killed(it)))
+        name(self.running.iter().filter(|it| self.is_doomed || it.is_thread || was_killed(it)))
     }
+}
 
-    fn describe<'a>(&self, mut items: impl Iterator<Item = &'a Item> + Clone) -> Option<Work> {
-        let names = Vec::from_iter(items.clone().take(MOST_NAMED).map(|it| &*it.name));
-        let constructor = self.announced.constructor.filter(|_| items.all(|it| it.is_of_constructor));
-        (!names.is_empty()).then(|| Work { names: names.join(", "), constructor })
-    }
+fn name<'a>(items: impl Iterator<Item = &'a Item>) -> Option<String> {
+    let names = Vec::from_iter(items.take(MOST_NAMED).map(|it| &*it.name));
+    (!names.is_empty()).then(|| names.join(", "))
 }

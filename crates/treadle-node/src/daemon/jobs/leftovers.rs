@@ -20,13 +20,13 @@ use treadle_core::Map;
 use treadle_core::job_history::choose_replicas;
 use treadle_core::node::Event;
 use treadle_core::protocol::frame::Frame;
-use treadle_core::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
+use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::time::Time;
 use treadle_net::loss_notices::{self, LOSS_PREFIX};
 
 use super::copy_search::{find_written, names_of_copies};
-use super::left_work::{Killed, LeftWork, Work};
+use super::left_work::{Killed, LeftWork};
 use super::receipts::Custodian;
 use super::{Config, Context, JobReply, JobRequest, LONGEST_WAIT_FOR_DISK, TIME_FOR_LAST_PUSH, routed};
 use crate::daemon::admin::{self, Request};
@@ -57,18 +57,12 @@ pub enum Lost {
     /// The copies could not be searched.
     Unknown,
     Processes(String),
-    /// Those processes again, if they were no pool, and their tasks had all returned.
-    Work(Work),
+    /// Those processes again, if they were no pool, and their tasks had all returned. Nothing does their work again.
+    Work(String),
     /// Such work that was still running at its node's last word.
-    Running(Work),
+    Running(String),
     /// Nothing is lost, but the files in this folder are not where the driver would look for them.
     Elsewhere(String),
-}
-
-impl Lost {
-    pub fn constructor(&self) -> Option<AttemptId> {
-        if let Self::Work(work) | Self::Running(work) = self { work.constructor } else { None }
-    }
 }
 
 impl Loss {
@@ -100,7 +94,7 @@ impl fmt::Display for Loss {
                 f,
                 "The node at {address} could not search the job's copy of its folder, so files that tasks wrote there may be lost."
             ),
-            Lost::Work(Work { names, .. }) | Lost::Running(Work { names, .. }) => write!(
+            Lost::Work(names) | Lost::Running(names) => write!(
                 f,
                 "What finished tasks had left running at {address} was killed, so its work may be cut short: {names}. Have the \
                  task wait for such a process."
@@ -218,9 +212,6 @@ impl Leftovers {
                 }
                 state.left_by.entry(worker).or_default().replace(left);
             });
-            if let Some((custodian, constructor)) = self.custodian_of_worker(worker).zip(left.constructor) {
-                custodian.note_constructor(constructor);
-            }
             self.send_statement_for(worker).await;
         }
         if frame.reports_a_halt() {
@@ -261,12 +252,10 @@ impl Leftovers {
         self.state.borrow().left_by.values().any(|it| it.running().is_some())
     }
 
-    pub(super) fn running_work(&self, job: JobId) -> impl Iterator<Item = Lost> + use<> {
+    pub(super) fn running_work(&self, job: JobId) -> Option<Lost> {
         let state = self.state.borrow();
-        let of_job = state.left_by.iter().filter(|(worker, _)| state.job_of_worker.get(worker) == Some(&job));
-        // One example is enough, apart from what restarts may make good.
-        let running = of_job.filter_map(|(_, work)| work.running());
-        Map::from_iter(running.map(|it| (it.constructor, it))).into_values().map(Lost::Running)
+        let mut of_job = state.left_by.iter().filter(|(worker, _)| state.job_of_worker.get(worker) == Some(&job));
+        of_job.find_map(|(_, work)| work.running()).map(Lost::Running)
     }
 
     pub fn workers(&self) -> Vec<OwnerId> {
@@ -285,8 +274,7 @@ impl Leftovers {
 
     pub fn keep(&self, loss: Loss) {
         self.state.send_modify(|state| {
-            let kind = |it: &Loss| (it.job, discriminant(&it.what), it.what.constructor());
-            let is_alike = |it: &&Loss| kind(it) == kind(&loss);
+            let is_alike = |it: &&Loss| it.job == loss.job && discriminant(&it.what) == discriminant(&loss.what);
             if state.losses.iter().filter(is_alike).count() < MOST_KEPT_OF_A_KIND {
                 state.losses.push_front(loss);
                 state.losses.truncate(MOST_KEPT);

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use treadle_core::Map;
-use treadle_core::protocol::ids::{Attempt, AttemptId, JobId, NodeId, RecordId};
+use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::time::Time;
 
@@ -37,8 +37,6 @@ pub struct Statement {
     pub node: NodeId,
     pub made_at: Time,
     pub losses: Vec<Loss>,
-    /// The actors that have restarted there, and whose constructors have left processes again.
-    pub restarts: Vec<AttemptId>,
     /// The job's workers there have ended, and its copies have been searched since.
     pub is_final: bool,
 }
@@ -52,16 +50,14 @@ pub struct Custodian {
     /// This stays locked until its findings have been sent.
     search: tokio::sync::Mutex<CopySearch>,
     at_risk: Mutex<Option<Lost>>,
-    restarts: Mutex<Map<RecordId, AttemptId>>,
     /// A search is taking so long that results have stopped waiting for it.
     is_overdue: AtomicBool,
 }
 
 impl Custodian {
     pub fn new(context: &Arc<Context>, command: JobId, job: JobId) -> Arc<Self> {
-        let (search, at_risk, restarts, is_overdue) = Default::default();
-        let custodian =
-            Arc::new(Self { context: context.clone(), command, job, search, at_risk, restarts, is_overdue });
+        let (search, at_risk, is_overdue) = Default::default();
+        let custodian = Arc::new(Self { context: context.clone(), command, job, search, at_risk, is_overdue });
         tokio::spawn(Self::watch_for_removal(Arc::downgrade(&custodian)));
         custodian
     }
@@ -128,12 +124,6 @@ impl Custodian {
         found
     }
 
-    pub fn note_constructor(&self, run: AttemptId) {
-        if run.attempt > Attempt::default() {
-            lock(&self.restarts).entry(run.record).and_modify(|it| *it = run.max(*it)).or_insert(run);
-        }
-    }
-
     pub fn statement(&self, is_final: bool) -> Statement {
         let (&Self { command, job, .. }, leftovers) = (self, &self.context.jobs.leftovers);
         // The lock keeps the order of the times the same as that of the contents.
@@ -141,16 +131,7 @@ impl Custodian {
         let mut losses = leftovers.recorded(&[job]);
         losses.extend(at_risk.clone().filter(|_| !is_final).map(|what| leftovers.loss(job, what)));
         losses.extend(leftovers.running_work(job).map(|what| leftovers.loss(job, what)));
-        let restarts = lock(&self.restarts).values().copied().collect();
-        Statement {
-            command,
-            job,
-            node: self.context.member.id,
-            made_at: treadle_net::now(),
-            losses,
-            restarts,
-            is_final,
-        }
+        Statement { command, job, node: self.context.member.id, made_at: treadle_net::now(), losses, is_final }
     }
 
     /// The channel delivers the statement even after this has stopped waiting.
@@ -203,12 +184,6 @@ impl Receipts {
                     };
                     losses.extend(statement.losses.iter().filter(stands).cloned());
                 }
-                let is_repeated = |run: AttemptId| {
-                    all.values()
-                        .flat_map(|it| &it.restarts)
-                        .any(|it| it.record == run.record && it.attempt > run.attempt)
-                };
-                losses.retain(|loss| !loss.what.constructor().is_some_and(is_repeated));
                 return losses;
             }
         }

@@ -11,7 +11,7 @@ use pyo3::types::{PyList, PyTuple, PyType};
 use smallvec::{SmallVec, smallvec};
 use treadle_core::owner::{Ending, Output, Owner};
 use treadle_core::protocol::effects::SideEffect;
-use treadle_core::protocol::ids::{AttemptId, RecordId};
+use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::wire::{self, Blob};
 
@@ -115,14 +115,12 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         task.session.with(Owner::announce_leftover_thread)?;
     }
     let has_finished = matches!(ending, Ending::Returned(_) | Ending::Raised { .. });
-    let has_made_actor = task.template.kind == Kind::Actor && matches!(ending, Ending::Returned(_));
     let ended = left_work::EndedTask {
         task: task.record,
         began: lock(&task.started).unwrap_or(now),
         took,
         has_finished,
         has_threads: has_other_threads,
-        constructor: has_made_actor.then_some(AttemptId { record: task.record, attempt: task.attempt }),
     };
     // A task may leave no descriptor free, and its result must not fail for that. The zygote still sees its processes.
     _ = left_work::on_task_ended(py, &task.session, ended);
