@@ -7,10 +7,11 @@ program wants cannot be known. What a task's own `runtime_env` sends is meant to
 from __future__ import annotations
 
 import io
+import os
 import sys
 import zlib
 from collections.abc import Iterable, Mapping, Sequence
-from importlib.machinery import ModuleSpec, PathFinder
+from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec, PathFinder
 from types import ModuleType
 from typing import TYPE_CHECKING
 
@@ -22,23 +23,28 @@ if TYPE_CHECKING:
 # Each is the path of a module in an archive, with the file that the driver has imported under that module's name.
 Namesakes = tuple[tuple[str, str], ...]
 
-# For the source of each of the job's archives, the name of each module in it, with its path and its checksum.
-_sent: dict[str, dict[str, tuple[str, int]]] = {}
+# For the source of each of the job's archives, the name of each module in it, with its path there, the file that
+# it was packed from, and its checksum.
+_sent: dict[str, dict[str, tuple[str, str, int]]] = {}
 _checksums: dict[str, int | None] = {}
 
 
 def note_sent(archives: Iterable[PackedArchive]) -> None:
     """A wheel chooses a library's version for the workers, as the field `pip` does."""
     global _sent, _checksums
-    _sent, _checksums = {str(it.source): _modules_in(it.archive) for it in archives if it.source.suffix != ".whl"}, {}
+    _sent, _checksums = {str(it.source): _modules_in(it) for it in archives if it.source.suffix != ".whl"}, {}
 
 
-def _modules_in(archive: bytes) -> dict[str, tuple[str, int]]:
+def _modules_in(packed: PackedArchive) -> dict[str, tuple[str, str, int]]:
     import zipfile
 
-    with zipfile.ZipFile(io.BytesIO(archive)) as opened:
+    with zipfile.ZipFile(io.BytesIO(packed.archive)) as opened:
         files = sorted((it.filename, it.CRC) for it in opened.infolist() if it.filename.endswith(".py"))
-    modules = {path[:-3].removesuffix("/__init__").replace("/", "."): (path, checksum) for path, checksum in files}
+    top = str(packed.source) if packed.is_working_dir else os.path.dirname(str(packed.source))
+    modules = {
+        path[:-3].removesuffix("/__init__").replace("/", "."): (path, os.path.join(top, path), checksum)
+        for path, checksum in files
+    }
     # The script travels by value. Libraries import the standard modules, whether or not the program means them.
     exempt = {"__main__", *sys.stdlib_module_names}
     return {name: module for name, module in modules.items() if name.partition(".")[0] not in exempt}
@@ -47,17 +53,35 @@ def _modules_in(archive: bytes) -> dict[str, tuple[str, int]]:
 def find(source: str) -> Namesakes:
     sent, found = _sent.get(source, {}), []
     for name in sent.keys() & sys.modules.keys():
-        (path, checksum), file = sent[name], _file_of(sys.modules.get(name))
+        (path, original, checksum), file = sent[name], _file_imported_as(name)
         # The very file that was sent may have been edited since.
-        if file and not f"{file}/".startswith(f"{source}/") and _checksum_of(file) not in (checksum, None):
+        if (
+            file
+            and os.path.normpath(code := _source_of(file)) != original
+            and _checksum_of(code) not in (checksum, None)
+        ):
             found.append((path, file))
     return tuple(sorted(found))
 
 
-def _file_of(module: object) -> str | None:
-    """A lazy module would be loaded by any ordinary look at it."""
-    members = ModuleType.__getattribute__(module, "__dict__") if isinstance(module, ModuleType) else {}
-    return file if isinstance(file := members.get("__file__"), str) else None
+def _file_imported_as(name: str) -> str | None:
+    if (module := sys.modules.get(name)) is None:
+        return None
+    # A lazy module would be loaded by any ordinary look at it, and a proxy would pass `isinstance`.
+    if issubclass(type(module), ModuleType):
+        members = ModuleType.__getattribute__(module, "__dict__")
+        if members.get("__name__") == name:
+            return file if isinstance(file := members.get("__file__"), str) else None
+    # A module that has put a proxy or another module in its place has left no word of its own file.
+    *parents, last = name.split(".")
+    spec = PathFinder.find_spec(last, [os.path.join(entry, *parents) for entry in sys.path if isinstance(entry, str)])
+    return spec.origin if spec else None
+
+
+def _source_of(file: str) -> str:
+    """Cython and mypyc leave a module's source beside what they have compiled."""
+    source = next((file.removesuffix(it) + ".py" for it in EXTENSION_SUFFIXES if file.endswith(it)), None)
+    return source if source and os.path.exists(source) else file
 
 
 def _checksum_of(file: str) -> int | None:

@@ -1,0 +1,54 @@
+"""A sent module is refused only if the driver has imported other code under its name."""
+
+import os
+import subprocess
+import sys
+from importlib.machinery import EXTENSION_SUFFIXES
+
+import pytest
+
+pytestmark = pytest.mark.treadle_only("Ray runs whichever module it finds")
+
+RATE = "def rate(): return 2\n"
+MODULES = {
+    "alias": "import sys, prices; sys.modules[__name__] = prices",
+    "proxy": RATE
+    + "import sys, weakref; kept = sys.modules[__name__]; sys.modules[__name__] = weakref.proxy(kept); sys.kept = kept",
+    "compiled": RATE + f"__file__ = __file__.removesuffix('.py') + '{EXTENSION_SUFFIXES[0]}'",
+}
+
+
+@pytest.fixture
+def rate_after(shared_cluster, tmp_path):
+    def run(files, steps):
+        for name, text in files.items():
+            (tmp_path / name).parent.mkdir(exist_ok=True)
+            (tmp_path / name).write_text(text)
+        program = f"""if True:
+            import os, sys
+            from treadle import exceptions, get, init, remote
+            {steps}
+            try:
+                print(get(remote(lambda: __import__("rates").rate()).remote()))
+            except exceptions.RuntimeEnvSetupError as error:
+                print("refused" if "has imported rates" in str(error) else error)
+        """
+        variables = os.environ | {"TREADLE_ADDRESS": shared_cluster.address}
+        return subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path, env=variables, text=True).strip()
+
+    return run
+
+
+@pytest.mark.parametrize(("change", "expected"), [("", "2"), ("\nchanged = True", "refused")], ids=["equal", "other"])
+@pytest.mark.parametrize("kind", MODULES)
+def test_a_module_is_compared_by_its_own_source(kind, change, expected, rate_after):
+    files = {"prices.py": RATE, "rates.py": MODULES[kind], "sent/rates.py": MODULES[kind] + change}
+    compiles = f"open('rates{EXTENSION_SUFFIXES[0]}', 'w').close(); " if kind == "compiled" else ""
+    steps = f"import rates; {compiles}init(runtime_env=dict(py_modules=['sent/rates.py', 'prices.py']))"
+    assert rate_after(files, steps) == expected
+
+
+@pytest.mark.parametrize(("order", "expected"), [(1, "2"), (-1, "refused")], ids=["before init", "after init"])
+def test_a_task_does_not_take_the_top_module_for_that_of_a_subfolder(order, expected, rate_after):
+    steps = ["sys.path.insert(0, os.path.abspath('eu')); import rates", "init(runtime_env={'working_dir': '.'})"]
+    assert rate_after({"rates.py": "def rate(): return 1", "eu/rates.py": RATE}, "; ".join(steps[::order])) == expected
