@@ -16,6 +16,8 @@ nothing while calls overlapped.
 
 Whatever ends is replaced by what it has left. A left thread announces a thread as it starts it, the node looks for a process's orphans, and it searches
 for files before it takes its word back. Unfinished futures count. A call that overlaps others lists its own children and the orphans since its start.
+Executors are followed where they make a work item: following `submit` missed unused pools, process pools and a method that was bound before. What a left
+future starts is left too, whichever task is running.
 
 **Still open:** a process that a thread starts after the last result, and a daemon's or an actor's thread's file, if the node crashes. A node that watched for
 these could not tell them from those of a running task, whose loss must cost only time. A `daemon=True` child beside a queue still passes for a pool's.
@@ -23,7 +25,8 @@ Python kills it at exit too, and counting it would fail every job with a library
 
 ## The cost
 
-A worker scans its objects once when it first keeps a thread pool, and then notes each future and each new thread. A job that abandons work in an executor gets 75.
+A worker scans its objects once when it first keeps a thread pool, and then notes each future and each new thread. A job that abandons work in an executor gets 75. So does one whose daemon thread
+only polls through an executor, which looks the same as an upload that Python would wait for.
 
 ## The test
 

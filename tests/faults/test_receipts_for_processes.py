@@ -191,6 +191,35 @@ give = lambda: setattr(sys, "work", sys.pool.submit(exec, wait))
     check(HANDING_ON + program, status)
 
 
+@pytest.mark.parametrize("kind", ["Thread", "Process"])
+def test_what_a_left_thread_gives_to_an_unused_executor_counts(kind, check):
+    program = f"""
+def start():
+    submit = sys.submit = futures.{kind}PoolExecutor(1).submit
+    (thread := threading.Thread(target=lambda: (wait_for("go"), submit(time.sleep, 600)))).start()
+    return thread.native_id
+thread = treadle.get(far(start).remote())
+touch("go")
+wait_for_end(thread)
+time.sleep(1)  # Nothing shows that the node has seen the thread end. The job must fail even if it has not.
+"""
+    check(HANDING_ON + program, 75)
+
+
+def test_the_second_stage_of_left_work_counts_beside_a_task_that_is_cut_short(check):
+    program = """
+def start():
+    sys.pool = futures.ThreadPoolExecutor(1)
+    sys.pool.submit(lambda: (wait_for("go"), sys.pool.submit(lambda: (touch("began"), forever()))))
+treadle.get(far(start).remote())
+other = far(lambda: (touch("go"), wait_for("never"))).remote()
+wait_for("began")
+treadle.cancel(other)
+treadle.wait([other])
+"""
+    check(HANDING_ON + program, 75)
+
+
 @pytest.mark.parametrize("prefix", ["", "async "])
 @pytest.mark.parametrize("upload", ["child", "orphan"])
 def test_the_process_of_a_call_counts_although_another_call_goes_on(prefix, upload, check):

@@ -8,9 +8,11 @@ from __future__ import annotations
 import contextlib
 import functools
 import gc
+import importlib
 import os
 import sys
 import threading
+import traceback
 import weakref
 from typing import TYPE_CHECKING, Any
 
@@ -31,10 +33,12 @@ _worker = 0
 # This task stays the current one for a moment after its threads have been judged.
 _judged_task: str | None = None
 _awaited_timers: weakref.WeakSet[threading.Timer] = weakref.WeakSet()
-# The unfinished work that thread pools were given since the last task ended.
+# The unfinished work that executors were given since the last task ended.
 _new_futures: set[Future[Any]] = set()
 _judged_futures: weakref.WeakSet[Future[Any]] = weakref.WeakSet()
 _left_futures: set[Future[Any]] = set()
+# The modules whose executors report the work that they are given.
+_followed: set[str] = set()
 
 
 def left_threads(has_finished: bool | None) -> list[tuple[int, str]]:
@@ -57,8 +61,7 @@ def _judge_new_work(has_finished: bool) -> None:
     _judged_task = _current_task()
     if has_finished:
         _follow_threads()
-        if any(thread.is_alive() for thread in listed(_THREAD_POOLS, "_threads_queues")):
-            _follow_thread_pools()
+        _follow_executors()
     for thread in threading.enumerate():
         if thread is not threading.main_thread():
             vars(thread).setdefault(_IS_LEFT, has_finished)
@@ -94,9 +97,22 @@ def _await_if_cancelled_timer(thread: threading.Thread) -> None:
 def _works_for_a_finished_task() -> bool:
     """A thread that holds no work of its own may be serving the task that runs now."""
     thread = threading.current_thread()
-    if not vars(thread).get(_IS_LEFT) or os.getpid() != _worker:
+    if os.getpid() != _worker:
         return False
-    return _holds_work(thread) or (current.actor is None and _current_task() in (None, _judged_task))
+    if vars(thread).get(_IS_LEFT) and (
+        _holds_work(thread) or (current.actor is None and _current_task() in (None, _judged_task))
+    ):
+        return True
+    return _runs_a_left_future()
+
+
+def _runs_a_left_future() -> bool:
+    """Only its stack says which work a pool's thread is doing."""
+    if not _left_futures or _THREAD_POOLS not in _followed:
+        return False
+    run = sys.modules[_THREAD_POOLS]._WorkItem.run.__code__
+    items = (frame.f_locals.get("self") for frame, _ in traceback.walk_stack(sys._getframe(1)) if frame.f_code is run)
+    return any(getattr(item, "future", None) in _left_futures for item in items)
 
 
 @functools.cache
@@ -115,28 +131,40 @@ def _follow_threads() -> None:
     threading.Thread.start = start_and_tell  # type: ignore[method-assign,assignment]
 
 
-@functools.cache
-def _follow_thread_pools() -> None:
-    module = sys.modules[_THREAD_POOLS]
-    submit = module.ThreadPoolExecutor.submit
+def _follow_executors() -> None:
+    if _THREAD_POOLS not in _followed:
+        has_pool = any(thread.is_alive() for thread in listed(_THREAD_POOLS, "_threads_queues"))
+        # A left thread may be the first to use a pool.
+        if has_pool or any(_holds_work(it) for it in threading.enumerate() if it is not threading.main_thread()):
+            kind = _follow_work_items(_THREAD_POOLS)
+            # A thread pool has no list of the work that it was given before.
+            for item in gc.get_referrers(kind) if has_pool else ():
+                if type(item) is kind and hasattr(item, "future"):
+                    _note_new(item.future)
+    for module in _PROCESS_POOLS:
+        if module not in _followed and hasattr(sys.modules.get(module), "_WorkItem"):
+            _follow_work_items(module)
 
-    @functools.wraps(submit)
-    def submit_and_note(*args: Any, **kwargs: Any) -> Future[Any]:
-        future: Future[Any] = submit(*args, **kwargs)
+
+def _follow_work_items(module: str) -> Any:
+    """Returns their class. Replacing `submit` would miss the calls of one that was bound before."""
+    kind = importlib.import_module(module)._WorkItem
+    make = kind.__init__
+
+    @functools.wraps(make)
+    def make_and_note(item: Any, /, *args: Any, **kwargs: Any) -> None:
+        make(item, *args, **kwargs)
         if _works_for_a_finished_task():
             was_idle = not _left_futures
-            _leave(future)
+            _leave(item.future)
             if was_idle:
                 _tell_node()
         else:
-            _note_new(future)
-        return future
-
-    module.ThreadPoolExecutor.submit = submit_and_note
-    # A pool has no list of the work that it was given before.
-    for item in gc.get_referrers(module._WorkItem):
-        if type(item) is module._WorkItem and hasattr(item, "future"):
             _note_new(item.future)
+
+    kind.__init__ = make_and_note
+    _followed.add(module)
+    return kind
 
 
 def _note_new(future: Future[Any]) -> None:
