@@ -14,10 +14,13 @@ A builtin that came first was taken for the author of the pickling, for its `__g
 
 `_pickled_by` follows pickle's own precedence of hooks.
 
+That alone skipped the repairs for a mixin whose `__reduce_ex__` only calls `super()`, so a `Decimal` lost its attributes. Found by a black-box
+test of values. A pickle that equals the builtin base's own is now repaired as that one is.
+
 ## The cost
 
-None.
+Such a mixin's hook is called twice.
 
 ## The test
 
-`tests/serialization/test_generated_bases.py` tries each hook, before and after each base.
+`tests/serialization/test_generated_bases.py` tries each hook, before and after each base, and a hook that calls `super()`.

@@ -130,6 +130,23 @@ def test_a_mixins_pickling_is_obeyed_wherever_pickle_obeys_it(base):
     assert_arrive(kept, look)
 
 
+@pytest.mark.parametrize("base", ARGUMENTS)
+def test_a_mixin_that_passes_pickling_on_changes_nothing(base):
+    class Guarded:
+        currency = "USD"
+
+        def __reduce_ex__(self, protocol):
+            return super().__reduce_ex__(protocol)
+
+    class Cents(int, Guarded):
+        def __new__(cls, whole):
+            return super().__new__(cls, whole * 100)
+
+    amount = type("Amount", (base, Guarded), {})(*ARGUMENTS[base])
+    amount.currency = "EUR"
+    assert_arrive({"amount": amount, "cents": Cents(3)}, lambda it: (it.currency, repr(it)))
+
+
 def ordered(base, constructor, has_state, members):
     def new(kind, members=()):
         value = base.__new__(kind, members)

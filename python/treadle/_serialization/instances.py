@@ -29,10 +29,12 @@ _STATE_HOOKS = frozenset({"__getstate__", "__setstate__"})
 _HOOKS = _STATE_HOOKS | {"__reduce_ex__", "__reduce__"}
 _BY_PRECEDENCE = ("__reduce_ex__", "__reduce__", "__getnewargs_ex__", "__getnewargs__")
 _MAKING_HOOKS = frozenset(_BY_PRECEDENCE)
+_FIRST_HOOK = frozenset(_BY_PRECEDENCE[:1])
 _STANDARD = FORGETFUL | {"builtins"}
 # Pickle passes a container's items through these.
 _CHANNELS = frozenset({"__new__", "__setitem__", "__iter__", "items", "append", "extend"})
 _CONTAINERS = (object, set, deque, OrderedDict, defaultdict, Counter)
+_FindAuthor = Callable[[type, frozenset[str]], Any]
 _names_in_libraries: weakref.WeakKeyDictionary[type, frozenset[object]] = weakref.WeakKeyDictionary()
 
 
@@ -47,7 +49,7 @@ def may_lose_state(kind: Any) -> bool:
 
 
 def has_optional_parts(kind: type) -> bool:
-    return _is_forgetful_subclass(kind) or _extends_a_library(kind) or _may_change_contents(kind)
+    return _is_forgetful_subclass(kind) or _extends_a_library(kind) or _may_change_contents(kind) or _may_pass_on(kind)
 
 
 def reduce(value: Any, may_send: Callable[[object], bool]) -> Any:
@@ -55,16 +57,17 @@ def reduce(value: Any, may_send: Callable[[object], bool]) -> Any:
     numpy: Any = sys.modules.get("numpy")
     if issubclass(kind := type(value), getattr(numpy, "ndarray", ())):
         return _reduce_array(numpy, value, may_send)
-    if _is_forgetful_subclass(kind):
+    by = _author if _may_pass_on(kind) and _passes_on(value) else _pickled_by
+    if _is_forgetful_subclass(kind, by):
         reduced = _reduce_with_class(numpy, value) or value.__reduce_ex__(_PROTOCOL)
         reduced = _with_attributes(reduced, _attributes.of(value), may_send)
     elif _extends_a_library(kind):
         reduced = _with_added_attributes(value, may_send)
-    elif _may_change_slots(kind):
+    elif _may_change_slots(kind, by):
         reduced = _with_attributes(value.__reduce_ex__(_PROTOCOL), _attributes.of(value), lambda _: True)
     else:
         reduced = value.__reduce_ex__(_PROTOCOL)
-    return _with_exact_contents(value, reduced, may_send) if _may_change_contents(kind) else reduced
+    return _with_exact_contents(value, reduced, may_send) if _may_change_contents(kind, by) else reduced
 
 
 def _is_plain(kind: Any) -> bool:
@@ -89,23 +92,48 @@ def _pickled_by(kind: type, hooks: frozenset[str]) -> Any:
     return first if package_of(called) in _STANDARD else called
 
 
-def _is_forgetful_subclass(kind: type) -> bool:
-    return package_of(kind) not in FORGETFUL and package_of(_pickled_by(kind, _HOOKS)) in FORGETFUL
+def _may_pass_on(kind: Any) -> bool:
+    """Whether only a mixin's `__reduce_ex__` keeps a builtin base's pickle from being repaired."""
+    return (
+        type(kind.__reduce_ex__) is FunctionType
+        and not issubclass(kind, enum.Enum)
+        and package_of(_author(kind, _FIRST_HOOK)) not in _STANDARD
+        and package_of(_pickled_by(kind, _MAKING_HOOKS - _FIRST_HOOK)) in _STANDARD
+        and any(test(kind, _author) for test in (_is_forgetful_subclass, _may_change_slots, _may_change_contents))
+    )
 
 
-def _may_change_slots(kind: Any) -> bool:
+def _passes_on(value: Any) -> bool:
+    """Whether the value's `__reduce_ex__` returns just what that of its builtin base does."""
+
+    def parts(reduced: Any) -> object:
+        make, arguments, state, items, pairs, set_state = _padded(reduced)
+        arguments = [repr(it) if type(it) in (float, complex) else it for it in arguments]  # NaN equals nothing.
+        return make, arguments, state, list(items or ()), list(pairs or ()), set_state
+
+    base: Any = next(it for it in type(value).__mro__ if "__reduce_ex__" in vars(it) and package_of(it) in _STANDARD)
+    with contextlib.suppress(Exception):  # The base may refuse the value, and not all parts can be compared.
+        return parts(value.__reduce_ex__(_PROTOCOL)) == parts(base.__reduce_ex__(value, _PROTOCOL))
+    return False
+
+
+def _is_forgetful_subclass(kind: type, by: _FindAuthor = _pickled_by) -> bool:
+    return package_of(kind) not in FORGETFUL and package_of(by(kind, _HOOKS)) in FORGETFUL
+
+
+def _may_change_slots(kind: Any, by: _FindAuthor = _pickled_by) -> bool:
     """Pickle assigns slots through the class's own `__setattr__`."""
     return (
         type(kind.__setattr__) is FunctionType
         and hasattr(kind, "__slots__")
-        and _pickled_by(kind, _HOOKS) in (object, set, frozenset)
+        and by(kind, _HOOKS) in (object, set, frozenset)
     )
 
 
-def _may_change_contents(kind: Any) -> bool:
+def _may_change_contents(kind: Any, by: _FindAuthor = _pickled_by) -> bool:
     """Whether pickle would pass a builtin base's contents through methods that were not written for that."""
     if issubclass(kind, dict | list | set | deque):
-        if (author := _pickled_by(kind, _MAKING_HOOKS)) not in _CONTAINERS:
+        if (author := by(kind, _MAKING_HOOKS)) not in _CONTAINERS:
             return False
         if _may_be_its_own_dict(kind):
             return True
@@ -116,7 +144,7 @@ def _may_change_contents(kind: Any) -> bool:
         )
     if kind.__new__ is object.__new__ or (base := contents.immutable_base(kind)) in (None, kind):
         return False
-    author = _pickled_by(kind, _MAKING_HOOKS)
+    author = by(kind, _MAKING_HOOKS)
     is_named_tuple = base is tuple and getattr(kind.__getnewargs__, "__module__", None) == "collections"
     if author is not base and not (is_named_tuple and "_fields" in vars(author) and _is_plain(kind)):
         return False
