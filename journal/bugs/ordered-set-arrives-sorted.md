@@ -12,12 +12,15 @@ Members were read past the class's `__iter__`, and a result sorted them so that 
 
 ## The fix
 
-A set with an `__iter__` of its own is sent in the order that it shows, and is never sorted.
+A set with an `__iter__` of its own is sent in the order that it shows. It is sorted only if that is the order of the hashes,
+and it has no constructor or no attribute that could record an order. At first such a set was not sorted either, and so was not computed again.
+Found by a black-box test of reruns.
 
 ## The cost
 
-If that order is also the order of the hashes, and the members are not all strings, all integers or all bytes, the result counts as one that cannot be computed again.
+If a set that could record an order shows that of the hashes, and the members are not all strings, all integers or all bytes, the result counts as one that cannot be computed again.
 
 ## The test
 
-`test_an_ordered_set_keeps_its_order` in `tests/serialization/test_generated_bases.py`.
+`test_an_ordered_set_keeps_its_order` in `tests/serialization/test_generated_bases.py`, and
+`tests/fixed_issues/set_with_its_own_iter_is_not_computed_again.py`.

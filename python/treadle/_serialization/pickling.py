@@ -404,7 +404,7 @@ class _ResultPickler(_Pickler):
             match reduced:
                 case (maker, (sets.Members() as members,), *state):
                     if sets.has_own_order(kind):
-                        return maker, (sets.in_own_order(obj, members),), *state
+                        return maker, (sets.in_own_order(obj, members, self._orderer),), *state
                     return maker, (self._orderer.in_order(members),), *state
         return _with_items_as(iter, reduced)
 

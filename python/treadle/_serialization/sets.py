@@ -9,6 +9,7 @@ state, may differ between runs, and is never read. Members that are alike are so
 from __future__ import annotations
 
 import operator
+import threading
 import zlib
 from collections.abc import Callable, Collection, Iterable
 from itertools import chain, count, islice, repeat
@@ -16,6 +17,7 @@ from pickle import PickleBuffer
 from typing import Any, TypeVar
 
 from treadle._native import ObjectRef
+from treadle._serialization import attributes
 from treadle._serialization.canonical_order import canonical_ranks
 from treadle._serialization.rerun_notes import note_unrepeatable
 
@@ -26,6 +28,7 @@ _BREADTH = 512
 # Reducers may make new objects without end. No pickler goes as deep as this.
 _MOST_LINKS = 100_000
 SCALARS = {str, int, float, bytes, bool, type(None)}
+_HOLD_NO_MEMBERS = {*SCALARS, type(threading.Lock()), type(threading.RLock())}
 _COMPARABLE = ({str}, {int}, {bytes})
 
 
@@ -40,13 +43,22 @@ def has_own_order(kind: Any) -> bool:
     return kind.__iter__ not in (set.__iter__, frozenset.__iter__)
 
 
-def in_own_order(value: Any, members: Members) -> list[Any]:
+def in_own_order(value: Any, members: Members, orderer: Orderer) -> list[Any]:
     """Takes a set that `has_own_order`. Its method may only pass on the order of hashes that are addresses."""
     base: Any = set if isinstance(value, set) else frozenset
     is_by_hash = len(members) > 1 and all(map(operator.is_, members, base.__iter__(value)))
     if is_by_hash and set(map(type, members)) not in _COMPARABLE:
+        if not _may_record_order(base, value):
+            return orderer.in_order(members)
         note_unrepeatable()
     return list(members)
+
+
+def _may_record_order(base: Any, value: Any) -> bool:
+    """That takes a constructor, and somewhere to keep it. Such an order can equal that of the hashes by chance."""
+    kind: Any = type(value)
+    has_constructor = kind.__new__ is not base.__new__ or kind.__init__ is not base.__init__
+    return has_constructor and any(type(it) not in _HOLD_NO_MEMBERS for it in attributes.of(value).values())
 
 
 class Orderer:
