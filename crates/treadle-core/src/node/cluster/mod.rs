@@ -556,10 +556,7 @@ impl Cluster {
     }
 
     pub fn on_attached(&mut self, ctx: &mut Context, owner: OwnerId, moves: u32) {
-        if self.peers.membership.was_stopped(owner) {
-            return ctx.emit(Effect::Send { link: owner.into(), frame: Frame::Goodbye });
-        }
-        if ctx.is_dead(owner) {
+        if self.peers.membership.was_stopped(owner) || ctx.is_dead(owner) {
             return self.fence(ctx, owner, owner.into());
         }
         // A connection that a driver abandoned can arrive after the driver has attached to another node.
@@ -576,10 +573,14 @@ impl Cluster {
         }
     }
 
-    /// Tells a process that it has been declared dead. The frame goes on the link that the process used, because no
+    /// Tells a process that it has been stopped or declared dead. The frame goes on the link that the process used, because no
     /// route leads to a dead process.
     pub fn fence(&self, ctx: &mut Context, owner: OwnerId, link: Endpoint) {
-        ctx.emit(Effect::Send { link, frame: Frame::OwnerDied { owner, to: owner.into() } });
+        let frame = match self.peers.membership.was_stopped(owner) {
+            true => Frame::Goodbye,
+            false => Frame::OwnerDied { owner, to: owner.into() },
+        };
+        ctx.emit(Effect::Send { link, frame });
     }
 
     pub fn on_detached(&mut self, owner: OwnerId) {

@@ -155,6 +155,17 @@ fn a_worker_that_is_starting_is_not_gone_but_one_that_was_never_started_is() {
 }
 
 #[test]
+fn a_driver_is_told_of_its_stop_although_news_of_its_death_came_first() {
+    let ((mut ctx, mut cluster), driver) = (cluster_with([]), OwnerId::driver(node(0), 0));
+    cluster.on_attached(&mut ctx, driver, 0);
+    cluster.mark_dead(&mut ctx, driver.into());
+    cluster.stop_job(&mut ctx, JobId { driver });
+    effects(&mut ctx);
+    cluster.fence(&mut ctx, driver, driver.into());
+    assert!(matches!(effects(&mut ctx)[..], [Effect::Send { frame: Frame::Goodbye, .. }]));
+}
+
+#[test]
 fn a_driver_whose_job_was_stopped_is_told_so_when_it_attaches() {
     let ((mut ctx, mut cluster), driver) = (cluster_with([]), OwnerId::driver(node(0), 0));
     cluster.stop_job(&mut ctx, JobId { driver });
