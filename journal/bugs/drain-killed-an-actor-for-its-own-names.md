@@ -17,10 +17,13 @@ A restart or a retry that fails for a taken name runs once more when the earlier
 Waiting at the claim would hang a constructor that catches the error and uses the holder. Giving the name to the new instance would let the old one's tasks
 [find the wrong actor](restart-finds-its-childs-name-taken.md).
 
+At first the wait had no limit, so callers hung if the earlier process had left an endless call. Found by a black-box test of this fix. It now ends after 45 s.
+**Still open:** the last attempt fails if the earlier process stays for longer than that.
+
 ## The cost
 
-The actor's callers wait for as long as the earlier process stays. A restart or a retry whose name belongs to somebody else runs twice before it fails.
+The actor's callers wait for up to 45 s. A restart or a retry whose name belongs to somebody else runs twice before it fails.
 
 ## The test
 
-`tests/faults/test_names_of_earlier_attempts.py`.
+`tests/faults/test_names_of_earlier_attempts.py`, and `tests/fixed_issues/hang/drained_actor_waits_for_ever_for_its_own_childs_name.py`.

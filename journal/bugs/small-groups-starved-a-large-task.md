@@ -20,10 +20,13 @@ Holding groups back for tasks of any size would put each group behind its job's 
 
 Small actors starved large tasks and groups in the same way. An actor now gives way to a task by the same rule, and a group waits for young actors as it does for young bundles.
 
+At first any actor younger than half of the wait was expected to end, so a new lasting one idled its node for as long as the large task had waited. Found by a black-box test of this fix.
+An actor of 10 s now counts as lasting. **Still open** is a stream of actors that each live for longer than that.
+
 ## The cost
 
-A small group or actor can wait for as long again as the large task had. A node with no claim does no more work.
+A small group or actor can wait for as long again as the large task had, but only 10 s for an actor to end. A node with no claim does no more work.
 
 ## The test
 
-`small_groups_that_keep_coming_do_not_starve_a_task_that_needs_their_whole_node` and the two tests after it, among the staged faults. The script that showed it on real processes passed too.
+`small_groups_that_keep_coming_do_not_starve_a_task_that_needs_their_whole_node` and the three tests after it, among the staged faults. The script that showed it on real processes passed too.

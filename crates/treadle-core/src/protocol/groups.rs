@@ -101,8 +101,9 @@ impl Seniority {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vacancy {
     pub free: Resources,
-    pub total: Resources,
-    /// What each task, actor and bundle has, and for how long it has had that.
+    /// The node's resources, less those of the actors that are too old to be expected to end.
+    pub without_lasting_actors: Resources,
+    /// What each task, other actor and bundle has, and for how long it has had that.
     pub held: Vec<(Duration, Resources)>,
     /// What is set aside for each group that does not have all its bundles yet.
     pub claimed: Vec<(Seniority, Resources)>,
@@ -113,13 +114,13 @@ pub struct Vacancy {
 
 impl Vacancy {
     pub fn of_idle_node(resources: &Resources) -> Self {
-        Self { free: resources.clone(), total: resources.clone(), ..Self::default() }
+        Self { free: resources.clone(), without_lasting_actors: resources.clone(), ..Self::default() }
     }
 
     /// What a group may wait for: all that is not expected to stay taken. As for a large task, that is expected of whatever
     /// has been held for half as long as the group has waited. So nothing idles for a group for longer than that had waited.
     pub fn expected(&self, seniority: Seniority, waited: Duration) -> Resources {
-        let mut expected = self.total.clone();
+        let mut expected = self.without_lasting_actors.clone();
         self.held.iter().filter(|(age, _)| *age >= waited / 2).for_each(|(_, it)| expected.subtract(it));
         self.claimed.iter().filter(|(other, _)| *other < seniority).for_each(|(_, it)| expected.subtract(it));
         expected

@@ -267,3 +267,34 @@ fn small_actors_that_keep_coming_do_not_starve_a_large_group() {
         cluster.node(0).is_some_and(|node| node.bundles().count() == 1)
     });
 }
+
+#[test]
+fn a_lasting_actor_does_not_idle_its_node_for_a_large_task_or_group_that_has_waited_long() {
+    for is_group in [false, true] {
+        let mut cluster = Cluster::start(1);
+        let (driver, cpus) = (cluster.driver, |count| Resources::from_amounts([(CPU, count)]));
+        let large = Template { resources: cpus(2.0), ..cluster.template(0, Returns::Fixed(1)) };
+        let constructor = Template { kind: Kind::Actor, retries: 0, resources: cpus(1.0), ..large.clone() };
+        let start_actor = |cluster: &mut Cluster, within| {
+            let id = cluster.submit(driver, constructor.clone());
+            let started = (0..within).find_map(|_| {
+                cluster.run_for(seconds(1));
+                cluster.try_to_start_an_attempt()
+            });
+            let (worker, assignment) = started.expect("the actor gets the free CPU");
+            assert_eq!(assignment.task, id);
+            cluster.finish(worker, id, Ending::Returned(output(id, 1, SMALL, &[])));
+            id
+        };
+        let old = start_actor(&mut cluster, 3);
+        match is_group {
+            true => _ = create_of(&mut cluster, driver, cpus(2.0), 1),
+            false => _ = cluster.submit(driver, large),
+        }
+        cluster.run_for(seconds(100));
+        start_actor(&mut cluster, 3);
+        cluster.owner(driver).kill_actor(old, false);
+        cluster.run_for(seconds(3));
+        start_actor(&mut cluster, 12);
+    }
+}

@@ -2,7 +2,9 @@
 //!
 //! A halted process stays to hand over, and for the tasks that it submitted. Its groups and actors keep their names meanwhile. The new
 //! attempt does not wait for such a name, since it may mean to catch the error and use the holder. But if it fails for that, it
-//! runs once more when the earlier process has gone.
+//! runs once more when the earlier process has gone, or has been waited for in vain.
+
+use std::time::Duration;
 
 use super::Tasks;
 use super::state::table::TaskState;
@@ -13,6 +15,10 @@ use crate::protocol::ids::{Attempt, AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::AttemptResult;
 use crate::protocol::task::Kind;
+use crate::protocol::time::Time;
+
+/// A process that has left an endless call never exits, and callers must get an answer all the same.
+const LONGEST_WAIT: Duration = Duration::from_secs(45);
 
 #[derive(Debug, Default)]
 pub(super) struct Predecessors {
@@ -20,7 +26,8 @@ pub(super) struct Predecessors {
     latest: Map<RecordId, OwnerId>,
     /// Each task's attempt that was last given up on, until its node says which process had it.
     unreported: Map<RecordId, (Attempt, NodeId)>,
-    awaited: Map<RecordId, Vec<OwnerId>>,
+    /// Until when each parked task waits, and for which processes.
+    awaited: Map<RecordId, (Time, Vec<OwnerId>)>,
 }
 
 impl Predecessors {
@@ -66,7 +73,7 @@ impl Tasks {
             || self.table.get(id).is_some_and(|it| it.is_unfinished() && it.template.kind != Kind::Method);
         if let Some(worker) = worker.filter(|_| was_stopped && may_run_again()) {
             match awaited.get_mut(&id) {
-                Some(processes) => processes.push(worker),
+                Some((_, processes)) => processes.push(worker),
                 None => _ = latest.insert(id, worker),
             }
         }
@@ -85,28 +92,29 @@ impl Tasks {
     pub(super) fn await_predecessor(&mut self, ctx: &mut Context, id: RecordId, worker: Option<OwnerId>) {
         let template = &self.table[id].template;
         let processes = [self.predecessors.latest.remove(&id), worker.filter(|_| template.kind == Kind::Actor)];
-        self.predecessors.awaited.insert(id, processes.into_iter().flatten().collect());
+        self.predecessors.awaited.insert(id, (ctx.now() + LONGEST_WAIT, processes.into_iter().flatten().collect()));
         ctx.warn(format!(
             "{} ({id}) found a name taken when it was started again. It runs once more when its earlier process has exited, \
-             which waits for the tasks and calls that it submitted. To avoid that wait, make the name unique.",
-            template.name
+             which waits for the tasks and calls that it submitted, or after {} s. To avoid that wait, make the name unique.",
+            template.name, LONGEST_WAIT.as_secs()
         ));
     }
 
     /// Whether a parked task must stay parked.
     pub(super) fn waits_for_predecessor(&mut self, ctx: &Context, id: RecordId) -> bool {
-        let Some(processes) = self.predecessors.awaited.get(&id) else { return false };
+        let Some((until, processes)) = self.predecessors.awaited.get(&id) else { return false };
         let is_there = processes.iter().any(|&it| ctx.health(it) < Health::GivenUp)
             || self.predecessors.unreported.get(&id).is_some_and(|&(_, node)| ctx.health(node) < Health::GivenUp);
-        if !is_there {
+        let waits = is_there && ctx.now() < *until;
+        if !waits {
             self.predecessors.unreported.remove(&id);
             self.predecessors.awaited.remove(&id);
         }
-        is_there
+        waits
     }
 
     /// The processes whose deaths this process must hear of.
     pub fn awaited_predecessors(&self) -> impl Iterator<Item = OwnerId> {
-        self.predecessors.awaited.values().flatten().copied()
+        self.predecessors.awaited.values().flat_map(|(_, processes)| processes).copied()
     }
 }

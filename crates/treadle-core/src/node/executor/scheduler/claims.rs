@@ -7,7 +7,7 @@
 use std::mem;
 use std::time::Duration;
 
-use super::reservation::would_fit_soon;
+use super::reservation::{AGE_OF_A_LASTING_ACTOR, would_fit_soon};
 use super::shares::Turn;
 use super::slots::{BundleId, SlotGrant};
 use super::{REVIEW_RESERVATION_AFTER, Reservations, Scheduler};
@@ -171,8 +171,8 @@ impl Scheduler {
                 available.get(name).saturating_sub(needed) < amount && amount < needed
             })
         };
-        let grants = self.grants_from(None).map(|(_, it)| it).chain(self.bundles.iter().map(|(_, it)| &it.grant));
-        let grants = grants.map(|grant| (grant, false));
+        let grants = self.grants_with_whether_of_lasting_actors(ctx.now(), workers, AGE_OF_A_LASTING_ACTOR);
+        let grants = grants.chain(self.bundles.iter().map(|(_, it)| (&it.grant, false)));
         self.shares.in_turn().any(|(job, its_turn)| {
             self.jobs[&job].heads().any(|head| {
                 let task = &tasks[head];
@@ -193,8 +193,14 @@ impl Scheduler {
     pub fn vacancy(&self, now: Time, workers: &WorkerPool) -> Vacancy {
         let Claims { ref open, highest_ticket, releases, .. } = self.claims;
         let mut claimed = Vec::from_iter(open.iter().filter_map(|it| Some((it.claim.seniority, it.earmark.clone()?))));
-        let grants = self.grants_from(None).filter(|&(worker, _)| !self.can_be_ended(workers, worker));
-        let mut held = Vec::from_iter(grants.map(|(_, grant)| (now - grant.since(), grant.in_use())));
+        let (mut without_lasting_actors, mut held) = (self.slots.total().clone(), Vec::new());
+        for (worker, grant) in self.grants_from(None).filter(|&(worker, _)| !self.can_be_ended(workers, worker)) {
+            let age = now - grant.since();
+            match workers.get(worker).and_then(|it| it.actor()) {
+                Some(_) if age >= AGE_OF_A_LASTING_ACTOR => without_lasting_actors.subtract(&grant.in_use()),
+                _ => held.push((age, grant.in_use())),
+            }
+        }
         held.retain(|(_, resources)| *resources != Resources::default());
         for (id, bundle) in self.bundles.iter() {
             let resources = bundle.grant.resources().clone();
@@ -206,7 +212,7 @@ impl Scheduler {
         }
         Vacancy {
             free: self.slots.available_to_bundles(),
-            total: self.slots.total().clone(),
+            without_lasting_actors,
             held,
             claimed,
             highest_ticket,

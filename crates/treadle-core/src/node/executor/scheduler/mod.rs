@@ -332,19 +332,26 @@ impl Scheduler {
         let jobs = self.shares.in_turn().map(|(id, turn)| (&self.jobs[&id], turn));
         let jobs = jobs.filter(|(job, _)| !has_too_much_uncommitted(ctx, job));
         let heads = jobs.flat_map(|(job, turn)| job.heads().map(move |attempt_id| (turn, &tasks[attempt_id])));
-        let grants = self.grants_with_whether_of_actors(workers);
-        let bundles = self.bundles.iter().map(|(_, bundle)| (&bundle.grant, true));
+        let lasting_age = if do_only_tasks_end { Duration::ZERO } else { reservation::AGE_OF_A_LASTING_ACTOR };
+        let grants = self.grants_with_whether_of_lasting_actors(ctx.now(), workers, lasting_age);
+        let bundles = self.bundles.iter().map(|(_, bundle)| (&bundle.grant, do_only_tasks_end));
         Reservation::choose(
             ctx,
             &self.slots,
             heads.filter(|(_, it)| it.resources().bundle.is_none()),
-            grants.chain(bundles).map(|(grant, is_no_task)| (grant, is_no_task && do_only_tasks_end)),
+            grants.chain(bundles),
         )
     }
 
-    fn grants_with_whether_of_actors(&self, workers: &WorkerPool) -> impl Iterator<Item = (&SlotGrant, bool)> + Clone {
-        self.grants_from(None)
-            .map(|(worker, grant)| (grant, workers.get(worker).is_some_and(|it| it.actor().is_some())))
+    fn grants_with_whether_of_lasting_actors(
+        &self,
+        now: Time,
+        workers: &WorkerPool,
+        lasting_age: Duration,
+    ) -> impl Iterator<Item = (&SlotGrant, bool)> + Clone {
+        self.grants_from(None).map(move |(worker, grant)| {
+            (grant, now - grant.since() >= lasting_age && workers.get(worker).is_some_and(|it| it.actor().is_some()))
+        })
     }
 
     /// The slots that such a task would be given its resources from.
