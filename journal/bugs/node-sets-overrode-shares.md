@@ -22,4 +22,4 @@ While jobs compete, `SPREAD` covers fewer nodes. Without sets, each node starts 
 
 ## The test
 
-`spread_tasks_keep_to_their_jobs_node_set` and `jobs_get_no_sets_on_a_cluster_whose_nodes_are_too_few_for_their_priorities`. The scripts that showed it on real processes passed too.
+`spread_tasks_keep_to_their_jobs_node_set` and `jobs_get_no_sets_on_a_cluster_whose_nodes_are_too_few_for_their_priorities`. The two scripts that showed it on real processes are in `tests/fixed_issues/promise`.
