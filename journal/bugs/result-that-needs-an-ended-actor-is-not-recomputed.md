@@ -23,7 +23,7 @@ When an actor ends, the wanted results of the tasks that were given its handle g
 hear of the end of another's actor, or of one whose handle is deep inside objects, so a result with `copies=1` then gets its copy at once. So does one whose task
 or subtask found an actor by name. A later task keeps such a result for its own reruns, as it would an actor's. One lost node then costs nothing.
 
-A handle that was pickled by hand counts as a name. Two copies are also made at once for a generator that calls any actor, and for a task whose subtask returns
+A handle that was pickled by hand counts as a name. A running generator is reviewed as a finished task is: two copies at once made a healthy job run out of disk. Two copies are made at once for a task whose subtask returns
 refs of its own, since it is not told what their tasks have met. A worker reviews its lineage before it leaves any to the driver and before it exits, and has the
 driver keep the inputs that it would have kept itself.
 

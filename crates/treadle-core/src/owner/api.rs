@@ -325,10 +325,9 @@ impl Owner {
         self.start_task(id, submission);
     }
 
-    /// An earlier task may have looked the actor up, and left its handle in a global. A generator's items are saved before its
-    /// owner looks for handles among its arguments.
+    /// An earlier task may have looked the actor up, and left its handle in a global.
     fn note_use_of_actor(&mut self, actor: RecordId) {
-        if self.objects.get(actor).is_some_and(|it| it.was_found_by_name() || self.worker.is_running_a_generator()) {
+        if self.objects.get(actor).is_some_and(|it| it.was_found_by_name()) {
             self.note_unrepeatable();
         }
     }

@@ -283,6 +283,13 @@ impl Tasks {
         objects.unpin_later(cut.pinned);
     }
 
+    pub(super) fn copy_items(&self, ctx: &mut Context, objects: &mut Objects, task: RecordId, items: Vec<RecordId>) {
+        let mut cut = Cut::new(Size::default(), Kind::Own, None);
+        choose(objects, &mut cut, (task, Size::default()), items);
+        ask_for_copies(ctx, &mut cut, self.lineage.shortage_ends_at);
+        objects.unpin_later(cut.pinned);
+    }
+
     pub fn on_spares_made(&mut self, ctx: &mut Context, objects: &Objects, id: RequestId, has_lacked_room: bool) {
         if has_lacked_room {
             self.lineage.shortage_ends_at = ctx.now() + SHORTAGE_ENDS_AFTER;

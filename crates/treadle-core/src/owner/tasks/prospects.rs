@@ -8,7 +8,7 @@ use std::mem;
 use std::sync::Arc;
 
 use super::Tasks;
-use super::lineage::MOST_REFS_FOLLOWED;
+use super::lineage::{MOST_REFS_FOLLOWED, as_held};
 use super::state::table::Prospect;
 use crate::Set;
 use crate::owner::objects::{Objects, Record};
@@ -81,6 +81,40 @@ impl Tasks {
         }
         self.lower_prospects(ctx, objects, bad, Prospect::Bad);
         self.lower_prospects(ctx, objects, doubtful, Prospect::Doubtful);
+    }
+
+    /// A generator enters the lineage only when it ends, but its items rest on a rerun from the start.
+    pub(super) fn copy_items_that_rest_on_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        for (serial, stream) in Vec::from_iter(self.streams.running()) {
+            let id = ctx.own_record(serial);
+            let is_new = |it: &RecordId| Some(it.item) > stream.last_copied;
+            let latest = self.streams.repeatable_items(id).next_back().filter(is_new);
+            let (Some(latest), Some(task)) = (latest, self.get(id)) else { continue };
+            let inputs = self.inputs(task).map(|input| input.span());
+            let given = inputs.chain(task.nested_refs().iter().copied()).filter(|it| objects.contains(it.record));
+            let weak = Vec::from_iter(given.map(|span| as_held(objects, span)).filter(|span| span.is_weak()));
+            let records = with_records_inside(objects, &weak);
+            let prospect = if records.iter().any(|it| it.is_ended_actor()) {
+                Prospect::Bad
+            } else if records.iter().any(|it| it.keeps_an_actor()) {
+                Prospect::Doubtful
+            } else {
+                if !records.iter().any(|it| it.is_living_actor()) {
+                    weak.iter().for_each(|span| objects.look_for_actors_inside(ctx, span.record));
+                }
+                continue;
+            };
+            let needs_copies = !may_count_on(&task.template, prospect);
+            if stream.last_copied.is_some() {
+                let items = self.streams.repeatable_items(id).rev().take_while(is_new).collect();
+                self.copy_items(ctx, objects, id, items);
+            } else if needs_copies || task.prospect < prospect {
+                self.lower_prospects(ctx, objects, Set::from_iter([id]), prospect);
+            }
+            if needs_copies {
+                self.streams.mark_copied(latest);
+            }
+        }
     }
 
     fn lower_prospects(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: Set<RecordId>, prospect: Prospect) {

@@ -134,7 +134,6 @@ struct RunningTask {
     may_be_passed: bool,
     is_list_ready: bool,
     last_unread_input: Option<Box<ObjectId>>,
-    yields_items: bool,
     yielded_items: u32,
     item_window: ItemWindow,
     error_item: Option<ErrorItem>,
@@ -488,7 +487,6 @@ impl Worker {
             may_be_passed: template.may_be_passed,
             is_list_ready,
             last_unread_input,
-            yields_items: template.returns.yields_items(),
             yielded_items: 0,
             error_item: None,
             caveats: None,
@@ -586,10 +584,6 @@ impl Worker {
 
     pub fn note_unrepeatable(&mut self) {
         self.note_caveats(&Caveats { may_not_repeat: true, ..Caveats::default() });
-    }
-
-    pub fn is_running_a_generator(&self) -> bool {
-        self.running.values().next().is_some_and(|running| running.kind == Kind::Function && running.yields_items)
     }
 
     pub fn serves_a_rerun(&self) -> bool {

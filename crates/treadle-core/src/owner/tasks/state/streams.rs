@@ -32,6 +32,8 @@ pub struct Stream {
     pub taken: u32,
     /// The items that the program has been given. An item that it only waits for is taken, but is not read.
     pub read: u32,
+    /// The latest item that was given a further copy because the generator rests on an actor.
+    pub last_copied: Option<u32>,
     pub has_ended: bool,
     pub is_closed: bool,
     /// The program has stopped, so the stream keeps no item that has not been taken.
@@ -73,6 +75,14 @@ impl Streams {
 
     pub fn get(&self, serial: u64) -> Option<Stream> {
         self.all.get(&serial).copied()
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = (u64, Stream)> {
+        self.all.iter().filter(|(_, it)| !it.has_ended).map(|(&serial, &stream)| (serial, stream))
+    }
+
+    pub fn mark_copied(&mut self, item: RecordId) {
+        self.all.entry(item.serial).and_modify(|stream| stream.last_copied = Some(item.item));
     }
 
     pub fn take_item(&mut self, serial: u64) -> Option<Stream> {
