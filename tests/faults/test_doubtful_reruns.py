@@ -115,6 +115,7 @@ def test_an_item_of_a_running_generator_that_used_an_actor(fleet, gate):
     items = at_work(generate).remote(actor)
     item = saved(next(items))
     treadle.kill(actor)
+    eventually(lambda: fleet.total("stored_parts") == 2)
     assert get_after_restart(fleet, item) == bytes(SIZE)
 
 
