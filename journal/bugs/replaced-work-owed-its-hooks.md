@@ -12,7 +12,8 @@ Only the replacement of the very function that made an actor excused its hook.
 
 ## The fix
 
-An actor is listed with all the attempts that it works for. The restart of a constructor and a forced cancellation are reported as a replacement is.
+An actor is listed with all the attempts that it works for. An actor's restart, a forced cancellation and the `kill` of a constructor are reported as a replacement is.
+The retry of an actor's method is not, and the README lists that case.
 
 ## The cost
 
@@ -20,4 +21,4 @@ An actor's listing grows with its depth.
 
 ## The test
 
-The three `lost_machine_fails_a_job_whose_*` scripts in `tests/fixed_issues`.
+The `lost_machine_fails_a_job_whose_*` scripts in `tests/fixed_issues`.

@@ -704,7 +704,11 @@ impl Cluster {
         self.exchange_reports(ctx, probe)
     }
 
-    pub fn on_overtaking_probe(&mut self, ctx: &mut Context, probe: Probe) {
+    pub fn on_overtaking_probe(&mut self, ctx: &mut Context, mut probe: Probe) {
+        // News of a death must follow what the process has sent, since a dead sender's packets are discarded.
+        if let ProbeBody::Reply(reports) = &mut probe.body {
+            reports.retain(|(_, report)| !matches!(report, ProcessReport::Dead));
+        }
         if let Some(reply) = self.exchange_reports(ctx, probe) {
             self.send_overtaking_probe(ctx, reply);
         }

@@ -168,6 +168,7 @@ impl Actors {
                     OwnerToNode::StopActor { actor: id, epoch: attempt.attempt, force: true },
                 );
             }
+            tasks.excuse_hooks_of_killed_attempts(ctx, id);
             return self.end(ctx, objects, placement, tasks, id, actor_died(id, KILLED));
         }
         // The next instance starts only once this one is known to have stopped.

@@ -47,9 +47,8 @@ impl Tasks {
         for attempt in self.in_flight.of(id.serial) {
             ctx.send_to_node(attempt.node, OwnerToNode::Cancel { attempt_id: attempt.attempt_id(id), force, children });
         }
-        if force && self.in_flight.has_any(id.serial) {
-            let news = EndingNews::ReplacedBy(AttemptId { record: id, attempt: Attempt(u32::MAX) });
-            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(news));
+        if force {
+            self.excuse_hooks_of_killed_attempts(ctx, id);
         }
         if self.in_flight.has_any(id.serial) {
             // A speculative attempt that is queued must not be sent.
@@ -61,6 +60,14 @@ impl Tasks {
             self.fail_as_cancelled(ctx, objects, placement, id)
         }
         Ok(())
+    }
+
+    /// The actors that a killed attempt has made die with it, as in a crash.
+    pub fn excuse_hooks_of_killed_attempts(&self, ctx: &mut Context, id: RecordId) {
+        if self.in_flight.has_any(id.serial) {
+            let news = EndingNews::ReplacedBy(AttemptId { record: id, attempt: Attempt(u32::MAX) });
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(news));
+        }
     }
 
     pub fn on_running_on(&mut self, id: RecordId) {

@@ -173,7 +173,7 @@ impl Tasks {
         self.in_flight.add(id.serial, spec.attempt, node, room, bytes);
         let replaces_others = match task.template.kind {
             Kind::Function => matches!(repeat, Some(Repeat::LostAttempt | Repeat::Straggler)),
-            Kind::Actor => spec.attempt.0 > 0 && !task.has_constructed(),
+            Kind::Actor => spec.attempt.0 > 0,
             Kind::Method => false,
         };
         if replaces_others {

@@ -116,6 +116,7 @@ pub struct Worker {
 #[derive(Debug)]
 struct RunningTask {
     kind: Kind,
+    concurrency_group: u16,
     /// The task has a GPU, whose memory is to be freed by this process's exit.
     frees_gpus_by_exit: bool,
     /// The function has a resource that it cannot lend while it waits, such as a GPU.
@@ -475,6 +476,7 @@ impl Worker {
         usage.add_input(arguments.len() + inputs.iter().map(received_len).sum::<usize>());
         let running = RunningTask {
             kind: template.kind,
+            concurrency_group: template.concurrency_group,
             frees_gpus_by_exit: template.max_calls > 0 && !gpus.is_empty(),
             has_named_resources: template.kind == Kind::Function && template.resources.has_named(),
             attempt,
@@ -904,8 +906,11 @@ impl Worker {
         limits: UnreadLimits,
         blocks_event_loop: bool,
     ) -> Result<(), Backpressure> {
-        // An async actor's calls leave the queue at once, and then wait for its event loop.
-        let delays_started_calls = blocks_event_loop && self.running.keys().any(|it| it.owner != task.owner);
+        // An async actor's calls leave the queue at once, and then wait for their group's event loop.
+        let group = self.running.get(&task).filter(|_| blocks_event_loop).map(|it| it.concurrency_group);
+        let delays_started_calls = group.is_some_and(|group| {
+            self.running.iter().any(|(id, it)| id.owner != task.owner && it.concurrency_group == group)
+        });
         let Some(running) = self.running.get_mut(&task) else { return Ok(()) };
         let delays_others = || delays_started_calls || self.queue.has_tasks_of_others(task.owner);
         let room = self.unread_items.reserve(ctx, task, running.yielded_items, limits, delays_others);
