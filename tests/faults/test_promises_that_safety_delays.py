@@ -5,7 +5,7 @@ import time
 import pytest
 
 import treadle
-from support import ON_RAY, eventually
+from support import ON_RAY, OPEN_BUGS_MAY_PASS, eventually
 from support.command import attempt, run
 from support.processes import is_gone
 from treadle.util import placement_group, remove_placement_group
@@ -21,7 +21,9 @@ class BrokenPromiseError(Exception):
     """Has a class of its own, so that a set-up which fails is not taken for it."""
 
 
-pytestmark = pytest.mark.xfail(raises=BrokenPromiseError, strict=True, reason="keeping it has lost data")
+pytestmark = pytest.mark.xfail(
+    raises=BrokenPromiseError, strict=not OPEN_BUGS_MAY_PASS, reason="keeping it has lost data"
+)
 
 
 def test_a_silent_nodes_idempotent_tasks_all_start_again_after_two_seconds(gate):
