@@ -13,6 +13,7 @@ Found by reading. A node said goodbye only once, to a driver that was still atta
 ## The fix
 
 A node answers a stopped driver's packets with a goodbye, as it answers its attempts to attach.
+It does so only on the driver's own link. Our first version also said goodbye to a node that had passed a packet on, and that node exited. Two fault tests caught it.
 
 ## The cost
 

@@ -576,7 +576,8 @@ impl Cluster {
     /// Tells a process that it has been stopped or declared dead. The frame goes on the link that the process used, because no
     /// route leads to a dead process.
     pub fn fence(&self, ctx: &mut Context, owner: OwnerId, link: Endpoint) {
-        let frame = match self.peers.membership.was_stopped(owner) {
+        // A node that has passed the packet on would take a goodbye for news of its own death.
+        let frame = match link == owner.into() && self.peers.membership.was_stopped(owner) {
             true => Frame::Goodbye,
             false => Frame::OwnerDied { owner, to: owner.into() },
         };

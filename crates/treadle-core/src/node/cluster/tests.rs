@@ -163,6 +163,8 @@ fn a_driver_is_told_of_its_stop_although_news_of_its_death_came_first() {
     effects(&mut ctx);
     cluster.fence(&mut ctx, driver, driver.into());
     assert!(matches!(effects(&mut ctx)[..], [Effect::Send { frame: Frame::Goodbye, .. }]));
+    cluster.fence(&mut ctx, driver, node(1).into());
+    assert!(matches!(effects(&mut ctx)[..], [Effect::Send { frame: Frame::OwnerDied { .. }, .. }]));
 }
 
 #[test]
