@@ -15,6 +15,7 @@ from __future__ import annotations
 import contextlib
 import copy
 import dataclasses
+import os
 from collections.abc import Generator, Iterable
 from functools import partial
 from types import SimpleNamespace
@@ -37,7 +38,14 @@ class _Files(SimpleNamespace):
 
 def _stage(sink: Any, folder: Folder, blocks: Any, context: Any) -> _Files:
     """Data puts what this returns in the one block that the task gives."""
-    sink = copy.copy(sink)
+    open_stream, sink = sink.open_output_stream, copy.copy(sink)
+
+    def open_in_any_folder(path: str) -> Any:
+        """A file's name may lead into a folder that only the real output has."""
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        return open_stream(path)
+
+    sink.open_output_stream = open_in_any_folder
     with Attempt() as attempt, attempt.stand_in_for(folder) as scratch:
         sink.path, sink.try_create_dir = scratch, True
         sink.write(blocks, context)
