@@ -15,7 +15,7 @@ Such an exception is an object of its own. It was read by a second `get`, which 
 
 That read has what is left of the caller's timeout, and at least the second that any saved value has. `why` gives it 3 s.
 
-A remote driver's `get` is left out, so the bug is open there. It starts each fetch anew, and with the timeout a polling loop on a slow link
+A remote driver's `get` was left out for as long as it [started each fetch anew](polling-remote-driver-never-got-a-large-value.md), and with the timeout a polling loop on a slow link
 never learned that the task had failed. Found by a black-box test of the waits.
 
 ## The cost
@@ -25,4 +25,4 @@ A `get` with a short timeout can raise `GetTimeoutError` for a task that has fai
 ## The test
 
 `tests/faults/test_timeouts_in_a_pause.py`, and `tests/fixed_issues/remote_driver_that_polls_never_gets_a_large_exception.py`.
-`tests/known_issues/promise/remote_drivers_large_exception_outlasts_its_timeout.py` is expected to fail.
+`tests/fixed_issues/promise/remote_drivers_large_exception_outlasts_its_timeout.py` has the remote driver.

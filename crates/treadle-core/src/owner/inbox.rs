@@ -85,10 +85,6 @@ impl Owner {
         self.ctx.is_remote = is_remote;
     }
 
-    pub fn is_remote(&self) -> bool {
-        self.ctx.is_remote
-    }
-
     /// A driver's link has broken, so the driver asks at once to be attached to a node again.
     pub fn link_broke(&mut self) {
         self.session.on_link_broken(&mut self.ctx);

@@ -228,9 +228,7 @@ impl<'py, 's> GetCall<'py, 's> {
                 if failure.is_transient() {
                     self.session.lend_slot_to_rerun(object.record)?;
                 }
-                // A remote driver's fetch starts anew with each get, so a loop of timed ones might never end.
-                let is_timed = self.deadline != NEVER && !self.session.with(|owner| owner.is_remote())?;
-                let left = is_timed.then(|| (self.deadline - clock::now()).max(LEAST_FETCH_TIME));
+                let left = (self.deadline != NEVER).then(|| (self.deadline - clock::now()).max(LEAST_FETCH_TIME));
                 Err(Failure::new(object, &failure).into_error_within(self.py, left))
             }
             Some(answer) => unreachable!("a get was answered with {answer:?}"),

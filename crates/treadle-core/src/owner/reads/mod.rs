@@ -139,7 +139,7 @@ impl Reads {
 
     /// Drops what this component keeps for an operation. Any other kind of operation is ignored.
     pub fn forget(&mut self, ctx: &mut Context, operation: OperationId) {
-        self.gets.forget(ctx, operation);
+        self.gets.abandon(ctx, operation);
         self.waits.forget(operation);
         self.input_batches.forget(operation);
         self.look_ahead.forget(ctx, &mut self.gets, operation);
@@ -272,6 +272,7 @@ impl Reads {
         self.gets.count_waits(ctx, objects);
         self.gets.fail_overdue_reads(ctx, objects);
         self.gets.fail_idle_reads(ctx);
+        self.gets.drop_unwanted_results(objects);
         self.gets.retry_missed(ctx, objects);
         self.gets.tick_probes(ctx, objects);
         self.argument_copies.tick(ctx, objects, &mut self.gets);

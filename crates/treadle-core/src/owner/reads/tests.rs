@@ -11,7 +11,7 @@ use crate::owner::types::{Answer, Step, Waited};
 use crate::protocol::failure::{Loss, lost};
 use crate::protocol::ids::{OperationId, Span};
 use crate::protocol::message::{OwnerToNode, RequestId, StreamId};
-use crate::protocol::timing::{LOOK_AHEAD_EVERY, LOSS_DEADLINE};
+use crate::protocol::timing::{IDLE_READ_DEADLINE, LOOK_AHEAD_EVERY, LOSS_DEADLINE, TICK};
 use crate::protocol::wire::Blobs;
 
 struct Reader {
@@ -55,6 +55,18 @@ impl Reader {
         get
     }
 
+    fn poll_for_a_tick(&mut self, spans: &[Span]) -> Option<Answer> {
+        let get = self.start_get(spans);
+        let Self { ctx, objects, reads } = self;
+        ctx.pass_time(TICK);
+        reads.retry_missed_reads(ctx, objects);
+        let answer = ctx.take_answer(get);
+        reads.forget(ctx, get);
+        ctx.close_operation(get);
+        reads.check_invariants(ctx);
+        answer
+    }
+
     fn requested_read(&mut self) -> RequestId {
         let read = |(_, message)| if let OwnerToNode::Read { id, .. } = message { Some(id) } else { None };
         self.ctx.take_sent_to_nodes().into_iter().find_map(read).expect("the node was asked to read")
@@ -86,6 +98,36 @@ fn a_get_puts_local_streamed_and_read_pieces_in_the_order_that_was_asked_for() {
     reads.on_streamed(ctx, StreamId::Read(id), vec![1], Blobs(vec!["c".into()]));
     reads.on_read_result(ctx, objects, id, Ok(Blobs(vec!["a".into(), Bytes::new()])));
     assert!(matches!(ctx.take_answer(get), Some(Answer::Pieces(pieces, ..)) if pieces == ["a", "b", "c"]));
+}
+
+#[test]
+fn a_remote_drivers_next_get_has_what_arrived_between_its_gets() {
+    let mut reader = Reader::new();
+    reader.ctx.is_remote = true;
+    (1..=2).for_each(|serial| reader.resolve(serial, RecordState::Stored(stored_on(0, [2, 3]))));
+    let spans = [1, 2].map(|serial| reader.span(serial));
+    reader.poll_for_a_tick(&spans);
+    let id = reader.requested_read();
+    reader.reads.on_streamed(&reader.ctx, StreamId::Read(id), vec![1], Blobs(vec!["b".into()]));
+    reader.poll_for_a_tick(&spans);
+    reader.reads.on_read_result(&mut reader.ctx, &mut reader.objects, id, Ok(Blobs(vec!["a".into(), Bytes::new()])));
+    assert!(matches!(reader.poll_for_a_tick(&spans), Some(Answer::Pieces(pieces, ..)) if pieces == ["a", "b"]));
+}
+
+#[test]
+fn a_remote_driver_that_polls_does_not_take_a_stuck_read_over_for_ever() {
+    let mut reader = Reader::new();
+    reader.ctx.is_remote = true;
+    reader.resolve(1, RecordState::Stored(stored_on(0, [2, 3])));
+    let (spans, started) = ([reader.span(1)], reader.ctx.now());
+    reader.poll_for_a_tick(&spans);
+    let stuck = reader.requested_read();
+    reader.reads.on_read_checked(&reader.ctx, stuck, false);
+    while reader.poll_for_a_tick(&spans).is_none() {
+        assert!(reader.ctx.now() - started <= IDLE_READ_DEADLINE);
+    }
+    reader.poll_for_a_tick(&spans);
+    assert_ne!(reader.requested_read(), stuck);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A `get` waits until all of its objects can be read, takes the pieces that are in this process, and asks this process's
 //! node for the rest. A read that misses is reported to `objects`, and is tried again at the next tick.
 
+mod left_reads;
 mod probes;
 
 use std::mem;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::left_reads::LeftReads;
 use self::probes::Probe;
 pub(super) use self::probes::ask_holders_to_verify;
 use super::progress::ReadProgress;
@@ -37,9 +39,7 @@ pub(super) struct Gets {
     unanswered: Map<OperationId, Get>,
     /// The reads that the node has been asked for. An entry lasts until the node answers, even if its caller has gone.
     reads: Map<RequestId, Read>,
-    /// The reads that go on although their gets were overdue, each with the objects that it is reading. A get that is tried
-    /// again takes its read over, so that a value of any size can still cross a bad link.
-    overdue_reads: Map<RequestId, Vec<ObjectId>>,
+    left_reads: LeftReads,
     /// When bytes last arrived that the answer to any read may be waiting behind.
     bytes_arrived_at: Time,
     pub read_ahead: ReadAhead,
@@ -355,7 +355,7 @@ impl Gets {
 
     pub fn is_read_wanted(&self, ctx: &Context, id: RequestId) -> bool {
         self.reads.get(&id).is_some_and(|read| ctx.is_open(read.operation))
-            || self.overdue_reads.contains_key(&id)
+            || self.left_reads.awaits(id)
             || self.read_ahead.awaits(id)
     }
 
@@ -381,6 +381,21 @@ impl Gets {
     pub fn forget(&mut self, ctx: &mut Context, operation: OperationId) {
         self.end_probe(ctx, operation);
         self.unanswered.remove(&operation);
+    }
+
+    /// The caller has stopped waiting, and may ask again.
+    pub fn abandon(&mut self, ctx: &mut Context, operation: OperationId) {
+        if ctx.is_remote
+            && let Some(get) = self.unanswered.get(&operation)
+            && let GetState::Reading { id, progress, .. } = get.state
+        {
+            self.left_reads.add(id, get.being_read().collect(), Some(progress));
+        }
+        self.forget(ctx, operation);
+    }
+
+    pub fn drop_unwanted_results(&mut self, objects: &Objects) {
+        self.left_reads.drop_unwanted(objects);
     }
 
     pub fn on_record_changed(
@@ -420,11 +435,17 @@ impl Gets {
                 spans.into_iter().for_each(|span| objects.watch(ctx, span.record, Watcher::Operation(operation, 1)));
             }
             NextStep::Read(pieces, wanted) => {
-                let earlier = self.overdue_reads.extract_if(|_, objects| !get.verify && *objects == wanted).next();
-                let id = earlier.map_or_else(|| send_read(ctx, objects, wanted.iter().copied(), get.verify), |it| it.0);
-                get.state = GetState::Reading { id, pieces, since: ctx.now(), progress: ReadProgress::new(ctx.now()) };
+                let earlier = if get.verify { None } else { self.left_reads.take_over(&wanted) };
+                let (id, progress, arrived) = match earlier {
+                    Some(read) => (read.id, read.progress, read.pieces),
+                    None => (send_read(ctx, objects, wanted.iter().copied(), get.verify), None, None),
+                };
+                let progress = progress.unwrap_or(ReadProgress::new(ctx.now()));
+                get.state = GetState::Reading { id, pieces, since: ctx.now(), progress };
                 self.reads.insert(id, Read { operation, inputs_of: None });
-                if ctx.has_no_node() {
+                if let Some(arrived) = arrived {
+                    self.on_read_result(ctx, objects, id, Ok(arrived));
+                } else if ctx.has_no_node() {
                     self.answer(ctx, operation, lost_answer(wanted[0], Loss::Unreachable));
                 }
             }
@@ -443,7 +464,13 @@ impl Gets {
             self.retry_missed(ctx, objects);
             return None;
         }
-        self.overdue_reads.remove(&id);
+        if let Some(wanted) = self.left_reads.end(id) {
+            self.reads.remove(&id);
+            if let Some(pieces) = result.ok().filter(|_| ctx.is_remote) {
+                self.left_reads.keep(id, wanted, pieces);
+            }
+            return None;
+        }
         let Read { operation, inputs_of } = self.reads.remove(&id)?;
         if let Some(task) = inputs_of {
             let unreadable = result.as_ref().err().map(|miss| miss.object);
@@ -492,6 +519,8 @@ impl Gets {
         let get = self.reads.get(&id).and_then(|read| self.unanswered.get_mut(&read.operation));
         if let Some(Get { state: GetState::Reading { progress, .. }, .. }) = get {
             progress.on_reply(now, is_under_way);
+        } else if let Some(progress) = self.left_reads.progress_of(id) {
+            progress.on_reply(now, is_under_way);
         }
     }
 
@@ -499,16 +528,23 @@ impl Gets {
     /// does not take such a read over.
     pub fn fail_idle_reads(&mut self, ctx: &mut Context) {
         let (mut undelivered, mut idle) = (None::<Set<RequestId>>, Vec::new());
-        for (&operation, get) in &mut self.unanswered {
-            let GetState::Reading { id, progress, .. } = &mut get.state else { continue };
+        let mut is_idle = |id: RequestId, progress: &mut ReadProgress| {
             if progress.is_in_doubt() {
                 let is_undelivered =
-                    undelivered.get_or_insert_with(|| ctx.undelivered_read_checks().collect()).contains(id);
+                    undelivered.get_or_insert_with(|| ctx.undelivered_read_checks().collect()).contains(&id);
                 progress.on_queue_moved(if is_undelivered { ctx.now() } else { self.bytes_arrived_at });
             }
-            if progress.take_turn_to_ask(ctx.now()) {
-                ctx.send_to_own_node(OwnerToNode::CheckRead(*id));
-            } else if progress.is_overdue(ctx.now()) {
+            let is_due = progress.take_turn_to_ask(ctx.now());
+            if is_due {
+                ctx.send_to_own_node(OwnerToNode::CheckRead(id));
+            }
+            !is_due && progress.is_overdue(ctx.now())
+        };
+        self.left_reads.drop_idle(&mut is_idle);
+        for (&operation, get) in &mut self.unanswered {
+            if let GetState::Reading { id, progress, .. } = &mut get.state
+                && is_idle(*id, progress)
+            {
                 idle.extend(get.being_read().next().map(|object| (operation, object)));
             }
         }
@@ -539,7 +575,7 @@ impl Gets {
         for (operation, object) in overdue {
             let Some(get) = self.unanswered.get(&operation) else { continue };
             if let GetState::Reading { id, .. } = get.state {
-                self.overdue_reads.insert(id, get.being_read().collect());
+                self.left_reads.add(id, get.being_read().collect(), None);
             }
             self.answer(ctx, operation, lost_answer(object, Loss::Unreachable));
         }
@@ -561,7 +597,7 @@ impl Gets {
     /// Repeats every read at a driver's new node. An abandoned read counts as a miss. Otherwise a driver whose own machine
     /// loses packets could move from node to node for ever, and begin its wait again each time.
     pub fn read_again(&mut self, ctx: &mut Context, objects: &mut Objects) {
-        self.overdue_reads.clear();
+        self.left_reads.on_reattached();
         for Read { operation, .. } in mem::take(&mut self.reads).into_values() {
             let Some(get) = self.unanswered.get_mut(&operation) else { continue };
             let abandoned = get.first_being_read();

@@ -1,7 +1,7 @@
 """A driver on a machine without a node polls with `get(ref, timeout=1)` for a value of 12 MiB, which the link carries in 3.4 s.
 Each call raises `GetTimeoutError` for ever (C1). With `--control` the driver has a node of its own behind the same link.
 
-Likely cause: a remote driver throws away what a timed-out get has fetched, and the next starts from the first byte.
+Cause: a remote driver throws away what a timed-out get has fetched, and the next starts from the first byte.
 """
 
 import os
