@@ -728,11 +728,17 @@ class Task:
         """
 
     def reserve_item(
-        self, task_limit: int | None, actor_limit: int | None, blocks_event_loop: bool, block: bool
+        self,
+        task_limit: int | None,
+        actor_limit: int | None,
+        holds_up_started_calls: bool,
+        block: bool,
+        until_silence: bool = False,
     ) -> bool:
         """Takes room for this stream's next item, and returns whether there was room. With `block`, waits for room.
 
         The limits are on the items that have not been read: this task's, and those of all of this worker's tasks.
+        With `until_silence`, the wait also ends when the stream's reader is given up on.
         Raises `KeyboardInterrupt` if the task is cancelled.
         """
 

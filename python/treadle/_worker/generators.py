@@ -5,12 +5,15 @@ from __future__ import annotations
 import sys
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from functools import partial
+from types import CoroutineType
 from typing import Any, NoReturn
 
 from treadle import _native
 from treadle._serialization import errors
 from treadle._submission.templates import CallDetails, UnreadLimits
 from treadle._worker.lacks import is_a_lack
+
+_BLOCKED_AFTER_S = 2
 
 
 def adapted(function: Callable[..., Any], details: CallDetails) -> Callable[..., Any]:
@@ -27,8 +30,8 @@ def _with_backpressure(function: Callable[..., Any], limits: UnreadLimits, /, *a
     task, items = _native.current_task(), function(*args, **kwargs)
     assert task is not None
     if isinstance(items, AsyncIterable):
-        return _paced_async(items, partial(task.reserve_item, *limits, blocks_event_loop=False))
-    return _paced(items, partial(task.reserve_item, *limits, blocks_event_loop=_is_on_event_loop()))
+        return _paced_async(items, task, limits)
+    return _paced(items, partial(task.reserve_item, *limits, holds_up_started_calls=_is_on_event_loop()))
 
 
 def _is_on_event_loop() -> bool:
@@ -46,23 +49,38 @@ def _paced(items: Iterable[Any], reserve_item: Callable[..., bool]) -> Iterator[
         reserve_item(block=True)
 
 
-async def _paced_async(items: AsyncIterable[Any], reserve_item: Callable[..., bool]) -> AsyncIterator[Any]:
-    await wait_for_room(reserve_item)
+async def _paced_async(items: AsyncIterable[Any], task: _native.Task, limits: UnreadLimits) -> AsyncIterator[Any]:
+    import asyncio
+
+    from treadle._worker.lock_waiters import waiting_acquisitions
+
+    reserve_item = partial(task.reserve_item, *limits)
+    waiters: list[CoroutineType[Any, Any, Any]] = []
+
+    async def reserve() -> None:
+        """While the reader is silent, whatever stays blocked on a lock may be waiting for this generator."""
+        while not await wait_for_room(
+            partial(reserve_item, holds_up_started_calls=any(it.cr_frame for it in waiters), until_silence=True)
+        ):
+            waiters[:] = waiting_acquisitions()
+            await asyncio.sleep(_BLOCKED_AFTER_S)
+
+    await reserve()
     async for item in items:
         yield item
-        await wait_for_room(reserve_item)
+        await reserve()
 
 
-async def wait_for_room(has_room: Callable[..., bool]) -> None:
+async def wait_for_room(has_room: Callable[..., bool]) -> bool:
     """Waits on a thread of its own, because waiting generators could fill any pool that they shared."""
     if has_room(block=False):
-        return
+        return True
     import asyncio
     from concurrent.futures import ThreadPoolExecutor
 
     waiter = ThreadPoolExecutor(1, "treadle-backpressure")
     try:
-        await asyncio.get_running_loop().run_in_executor(waiter, partial(has_room, block=True))
+        return await asyncio.get_running_loop().run_in_executor(waiter, partial(has_room, block=True))
     finally:
         waiter.shutdown(wait=False)
 

@@ -607,9 +607,14 @@ impl Owner {
         &mut self,
         task: RecordId,
         limits: UnreadLimits,
-        blocks_event_loop: bool,
+        holds_up_started_calls: bool,
     ) -> Result<(), Backpressure> {
-        self.worker.reserve_item(&mut self.ctx, task, limits, blocks_event_loop)
+        self.worker.reserve_item(&mut self.ctx, task, limits, holds_up_started_calls)
+    }
+
+    /// Whether a running stream waits for a reader that has been given up on.
+    pub fn has_silent_reader(&self, task: RecordId) -> bool {
+        self.worker.has_silent_reader(task)
     }
 
     /// Says whether a generator may go on after a yield, or must wait for its node to store its items.

@@ -904,10 +904,10 @@ impl Worker {
         ctx: &mut Context,
         task: RecordId,
         limits: UnreadLimits,
-        blocks_event_loop: bool,
+        holds_up_started_calls: bool,
     ) -> Result<(), Backpressure> {
-        // An async actor's calls leave the queue at once, and then wait for their group's event loop.
-        let group = self.running.get(&task).filter(|_| blocks_event_loop).map(|it| it.concurrency_group);
+        // An async actor's calls leave the queue at once, and then wait for their group's event loop, or for a lock.
+        let group = self.running.get(&task).filter(|_| holds_up_started_calls).map(|it| it.concurrency_group);
         let delays_started_calls = group.is_some_and(|group| {
             self.running.iter().any(|(id, it)| id.owner != task.owner && it.concurrency_group == group)
         });
@@ -916,6 +916,10 @@ impl Worker {
         let room = self.unread_items.reserve(ctx, task, running.yielded_items, limits, delays_others);
         running.set_reader_silent(ctx, task, room.is_err() && ctx.health(task.owner) >= Health::GivenUp);
         room
+    }
+
+    pub fn has_silent_reader(&self, task: RecordId) -> bool {
+        self.running.get(&task).is_some_and(|running| running.has_silent_reader)
     }
 
     pub fn on_items_read(&mut self, ctx: &mut Context, task: RecordId, count: u32) {

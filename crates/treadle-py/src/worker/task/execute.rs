@@ -74,7 +74,7 @@ impl Task {
         py: Python<'_>,
         block: bool,
         slot: SlotPolicy,
-        room: impl Fn(&mut Owner) -> Result<(), Backpressure>,
+        mut room: impl FnMut(&mut Owner) -> Result<(), Backpressure>,
     ) -> PyResult<bool> {
         let deadline = if block { clock::NEVER } else { clock::now() };
         let found = self.session.block_on(py, deadline, |state, guard| {
@@ -214,18 +214,30 @@ impl Task {
         Ok((args, kwargs.unwrap_or_else(|| PyDict::new(slf.py()))))
     }
 
+    #[pyo3(signature = (task_limit, actor_limit, holds_up_started_calls, block, until_silence = false))]
     fn reserve_item(
         &self,
         py: Python<'_>,
         task_limit: Option<u32>,
         actor_limit: Option<u32>,
-        blocks_event_loop: bool,
+        holds_up_started_calls: bool,
         block: bool,
+        until_silence: bool,
     ) -> PyResult<bool> {
         let limits = UnreadLimits { of_task: task_limit, of_actor: actor_limit };
+        let mut has_room = false;
         self.wait_for_room(py, block, SlotPolicy::Release, |owner| {
-            owner.reserve_item(self.record, limits, blocks_event_loop)
-        })
+            let room = owner.reserve_item(self.record, limits, holds_up_started_calls);
+            has_room = room.is_ok();
+            match room {
+                Err(Backpressure(operation)) if until_silence && owner.has_silent_reader(self.record) => {
+                    owner.forget(operation);
+                    Ok(())
+                }
+                room => room,
+            }
+        })?;
+        Ok(has_room)
     }
 
     fn keep_pace_with_node(&self, py: Python<'_>, block: bool) -> PyResult<bool> {

@@ -1,3 +1,4 @@
+# also: --nested
 """docs/ray.md: a silent reader's generator runs on while others' calls wait behind it. Here an async generator with
 backpressure holds its actor's lock, and its reader's node is paused. The driver's call, which needs the lock, has no answer.
 
@@ -6,6 +7,7 @@ Cause: `Worker::reserve_item` counts others' started calls only if the generator
 """
 
 import asyncio
+import contextlib
 import sys
 import tempfile
 import time
@@ -33,8 +35,13 @@ class Source:
             for row in range(10):
                 yield row
 
-    async def ping(self, data=None):
+    @contextlib.asynccontextmanager
+    async def locked(self):
         async with self.lock:
+            yield
+
+    async def ping(self, data=None):
+        async with self.locked() if "--nested" in sys.argv else self.lock:
             return True
 
 
