@@ -78,6 +78,8 @@ struct Get {
     /// When this get last had a reason to wait that was no fault, and when it first met a fault after that.
     excused_until: Time,
     met_fault_at: Option<Time>,
+    /// The records that the latest read asked their owners for, if it began during an outage.
+    asked_of_owners: Vec<RecordId>,
 }
 
 #[derive(Debug)]
@@ -117,6 +119,7 @@ impl Get {
             had_nothing_to_read_at: Time::default(),
             excused_until: now,
             met_fault_at: None,
+            asked_of_owners: Vec::new(),
         }
     }
 
@@ -210,6 +213,13 @@ impl Get {
             self.had_nothing_to_read_at = ctx.now();
         }
         object.filter(|_| ctx.has_seen_long_loss_since(self.had_nothing_to_read_at))
+    }
+
+    /// Whether a healthy owner has moved its value to the stores while it was being asked for it. That miss is no fault.
+    fn was_stored_during_read(&self, ctx: &Context, objects: &Objects, id: RecordId) -> bool {
+        self.asked_of_owners.contains(&id)
+            && ctx.health(id.owner) == Health::Healthy
+            && objects.get(id).is_some_and(|record| record.locations().is_some())
     }
 
     fn is_reading_more_than(&self, objects: &Objects, bytes: u64) -> bool {
@@ -435,6 +445,11 @@ impl Gets {
                 spans.into_iter().for_each(|span| objects.watch(ctx, span.record, Watcher::Operation(operation, 1)));
             }
             NextStep::Read(pieces, wanted) => {
+                get.asked_of_owners.clear();
+                if get.outage.is_current(ctx.now()) {
+                    let records = get.spans.iter().map(|span| span.record);
+                    get.asked_of_owners.extend(records.filter(|&id| objects[id].locations().is_none()));
+                }
                 let earlier = if get.verify { None } else { self.left_reads.take_over(&wanted) };
                 let (id, progress, arrived) = match earlier {
                     Some(read) => (read.id, read.progress, read.pieces),
@@ -499,6 +514,7 @@ impl Gets {
                 Answer::Failed(object, Failure::no_memory_for(&format!("object {object}"), ctx.node()).into())
             }
             Err(miss) if objects.is_piece_freed(miss.object) => lost_answer(miss.object, Loss::Freed),
+            Err(miss) if get.was_stored_during_read(ctx, objects, miss.object.record) => return None,
             Err(miss) if objects.count_miss(ctx.now(), &mut get.outage, miss.object.record, miss.sought_for) => {
                 lost_answer(miss.object, Loss::Unreachable)
             }
