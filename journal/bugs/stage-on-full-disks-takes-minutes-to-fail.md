@@ -1,4 +1,4 @@
-# A stage on full disks takes minutes to fail
+# A stage on full disks took minutes to fail
 
 ## How it showed
 
@@ -9,17 +9,17 @@ Found by a black-box audit of the store under faults.
 
 ## The cause
 
-A node gives the processes that keep lineage 2 s to make room before it refuses a replica. Each attempt pays that on its own node and on its peers, even if those
-processes have nothing left to free. A node starts no more of a job's tasks while several of its results wait to be saved, so those waits add up.
+A node gives the processes that keep lineage 2 s to make room before it refuses a replica. Each attempt paid that on its own node and on its peers, even if those
+processes had nothing left to free. A node starts no more of a job's tasks while several of its results wait to be saved, so those waits added up.
 
 ## The fix
 
-**Still open.** Nothing is lost, and every task ends.
+Once a lasting shortage has refused replicas for 6 s, with nothing admitted and nothing freed on the disk, further replicas are refused at once. The keepers are still asked. Replicas wait again as soon as anything is admitted or freed, or none has needed room for 5 s.
 
 ## The cost
 
-None.
+Tasks that were queued behind those waits now fail with `OutOfDiskError`, although room might have come minutes later. A job with no lineage always did.
 
 ## The test
 
-`tests/known_issues/promise/stage_on_full_disks_takes_minutes_to_fail.py`.
+`tests/fixed_issues/promise/stage_on_full_disks_takes_minutes_to_fail.py`.

@@ -194,6 +194,8 @@ pub const REPLACE_UNREADABLE_AFTER: Duration = GIVE_UP_AFTER;
 /// A replica that has found no room anywhere waits this long for the objects that are kept only for reruns to be freed.
 /// Their keepers are asked twice in this time.
 pub const OWNERS_MAKE_ROOM_WITHIN: Duration = RETRY_SPILL_AFTER.saturating_mul(2);
+/// Once replicas have been refused for this long, and the keepers have freed nothing, no further replica waits for them.
+pub const NO_ROOM_TO_MAKE_AFTER: Duration = OWNERS_MAKE_ROOM_WITHIN.saturating_mul(3);
 /// How long a fetch stays with the last holder of a piece, if that holder answers probes while its link is failing.
 pub const LAST_HOLDER_WAIT: Duration = Duration::from_secs(7);
 /// How long a redirected fetch waits for a piece that is still on its way. Two holders can redirect their readers to each

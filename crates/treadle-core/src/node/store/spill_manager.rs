@@ -38,8 +38,8 @@ use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::resources::UNIT;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    BRIEF_SHORTAGE_ENDS_AFTER, DISK_UNUSABLE_AFTER, OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER, SHORTAGE_ENDS_AFTER,
-    SHORTAGE_LASTS_AFTER,
+    BRIEF_SHORTAGE_ENDS_AFTER, DISK_UNUSABLE_AFTER, NO_ROOM_TO_MAKE_AFTER, OWNERS_MAKE_ROOM_WITHIN, RETRY_SPILL_AFTER,
+    SHORTAGE_ENDS_AFTER, SHORTAGE_LASTS_AFTER,
 };
 use crate::{BUDGET, Map, Set};
 
@@ -92,6 +92,8 @@ pub(super) struct SpillManager {
     /// From when the latest shortage counts as lasting, and from when as over.
     shortage_lasts_at: Time,
     shortage_ends_at: Time,
+    /// Since when replicas have waited for room in vain, with nothing admitted or freed, and what the disk held then.
+    in_vain: Option<(Time, u64)>,
     write_rate: WriteRate,
     /// When some job was last beyond its share, if that was lately. For that job the disk is as good as full.
     full_for_a_job_at: Option<Time>,
@@ -285,6 +287,7 @@ impl SpillManager {
     pub fn ask_for_room(&mut self, ctx: &mut Context, disk: &DiskMonitor, beyond_share: &Set<OwnerId>) -> bool {
         let now = ctx.now();
         self.full_for_a_job_at.take_if(|at| now - *at >= DISK_UNUSABLE_AFTER);
+        self.in_vain.take_if(|_| now >= self.next_full_disk_report_at + 2 * OWNERS_MAKE_ROOM_WITHIN);
         self.in_need.retain(|attempt_id, need| {
             let is_waiting = || self.awaiting_room.iter().any(|(waiting, ..)| waiting == attempt_id);
             let may_pass = now < self.shortage_lasts_at && disk.has_been_read_since(need.arose_at);
@@ -355,6 +358,7 @@ impl SpillManager {
             let position = self.awaiting_room.iter().position(|&(attempt_id, ..)| !is_beyond(attempt_id))?;
             let (attempt_id, part, reply_to) = self.awaiting_room.remove(position)?;
             self.in_need.remove(&attempt_id);
+            self.in_vain = None;
             return Some((reply_to, parts.get(attempt_id, part).map_or(Admission::Full, |_| Admission::Admitted)));
         }
         if !disk.is_unwritable(ctx.now()) || (is_room_coming && !disk.are_writes_stalled(ctx.now())) {
@@ -372,12 +376,16 @@ impl SpillManager {
         (disk, full_at): (&DiskMonitor, Option<Time>),
         lacks_room: impl Fn(AttemptId) -> bool,
     ) -> Option<(ReplyTo, Admission)> {
+        self.in_vain.take_if(|(_, held)| *held != parts.spilled_bytes());
         let refusal = |(position, &(attempt_id, ..)): (usize, &(AttemptId, _, _))| {
             Some((position, self.refusal(now, attempt_id, disk, full_at).filter(|_| lacks_room(attempt_id))?))
         };
         let (position, refusal) = self.awaiting_room.iter().enumerate().rev().find_map(refusal)?;
         let (attempt_id, part, reply_to) = self.awaiting_room.remove(position)?;
         parts.remove_part(attempt_id, part);
+        if refusal == Admission::Full && self.in_need.contains_key(&attempt_id) && self.may_make_room(disk) {
+            self.in_vain.get_or_insert((now, parts.spilled_bytes()));
+        }
         Some((reply_to, refusal))
     }
 
@@ -393,7 +401,10 @@ impl SpillManager {
         if disk.are_writes_stalled(now) || need.is_some_and(|need| need.is_stalled(now, disk)) {
             return Some(Admission::Stalled);
         }
-        let times = need.zip(full_at);
+        // The keepers are still asked. But if each replica went on waiting for them, a stage would take minutes to fail.
+        let is_hopeless =
+            self.in_vain.is_some_and(|(since, _)| now >= since.max(self.shortage_lasts_at) + NO_ROOM_TO_MAKE_AFTER);
+        let times = need.zip(full_at).filter(|_| !is_hopeless);
         times.is_none_or(|(need, full_at)| full_at >= need.since + OWNERS_MAKE_ROOM_WITHIN).then_some(Admission::Full)
     }
 
