@@ -39,15 +39,12 @@ def ids_in(lake: Path) -> list[int]:
 @pytest.mark.parametrize("writer", ["daft", "daft-checkpoint", "modin"])
 def test_a_rerun_leaves_what_it_would_after_a_direct_write(writer: str, point: str, how: str, top: Path) -> None:
     assert not succeeds(writer, top, how, point)
-    if is_undone := (writer, how) == ("daft", "raise"):
+    if (writer, how) == ("daft", "raise"):
         assert not ids_in(top / "lake")
     else:
         assert bool(ids_in(top / "lake")) == (point == "committed") or point == "committing"
     assert succeeds(writer, top)
-    ids = ids_in(top / "lake")
-    # Daft appends, so what was committed and has no seal is written again.
-    may_repeat = point != "staged" and writer != "modin" and not is_undone
-    assert (sorted(set(ids)) if may_repeat else ids) == list(range(ROWS))
+    assert ids_in(top / "lake") == list(range(ROWS))
     assert not [name for name in tree_of(top / "lake") if ".treadle" in name]
 
 

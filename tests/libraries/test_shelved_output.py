@@ -38,7 +38,7 @@ def test_a_commit_that_fails_removes_only_the_files_that_it_has_added(job, tmp_p
         files = [StagedFile(folder, str(output / name), 0) for name in ("a", "b", "replaced", "blocked", "c", "d")]
         batches = [Batch([file], treadle.put([b"1"])) for file in files]
         batches[::2] = map(staging.set_aside, batches[::2])
-        with pytest.raises(IsADirectoryError), staging.undoing_on_failure(files):
+        with pytest.raises(IsADirectoryError), staging.adding_once(files):
             staging.commit(batches)
     assert sorted(os.listdir(output)) == ["blocked", "old", "replaced"]
 

@@ -13,6 +13,8 @@ results saved, so only its files are *committed*, which puts them in place. See 
 | `uploads` | Stages a file on S3 as a multipart upload that has yet to be completed. |
 | `attempt` | The worker's side: stages the files of one attempt. |
 | `shelf` | Where the caller keeps the staged files that the stores have no room for. |
+| `intents` | Notes of the files that a commit is adding, by which a rerun finds those that it repeats. |
+| `authors` | Tells whether the process that left an intent has ended. |
 | `errands` | Runs a write's own small tasks, which need none of the program's resources. |
 | `staging` | The caller's side: has files committed, and removes what is left. |
 

@@ -16,6 +16,8 @@ T = TypeVar("T")
 R = TypeVar("R")
 
 _REQUESTS_AT_ONCE = 8
+# This follows the hidden path of an intent, which is no permit.
+INTENT_SUFFIX = "-intent"
 
 
 def concurrently(request: Callable[[T], R], items: Sequence[T]) -> list[R]:
@@ -38,7 +40,7 @@ def hidden_path_in(folder: str) -> str:
 
 def is_hidden(path: str) -> bool:
     """Whether the path is one that `hidden_path_in` gave, or is within one."""
-    return bool(re.search(r"/\.treadle-[0-9a-f]{32}/", f"/{path}/"))
+    return bool(re.search(rf"/\.treadle-[0-9a-f]{{32}}({INTENT_SUFFIX})?/", f"/{path}/"))
 
 
 class Folder(NamedTuple):

@@ -12,7 +12,7 @@ import os
 import shutil
 from collections.abc import Iterable
 
-from treadle._output.folder import hidden_path_in, is_hidden
+from treadle._output.folder import INTENT_SUFFIX, hidden_path_in, is_hidden
 
 # The permit for each folder.
 Permits = dict[str, str]
@@ -53,4 +53,5 @@ def revoke(permits: Iterable[str]) -> None:
 def revoke_all_in(folders: Iterable[str]) -> None:
     for folder in folders:
         with contextlib.suppress(OSError):
-            revoke(os.path.join(folder, name) for name in os.listdir(folder) if is_hidden(name))
+            hidden = filter(is_hidden, os.listdir(folder))
+            revoke(os.path.join(folder, name) for name in hidden if not name.endswith(INTENT_SUFFIX))

@@ -15,11 +15,12 @@ from fsspec.implementations.memory import MemoryFileSystem
 
 import treadle
 from treadle._native import ObjectRef
-from treadle._output import permits, uploads
+from treadle._output import authors, intents, permits, uploads
 from treadle._output.attempt import Staged
 from treadle._output.errands import Errands
 from treadle._output.files import Contents, StagedFile
-from treadle._output.folder import Folder, concurrently, hidden_path_in
+from treadle._output.folder import INTENT_SUFFIX, Folder, concurrently, hidden_path_in
+from treadle._output.intents import Intent
 from treadle._output.permits import Permits
 from treadle._output.shelf import Shelved, open_shelf, shelve
 from treadle.exceptions import RayError, UnsupportedError
@@ -67,12 +68,17 @@ class Staging:
         self._clean_ups = contextlib.ExitStack()
         self._shelf: IO[bytes] | None = None
         self._held_bytes = 0
+        self._cut_short: dict[Folder, list[Intent]] = {}
+        # The files of those commits, by their output and their `total`, and then by their own folders.
+        self._left: dict[tuple[Folder, int], dict[str, list[str]]] = {}
 
     def __enter__(self) -> Staging:
         return self
 
-    def __exit__(self, *_exception: object) -> None:
+    def __exit__(self, error_type: object, *_error: object) -> None:
         with self._clean_ups:
+            for folder, ended in self._cut_short.items() if error_type is None else ():
+                self._clean_ups.callback(self._withdraw, folder, [intent.path for intent in ended])
             for revoke in self._revocations.values():
                 self._clean_ups.callback(_if_possible, revoke)
 
@@ -188,25 +194,58 @@ class Staging:
             leave_running(0)
 
     @contextlib.contextmanager
-    def undoing_on_failure(self, files: Iterable[Staged]) -> Iterator[None]:
-        """If their commit raises, removes those that it has added to a file system. A rerun would double their rows."""
+    def adding_once(self, files: Iterable[Staged], *, has_checkpoint: bool = False) -> Iterator[None]:
+        """Surrounds the commit of files that a rerun would add to a file system again, under other names.
+
+        If the commit raises, its files are removed, unless a checkpoint may say that they are there. Otherwise, and if
+        this process is killed, its intent stays for the rerun.
+        """
         targets: dict[Folder, list[str]] = {}
         for file in files:
-            targets.setdefault(file.folder, []).append(file.target)
-        new = {folder: self._at(folder, _missing, paths) for folder, paths in targets.items() if folder.is_local}
+            if file.folder.is_local:
+                targets.setdefault(file.folder, []).append(file.target)
+        with contextlib.ExitStack() as folders:
+            for folder, paths in targets.items():
+                folders.enter_context(self._adding_once_to(folder, paths, has_checkpoint))
+            yield
+
+    @contextlib.contextmanager
+    def _adding_once_to(self, folder: Folder, targets: list[str], has_checkpoint: bool) -> Iterator[None]:
+        new, intent = self._at(folder, _missing, targets), hidden_path_in(folder.path) + INTENT_SUFFIX
+        total = 0 if has_checkpoint else len(targets)
         try:
+            _if_possible(lambda: self._at(folder, intents.declare, Intent(intent, authors.this_process(), total), new))
             yield
         except BaseException:
             for revoke in self._revocations.values():  # A task that is still running must add no more.
                 _if_possible(revoke)
-            for folder, paths in new.items():
-                _if_possible(functools.partial(self._remove_unless_stopped, folder, paths))
+            _if_possible(lambda: self._at(folder, intents.give_up, intent))
+            if not has_checkpoint:
+                _if_possible(lambda: self._undo_unless_stopped(folder, new, intent))
             raise
+        _if_possible(lambda: self._remove_repeated(folder, targets, total))
+        self._withdraw(folder, [intent])
 
-    def _remove_unless_stopped(self, folder: Folder, paths: list[str]) -> None:
+    def _undo_unless_stopped(self, folder: Folder, paths: list[str], intent: str) -> None:
         # This raises in a job that has been stopped, whose successor may have written the same names.
         treadle.get(self._errands.start(int))
         self._at(folder, _remove, paths)
+        self._withdraw(folder, [intent])
+
+    def _remove_repeated(self, folder: Folder, targets: list[str], total: int) -> None:
+        if folder not in self._cut_short:
+            found = self._at(folder, intents.found_in, folder.path)
+            self._cut_short[folder] = [it for it in found if it.is_given_up or it.author.has_ended()]
+        # A write of another number of files is no rerun, and may mean to add equal rows.
+        if ended := [intent for intent in self._cut_short[folder] if intent.total == total]:
+            left, parents = self._left.setdefault((folder, total), {}), set(map(posixpath.dirname, targets))
+            if unlisted := parents - left.keys():
+                left |= self._at(folder, intents.files_left, ended, folder.path, unlisted)
+            self._at(folder, intents.remove_repeated, [path for parent in parents for path in left[parent]], targets)
+
+    def _withdraw(self, folder: Folder, paths: list[str]) -> None:
+        if paths:
+            _if_possible(lambda: self._at(folder, permits.revoke, paths))
 
     def _open(self, fs: Any, path: str) -> Folder:
         self._clean_ups.callback(fs.invalidate_cache)  # Other processes will have changed what this one has listed.

@@ -10,6 +10,7 @@ Iceberg and Delta Lake list the files that count, so their writers are left as t
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import os
 import posixpath
@@ -25,6 +26,7 @@ import treadle
 from treadle._as_ray.daft.readers import changed_files, escaped, local_outputs
 from treadle._as_ray.daft.spools import Checkpoint, Spool
 from treadle._as_ray.daft.workers import Handover, Writing, writing
+from treadle._output.attempt import Staged
 from treadle._output.folder import Folder, absolute, concurrently
 from treadle._output.staging import Batch, Staging
 
@@ -135,9 +137,14 @@ def _write_on_workers(
     committed: list[str] = []
 
     def commit(tasks: list[Handover]) -> None:
-        committed.extend(paths := _targets_of(tasks))
+        files = _files_of(tasks)
+        committed.extend(paths := [file.target for file in files])
         _note_changes(folder, paths)
-        _commit(staging, spool, tasks)
+        if spool.checkpoints and any(treadle.get(task.seals) for task in tasks):
+            _commit_and_seal(staging, spool, tasks)
+        else:
+            with staging.adding_once(files):
+                staging.commit(map(_batch_of, tasks))
 
     def commit_checkpointed() -> None:
         """A checkpoint is there to keep the work of the tasks that have finished, if their keys are known."""
@@ -151,7 +158,7 @@ def _write_on_workers(
         commit_checkpointed()
         for position, task in enumerate(handovers):
             if task.size:
-                batch = staging.set_aside(Batch(treadle.get(task.files), task.contents))
+                batch = staging.set_aside(_batch_of(task))
                 handovers[position] = task._replace(contents=batch.contents, size=0)
 
     try:
@@ -160,13 +167,11 @@ def _write_on_workers(
         commit_checkpointed()
         raise
     targets = listed.value._get_merged_micropartition(plan.schema()).get_column(0).to_pylist()
-    assert sorted(committed + _targets_of(handovers)) == sorted(targets), "Daft lists the files of the tasks that count"
+    uncommitted = [file.target for file in _files_of(handovers)]
+    assert sorted(committed + uncommitted) == sorted(targets), "Daft lists the files of the tasks that count"
     if options["write_mode"] == WriteMode.Overwrite:
         staging.shut_out_all_others(folder)
-    is_recorded = spool.checkpoints and any(treadle.get(task.seals) for task in handovers)
-    unrecorded = [] if is_recorded else treadle.get([task.files for task in handovers])
-    with staging.undoing_on_failure(file for files in unrecorded for file in files):
-        commit(handovers)
+    commit(handovers)
     if options["write_mode"] == WriteMode.Overwrite:
         _remove_old_files(folder, {folder.path}, set(targets), options["io_config"])
     elif options["write_mode"] == WriteMode.OverwritePartitions:
@@ -176,8 +181,8 @@ def _write_on_workers(
     return listed, metadata
 
 
-def _targets_of(tasks: list[Handover]) -> list[str]:
-    return [file.target for files in treadle.get([task.files for task in tasks]) for file in files]
+def _files_of(tasks: list[Handover]) -> list[Staged]:
+    return [file for files in treadle.get([task.files for task in tasks]) for file in files]
 
 
 def _note_changes(folder: Folder, paths: Iterable[str]) -> None:
@@ -193,14 +198,30 @@ def _spooling(write: Writing, run_query: Callable[[], Any]) -> Any:
         writing.reset(token)
 
 
-def _commit(staging: Staging, spool: Spool, tasks: list[Handover]) -> None:
+def _batch_of(task: Handover) -> Batch:
+    return Batch(treadle.get(task.files), task.contents)
+
+
+def _commit_and_seal(staging: Staging, spool: Spool, tasks: list[Handover]) -> None:
     """Commits each task's files, and then its seals. Those whose rows may be in any task's files come last."""
     tasks = sorted(tasks, key=lambda task: task.seals_early)
-    seals = (task.seals for task in tasks)
-    staging.commit(
-        (Batch(treadle.get(task.files), task.contents) for task in tasks),
-        after_each=lambda: spool.copy_to_checkpoints(treadle.get(next(seals))),
-    )
+    batches, unsealed = list(map(_batch_of, tasks)), list[contextlib.ExitStack]()
+    with contextlib.ExitStack() as whole:
+        intents = [whole.enter_context(contextlib.ExitStack()) for _ in tasks]
+        for intent, batch in zip(intents, batches, strict=True):
+            intent.enter_context(staging.adding_once(batch.files, has_checkpoint=True))
+        in_order = zip(tasks, intents, strict=True)
+
+        def seal_next() -> None:
+            task, intent = next(in_order)
+            unsealed.append(intent)
+            seals = treadle.get(task.seals)
+            # A rerun skips sealed rows, so it must not take their file for a repeat of one that happens to be equal.
+            while seals and unsealed:
+                unsealed.pop().close()
+            spool.copy_to_checkpoints(seals)
+
+        staging.commit(batches, after_each=seal_next)
 
 
 def _remove_old_files(folder: Folder, overwritten: set[str], new: set[str], io_config: Any) -> None:

@@ -69,7 +69,7 @@ def _commit(staging: Staging, blocks: Iterable[Any]) -> tuple[int, int, list[Non
         rows, size, files, staged_bytes = treadle.get(errands.start(_summary_of, block))
         all_rows, all_bytes, tasks = all_rows + rows, all_bytes + size, tasks + 1
         waiting.append(staging.hold(Batch(files, block, _contents_of), staged_bytes))
-    with staging.undoing_on_failure(file for batch in waiting for file in batch.files):
+    with staging.adding_once(file for batch in waiting for file in batch.files):
         staging.commit(waiting)
     return all_rows, all_bytes, [None] * tasks
 

@@ -1,0 +1,106 @@
+"""An intent says which files a commit is adding, so that a rerun does not double their rows if it is cut short.
+
+A later write removes such a file only when it has itself added one with the same bytes beside it. It cannot simply undo
+the commit, since its program may have read those files, and be adding only the rows that they lack.
+
+An intent is a folder in the output. All that it says is in the names of empty folders, so that no reader finds a file.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import hashlib
+import os
+import stat
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+from treadle._output.authors import Author
+from treadle._output.folder import INTENT_SUFFIX, is_hidden
+
+_FILES_IN_A_NAME = 14  # A name has at most 255 bytes.
+_GIVEN_UP = "given-up"
+
+
+class Intent(NamedTuple):
+    path: str
+    author: Author
+    total: int
+    """How many files the whole write has, or 0 if it is under a checkpoint."""
+    is_given_up: bool = False
+
+
+def declare(intent: Intent, targets: list[str]) -> None:
+    digests = [_digest_of_name(target, os.path.dirname(intent.path)) for target in targets]
+    names = [
+        ("files", *digests[start : start + _FILES_IN_A_NAME]) for start in range(0, len(digests), _FILES_IN_A_NAME)
+    ]
+    for parts in [("by", str(intent.total), *intent.author), *names]:
+        os.makedirs(os.path.join(intent.path, "." + "-".join(parts)), exist_ok=True)
+
+
+def give_up(path: str) -> None:
+    """Says that the commit has ended, although its process may go on."""
+    os.mkdir(os.path.join(path, f".{_GIVEN_UP}"))
+
+
+def found_in(output: str) -> list[Intent]:
+    paths = [
+        os.path.join(output, name) for name in _names_in(output) if name.endswith(INTENT_SUFFIX) and is_hidden(name)
+    ]
+    return [
+        Intent(path, Author(*author), int(total), bool(_entries(path, _GIVEN_UP)))
+        for path in paths
+        for total, *author in _entries(path, "by")
+    ]
+
+
+def files_left(ended: list[Intent], output: str, folders: Iterable[str]) -> dict[str, list[str]]:
+    """Returns the files that those commits have added to each of the output's folders."""
+    theirs = {digest for intent in ended for entry in _entries(intent.path, "files") for digest in entry}
+    found = {folder: [os.path.join(folder, name) for name in _names_in(folder)] for folder in folders}
+    return {folder: [it for it in paths if _digest_of_name(it, output) in theirs] for folder, paths in found.items()}
+
+
+def remove_repeated(left: list[str], targets: list[str]) -> None:
+    """Removes each of the files that is repeated by a target in its own folder."""
+    old, new = _sizes_of({*left} - {*targets}), _sizes_of(targets)
+    sizes = {*old.values()} & {*new.values()}
+    written = {(os.path.dirname(path), content) for path, content in _digests_of_contents(new, sizes).items()}
+    for path, content in _digests_of_contents(old, sizes).items():
+        if (os.path.dirname(path), content) in written:
+            with contextlib.suppress(FileNotFoundError):
+                os.remove(path)
+
+
+def _names_in(folder: str) -> list[str]:
+    try:
+        return os.listdir(folder)
+    except OSError:
+        return []
+
+
+def _entries(path: str, kind: str) -> list[list[str]]:
+    return [name.split("-")[1:] for name in _names_in(path) if name.startswith(f".{kind}")]
+
+
+def _digest_of_name(target: str, output: str) -> str:
+    """Another machine may have the output at another path."""
+    return hashlib.blake2b(os.fsencode(os.path.relpath(target, output)), digest_size=8).hexdigest()
+
+
+def _sizes_of(paths: Iterable[str]) -> dict[str, int]:
+    sizes = {}
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):
+            if stat.S_ISREG((status := os.lstat(path)).st_mode):
+                sizes[path] = status.st_size
+    return sizes
+
+
+def _digests_of_contents(files: dict[str, int], sizes: Collection[int]) -> dict[str, bytes]:
+    digests = {}
+    for path in (path for path, size in files.items() if size in sizes):
+        with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+            digests[path] = hashlib.file_digest(file, "sha256").digest()
+    return digests

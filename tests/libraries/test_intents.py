@@ -1,0 +1,79 @@
+"""A write removes the files of a commit that was cut short only if it has repeated them."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from fsspec.implementations.local import LocalFileSystem
+
+import treadle
+from support import eventually
+from support.fleets import connected_fleet
+from treadle._output import intents
+from treadle._output.files import StagedFile
+from treadle._output.staging import Batch, Staging
+
+pytestmark = pytest.mark.treadle_only("tests how Treadle commits the libraries' files")
+
+STALLING = """
+import pathlib, sys, fsspec, treadle
+from treadle._output.files import StagedFile
+from treadle._output.staging import Staging
+
+address, key, output = sys.argv[1:]
+with treadle.init(address, key_file=key), Staging() as staging:
+    folder = staging.folder(fsspec.filesystem("file"), output)
+    with staging.adding_once(StagedFile(folder, f"{output}/old-{it}", 0) for it in "ab"):
+        pathlib.Path(output, "old-a").write_text("a")
+        print(flush=True)
+        sys.stdin.read()
+"""
+
+
+@pytest.fixture
+def output(tmp_path):
+    return tmp_path / "output"
+
+
+@pytest.fixture
+def stalled(output):
+    """A driver that has committed one of its two files."""
+    with connected_fleet(1) as fleet:
+        command = [sys.executable, "-c", STALLING, fleet.members[0].address, fleet.key_file, output]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as driver:
+            assert driver.stdout.readline()
+            yield driver
+
+
+def names_after_writing(output, contents):
+    with Staging() as staging:
+        folder = staging.folder(LocalFileSystem(), str(output))
+        files = [StagedFile(folder, f"{output}/new-{it}", number) for number, it in enumerate(contents)]
+        with staging.adding_once(files):
+            staging.commit([Batch(files, treadle.put([it.encode() for it in contents]))])
+    return sorted(os.listdir(output))
+
+
+@pytest.mark.parametrize("is_the_callers", [True, False])
+@pytest.mark.parametrize(("contents", "kept"), [("ab", []), ("bc", ["old-a"]), ("a", ["old-a"])])
+def test_only_a_rerun_removes_a_killed_commits_files(stalled, output, monkeypatch, contents, kept, is_the_callers):
+    monkeypatch.setattr(Staging, "_is_seen_by_nodes", lambda *_: is_the_callers)
+    stalled.kill()
+    stalled.wait()
+    (output / "earlier").write_text("a")
+    assert names_after_writing(output, contents) == ["earlier", *(f"new-{it}" for it in contents), *kept]
+
+
+def test_the_files_of_a_commit_that_goes_on_stay(stalled, output):
+    names_after_writing(output, "ab")
+    stalled.communicate()
+    assert sorted(os.listdir(output)) == ["new-a", "new-b", "old-a"]
+
+
+def test_the_cluster_tells_whether_a_driver_on_another_machine_has_ended(stalled, output):
+    (intent,) = intents.found_in(str(output))
+    author = intent.author._replace(process_table="another")
+    assert not author.has_ended()
+    stalled.kill()
+    eventually(author.has_ended)
