@@ -83,6 +83,39 @@ def test_no_number_of_draws_is_taken_for_seeding(kind):
         dask.compute([dask.delayed(lambda: shared.random(1000))() for _ in range(2)])
 
 
+@pytest.mark.parametrize("kind", [np.random.MT19937, np.random.PCG64, np.random.Philox, np.random.SFC64])
+def test_a_state_that_is_assigned_counts_only_if_it_is_new_and_comes_before_the_draws(kind):
+    shared = kind(0)
+    draw = np.random.Generator(shared).random
+
+    def reset(seed):
+        shared.state = shared.state if seed is None else kind(seed).state
+
+    runs = [dask.delayed(lambda seed: reset(seed) or draw())(seed) for seed in (0, 0, 1)]
+    assert dask.compute(runs) == dask.compute(runs, scheduler="sync")
+    for repeating in (lambda seed: (draw(), reset(seed)), lambda _: (reset(None), draw())):
+        with pytest.raises(UnsupportedError, match="same numbers"):
+            dask.compute([dask.delayed(repeating)(seed) for seed in (2, 3)])
+    with pytest.raises(UnsupportedError, match="miss each other's seeds"):
+        dask.compute([dask.delayed(lambda _: draw())(first := dask.delayed(reset)(4)), first])
+    assert type(dask.delayed(lambda: shared)().compute()) is kind
+
+
+def test_a_seed_sequence_remembers_the_children_that_a_task_has_spawned():
+    seeds = np.random.SeedSequence(0)
+    generator = np.random.default_rng(seeds)
+    spawn = dask.delayed(lambda: generator.spawn(1)[0].random())
+    assert [spawn().compute() for _ in range(2)] == [it.random() for it in np.random.default_rng(0).spawn(2)]
+    assert seeds.n_children_spawned == 2 and generator.bit_generator.seed_seq is seeds
+
+
+@pytest.mark.parametrize("make", [da.random.default_rng, da.random.RandomState])
+def test_dasks_own_random_arrays_keep_their_numbers_and_need_no_claims(make, monkeypatch):
+    monkeypatch.delattr(generators, "_claims_of")
+    for array in (make(0).normal(size=8, chunks=2), make(0).choice(1000, size=8, chunks=2)):
+        assert array.compute().tolist() == array.compute().tolist() == array.compute(scheduler="sync").tolist()
+
+
 def test_a_lock_excludes_the_tasks_of_other_workers(gate, tmp_path):
     lock, total = SerializableLock(), tmp_path / "total"
 

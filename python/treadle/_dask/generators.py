@@ -4,6 +4,8 @@ Many tasks hold a generator that they never use, as inside a fitted model. So ea
 drawn from its copy, and only then claims that generator from an actor. The original then takes that copy's state.
 A task that seeds its copy before it draws repeats nobody's numbers, and is never refused. But no task may draw
 from an unseeded copy after that, since it would miss the seed.
+
+NumPy's `Generator` has no state of its own, so its bit generator is watched. So is a `SeedSequence`, for `spawn`.
 """
 
 from __future__ import annotations
@@ -13,12 +15,12 @@ import functools
 import pickle
 import random
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 import treadle
 from treadle import _native
-from treadle._serialization.code import generator_watcher, reduce_watched_generator
+from treadle._serialization.code import generator_watcher
 from treadle.exceptions import ActorDiedError, UnsupportedError
 
 
@@ -37,6 +39,8 @@ _arrived: list[tuple[_Origin, Any]] = []
 _unseeded: dict[int, bytes] = {}
 # These are the ids of those that it has given any state before it used them.
 _assigned: set[int] = set()
+# These are the ids of the bit generators whose states it has not read, and so cannot be putting back.
+_unread: set[int] = set()
 
 
 class Watch:
@@ -49,8 +53,18 @@ class Watch:
         self._claims: Any = None
 
     @contextlib.contextmanager
-    def sending(self) -> Iterator[None]:
-        token = generator_watcher.set(self._reduce)
+    def sending(self, constants: Iterable[Any] = ()) -> Iterator[None]:
+        """`constants` are the task's. Each chunk of Dask's random arrays has a seed of its own, and must keep it."""
+
+        def reduce(generator: Any) -> tuple[Any, ...] | None:
+            modules = (getattr(constant, "__module__", None) for constant in constants if callable(constant))
+            is_a_chunks = not hasattr(generator, "random") and "dask.array.random" in modules
+            is_a_chunks = is_a_chunks and id(generator) not in wrapped
+            wrapped.add(id(getattr(generator, "_bit_generator", None)))
+            return None if is_a_chunks else self._reduce(generator)
+
+        wrapped = set[int]()
+        token = generator_watcher.set(reduce)
         try:
             yield
         finally:
@@ -58,8 +72,11 @@ class Watch:
 
     def advance_originals(self) -> None:
         for original, pickled in treadle.get(self._claims.copies.remote()).items() if self._sent else ():
-            ours, theirs = (getattr(it, "bit_generator", it) for it in (self._sent[original], pickle.loads(pickled)))
-            ours.__setstate__(theirs.__getstate__())
+            ours, theirs = self._sent[original], pickle.loads(pickled)
+            if _is_bit_generator(ours):  # It must keep its own `SeedSequence`.
+                ours.state = theirs.state
+            else:
+                ours.__setstate__(theirs.__reduce__()[2])
 
     def _reduce(self, generator: Any) -> tuple[Any, ...]:
         if self._claims is None:  # If a task were to create the actor, it would end with that task's handle.
@@ -68,7 +85,13 @@ class Watch:
         return _marked(generator, _Origin(self._graph, id(generator)))
 
 
+def _is_bit_generator(generator: Any) -> bool:
+    return hasattr(generator, "random_raw")
+
+
 def _marked(generator: Any, origin: _Origin) -> tuple[Any, ...]:
+    if hasattr(generator, "bit_generator"):
+        return type(generator), (generator.bit_generator,)
     make, arguments, *state = getattr(generator, "plain_reduction", generator.__reduce__)()
     return _arrive, (origin, make, arguments), *state
 
@@ -81,6 +104,8 @@ def _arrive(origin: _Origin, make: Any, arguments: tuple[Any, ...]) -> Any:
                 setattr(generator, method.__name__, functools.partial(_noting(method), generator))
         elif hasattr(generator, "set_state"):
             generator = _noting_kind(generator.__class__)(generator._bit_generator)
+        elif _is_bit_generator(generator):
+            generator = _noting_bit_kind(generator.__class__)(0)
         _arrived.append((origin, generator))
     return generator
 
@@ -92,7 +117,7 @@ def _noting(seed: Callable[..., Any]) -> Callable[..., Any]:
         seed(generator, *arguments, **options)
         if is_unused:
             _assigned.add(id(generator))
-        if is_unused and (seed.__name__ == "seed" or first != pickle.dumps(generator)):
+        if is_unused and ("seed" in seed.__name__ or first != pickle.dumps(generator)):
             _unseeded.pop(id(generator), None)
 
     return seed_and_note
@@ -104,42 +129,63 @@ def _noting_kind(kind: Any) -> Any:
 
     class RandomState(kind):  # type: ignore[misc]
         seed, set_state, plain_reduction = _noting(kind.seed), _noting(kind.set_state), kind.__reduce__
-
-        def __reduce__(self) -> Any:
-            return reduce_watched_generator(self) or self.plain_reduction()
+        __reduce__ = _reduce_copy
 
     return RandomState
 
 
-def _stream_of(generator: Any) -> str:
-    """NumPy's `Generator` is seeded by assigning a state. That shows in the parts of it which no draw changes."""
-    state = generator.bit_generator.state.get("state") if hasattr(generator, "bit_generator") else None
-    # Philox has a counter and a fixed key. The key of MT19937 is its changing state.
-    return repr(state.get("key" if "counter" in state else "inc")) if isinstance(state, dict) else ""
+@functools.cache
+def _noting_bit_kind(kind: Any) -> Any:
+    """A bit generator is seeded by assigning a state, which must have the name of its class."""
+    assign_and_note = _noting(kind.state.__set__)
+
+    def read(bits: Any) -> Any:
+        _unread.discard(id(bits))
+        return kind.state.__get__(bits)
+
+    def assign(bits: Any, state: Any) -> None:
+        is_new = id(bits) in _unread
+        assign_and_note(bits, state)
+        if is_new and id(bits) in _assigned:
+            _unseeded.pop(id(bits), None)
+
+    def plain_reduction(bits: Any) -> tuple[Any, ...]:
+        return kind, (0,), kind.__reduce__(bits)[2]
+
+    members = {"state": property(read, assign), "plain_reduction": plain_reduction, "__reduce__": _reduce_copy}
+    if hasattr(kind, "_legacy_seeding"):  # `RandomState.seed` calls this.
+        members["_legacy_seeding"] = _noting(kind._legacy_seeding)
+    return type(kind.__name__, (kind,), members)
+
+
+def _reduce_copy(copy: Any) -> Any:
+    watcher = generator_watcher.get()
+    return (watcher and watcher(copy)) or copy.plain_reduction()
 
 
 @contextlib.contextmanager
 def checking_draws(stage: int) -> Iterator[None]:
     """`stage` is the same for each attempt at one task."""
     generator_watcher.set(None)
-    before = [(origin, copy, pickle.dumps(copy), _stream_of(copy)) for origin, copy in _arrived]
+    before = [(origin, copy, pickle.dumps(copy)) for origin, copy in _arrived]
     _arrived.clear()
     _unseeded.clear()
     _assigned.clear()
-    _unseeded.update({id(copy): state for _, copy, state, _ in before})
+    _unseeded.update({id(copy): state for _, copy, state in before})
+    _unread.clear()
+    _unread.update(_unseeded)
     yield
     unused = {}
-    for origin, copy, state, stream in before:
-        is_seeded = id(copy) not in _unseeded or _stream_of(copy) != stream
-        # A task may have assigned the state that its copy already had. NumPy's `Generator` does not show that.
-        is_unseeded = id(copy) not in _assigned and not hasattr(copy, "bit_generator")
+    for origin, copy, state in before:
+        # A task may have put back the state that its copy already had, and then it is neither.
+        is_seeded, is_unseeded = id(copy) not in _unseeded, id(copy) not in _assigned
         if (after := pickle.dumps(copy)) == state:
             unused[id(copy)] = origin, copy
         elif not _claim(origin, None if is_seeded else stage, is_unseeded, after):
             raise UnsupportedError(
                 f"Several tasks use one {type(copy).__name__}. Each has its own copy, so they would get the same "
-                "numbers, or miss each other's seeds. Make the generator inside the function, or give each task its "
-                "own, as `spawn` does."
+                "numbers, or miss each other's seeds. Make the generator inside the function, or call `spawn` "
+                "beforehand, and give each task its own."
             )
     _watch_result(unused)
 
@@ -160,20 +206,22 @@ def _watch_result(known: dict[int, tuple[_Origin, Any]]) -> None:
 def _claim(origin: _Origin, stage: int | None, is_unseeded: bool, state: bytes) -> bool:
     if not origin.is_result:
         return bool(treadle.get(_claims_of(origin.maker).claim.remote(origin, stage, is_unseeded, state)))
-    job = treadle.get_runtime_context().get_job_id()
+    context = treadle.get_runtime_context()
+    # A persisted result outlasts its graph, and another graph has the same stages.
+    job, task = context.get_job_id(), None if stage is None else context.get_task_id()
     with contextlib.suppress(ActorDiedError):  # It ends with the worker that has created it.
-        return bool(treadle.get(_lasting_claims_of(job).claim.remote(origin, stage, is_unseeded)))
+        return bool(treadle.get(_lasting_claims_of(job).claim.remote(origin, task, is_unseeded)))
     _lasting_claims_of.cache_clear()
-    return bool(treadle.get(_lasting_claims_of(job).claim.remote(origin, stage, is_unseeded)))
+    return bool(treadle.get(_lasting_claims_of(job).claim.remote(origin, task, is_unseeded)))
 
 
 class _Claims:
     def __init__(self) -> None:
-        self._first: dict[_Origin, int] = {}
+        self._first: dict[_Origin, int | str] = {}
         self._seeded: set[_Origin] = set()
         self._copies: dict[int, bytes] = {}
 
-    def claim(self, origin: _Origin, stage: int | None, is_unseeded: bool, copy: bytes | None = None) -> bool:
+    def claim(self, origin: _Origin, stage: int | str | None, is_unseeded: bool, copy: bytes | None = None) -> bool:
         """A task that has seeded its copy gives no stage."""
         if copy is not None:
             self._copies[origin.number] = copy

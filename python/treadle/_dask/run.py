@@ -155,7 +155,7 @@ class _Submitter:
         is_write = isinstance(stage.nodes[-1], Write)
         packed = siblings.pack((tuple(program), columns, is_write, self._turns[stage.key]), program.constants)
         function = _function_for(name, 2 if is_write else stage.pieces or 1, self._settings, _libraries_of(program))
-        with self._watch.sending():
+        with self._watch.sending(program.constants):
             if is_write:
                 first, returned = function.remote(*packed, *arguments)
             elif stage.pieces is None:

@@ -29,7 +29,17 @@ from treadle._serialization.imports import import_module
 
 _PLACEHOLDER = "<dynamic-code>"
 NUMPY_RANDOM = "numpy.random.mtrand"
-GENERATOR_MODULES = (NUMPY_RANDOM, "numpy.random._generator", "random")
+# These are the classes whose objects are changed by a draw or by `spawn`.
+GENERATOR_MODULES = {
+    "random": ("Random",),
+    NUMPY_RANDOM: ("RandomState",),
+    "numpy.random._generator": ("Generator",),
+    "numpy.random._mt19937": ("MT19937",),
+    "numpy.random._pcg64": ("PCG64", "PCG64DXSM"),
+    "numpy.random._philox": ("Philox",),
+    "numpy.random._sfc64": ("SFC64",),
+    "numpy.random.bit_generator": ("SeedSequence",),
+}
 generator_watcher: ContextVar[Any] = ContextVar("generator_watcher", default=None)
 _SEED_IS_NOT_SENT = (
     "numpy.random.seed() was called in this process, but does not reach the object that is being sent, such as a SciPy "
@@ -86,7 +96,8 @@ def reduce_random_state(generator: object) -> Any:
 
 def reduce_watched_generator(generator: object) -> Any:
     """Lets whoever is sending the value reduce any generator but a hidden one. Returns None if nobody asks to."""
-    watcher, is_generator = generator_watcher.get(), type(generator).__name__ in ("Generator", "Random", "RandomState")
+    watcher, kind = generator_watcher.get(), type(generator)
+    is_generator = kind.__name__ in GENERATOR_MODULES.get(kind.__module__, ())
     return watcher(generator) if watcher and is_generator and not reduce_random_state(generator) else None
 
 
