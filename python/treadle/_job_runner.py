@@ -2,7 +2,7 @@
 
 `python -m treadle._job_runner pack FOLDER` writes an archive of a job's working folder to standard output.
 
-`python -m treadle._job_runner run SCRATCH` is how a node runs a submitted job. The runner reads a `Submission` and
+`serve_node(SCRATCH)` is how a node runs a submitted job. The runner reads a `Submission` and
 the archive from its standard input, and runs the command once the node has given it tenure. When the last of the job's
 processes has exited, it removes the folder SCRATCH, and exits with the command's status. If its standard input closes
 first, because the job was stopped or the node is gone, it ends those processes.
@@ -317,16 +317,20 @@ def _signal_group(group: int, number: int) -> None:
             os.killpg(group, number)
 
 
+def serve_node(scratch: str) -> int:
+    line = sys.stdin.buffer.readline()
+    if not line.endswith(b"\n"):  # The job was stopped before it had arrived.
+        return _SIGNAL_BASE + signal.SIGTERM
+    fields = json.loads(line)
+    fields["client_folder"] = os.fsdecode(bytes(fields["client_folder"]))
+    with open(os.dup(2), "w", buffering=1, encoding="utf-8", errors="backslashreplace") as to_node:
+        os.dup2(1, 2)
+        return run(scratch, Submission(**fields), to_node)
+
+
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["pack", folder]:
             pack(folder)
-        case ["run", scratch]:
-            line = sys.stdin.buffer.readline()
-            if not line.endswith(b"\n"):  # The job was stopped before it had arrived.
-                sys.exit(_SIGNAL_BASE + signal.SIGTERM)
-            fields = json.loads(line)
-            fields["client_folder"] = os.fsdecode(bytes(fields["client_folder"]))
-            with open(os.dup(2), "w", buffering=1, encoding="utf-8", errors="backslashreplace") as to_node:
-                os.dup2(1, 2)
-                sys.exit(run(scratch, Submission(**fields), to_node))
+        case _:
+            sys.exit("error: The node's Python has another release of Treadle. Install one release for both.")

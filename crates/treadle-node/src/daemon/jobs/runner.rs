@@ -29,6 +29,10 @@ use super::submission::{Submission, SubmitError};
 use crate::daemon::descendants::Mark;
 use crate::processes::{self, Process};
 
+/// As a script, an older release of the runner exits with 0 for arguments that it does not know, which would pass for a success.
+const PROGRAM: &str = "import sys, treadle._job_runner as runner; \
+    sys.exit(runner.serve_node(sys.argv[1]) if hasattr(runner, 'serve_node') else \
+    f'error: {sys.executable} has an older release of Treadle than its node. Install one release for both.')";
 /// The runner gives a command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
 pub const TIME_TO_STOP: Duration = Duration::from_millis(3500);
 /// A disk that is only slow is no reason to refuse a job, so after this time the job is taken on trust.
@@ -127,7 +131,7 @@ impl Runner {
     ) -> io::Result<Self> {
         let ((output, far_end), mark, scratch) = (io::pipe()?, Mark::new(), settings.folder.join(job.to_string()));
         let mut command = Command::new(&settings.python);
-        command.args(["-P", "-m", "treadle._job_runner", "run"]).arg(&scratch);
+        command.args(["-P", "-c", PROGRAM]).arg(&scratch);
         command.envs(settings.environment.clone());
         command.env("TREADLE_ADDRESS", address).env("TREADLE_JOB_NAME", &submission.name);
         // The command runs as the node's user, but its drivers take their share from the submitter's.
