@@ -21,7 +21,7 @@ from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.captured_refs import refs_inside, take_class_copies
 from treadle._worker.known_modules import has_unknown_module
 from treadle._worker.left_processes import left_processes, left_processes_beside_others
-from treadle._worker.left_threads import left_threads
+from treadle._worker.left_threads import left_by_call, left_threads
 from treadle._worker.own_globals import has_changed_global
 from treadle._worker.process import encode_error
 from treadle._worker.thread_pools import call_of_thread, follow_thread_pools, follow_threads
@@ -48,6 +48,7 @@ __all__ = [
     "iterate_asynchronously",
     "join_polars",
     "join_pyarrow",
+    "left_by_call",
     "left_processes",
     "left_processes_beside_others",
     "left_threads",

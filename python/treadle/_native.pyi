@@ -133,6 +133,9 @@ class Hooks(Protocol):
     def left_threads(self, has_finished: bool | None, /) -> list[tuple[int, str]]:
         """The ids and names of the threads that finished functions have left. `None` means that no task has ended."""
 
+    def left_by_call(self, call: str, has_finished: bool, /) -> list[tuple[int, str]]:
+        """The same, as an actor's call ends. Only what that call has given to executors is added."""
+
     def has_changed_global(self) -> bool:
         """Whether any task of this worker has changed a global of one of the program's own modules."""
 
@@ -821,6 +824,9 @@ def note_submitted_job() -> None:
 
 def watch_mapped_files(copies: str) -> None:
     """Shows the node, ahead of each result, the files in this folder that were written through mappings."""
+
+def note_work_of_call() -> None:
+    """Says that this worker's actor uses an executor, so that `Hooks.left_by_call` is asked from now on."""
 
 def announce_left_threads() -> None:
     """Tells the node which of the threads that this worker's tasks had left are still running."""

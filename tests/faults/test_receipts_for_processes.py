@@ -290,3 +290,87 @@ crash()
         [near], [far] = fleet.start(), fleet.start(resources="far=1")
         done = attempt("submit", "--address", near.address, "python", "-c", PRELUDE + program, tmp_path, far.pid, "")
     assert done.returncode == 75 and ("--discard-files" in done.stderr or "--kill-leftovers" in done.stderr), done
+
+
+SHIPPER = """
+import asyncio
+wait = f"import os, time\\nwhile not os.path.exists('{{folder}}/go'): time.sleep(0.05)"
+class Shipper:
+    def __init__(self, gives):
+        gives and self.give()
+    def give(self):
+        import concurrent.futures
+        self.pool = concurrent.futures.{kind}PoolExecutor(1)
+        self.work = self.pool.submit(exec, wait)
+    {prefix}def finish(self):
+        self.work.result()
+    {prefix}def serve(self, gives):
+        gives and self.give()
+        touch("began")
+        {sleeper}.sleep(600)
+make = far(Shipper).options(max_concurrency={concurrency}).remote
+"""
+HOSTS = {
+    "plain": {"prefix": "", "sleeper": "time", "concurrency": 1},
+    "threaded": {"prefix": "", "sleeper": "time", "concurrency": 2},
+    "async": {"prefix": "async ", "sleeper": "await asyncio", "concurrency": 2},
+}
+GIVE = "it = make(False); treadle.get(it.give.remote())"
+
+
+@pytest.mark.parametrize("kind", ["Thread", "Process"])
+@pytest.mark.parametrize("host", HOSTS)
+def test_work_that_an_actors_call_leaves_in_an_executor_counts_until_it_is_done(kind, host, check):
+    program = HANDING_ON + SHIPPER.format(kind=kind, **HOSTS[host])
+    check(program + GIVE, 75)
+    check(program + "it = make(True); treadle.get(it.__ray_ready__.remote())", 75)
+    other_call = "" if host == "plain" else "treadle.get(it.__ray_ready__.remote())"
+    check(program + f"it = make(False); ref = it.serve.remote(True); wait_for('began'); {other_call}", 0)
+    check(program + f"{GIVE}; touch('go'); treadle.get(it.finish.remote()); os.remove(f'{{folder}}/go')", 0)
+    check(program + f"{GIVE}; crash()", 75)
+
+
+def test_work_that_an_actors_hook_waits_for_does_not_count(check):
+    program = """
+class Shipper:
+    def give(self):
+        self.work = futures.ThreadPoolExecutor(1).submit(wait_for, "go")
+    def __ray_shutdown__(self):
+        touch("go")
+        self.work.result()
+it = far(Shipper).remote()
+treadle.get(it.give.remote())
+del it
+"""
+    check(HANDING_ON + program, 0)
+
+
+def test_an_actor_may_poll_through_an_executor(check):
+    program = """
+import asyncio, contextlib
+class Poller:
+    async def start(self):
+        self.task = asyncio.create_task(asyncio.to_thread(forever))
+        threading.Thread(target=lambda: asyncio.run(asyncio.to_thread(forever)), daemon=True).start()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(asyncio.to_thread(forever), 0.3)
+it = far(Poller).remote()
+treadle.get(it.start.remote())
+"""
+    check(HANDING_ON + program, 0)
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_daemon_child_counts_unless_it_can_be_given_work(method, check):
+    program = f"""
+def start(kind, work):
+    context = multiprocessing.get_context("{method}")
+    sys.shared = getattr(context, kind)()
+    context.Process(**work(sys.shared), daemon=True).start()
+run = lambda *arguments: treadle.get(far(start).remote(*arguments))
+upload = lambda _: dict(target=time.sleep, args=[600])
+"""
+    check(program + "run('Queue', lambda it: dict(target=it.get))", 0)
+    check(program + "run('SimpleQueue', lambda it: dict(target=it.get))", 0)
+    check(program + "run('Event', upload)", 75)
+    check(program + "run('Lock', upload); crash()", 75)

@@ -93,7 +93,7 @@ mod _native {
         effects::signals::{note_pythons_handler, spare_held_calls},
         effects::{EffectWatch, note_own_descriptor, without_signals},
         effects::{excuses::excusing_looks, new_files::note_start_of_life},
-        left_work::{announce_left_threads, note_submitted_job},
+        left_work::{announce_left_threads, note_submitted_job, note_work_of_call},
         mapped_files::watch_mapped_files,
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import gc
 import os
 import sys
 from collections.abc import Container
@@ -16,6 +17,7 @@ from treadle._worker.left_threads import listed, process_pools
 
 # The ids and names of those that count.
 _Listing = list[tuple[int, str]]
+_CAN_GET_WORK = "_treadle_can_get_work"
 
 # The pid and the start of each process that has been judged, with whether a finished task has left it.
 _seen: dict[tuple[int, float], bool] = {}
@@ -72,19 +74,30 @@ def _with_starts(pids: list[int]) -> list[tuple[int, float]]:
 
 def _judge_processes(has_finished: bool, only: Container[int] | None) -> _Listing:
     global _seen
-    waited_for, processes = _children_that_python_waits_for(), _with_starts(descendants.of_this_worker())
+    of_no_pool, processes = _children_of_no_pool(), _with_starts(descendants.of_this_worker())
     _seen = {it: _seen.get(it, has_finished) for it in processes if it in _seen or only is None or it[0] in only}
     pids = [pid for (pid, _), counts in _seen.items() if counts]
     if pids and descendants.may_have_a_pool(os.getpid()):
-        pids = [pid for pid in pids if pid in waited_for or not descendants.is_in_a_pool(pid)]
+        pids = [pid for pid in pids if pid in of_no_pool or not descendants.is_in_a_pool(pid)]
     return [(pid, name_processes([pid])) for pid in pids]
 
 
-def _children_that_python_waits_for() -> set[int]:
-    """These are no pool's, even if they share a queue. A pool's are daemons, or have something that ends them."""
-    children = [child for child in listed("multiprocessing.process", "_children") if not child.daemon]
+def _children_of_no_pool() -> set[int]:
+    """They may still share a semaphore. A pool's are daemons that can be given work, or something ends them."""
+    children = [it for it in listed("multiprocessing.process", "_children") if not (it.daemon and _can_get_work(it))]
     finalizers = list(getattr(sys.modules.get("multiprocessing.util"), "_finalizer_registry", {}).values())
     managed = {id(argument) for finalizer in finalizers for argument in finalizer._args or ()}
     managed |= {id(child) for pool in process_pools() for child in list(pool.processes.values())}
     started = (child._popen for child in children if id(child) not in managed)
     return {process.pid for process in started if process}
+
+
+def _can_get_work(child: Any) -> bool:
+    """Whether this worker has a queue or a pipe. A child is judged only once, as no later pipe can lead to it."""
+    if _CAN_GET_WORK not in vars(child):
+        kind = getattr(sys.modules.get("multiprocessing.connection"), "Connection", None)
+        # The name only saves a search of the heap.
+        vars(child)[_CAN_GET_WORK] = "PoolWorker" in str(child.name) or (
+            kind is not None and any(type(it) is kind for it in gc.get_referrers(kind))
+        )
+    return bool(vars(child)[_CAN_GET_WORK])

@@ -1,6 +1,7 @@
 """Lists the threads, and the work in executors, that a worker's finished functions have left.
 
 What those start in turn is left too. The node is told of that before its starter can end.
+An actor's threads are meant to end with it, so its calls leave only what they have given to executors.
 """
 
 from __future__ import annotations
@@ -14,6 +15,9 @@ import sys
 import threading
 import traceback
 import weakref
+from collections.abc import Sequence
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from types import ModuleType
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native
@@ -23,11 +27,14 @@ from treadle.exceptions import RayError
 if TYPE_CHECKING:
     from concurrent.futures import Future
 
+_FUTURES = "concurrent.futures._base"
 _THREAD_POOLS = "concurrent.futures.thread"
 _PROCESS_POOLS = ("concurrent.futures.process", "joblib.externals.loky.process_executor", "loky.process_executor")
 _LONGEST_WAIT_FOR_TIMER_SECONDS = 0.5
 # This attribute of a thread says whether its task has finished, or was cut short. A subclass need not be hashable.
 _IS_LEFT = "_treadle_is_left"
+# A future has this attribute if it was cancelled, even too late. A timeout does that to what a coroutine awaits.
+_IS_UNWANTED = "_treadle_is_unwanted"
 
 _worker = 0
 # This task stays the current one for a moment after its threads have been judged.
@@ -39,6 +46,17 @@ _judged_futures: weakref.WeakSet[Future[Any]] = weakref.WeakSet()
 _left_futures: set[Future[Any]] = set()
 # The modules whose executors report the work that they are given.
 _followed: set[str] = set()
+# Only its unfinished futures keep an entry, since a coroutine can give work in the name of a call that is long over.
+_work_of_calls: weakref.WeakValueDictionary[str, _WorkOfCall] = weakref.WeakValueDictionary()
+
+
+class _WorkOfCall:
+    def __init__(self) -> None:
+        # The thread or the asyncio task that gave each piece.
+        self.givers: dict[Future[Any], Any] = {}
+
+    def forget(self, future: Future[Any]) -> None:
+        self.givers.pop(future, None)
 
 
 def left_threads(has_finished: bool | None) -> list[tuple[int, str]]:
@@ -50,6 +68,77 @@ def left_threads(has_finished: bool | None) -> list[tuple[int, str]]:
     if any(not future.done() for future in list(_left_futures)):
         named.append((os.getpid(), "the work in an executor"))
     return named
+
+
+def left_by_call(call: str, has_finished: bool) -> list[tuple[int, str]]:
+    """Implements `Hooks.left_by_call`."""
+    if (work := _work_of_calls.pop(call, None)) and has_finished:
+        for future, giver in work.givers.copy().items():
+            if not (future.done() or hasattr(future, _IS_UNWANTED) or _outlives_call(giver)):
+                _leave(future)
+    return left_threads(None) if _left_futures else []
+
+
+def follow_work_of_calls() -> None:
+    """Call this before an actor is constructed. It imports nothing, as most actors use no executor."""
+    global _worker
+    _worker = os.getpid()
+    for name in (_ExecutorFinder.NAMES - _followed) & sys.modules.keys():
+        _follow_for_calls(sys.modules[name])
+    sys.meta_path.insert(0, _ExecutorFinder())
+
+
+class _ExecutorFinder:
+    NAMES = frozenset([_FUTURES, _THREAD_POOLS, *_PROCESS_POOLS])
+
+    def find_spec(self, name: str, path: Sequence[str] | None = None, target: object = None) -> ModuleSpec | None:
+        spec = PathFinder.find_spec(name, path) if name in self.NAMES else None
+        if spec is None or type(spec.loader) is not SourceFileLoader:
+            return None
+        spec.loader = _ExecutorLoader(name, spec.loader.path)
+        return spec
+
+
+class _ExecutorLoader(SourceFileLoader):
+    def exec_module(self, module: ModuleType) -> None:
+        super().exec_module(module)
+        _follow_for_calls(module)
+
+
+def _follow_for_calls(module: ModuleType) -> None:
+    if hasattr(module, "_WorkItem"):
+        _follow_work_items(module.__name__)
+    elif module.__name__ == _FUTURES:
+        cancel = module.Future.cancel
+
+        @functools.wraps(cancel)
+        def note_and_cancel(future: Future[Any]) -> Any:
+            setattr(future, _IS_UNWANTED, True)
+            return cancel(future)
+
+        module.Future.cancel = note_and_cancel
+
+
+def _note_for_call(future: Future[Any]) -> None:
+    if (call := _current_task()) is not None:
+        work = _work_of_calls.setdefault(call, _WorkOfCall())
+        work.givers[future] = _giver()
+        future.add_done_callback(work.forget)
+        _native.note_work_of_call()
+
+
+def _giver() -> object:
+    with contextlib.suppress(KeyError, AttributeError, RuntimeError):  # No event loop runs on this thread.
+        if (task := sys.modules["asyncio"].current_task()) is not None:
+            return task
+    return threading.current_thread()
+
+
+def _outlives_call(giver: Any) -> bool:
+    """An actor's own thread or coroutine may only be polling, and what it waits for is meant to end with the actor."""
+    if isinstance(giver, threading.Thread):
+        return giver is not threading.current_thread() and giver.is_alive() and not _is_an_executors(giver)
+    return giver is not _giver() and not giver.done()
 
 
 def _current_task() -> str | None:
@@ -79,9 +168,12 @@ def _judge_new_work(has_finished: bool) -> None:
 
 def _holds_work(thread: threading.Thread) -> bool:
     """A daemon may be killed at any time, and an executor's thread outlives the work that it is given."""
-    return not (
-        thread.daemon
-        or type(thread).__module__ in _PROCESS_POOLS
+    return not (thread.daemon or _is_an_executors(thread))
+
+
+def _is_an_executors(thread: threading.Thread) -> bool:
+    return (
+        type(thread).__module__ in _PROCESS_POOLS
         or getattr(vars(thread).get("_target"), "__module__", None) == _THREAD_POOLS
     )
 
@@ -159,8 +251,10 @@ def _follow_work_items(module: str) -> Any:
             _leave(item.future)
             if was_idle:
                 _tell_node()
-        else:
+        elif current.actor is None:
             _note_new(item.future)
+        else:
+            _note_for_call(item.future)
 
     kind.__init__ = make_and_note
     _followed.add(module)

@@ -16,7 +16,7 @@ from treadle._serialization import errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
-from treadle._worker import generators, known_modules, left_processes, lookups, waking, zeroed_arrays
+from treadle._worker import generators, known_modules, left_processes, left_threads, lookups, waking, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, is_a_taken_name, may_be_a_reruns_lack
 from treadle._worker.wind_down import wind_down
@@ -97,6 +97,8 @@ class _Worker:
             f"{target.__module__}.{target.__name__}",
             details.is_async,
         )
+        if task_environment.setup_of_this_process().is_submitted:
+            left_threads.follow_work_of_calls()
         self._host = _host_for(details, target)
         _native.set_concurrency(details.concurrency)
         if hasattr(target, "__ray_shutdown__"):

@@ -35,6 +35,12 @@ struct Look {
 static LAST: Mutex<Option<Look>> = Mutex::new(None);
 static IS_DUE: AtomicBool = AtomicBool::new(false);
 static IS_SUBMITTED: AtomicBool = AtomicBool::new(false);
+static ACTOR_USES_EXECUTOR: AtomicBool = AtomicBool::new(false);
+
+#[pyfunction]
+pub fn note_work_of_call() {
+    ACTOR_USES_EXECUTOR.store(true, Ordering::Relaxed);
+}
 
 #[pyfunction]
 pub fn note_submitted_job() {
@@ -84,7 +90,9 @@ pub fn on_task_ended(py: Python<'_>, session: &Session, ended: EndedTask) -> PyR
             };
             left.processes = listing?.extract()?;
         }
-        if has_threads || !left.threads.is_empty() {
+        if ACTOR_USES_EXECUTOR.load(Ordering::Relaxed) {
+            left.threads = hooks::call(py, "left_by_call", (task.to_string(), has_finished))?.extract()?;
+        } else if has_threads || !left.threads.is_empty() {
             left.threads = hooks::call(py, "left_threads", (has_finished && has_threads,))?.extract()?;
         }
         if !is_beside_others {
