@@ -21,7 +21,7 @@ from typing import Any, NamedTuple
 import treadle
 from treadle import _native
 from treadle._serialization.code import generator_watcher
-from treadle.exceptions import ActorDiedError, UnsupportedError
+from treadle.exceptions import ActorDiedError, ObjectLostError, UnsupportedError
 
 
 class _Origin(NamedTuple):
@@ -30,7 +30,8 @@ class _Origin(NamedTuple):
     maker: str
     """The graph whose driver has the original, or the task that returned it."""
     number: int
-    is_result: bool = False
+    era: str | None = None
+    """For a task's result, this says which of the job's actors has the claims on it."""
 
 
 # In a worker, these are the copies that it has unpickled for its next task.
@@ -41,12 +42,17 @@ _unseeded: dict[int, bytes] = {}
 _assigned: set[int] = set()
 # These are the ids of the bit generators whose states it has not read, and so cannot be putting back.
 _unread: set[int] = set()
+# The driver cannot know that a result holds a generator, so the workers keep the job's actors for those.
+_lasting_claims: dict[str, Any] = {}
 
 
 class Watch:
     """The driver's side, for one graph."""
 
+    _next_era = ""
+
     def __init__(self) -> None:
+        self.era = Watch._next_era
         self._graph = uuid.uuid4().hex
         # They are kept, so that no other takes their ids.
         self._sent: dict[int, Any] = {}
@@ -69,6 +75,18 @@ class Watch:
             yield
         finally:
             generator_watcher.reset(token)
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        """Starts a new era after a loss, since the worker that owns this era's actor may never answer again.
+
+        Older generators stay with their actor, because no other knows who has drawn from them.
+        """
+        try:
+            yield
+        except ObjectLostError:
+            Watch._next_era = self._graph
+            raise
 
     def advance_originals(self) -> None:
         for original, pickled in treadle.get(self._claims.copies.remote()).items() if self._sent else ():
@@ -164,7 +182,7 @@ def _reduce_copy(copy: Any) -> Any:
 
 
 @contextlib.contextmanager
-def checking_draws(stage: int) -> Iterator[None]:
+def checking_draws(stage: int, era: str = "") -> Iterator[None]:
     """`stage` is the same for each attempt at one task."""
     generator_watcher.set(None)
     before = [(origin, copy, pickle.dumps(copy)) for origin, copy in _arrived]
@@ -187,32 +205,32 @@ def checking_draws(stage: int) -> Iterator[None]:
                 "numbers, or miss each other's seeds. Make the generator inside the function, or call `spawn` "
                 "beforehand, and give each task its own."
             )
-    _watch_result(unused)
+    _watch_result(unused, era)
 
 
-def _watch_result(known: dict[int, tuple[_Origin, Any]]) -> None:
+def _watch_result(known: dict[int, tuple[_Origin, Any]], era: str) -> None:
     """Marks the generators that the running task returns. A copy that it only passes on is still of its original."""
     task = treadle.get_runtime_context().get_task_id()
 
     def reduce(generator: Any) -> tuple[Any, ...] | None:
         if task is None or treadle.get_runtime_context().get_task_id() != task:
             return None
-        origin, _ = known.setdefault(id(generator), (_Origin(task, len(known), is_result=True), generator))
+        origin, _ = known.setdefault(id(generator), (_Origin(task, len(known), era), generator))
         return _marked(generator, origin)
 
     generator_watcher.set(reduce)  # The result is pickled after the task's function has returned.
 
 
 def _claim(origin: _Origin, stage: int | None, is_unseeded: bool, state: bytes) -> bool:
-    if not origin.is_result:
+    if origin.era is None:
         return bool(treadle.get(_claims_of(origin.maker).claim.remote(origin, stage, is_unseeded, state)))
     context = treadle.get_runtime_context()
     # A persisted result outlasts its graph, and another graph has the same stages.
-    job, task = context.get_job_id(), None if stage is None else context.get_task_id()
+    name, task = f"{context.get_job_id()}{origin.era}", None if stage is None else context.get_task_id()
     with contextlib.suppress(ActorDiedError):  # It ends with the worker that has created it.
-        return bool(treadle.get(_lasting_claims_of(job).claim.remote(origin, task, is_unseeded)))
-    _lasting_claims_of.cache_clear()
-    return bool(treadle.get(_lasting_claims_of(job).claim.remote(origin, task, is_unseeded)))
+        return bool(treadle.get(_lasting_claims_of(name).claim.remote(origin, task, is_unseeded)))
+    _lasting_claims.pop(name, None)
+    return bool(treadle.get(_lasting_claims_of(name).claim.remote(origin, task, is_unseeded)))
 
 
 class _Claims:
@@ -242,5 +260,7 @@ def _claims_of(graph: str) -> Any:
     return _CLAIMS.options(name=f"draws-{graph}", namespace="treadle", get_if_exists=True).remote()
 
 
-# The driver cannot know that a result holds a generator, so the workers keep the job's actor for those.
-_lasting_claims_of = functools.cache(_claims_of)
+def _lasting_claims_of(name: str) -> Any:
+    if name not in _lasting_claims:
+        _lasting_claims[name] = _claims_of(name)
+    return _lasting_claims[name]

@@ -80,6 +80,10 @@ class _Submitter:
         self._siblings: defaultdict[object, Siblings] = defaultdict(Siblings)
 
     def submit_all(self) -> dict[Key, ObjectRef[Any]]:
+        with self._watch.running():
+            return self._run_steps()
+
+    def _run_steps(self) -> dict[Key, ObjectRef[Any]]:
         for step in self._steps:
             if isinstance(step, Stage):
                 self._admit(step)
@@ -153,7 +157,8 @@ class _Submitter:
         columns = [(exchanges.index(exchange), index) for exchange, index in stage.columns]
         siblings = self._siblings[key[0] if type(key) is tuple and key else name, len(program.constants)]
         is_write = isinstance(stage.nodes[-1], Write)
-        packed = siblings.pack((tuple(program), columns, is_write, self._turns[stage.key]), program.constants)
+        work = tuple(program), columns, is_write, self._watch.era, self._turns[stage.key]
+        packed = siblings.pack(work, program.constants)
         function = _function_for(name, 2 if is_write else stage.pieces or 1, self._settings, _libraries_of(program))
         with self._watch.sending(program.constants):
             if is_write:
@@ -273,11 +278,11 @@ def _function_for(
 
 
 def _execute_under(drivers_settings: settings.Captured, prefix: bytes, rest: list[Any], *arguments: Any) -> Any:
-    program, columns, is_write, turn = unpack(prefix, rest)
+    program, columns, is_write, era, turn = unpack(prefix, rest)
     exchanges: defaultdict[int, dict[int, Any]] = defaultdict(dict)
     for (exchange, index), pieces in zip(columns, arguments, strict=False):
         exchanges[exchange][index] = pieces
-    with generators.checking_draws(turn), settings.applied(drivers_settings):
+    with generators.checking_draws(turn, era), settings.applied(drivers_settings):
         return _execute(Program(*program), [*exchanges.values(), *arguments[len(columns) :]], is_write=is_write)
 
 
