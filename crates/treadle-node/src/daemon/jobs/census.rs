@@ -164,10 +164,15 @@ impl Census {
         let is_full_since = sightings().filter_map(|sighting| sighting.is_full_since).max();
         let lacks_success =
             sightings().any(|it| it.has_succeeded) && records().all(|it| it.state != JobState::Succeeded);
+        // A full history also drops the record of a running job, once a silent node has ceased to refresh it.
+        let may_be_running = |start: &Start| {
+            let node = start.record.driver.home;
+            self.status_of(node) != MemberStatus::Dead && !self.sightings.contains_key(&node)
+        };
         lacks_success
             || sightings()
                 .flat_map(|it| &it.starts)
-                .any(|it| !found.contains(&it.record) && Some(it.at) > is_full_since)
+                .any(|it| !found.contains(&it.record) && (Some(it.at) > is_full_since || may_be_running(it)))
     }
 
     /// A node that is not listed may only not be back yet after a restart, and its jobs may have succeeded after the others stopped.

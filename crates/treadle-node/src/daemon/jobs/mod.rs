@@ -427,6 +427,7 @@ pub(super) async fn answer(context: &Arc<Context>, request: JobRequest) -> JobRe
             if is_leaving(context).await { JobReply::Leaving } else { JobReply::Wanted(wanted) }
         }
         JobRequest::Store(records) => {
+            jobs.starts.note_successes(&records);
             jobs.update(|recorder| recorder.merge(records));
             jobs.await_saved().await;
             if is_leaving(context).await { JobReply::Leaving } else { JobReply::Stored(jobs.read_clock()) }

@@ -121,6 +121,12 @@ impl Starts {
         lock(&self.of_seeds).get_or_insert(notes);
     }
 
+    /// The job's own node may crash or leave before it has told this one, and the record will be dropped in the end.
+    pub fn note_successes(&self, records: &[Arc<JobRecord>]) {
+        let Notes { lasting, .. } = Notes::of(records.iter().filter_map(|record| Start::of(record)));
+        self.add(&Notes { lasting, ..Notes::default() });
+    }
+
     pub fn all(&self) -> Notes {
         self.known.borrow().clone()
     }
