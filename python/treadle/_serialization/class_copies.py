@@ -21,6 +21,8 @@ from treadle._serialization import class_history, class_hooks, enums, own_member
 
 # The classes that this process has made from pickles, whoever read those.
 _copies: weakref.WeakSet[type] = weakref.WeakSet()
+# Those of them whose first pickle has not been read to the end.
+_unfilled: weakref.WeakSet[type] = weakref.WeakSet()
 # Those of them that have no members yet, but for what a hook that came by value has given them.
 _hooked: weakref.WeakSet[type] = weakref.WeakSet()
 # The names of the subclasses that each had in the sender.
@@ -31,6 +33,7 @@ _look_up, _make_class = cloudpickle._lookup_class_or_track, cloudpickle._make_sk
 @functools.wraps(_look_up)
 def _note_and_look_up(class_id: str | None, skeleton: type) -> Any:
     _copies.add(skeleton)
+    _unfilled.add(skeleton)
     return _look_up(class_id, skeleton)
 
 
@@ -75,6 +78,7 @@ def _is_own(kind: type) -> bool:
 @functools.wraps(_set_state := cloudpickle._class_setstate)
 def _set_state_unless_own(kind: type, state: Any) -> Any:
     """A library such as Ray Data unpickles what workers have written without Treadle's unpickler."""
+    _unfilled.discard(kind)
     return kind if _native.is_connected() and _is_own(kind) else _set_state(kind, state)
 
 
@@ -96,6 +100,16 @@ def _set_state_of_copy(kind: type, state: Any) -> Any:
             members = members | {enums.GAINED: extras[enums.GAINED]}
         class_history.note_copy(kind, members)
     return kind
+
+
+def fill_early(states: list[tuple[type, Any]], make: Callable[..., Any]) -> Callable[..., Any]:
+    """Gives new copies the members that `early_members` has chosen. Any other class has all of its own."""
+    for kind, (members, extras) in states:
+        if kind in _unfilled:
+            _set_state(kind, (members, extras))
+            if enums.GAINED in extras:
+                enums.set_extras(kind, extras)
+    return make
 
 
 def with_descendants(kind: type, reduced: Any) -> Any:

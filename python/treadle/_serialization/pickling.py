@@ -30,6 +30,7 @@ from treadle._serialization import (
     class_history,
     classes,
     code,
+    early_members,
     enums,
     exception_state,
     file_views,
@@ -106,6 +107,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._plain_kinds: set[type] = set()
         # This is set only while a value that could not be pickled is tried again.
         self._is_sendable: dict[int, tuple[bool, object]] | None = None
+        self._unfinished: early_members.Unfinished = {}
         file = SimpleNamespace(write=self._chunks.append)
         super().__init__(file, _PROTOCOL, self._buffers.append if out_of_band else None)
 
@@ -159,6 +161,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._plain_kinds.clear()
 
     def reducer_override(self, obj: Any) -> Any:
+        if type(obj) in self._plain_kinds and not self._unfinished:
+            return NotImplemented
+        return early_members.completed(obj, self._reduce_specially(obj), self._unfinished, _PROTOCOL)
+
+    def _reduce_specially(self, obj: Any) -> Any:
         kind = type(obj)
         if kind in self._plain_kinds:
             return NotImplemented
@@ -391,6 +398,9 @@ class _ResultPickler(_Pickler):
         return _first_equal_dtype(obj, self._firsts) if type(kind) is not type else None
 
     def reducer_override(self, obj: Any) -> Any:
+        return early_members.completed(obj, self._reduce_in_order(obj), self._unfinished, _PROTOCOL)
+
+    def _reduce_in_order(self, obj: Any) -> Any:
         kind: Any = type(obj)
         if kind is _OrderedSet:
             return obj.reduce()
@@ -422,7 +432,7 @@ class _ResultPickler(_Pickler):
             return self._reduce_definition(obj)
         if reducer := result_reducers.get(kind):
             return reducer(obj, None)
-        reduced = super().reducer_override(obj)
+        reduced = self._reduce_specially(obj)
         if reduced is NotImplemented and kind in copyreg.dispatch_table:
             reduced = copyreg.dispatch_table[kind](obj)
         if reduced is NotImplemented and kind.__module__ in _NUMPY_MODULES:
@@ -441,7 +451,7 @@ class _ResultPickler(_Pickler):
         if type(definition) is not FunctionType:
             self._definitions += 1
             code.name_if_new(definition, f"{self.result_name}.{self._definitions}.{definition.__name__}")
-        reduced = super().reducer_override(definition)
+        reduced = self._reduce_specially(definition)
         code.remove_history(reduced)
         if type(definition) is not FunctionType:
             return self._without_history(definition, reduced)
