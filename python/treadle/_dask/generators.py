@@ -173,7 +173,8 @@ def _noting_bit_kind(kind: Any) -> Any:
     members = {"state": property(read, assign), "plain_reduction": plain_reduction, "__reduce__": _reduce_copy}
     if hasattr(kind, "_legacy_seeding"):  # `RandomState.seed` calls this.
         members["_legacy_seeding"] = _noting(kind._legacy_seeding)
-    return type(kind.__name__, (kind,), members)
+    # Dask chooses its back end by the module of a bit generator.
+    return type(kind.__name__, (kind,), members | {"__module__": kind.__module__})
 
 
 def _reduce_copy(copy: Any) -> Any:
