@@ -17,7 +17,7 @@ The daemon hands the command's connection to its caller, which closes it after t
 
 ## The cost
 
-A drain takes as much longer as the removal does. After 30 s of that, the command returns with a warning.
+A drain takes as much longer as the removal does. [A later fix](drain-gave-up-on-a-slow-removal.md) is about how long it waits.
 
 ## The test
 

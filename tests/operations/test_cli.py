@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -14,6 +15,7 @@ import pytest
 import treadle
 from support import MIB, eventually, leaks
 from support.command import COMMAND, alive, foreground, refusal, run, up
+from support.needs import cannot_run
 from support.ports import free_ports
 from support.processes import freeze, is_gone
 from support.tools import running
@@ -192,6 +194,21 @@ def test_drain_returns_when_the_nodes_folder_is_free(tmp_path):
         folder = os.open(tmp_path / "node", os.O_RDONLY)
         fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
         os.close(folder)
+        assert node.wait() == 0
+
+
+def test_drain_waits_for_a_disk_that_takes_over_half_a_minute_to_free_the_folder(tmp_path):
+    if not shutil.which("strace"):
+        cannot_run("slowing the removal needs strace")
+    spill = tmp_path / "node" / "spill"
+    slow_disk = "-D", "-f", "-o/dev/null", "--seccomp-bpf", "--trace=unlinkat", "--inject=unlinkat:delay_enter=35s"
+    command = "strace", *slow_disk, "-P", spill / "slow", COMMAND, "node", "--dir", tmp_path / "node"
+    with running(*command, stdout=subprocess.PIPE, text=True) as node:
+        address = node.stdout.readline().strip()
+        (spill / "slow").mkdir(parents=True)
+        (spill / "slow" / "file").touch()
+        assert "Waiting for the node to remove its files" in run("drain", address, f"--address={address}")
+        assert not spill.exists()
         assert node.wait() == 0
 
 

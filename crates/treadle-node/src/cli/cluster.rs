@@ -266,22 +266,18 @@ impl Admin {
                     }
                 }
                 Ok(Reply::NodeStatus(node_status)) => node_status.report.drain.iter().try_for_each(&mut on_progress)?,
-                Ok(Reply::Left(report)) => {
-                    // The node never answers this request. The request fails when the node has removed its files.
-                    let asked_at = Instant::now();
-                    let _ = self.ask(Request::AwaitDeparture);
-                    if asked_at.elapsed() >= self.time_limit {
-                        tell!(
-                            "warning: the node is still removing its files, and no other can use its folder until then."
-                        );
-                    }
-                    return Ok(report);
-                }
+                Ok(Reply::Left(report)) => return Ok(report),
                 Ok(_) => return Err(self.wrong_reply()),
                 Err(Error::Ask { address, cause }) => return Err(Error::DrainUnconfirmed { address, cause }),
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Waits up to `time` for a node that has left to remove its files, and returns whether it has.
+    pub fn await_free_folder(&mut self, time: Duration) -> bool {
+        // The node never answers this request. It closes the connection when it has removed its files.
+        !matches!(self.connection.request::<Reply>(&Request::AwaitDeparture, time), Err(treadle_net::Error::TimedOut))
     }
 
     fn ask(&mut self, request: Request) -> Result<Reply, Error> {

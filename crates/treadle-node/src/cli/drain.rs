@@ -13,6 +13,8 @@ use super::cluster::{Admin, ClusterOptions, Directory, TIMEOUT};
 use super::{Error, say, say_meanwhile};
 
 const BETWEEN_PROGRESS_LINES: Duration = Duration::from_secs(5);
+/// A busy disk takes minutes to remove many files. The limit is for a node that hangs, or whose machine has gone meanwhile.
+const TIME_TO_REMOVE_FILES: Duration = Duration::from_secs(600);
 
 #[derive(Debug, clap::Args)]
 pub struct Drain {
@@ -86,6 +88,7 @@ impl Drain {
             }
             Ok(())
         })?;
+        await_free_folder(&mut node, &prefix, deadline);
 
         if let Some(copies) = unmoved_copies(&ended) {
             tell!("warning: {prefix}the node left with {copies}.");
@@ -128,6 +131,20 @@ impl Drain {
         let node = directory.connect(name, &member.address(), TIMEOUT)?;
         // Another node may have started at the member's address since the membership was read.
         Some(node).filter(|node| node.member().id == member.id).ok_or_else(|| Error::NoSuchNode(name.to_owned()))
+    }
+}
+
+fn await_free_folder(node: &mut Admin, prefix: &str, deadline: Option<Instant>) {
+    let now = Instant::now();
+    let give_up =
+        deadline.map_or(now + TIME_TO_REMOVE_FILES, |at| at.clamp(now + PROMISED_LIMIT, now + TIME_TO_REMOVE_FILES));
+    while !node.await_free_folder(BETWEEN_PROGRESS_LINES) {
+        if Instant::now() >= give_up {
+            return tell!(
+                "warning: {prefix}the node is still removing its files, and no other can use its folder until then."
+            );
+        }
+        say_meanwhile(format_args!("{prefix}Waiting for the node to remove its files."));
     }
 }
 
