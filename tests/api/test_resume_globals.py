@@ -76,6 +76,22 @@ def test_no_life_is_given_what_an_earlier_lifes_task_left_in_a_global(run):
     assert "1" not in run.live(script).stdout
 
 
+def test_a_dropped_bytearray_is_freed_once_its_task_has_ended(run, tmp_path):
+    (tmp_path / "buffers.py").write_text("DATA = [bytearray(8)]")
+    script = """
+        import buffers, sys
+        def drop():
+            import builtins
+            builtins.dropped = [buffers.DATA.pop(), bytearray(8)]
+        def counts():
+            import builtins
+            return len(set(map(sys.getrefcount, builtins.dropped)))
+        treadle.get(treadle.remote(drop).remote())
+        print(treadle.get(treadle.remote(counts).remote()))
+    """
+    assert run.live(script).stdout == "1\n"
+
+
 def test_reading_globals_importing_and_caching_by_arguments_cost_no_result(run):
     script = """
         import settings

@@ -2,7 +2,7 @@
 
 Any later task of the worker may read that, and no key covers it. What a module holds once it has been imported is noted
 by identity, so none of the program's code runs here. A `functools.cache` is not looked into, since it has its own keys.
-The notes keep nothing alive but small plain values: a file that the program drops must be flushed and closed at once.
+The notes keep nothing alive but plain values: a file that the program drops must be flushed and closed at once.
 """
 
 from __future__ import annotations
@@ -26,7 +26,8 @@ _LONGEST_KEPT_TEXT = 10_000
 # These go by name, so that no worker has to import them.
 _NAMESPACES = {("types", "SimpleNamespace"), ("argparse", "Namespace")}
 _PLAIN_VALUES = {
-    *(("builtins", name) for name in ("int", "float", "complex", "range")),
+    # A `bytearray` is kept whatever its size, since it has neither weak references nor a hash.
+    *(("builtins", name) for name in ("int", "float", "complex", "range", "bytearray")),
     *(("datetime", name) for name in ("date", "datetime", "time", "timedelta")),
     *((module, "PosixPath") for module in ("pathlib", "pathlib._local")),
     ("decimal", "Decimal"),
@@ -78,12 +79,13 @@ def has_changed_global() -> bool:
     global _has_changed
     if not (_has_changed or _importing or _is_as_noted()):
         _has_changed = True
+        _noted.clear()  # They may keep a large value that the program has dropped.
     return _has_changed
 
 
 def _is_as_noted() -> bool:
     found: dict[int, object] = {id(it): it for it in _own_modules()}
-    for note in _noted:
+    for note in _noted.copy():  # Another thread may clear them.
         if note.holder not in found:  # Its module is gone.
             continue
         length, parts = _contents(found[note.holder]) or (-1, [])

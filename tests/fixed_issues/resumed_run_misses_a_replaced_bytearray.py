@@ -1,8 +1,7 @@
 """A named run's task replaces a `bytearray` in a list of its module's, and the new one gets the old one's address. The next life adopts what a
-later task read from it. docs/resume.md says that such values are compared "by identity", and lists only changes *inside* an array as missed.
-Only journal/bugs/watching-globals-changed-a-named-run.md admits it. `--control` uses `bytes`. Not a regression: 9677b56d and c0764ce8 have it.
+later task read from it. `--control` uses `bytes`.
 
-Cause: a `bytearray` is neither kept, watched nor hashed (_worker/own_globals.py).
+Cause: a `bytearray` was neither kept, watched nor hashed (_worker/own_globals.py).
 """
 
 import signal, sys, traceback
