@@ -15,7 +15,7 @@ In a plain actor every thread counted as part of the running call, and in the ot
 
 In an actor with retries, a thread reads for the unfinished call that started it, or that gave it the work through a thread pool.
 
-**Still open** for a kept event loop. An attempt put the call in the context of what it scheduled there. An asyncio task that one call had started for
+**Still open** for a threaded actor's kept event loop (for a plain actor, see retried-call-missed-what-its-event-loop-read.md). An attempt put the call in the context of what it scheduled there. An asyncio task that one call had started for
 all of them inherited that, and a crash doubled the other calls' items. Nothing tells such a task from a call's own, so the attempt was undone.
 
 ## The cost

@@ -146,7 +146,7 @@ class Hooks(Protocol):
         """Makes threads know the call that they work for. This is called before each call that may be retried."""
 
     def call_of_thread(self) -> Task | None:
-        """Returns the call that started this thread, or that gave it its work through a pool."""
+        """Returns the call that started this thread, or that gave it its work through a pool or an event loop."""
 
     def follow_thread_pools(self) -> None:
         """Makes thread pools pass a `Submitter` on with their work. This is called when a function leaves a thread."""

@@ -111,6 +111,58 @@ def test_what_a_background_thread_took_does_not_come_back_when_another_call_is_r
     assert queue.get_nowait_batch(queue.size()) == [5, 6, 7]
 
 
+def start_loop():
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    return [loop]
+
+
+@pytest.mark.parametrize("starter", ["the constructor", "the first call"])
+def test_a_retried_call_gets_the_items_that_it_took_on_a_kept_event_loop(queue, log, starter):
+    async def take():
+        own = await queue.get_async()
+        return [own, await asyncio.create_task(queue.get_async()), await asyncio.to_thread(queue.get)]
+
+    def read(state):
+        state[:] = state or start_loop()
+        items = asyncio.run_coroutine_threadsafe(take(), state[0]).result()
+        return os._exit(1) if log.add() == 2 else items
+
+    actor = Runner.remote(start_loop if starter == "the constructor" else list)
+    assert [treadle.get(actor.run.remote(read), timeout=60) for _ in range(2)] == [[0, 1, 2], [3, 4, 5]]
+
+
+@pytest.mark.parametrize("starter", ["the constructor", "an earlier call", "a call that raised"])
+def test_what_a_background_coroutine_took_does_not_come_back_when_another_call_is_retried(queue, gate, log, starter):
+    async def take():
+        await asyncio.to_thread(gate.hold)
+        queue.get_nowait_batch(5)
+
+    def start(state):
+        state.append(asyncio.run_coroutine_threadsafe(take(), state[0]))
+        if starter == "a call that raised":
+            raise ValueError
+
+    def construct():
+        state = start_loop()
+        if starter == "the constructor" and not log.lines():
+            start(state)
+        return state
+
+    def wait(state):
+        if log.add() == 1:
+            gate.open()
+            state[1].result()
+            os._exit(1)
+
+    actor = Runner.remote(construct)
+    if starter != "the constructor":
+        actor.run.remote(start).future().exception()
+    treadle.get(actor.run.remote(wait), timeout=60)
+    eventually(lambda: treadle.get(queue.actor.__ray_call__.remote(lambda it: not it._tasks)))
+    assert queue.get_nowait_batch(queue.size()) == [5, 6, 7]
+
+
 @pytest.mark.parametrize("kind", ["plain", "threaded", "async"])
 @pytest.mark.parametrize("reader", ["a new thread", "a kept pool"])
 def test_a_retried_call_gets_the_items_that_it_took_on_another_thread(queue, log, kind, reader):

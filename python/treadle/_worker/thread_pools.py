@@ -1,7 +1,8 @@
 """Makes what a thread pool's work submits a child of the task that gave the pool that work.
 
 A pool that a module keeps serves one task after another, and not only the task that started its threads.
-In an actor whose calls may be retried, each thread also knows the call that it works for.
+In an actor whose calls may be retried, each thread also knows the call that it works for. In a plain actor, so does
+what a call has scheduled on an event loop.
 """
 
 from __future__ import annotations
@@ -12,6 +13,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import Any
 
 from treadle import _native
@@ -23,6 +25,8 @@ _UNFOLLOWED = {
 # The attribute of a thread that has a weak reference to its call. A subclass of `Thread` need not be hashable.
 _CALL = "_treadle_call"
 _follows_threads = False
+# asyncio copies the context for whatever is scheduled on an event loop, even from another thread.
+_call_of_context: ContextVar[weakref.ref[_native.Task] | None] = ContextVar("treadle_call", default=None)
 
 
 def follow_threads() -> None:
@@ -41,11 +45,15 @@ def follow_threads() -> None:
     if "concurrent.futures.thread" not in sys.modules:
         importlib.import_module("concurrent.futures.thread")  # asyncio would import it in the middle of a call.
     follow_thread_pools()
+    _call_of_context.set(_own_call())
 
 
 def call_of_thread() -> _native.Task | None:
     """Implements `Hooks.call_of_thread`."""
-    call = _notes_of_thread().get(_CALL)
+    call = _call_of_context.get()
+    # Only the main thread's call runs alone. Beside others, it may have started a coroutine that reads for them all.
+    if not call or call() is None or call() is not _native.current_task():
+        call = _notes_of_thread().get(_CALL)
     return call() if call else None
 
 

@@ -1,9 +1,9 @@
 """A plain actor keeps an event loop on a thread, and a call reads a `Queue` there with `run_coroutine_threadsafe`. The actor
 crashes, and the call's retry misses those items, in silence. `--control` uses `asyncio.run`.
 
-docs/ray.md: the retry of an actor's call "is first given the items that the lost attempt took". 9677b56d has it too.
+docs/ray.md: the retry of an actor's call "is first given the items that the lost attempt took".
 
-Cause: since d5981719, `ancestors_of_thread` drops the running call for a thread that is older than it.
+Cause: an older thread knew its call only if the work had come through a thread pool.
 """
 
 import asyncio
