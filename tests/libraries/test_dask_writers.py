@@ -1,6 +1,8 @@
 """What Dask's writers have written is right when they return, and stays right whatever wakes later."""
 
 import json
+import logging
+import operator
 import os
 import threading
 import time
@@ -11,6 +13,7 @@ import dask
 import dask.array as da
 import dask.bag as db
 import dask.dataframe as dd
+import fsspec
 import numpy as np
 import pandas as pd
 import pyarrow.parquet as pq
@@ -296,6 +299,51 @@ def test_a_target_that_is_part_of_the_datas_source_is_filled_or_refused(enabled,
         da.store(da.from_delayed(pair[0], (2,), float), dask.delayed(lambda it: it[1])(pair))
     da.store(data, both[1])
     assert np.load(path).tolist() == [[1, 2], [1, 2]]
+
+
+class Through:
+    def __init__(self, loaded, write):
+        self.held, self.write = loaded[1], write
+
+    def __setitem__(self, index, cells):
+        self.write(self.held, index, cells)
+
+
+def store_through(make, write):
+    loaded = dask.delayed(lambda: (np.arange(1, 5), make()))()
+    da.store(da.from_delayed(loaded[0], (4,), int).rechunk(2), dask.delayed(Through)(loaded, write))
+
+
+def test_a_target_that_writes_into_what_a_task_has_loaded_is_refused(enabled):
+    rows = []
+    for make, write in [
+        (lambda: rows, lambda held, _, cells: held.extend(cells)),
+        (lambda: {"rows": rows}, lambda held, _, cells: held["rows"].extend(cells)),
+        (lambda: lambda cells: rows.extend(cells), lambda held, _, cells: held(cells)),
+        (lambda: bytearray(4), lambda held, index, cells: held.__setitem__(*index, cells.tolist())),
+        (lambda: zarr.zeros(4, dtype=int), operator.setitem),
+    ]:
+        with pytest.raises(UnsupportedError, match="only a copy"):
+            store_through(make, write)
+
+
+def test_a_target_may_read_what_a_task_has_loaded_and_write_to_its_files(enabled, tmp_path):
+    def write(held, index, cells):
+        held["log"].debug("writing %s", held["fs"].ls(str(held["path"].parent)))
+        frame, labelled = held["frame"], held["labelled"]
+        found[index] = cells * frame.loc["b", "scale"] * frame.to_numpy().size * int(labelled.sel(x=0)[0])
+
+    def describe():
+        frame = pd.DataFrame({"scale": [1, 2], "other": [0.0, 1.0]}, index=["a", "b"])
+        labelled = xr.DataArray(np.ones((2, 20000), order="F"), {"x": [0, 1]}, ("x", "y"))
+        tools = {"log": logging.getLogger("sales"), "fs": fsspec.filesystem("file"), "path": tmp_path}
+        return {"frame": frame, "labelled": labelled, **tools}
+
+    found = np.zeros(4, int)
+    store_through(describe, write)
+    assert found.tolist() == [8, 16, 24, 32]
+    store_through(lambda: zarr.create_array(tmp_path / "z", shape=4, dtype=int), operator.setitem)
+    assert zarr.open_array(tmp_path / "z")[:].tolist() == [1, 2, 3, 4]
 
 
 def test_a_target_in_a_file_that_an_earlier_call_has_mapped_is_filled(enabled, tmp_path):

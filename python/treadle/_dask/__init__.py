@@ -16,6 +16,7 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 | `annotations` | Finds each node's retries, and refuses the options that would not be obeyed. |
 | `settings` | Carries the driver's settings, such as pandas' options, to the tasks. |
 | `targets` | Has the driver run the delayed calls that give a target of `store`. |
+| `copies` | Refuses a `store` that fills only a copy of what a task has loaded. |
 | `generators` | Refuses tasks that would repeat each other's random numbers. |
 | `locks` | Makes a program's `SerializableLock` hold between workers. |
 | `backlog` | Holds back the tasks that make chunks while earlier chunks are unread. |

@@ -6,23 +6,28 @@ have disks that the driver lacks, unless the target is plainly taken from its re
 
 from __future__ import annotations
 
-import io
 import operator
-import sys
 import uuid
 from collections.abc import Callable, Iterable
 from typing import Any
 
-import cloudpickle
 from dask._task_spec import Alias, Task, TaskRef
 from dask.utils import methodcaller
 
 from treadle._dask.nodes import InDriver, Kept, Key, Write
-from treadle.exceptions import UnsupportedError
 
 
-def keep(nodes: dict[Key, Any], targets: list[Key], chunks: list[Key], with_data: Callable[[Any], Any]) -> None:
-    """Replaces those calls in `nodes`. `chunks` are the keys of what is stored."""
+def keep(
+    nodes: dict[Key, Any],
+    targets: list[Key],
+    chunks: list[Key],
+    with_data: Callable[[Any], Any],
+    admit: Callable[..., Any],
+) -> None:
+    """Replaces those calls in `nodes`. `chunks` are the keys of what is stored.
+
+    `admit` is given each call's result, and for a target also the copies that it is made from. It returns the result.
+    """
 
     def is_plain(key: Key) -> bool:
         return isinstance(nodes.get(key), Alias | Task) and not isinstance(nodes[key], InDriver | Write)
@@ -54,8 +59,8 @@ def keep(nodes: dict[Key, Any], targets: list[Key], chunks: list[Key], with_data
     }
     for key in calls:
         call = with_data(nodes[key]).substitute(copies)
-        nodes[key] = Kept(key, _unless_part_of, call, *map(TaskRef, given.get(key, ())))
-    nodes.update({copy: Kept(copy, _unless_part_of, TaskRef(key)) for key, copy in copies.items()})
+        nodes[key] = Kept(key, admit, call, *map(TaskRef, given.get(key, ())))
+    nodes.update({copy: Kept(copy, admit, TaskRef(key)) for key, copy in copies.items()})
 
 
 def _receiver_of(node: Any) -> Any:
@@ -64,24 +69,3 @@ def _receiver_of(node: Any) -> Any:
         return node.dependencies
     takes_part = node.func is operator.getitem or node.func is getattr or isinstance(node.func, methodcaller)
     return Task(None, tuple, *node.args[:1]).dependencies if takes_part else ()
-
-
-def _unless_part_of(target: Any, *copies: Any) -> Any:
-    """Returns the target, unless its cells are in the memory of one of the copies."""
-    numpy, store = sys.modules["numpy"], getattr(target, "store", None) if copies else None
-
-    class Search(cloudpickle.Pickler):  # type: ignore[misc]
-        def persistent_id(self, part: Any) -> int | None:
-            is_array = isinstance(part, numpy.ndarray)
-            is_viewed = is_array and isinstance(target, numpy.ndarray) and numpy.may_share_memory(part, target)
-            # Only a Zarr array that is not in memory is known to be written as well through a copy.
-            is_copy = part is target if store is None else part is store and type(store).__name__ == "MemoryStore"
-            if is_viewed or is_copy:
-                raise UnsupportedError(
-                    "The target of store is part of what a task has loaded, so only a copy of it would be filled. "
-                    "Open the target in a delayed call of its own, or pass the target itself."
-                )
-            return 0 if is_array else None
-
-    Search(io.BytesIO()).dump(copies)
-    return target

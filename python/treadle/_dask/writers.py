@@ -21,6 +21,7 @@ from fsspec import AbstractFileSystem, filesystem
 from fsspec.core import OpenFile
 
 from treadle._dask import targets
+from treadle._dask.copies import Copies
 from treadle._dask.diversion import StagingFileSystem
 from treadle._dask.nodes import InDriver, Key, Write
 from treadle._dask.zarr_chunks import Block, StagedStore, block_of
@@ -59,12 +60,12 @@ _WRITERS = _OF_FILES | _IN_PLACE
 _CALLERS = {"dask.utils.apply", "dask.dataframe.io.sql._extra_deps"}
 
 
-def make_safe(graph: Mapping[Key, Any], staging: Staging) -> dict[Key, Any]:
+def make_safe(graph: Mapping[Key, Any], staging: Staging, copies: Copies) -> dict[Key, Any]:
     """Returns the graph with its writers replaced, and makes the folders in which they will stage their files."""
     rewriter = _Rewriter(graph, staging)
     for key, node in graph.items():
         rewriter.add(key, node)
-    rewriter.keep_delayed_targets()
+    rewriter.keep_delayed_targets(copies)
     rewriter.read_changed_files_here()
     rewriter.stage_zarr_blocks()
     rewriter.add_finished_targets()
@@ -115,9 +116,9 @@ class _Rewriter:
         elif (staged := self._staged(node)) is not node:
             self.nodes[key] = Write(key, _identity, staged)
 
-    def keep_delayed_targets(self) -> None:
+    def keep_delayed_targets(self, copies: Copies) -> None:
         if self._delayed_targets:
-            targets.keep(self.nodes, self._delayed_targets, self._stored_chunks, self._with_data)
+            targets.keep(self.nodes, self._delayed_targets, self._stored_chunks, self._with_data, copies.admit)
 
     def read_changed_files_here(self) -> None:
         """HDF5 lets no other process open a file that is being written."""

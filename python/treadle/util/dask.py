@@ -16,6 +16,7 @@ from dask.utils import is_dataframe_like, is_series_like
 
 import treadle
 from treadle._dask.annotations import refuse_demands, retries_of
+from treadle._dask.copies import Copies
 from treadle._dask.nodes import Key, Persisted
 from treadle._dask.plan import plan
 from treadle._dask.run import run
@@ -78,16 +79,18 @@ get.persist = _persist  # type: ignore[attr-defined]  # This is where Dask looks
 
 def _compute(graph: Any, keys: Any, options: dict[str, object]) -> dict[Key, ObjectRef[Any]]:
     refuse_demands(graph, options)
-    outputs = dict.fromkeys(flatten([keys]))
+    outputs, copies = dict.fromkeys(flatten([keys])), Copies()
     with Staging() as staging:
         with _without_collections():
             with _building_graph():
                 built = graph.__dask_graph__() if hasattr(graph, "__dask_graph__") else graph
                 nodes = convert_legacy_graph(dict(built))
             _refuse_shuffles_on_disk(nodes)
-            nodes = make_safe(nodes, staging)
+            nodes = make_safe(nodes, staging, copies)
             steps = plan(nodes, outputs, retries_of(nodes, graph, options))
-        return run(steps, outputs, staging)
+        refs = run(steps, outputs, staging)
+    copies.refuse_changed()
+    return refs
 
 
 @contextlib.contextmanager

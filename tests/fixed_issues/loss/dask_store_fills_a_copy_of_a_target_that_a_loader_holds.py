@@ -1,8 +1,6 @@
 """One delayed call gives both the data and an object, which another call wraps in a target of the user's own class.
 
-`da.store` must fill the target, or raise. It fills a copy. `--control` picks the target by its index.
-
-Cause: `_unless_part_of` in python/treadle/_dask/targets.py does not look inside such a target.
+`da.store` must fill the target, or raise. It used to fill a copy. `--control` picks the target by its index.
 """
 
 import sys
