@@ -8,8 +8,9 @@ import pytest
 from fsspec.implementations.local import LocalFileSystem
 
 import treadle
-from support import eventually
+from support import OPEN_BUGS_MAY_PASS, eventually
 from support.fleets import connected_fleet
+from treadle import _native
 from treadle._output import intents
 from treadle._output.files import StagedFile
 from treadle._output.staging import Batch, Staging
@@ -46,10 +47,10 @@ def stalled(output):
             yield driver
 
 
-def names_after_writing(output, contents):
+def names_after_writing(output, contents, prefix="new"):
     with Staging() as staging:
         folder = staging.folder(LocalFileSystem(), str(output))
-        files = [StagedFile(folder, f"{output}/new-{it}", number) for number, it in enumerate(contents)]
+        files = [StagedFile(folder, f"{output}/{prefix}-{it}", number) for number, it in enumerate(contents)]
         with staging.adding_once(files):
             staging.commit([Batch(files, treadle.put([it.encode() for it in contents]))])
     return sorted(os.listdir(output))
@@ -69,6 +70,35 @@ def test_the_files_of_a_commit_that_goes_on_stay(stalled, output):
     names_after_writing(output, "ab")
     stalled.communicate()
     assert sorted(os.listdir(output)) == ["new-a", "new-b", "old-a"]
+
+
+@pytest.mark.parametrize("is_the_callers", [True, False])
+def test_a_file_that_another_write_has_replaced_is_no_longer_a_commits_own(
+    stalled, output, monkeypatch, is_the_callers
+):
+    monkeypatch.setattr(Staging, "_is_seen_by_nodes", lambda *_: is_the_callers)
+    names_after_writing(output, "ab", prefix="old")
+    stalled.kill()
+    stalled.wait()
+    assert names_after_writing(output, "ab") == ["new-a", "new-b", "old-a", "old-b"]
+
+
+@pytest.mark.xfail(strict=not OPEN_BUGS_MAY_PASS, reason="an intent holds only names, and other writers do not mark it")
+def test_a_file_that_a_direct_write_has_replaced_is_no_longer_a_commits_own(stalled, output):
+    stalled.kill()
+    stalled.wait()
+    (output / "old-a").write_text("b")
+    assert "old-a" in names_after_writing(output, "ab")
+
+
+def test_a_node_that_gives_no_report_for_a_while_does_not_hide_a_jobs_end(stalled, output, monkeypatch):
+    (intent,) = intents.found_in(str(output))
+    author = intent.author._replace(process_table="another")
+    stalled.kill()
+    eventually(author.has_ended)
+    silences, reports = [[], []], _native.reports
+    monkeypatch.setattr(_native, "reports", lambda: silences.pop() if silences else reports())
+    assert author.has_ended()
 
 
 def test_the_cluster_tells_whether_a_driver_on_another_machine_has_ended(stalled, output):

@@ -4,11 +4,15 @@ from __future__ import annotations
 
 import hashlib
 import os
+import time
 from pathlib import Path
 from typing import NamedTuple
 
 import treadle
 from treadle import _native
+
+# By then a silent node has answered, or no longer counts as running.
+_SECONDS_FOR_A_SILENT_NODE = 20
 
 
 class Author(NamedTuple):
@@ -23,11 +27,19 @@ class Author(NamedTuple):
         """It is false where that cannot be known, as for a driver on another machine and of another cluster."""
         if self.process_table == _process_table() and _start_of(self.pid) != self.start:
             return True
+        deadline = time.monotonic() + _SECONDS_FOR_A_SILENT_NODE
+        while (answer := self._is_gone_from_the_cluster()) is None and time.monotonic() < deadline:
+            time.sleep(0.2)
+        return bool(answer)
+
+    def _is_gone_from_the_cluster(self) -> bool | None:
+        """Returns nothing if only a node that has not answered could say."""
         is_running = {node["node_id"]: node["is_running"] for node in _native.membership()}
         if self.node_id not in is_running or self.job_id == treadle.get_runtime_context().get_job_id():
             return False
-        without_the_job = {report["node_id"] for report in _native.reports() if self.job_id not in report["jobs"]}
-        return all(node in without_the_job for node in is_running if is_running[node])
+        has_the_job = {report["node_id"]: self.job_id in report["jobs"] for report in _native.reports()}
+        answers = {has_the_job.get(node) for node in is_running if is_running[node]}
+        return False if True in answers else None if None in answers else True
 
 
 def this_process() -> Author:

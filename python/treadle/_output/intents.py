@@ -15,6 +15,7 @@ import stat
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
+from treadle._output import permits
 from treadle._output.authors import Author
 from treadle._output.folder import INTENT_SUFFIX, is_hidden
 
@@ -32,11 +33,19 @@ class Intent(NamedTuple):
 
 def declare(intent: Intent, targets: list[str]) -> None:
     digests = [_digest_of_name(target, os.path.dirname(intent.path)) for target in targets]
-    names = [
-        ("files", *digests[start : start + _FILES_IN_A_NAME]) for start in range(0, len(digests), _FILES_IN_A_NAME)
-    ]
-    for parts in [("by", str(intent.total), *intent.author), *names]:
-        os.makedirs(os.path.join(intent.path, "." + "-".join(parts)), exist_ok=True)
+    for name in ["-".join((".by", str(intent.total), *intent.author)), *_names_of("files", digests)]:
+        os.makedirs(os.path.join(intent.path, name), exist_ok=True)
+
+
+def take_over(others: list[Intent], output: str, targets: list[str]) -> None:
+    """Says that the files at these names are no longer those commits', which need not have ended yet."""
+    ours = {_digest_of_name(target, output) for target in targets}
+    for intent in others:
+        try:
+            for name in _names_of("taken", sorted(ours & _files_of(intent))):
+                os.mkdir(os.path.join(intent.path, name))
+        except OSError:  # It may be another user's. Without it rows may be doubled, but none is lost.
+            permits.revoke([intent.path])
 
 
 def give_up(path: str) -> None:
@@ -57,7 +66,7 @@ def found_in(output: str) -> list[Intent]:
 
 def files_left(ended: list[Intent], output: str, folders: Iterable[str]) -> dict[str, list[str]]:
     """Returns the files that those commits have added to each of the output's folders."""
-    theirs = {digest for intent in ended for entry in _entries(intent.path, "files") for digest in entry}
+    theirs = {digest for intent in ended for digest in _files_of(intent)}
     found = {folder: [os.path.join(folder, name) for name in _names_in(folder)] for folder in folders}
     return {folder: [it for it in paths if _digest_of_name(it, output) in theirs] for folder, paths in found.items()}
 
@@ -82,6 +91,15 @@ def _names_in(folder: str) -> list[str]:
 
 def _entries(path: str, kind: str) -> list[list[str]]:
     return [name.split("-")[1:] for name in _names_in(path) if name.startswith(f".{kind}")]
+
+
+def _names_of(kind: str, digests: list[str]) -> list[str]:
+    starts = range(0, len(digests), _FILES_IN_A_NAME)
+    return ["-".join((f".{kind}", *digests[start : start + _FILES_IN_A_NAME])) for start in starts]
+
+
+def _files_of(intent: Intent) -> set[str]:
+    return set[str]().union(*_entries(intent.path, "files")).difference(*_entries(intent.path, "taken"))
 
 
 def _digest_of_name(target: str, output: str) -> str:

@@ -68,6 +68,7 @@ class Staging:
         self._clean_ups = contextlib.ExitStack()
         self._shelf: IO[bytes] | None = None
         self._held_bytes = 0
+        self._earlier_intents: dict[Folder, list[Intent]] = {}
         self._cut_short: dict[Folder, list[Intent]] = {}
         # The files of those commits, by their output and their `total`, and then by their own folders.
         self._left: dict[tuple[Folder, int], dict[str, list[str]]] = {}
@@ -213,6 +214,10 @@ class Staging:
     def _adding_once_to(self, folder: Folder, targets: list[str], has_checkpoint: bool) -> Iterator[None]:
         new, intent = self._at(folder, _missing, targets), hidden_path_in(folder.path) + INTENT_SUFFIX
         total = 0 if has_checkpoint else len(targets)
+        if folder not in self._earlier_intents:
+            self._earlier_intents[folder] = self._at(folder, intents.found_in, folder.path)
+        if others := self._earlier_intents[folder]:
+            self._at(folder, intents.take_over, others, folder.path, targets)
         try:
             _if_possible(lambda: self._at(folder, intents.declare, Intent(intent, authors.this_process(), total), new))
             yield
@@ -235,7 +240,8 @@ class Staging:
     def _remove_repeated(self, folder: Folder, targets: list[str], total: int) -> None:
         if folder not in self._cut_short:
             found = self._at(folder, intents.found_in, folder.path)
-            self._cut_short[folder] = [it for it in found if it.is_given_up or it.author.has_ended()]
+            has_ended = functools.cache(authors.Author.has_ended)  # Each answer may take a wait.
+            self._cut_short[folder] = [it for it in found if it.is_given_up or has_ended(it.author)]
         # A write of another number of files is no rerun, and may mean to add equal rows.
         if ended := [intent for intent in self._cut_short[folder] if intent.total == total]:
             left, parents = self._left.setdefault((folder, total), {}), set(map(posixpath.dirname, targets))
