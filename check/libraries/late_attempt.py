@@ -65,6 +65,6 @@ with Fleet(cpus=2) as fleet, treadle.init(fleet.start(1)[0].address), ThreadPool
     assert not (endpoint and fs.list_multipart_uploads("lake"))
     scratch = Path(held.read_text())
     assert scratch.is_dir()
-    eventually(lambda: not any(files for _, _, files in os.walk(scratch)))
+    assert not any(files for _, _, files in os.walk(scratch))
     treadle.shutdown()
     eventually(lambda: not scratch.exists())

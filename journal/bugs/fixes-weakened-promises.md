@@ -23,6 +23,7 @@ These have their old words again, and **are still open**:
 | The same for its lost result | If that needs a task which is not idempotent, it contradicts the promise that a pause of 10 s repeats no such task. |
 | A `Queue` keeps at most half the stores. | A retry needs every item that its task took, so at that bound a reader's items were [lost with the disk empty](endless-queue-reader-filled-the-store.md). |
 | A stop sends SIGTERM. | A node that is out of touch cannot tell whether its command has been replaced, and a replaced one's handler [deleted its successor's output](replaced-life-ran-its-clean-up.md). |
+| A task is not run again for lack of room. | Its result is held for 15 s. To hold it for ever would hang a job that can never fit, and to fail it then would refuse jobs that finish today through their retries. |
 | A removal frees the bundles. | A dropped actor needs its resources [until it has flushed](dropped-actor-was-killed-with-its-group.md). One that still has a handle could die at once, if its node first asked its creator. That has not been tried. |
 
 The trial also found that idempotent tasks which freeze every node at once still lose objects, even with the further second. That is open, and not traced.
@@ -48,3 +49,7 @@ Expected to fail: `tests/faults/test_promises_that_safety_delays.py`, and `queue
 
 Strict again: `test_a_shutdown_that_cancels_frees_the_slots_and_wakes_those_who_wait`, `test_searches_of_a_copy.py`, `late_attempt.py`,
 `test_a_result_that_needs_an_ended_actor_gives_a_final_error_once_all_its_copies_are_gone` and `reruns_subtask_runs_where_the_first_was_unschedulable.py`.
+
+A later reading found more, which are restored too. `test_a_task_is_not_repeated_because_the_disks_stay_full` is expected to fail.
+The tests of full disks have their plain argument again, beside the one with a ref. Those of an ended actor also kill a node with no wait for the
+further copy. The test of a set refuses a rerun, and `late_attempt.py` gives scratch files no time to go. The simulator corrupts the steps of a repair.

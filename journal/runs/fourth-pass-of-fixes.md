@@ -16,7 +16,7 @@ This pass began at 0e8e1434. Time ran out before any fix for the ends of actors,
 - `test_ended_writes.py` is stricter. A new test of Dask waits 90 s where its find waited 50.
 - Sentences on two copies, timely drains, old disks and `Queue` are qualified to agree with other pages. Dask's callbacks, suspicion after 8 s and drains beyond `--max` are known issues.
 - A silent reader's async generator may pass its limit while calls wait for a lock.
-- An independent reading found these weaker than at 9677b56d, and they are not restored. A task may run twice if its result finds no room.
+- An independent reading found these weaker than at 9677b56d, and they were [restored later](../bugs/fixes-weakened-promises.md). A task may run twice if its result finds no room.
   `test_limits_of_reruns.py`, `test_lineage.py`, `test_lineage_limits.py` and `late_attempt.py` wait more or check less. Simulated corruption misses repairs that are sent in steps.
 
 ## The costs

@@ -37,8 +37,11 @@ def get_eventually(ref):
     return eventually(get, within_s=60)
 
 
-@still_open("a lasting shortage of room costs the lineage that the driver cannot keep")
-def test_a_result_whose_lineage_gave_way_on_full_disks():
+@pytest.mark.parametrize(
+    "has_ref",
+    [False, pytest.param(True, marks=still_open("a lasting shortage costs the lineage that the driver cannot keep"))],
+)
+def test_a_result_whose_lineage_gave_way_on_full_disks(has_ref):
     need(disk=True)
     with Fleet(object_store_memory="8MiB") as fleet:
         disks = [fleet.add_disk(100 * MIB) for _ in range(2)]
@@ -48,7 +51,8 @@ def test_a_result_whose_lineage_gave_way_on_full_disks():
         )
         with treadle.init(home.address):
             # An argument with a ref inside cannot move to the driver.
-            result = treadle.remote(**AT_WORK)(lambda pair: pair[0][: 200 * KIB]).remote((bytes(MIB), treadle.put(0)))
+            shorten = treadle.remote(**AT_WORK)(lambda data: (data[0] if has_ref else data)[: 200 * KIB])
+            result = shorten.remote((bytes(MIB), treadle.put(0)) if has_ref else bytes(MIB))
             treadle.wait([result], fetch_local=False)
             for disk in disks:
                 disk.fill()
@@ -80,7 +84,8 @@ def test_a_result_whose_lineage_was_cut_to_stay_within_its_budget():
             assert get_eventually(result) == bytes(200 * KIB)
 
 
-def test_a_result_that_needs_an_actor_which_has_ended():
+@pytest.mark.parametrize("awaits_copy", [True, False])
+def test_a_result_that_needs_an_actor_which_has_ended(awaits_copy):
     with Fleet() as fleet:
         [home], [doomed] = fleet.start(resources="home=1"), fleet.start(resources="work=1")
         with treadle.init(home.address):
@@ -89,9 +94,11 @@ def test_a_result_that_needs_an_actor_which_has_ended():
             result = treadle.remote(**AT_WORK)(lambda it: treadle.get(it.pid.remote()) and bytes(MIB)).remote(actor)
             treadle.wait([result], fetch_local=False)
             del actor
-            eventually(lambda: is_gone(pid) and fleet.total("stored_parts") == 2)
+            eventually(lambda: is_gone(pid) and (not awaits_copy or fleet.total("stored_parts") == 2))
             fleet.restart(doomed, folder="none")
-            assert get_eventually(result) == bytes(MIB)
+            # A node that is lost at once may take the only copy. The error must then be final.
+            with contextlib.nullcontext() if awaits_copy else contextlib.suppress(ObjectLostError):
+                assert get_eventually(result) == bytes(MIB)
 
 
 def test_a_result_that_needs_an_ended_actor_gives_a_final_error_once_all_its_copies_are_gone():
@@ -113,11 +120,12 @@ def test_a_result_that_needs_an_ended_actor_gives_a_final_error_once_all_its_cop
 
 
 @pytest.mark.parametrize("lost", [1, pytest.param(2, marks=still_open("the bytes of such a set depend on addresses"))])
-def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart(lost):
+def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart(log, lost):
     class Token:
         pass
 
     def link_each_to_three_others():
+        log.add()
         # The gaps stand for what earlier tasks have left in the worker's memory.
         spaced = [(Token(), [Token() for _ in range(os.urandom(1)[0])]) for _ in range(2000)]
         tokens, shuffler, links = [token for token, _ in spaced], random.Random(1), set()
@@ -136,3 +144,4 @@ def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart(lost):
             eventually(lambda: len(treadle.nodes()) == 3)
             fleet.kill(*[doomed, home][:lost])
             assert len(get_eventually(result)[0]) == 3000
+            assert len(log.lines()) == 1, "a rerun has other bytes, and must not be accepted"

@@ -205,7 +205,8 @@ def test_a_result_is_computed_again_after_the_end_of_an_actor_whose_handle_its_t
         eventually(lambda: fleet.total("stored_parts") == 0)
 
 
-def test_the_results_of_tasks_that_called_an_actor_outlast_its_end_and_a_node():
+@pytest.mark.parametrize("awaits_copies", [True, False])
+def test_the_results_of_tasks_that_called_an_actor_outlast_its_end_and_a_node(awaits_copies):
     @treadle.remote(copies=1, num_cpus=0)
     def ask(actor):
         return noise(treadle.get(actor.pid.remote()))
@@ -221,10 +222,15 @@ def test_the_results_of_tasks_that_called_an_actor_outlast_its_end_and_a_node():
         del ended
         eventually(lambda: is_gone(ended_pid))
         # The two results that need it get a further copy each, beside the one second copy.
-        eventually(lambda: fleet.total("stored_parts", fleet.members[:2]) == 3)
+        eventually(lambda: not awaits_copies or fleet.total("stored_parts", fleet.members[:2]) == 3)
         fleet.kill(doomed)
         assert get_eventually(asked_living) == noise(living_pid)
-        assert get_eventually([asked_ended, with_two_copies, given_the_answer]) == [noise(ended_pid)] * 3
+        assert get_eventually([with_two_copies, given_the_answer]) == [noise(ended_pid)] * 2
+        try:
+            assert treadle.get(asked_ended, timeout=30) == noise(ended_pid)
+        except ObjectLostError as error:
+            # A node that is lost at once may take the only copy.
+            assert error.is_final and not awaits_copies
 
 
 def test_a_worker_whose_actors_handle_the_driver_keeps_for_reruns_holds_up_no_drain():

@@ -67,7 +67,26 @@ def stored_away_from_home(fleet, task, *arguments):
     raise AssertionError("Every result had a copy on the first node.")
 
 
-def test_a_result_with_one_copy_outlasts_its_node_after_every_disk_has_been_full(capfd):
+def test_a_result_with_one_copy_outlasts_its_node_after_every_disk_has_been_full():
+    need(disk=True)
+    with Fleet(object_store_memory="8MiB") as fleet:
+        disks = [fleet.add_disk(100 * MIB) for _ in range(3)]
+        *others, doomed = (fleet.start(dir=disk.path / "node")[0] for disk in disks)
+        with treadle.init(others[0].address):
+            result = preferring(doomed, shorten).remote(bytes(MIB))
+            treadle.wait([result], fetch_local=False)
+            for disk in disks:
+                disk.fill()
+            put_until_refused(2 * MIB)
+            for disk in disks:
+                (disk.path / "filler").unlink()
+            # The argument and the puts have gone, and the other nodes have something smaller.
+            eventually(lambda: 0 < stored_bytes(fleet, others) < MIB)
+            fleet.kill(doomed)
+            assert treadle.get(result, timeout=60) == bytes(200 * KIB)
+
+
+def test_a_result_with_one_copy_outlasts_its_node_after_full_disks_have_cut_its_lineage(capfd):
     need(disk=True)
     with Fleet(object_store_memory="8MiB") as fleet:
         disks = [fleet.add_disk(100 * MIB) for _ in range(3)]

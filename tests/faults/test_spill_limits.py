@@ -10,7 +10,7 @@ import time
 import pytest
 
 import treadle
-from support import KIB, MIB, ON_RAY, eventually
+from support import KIB, MIB, ON_RAY, OPEN_BUGS_MAY_PASS, eventually
 from support.needs import need
 from treadle.exceptions import OutOfDiskError
 
@@ -186,15 +186,29 @@ def test_a_node_spills_to_each_of_its_folders_and_leaves_the_users_files_there(t
     assert [[file.name for file in folder.iterdir()] for folder in folders[1:]] == [["node.log"], []]
 
 
+def fill_the_disks():
+    fillers = []
+    with pytest.raises(OutOfDiskError):
+        while True:
+            fillers.append(treadle.put(bytes(2 * MIB)))
+            treadle.get(fillers[-1])
+    return fillers
+
+
 @pytest.mark.parametrize("nodes", [1, 2])
 def test_a_task_is_not_repeated_because_the_disks_are_full_for_a_few_seconds(log, nodes):
     with connected_fleet(nodes, object_store_memory="8MiB", spill_limit="16MiB"):
-        fillers = []
-        with pytest.raises(OutOfDiskError):
-            while True:
-                fillers.append(treadle.put(bytes(2 * MIB)))
-                treadle.get(fillers[-1])
+        fillers = fill_the_disks()
         result = treadle.remote(lambda: log.add("ran") and bytes(6 * MIB)).remote()
         assert not treadle.wait([result], timeout=2)[0]
         del fillers
         assert len(treadle.get(result)) == 6 * MIB and log.lines() == ["ran"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=not OPEN_BUGS_MAY_PASS, reason="the result is thrown away after 15 s")
+def test_a_task_is_not_repeated_because_the_disks_stay_full(log):
+    with connected_fleet(1, object_store_memory="8MiB", spill_limit="16MiB"):
+        _fillers = fill_the_disks()
+        with pytest.raises(OutOfDiskError):
+            treadle.get(treadle.remote(max_retries=1)(lambda: log.add("ran") and bytes(6 * MIB)).remote())
+        assert log.lines() == ["ran"]

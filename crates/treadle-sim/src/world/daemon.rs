@@ -14,7 +14,7 @@ use treadle_core::protocol::speed::Speed;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, SPEED_TEST_LASTS, TICK};
 
-use super::disk::{Disk, corrupt_pushed_replica};
+use super::disk::{Corrupted, Disk, corrupt_pushed_replica};
 use super::{CHECK_INVARIANTS_EVERY, SimEvent, Site, World};
 use crate::event_queue::WakeTimer;
 use crate::oracle::End;
@@ -197,9 +197,11 @@ impl World {
         let to_corrupt_before = daemon.replicas_to_corrupt;
         for mut event in daemon.inbox.drain(..batch) {
             if daemon.replicas_to_corrupt > 0
-                && let Some((attempt_id, indices)) = corrupt_pushed_replica(&mut event, &mut self.rng)
+                && let Some(corrupted) = corrupt_pushed_replica(&mut event, &mut self.rng)
             {
-                self.oracle.pushed_replica_was_corrupted(attempt_id, indices);
+                if let Corrupted::Replica(attempt_id, indices) = corrupted {
+                    self.oracle.pushed_replica_was_corrupted(attempt_id, indices);
+                }
                 daemon.replicas_to_corrupt -= 1;
             }
             self.trace.note(now, format_args!("{id:?} <- {event:?}"));

@@ -168,19 +168,29 @@ impl Disk {
     }
 }
 
-/// Corrupts the replica that an event pushes to a node, if there is one, and returns its attempt and its pieces.
+pub enum Corrupted {
+    /// A whole replica, with its attempt and its pieces.
+    Replica(AttemptId, Range<u32>),
+    /// One step of a repair, which does not say whose bytes it has.
+    Step,
+}
+
+/// Corrupts the bytes that an event pushes to a node, if there are any.
 /// The simulator cannot write to a node's memory, so this stands in for corruption there.
-pub fn corrupt_pushed_replica(event: &mut Event, rng: &mut Rng) -> Option<(AttemptId, Range<u32>)> {
+pub fn corrupt_pushed_replica(event: &mut Event, rng: &mut Rng) -> Option<Corrupted> {
     let Event::Frame { frame: Frame::Packet(Packet { messages: Some(messages), .. }), .. } = event else {
         return None;
     };
-    Arc::make_mut(messages).iter_mut().find_map(|message| {
-        let Message::NodeToNode(NodeToNode::Push { attempt_id, indices, body: PushBody::Whole(segment), .. }) = message
-        else {
-            return None;
-        };
-        flip_a_byte(&mut segment.data.0, rng);
-        Some((*attempt_id, indices.clone()))
+    Arc::make_mut(messages).iter_mut().find_map(|message| match message {
+        Message::NodeToNode(NodeToNode::Push { attempt_id, indices, body: PushBody::Whole(segment), .. }) => {
+            flip_a_byte(&mut segment.data.0, rng);
+            Some(Corrupted::Replica(*attempt_id, indices.clone()))
+        }
+        Message::NodeToNode(NodeToNode::PushStep { data, .. }) => {
+            flip_a_byte(&mut data.0, rng);
+            Some(Corrupted::Step)
+        }
+        _ => None,
     })
 }
 

@@ -645,6 +645,7 @@ fn pushed_bytes(frame: &mut Frame) -> Option<&mut Bytes> {
     let Frame::Packet(Packet { messages: Some(messages), .. }) = frame else { return None };
     Arc::make_mut(messages).iter_mut().find_map(|message| match message {
         Message::NodeToNode(NodeToNode::Push { body: PushBody::Whole(segment), .. }) => Some(&mut segment.data.0),
+        Message::NodeToNode(NodeToNode::PushStep { data, .. }) => Some(&mut data.0),
         _ => None,
     })
 }
