@@ -2,11 +2,12 @@
 
 import os
 import pickle
+import signal
 
 import pytest
 
 import treadle
-from support import KIB, ON_RAY, eventually
+from support import KIB, ON_RAY, OPEN_BUGS_MAY_PASS, eventually
 from support.processes import is_gone
 from support.tasks import Keeper
 from treadle.exceptions import ObjectLostError
@@ -189,3 +190,52 @@ def test_a_result_that_only_passes_on_its_callers_ref_has_one_copy(fleet):
     result = saved(at_work(lambda refs: (bytes(SIZE), refs)).remote([treadle.put(1)]))
     eventually(lambda: fleet.total("stored_parts") == 1)
     assert treadle.get(get_after_restart(fleet, result)[1]) == [1]
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        "a put",
+        "a method",
+        pytest.param(
+            "a subtask's input",
+            marks=pytest.mark.xfail(raises=AssertionError, strict=not OPEN_BUGS_MAY_PASS, reason="no use is noted"),
+        ),
+    ],
+)
+def test_a_result_whose_task_had_the_handle_from_another_actor(fleet, way):
+    class Registry:
+        def __init__(self, actor):
+            self.actor = actor
+
+        def look_up(self):
+            return treadle.put(self.actor) if way == "a put" else self.actor.pid if way == "a method" else self.actor
+
+    def make(registry):
+        found = registry.look_up.remote()
+        if way == "a put":
+            return score_with(treadle.get(treadle.get(found)))
+        if way == "a method":
+            return treadle.get(treadle.get(found).remote()) and bytes(SIZE)
+        return bytes(treadle.get(at_home(lambda it: len(score_with(it))).remote(found)))
+
+    actor, _ = start_actor()
+    registry = at_home(Registry).remote(actor)
+    result = saved(at_work(make).remote(registry))
+    treadle.kill(actor)
+    assert get_after_restart(fleet, result) == bytes(SIZE)
+
+
+@pytest.mark.parametrize("way", ["an argument", "a put", "an earlier task"])
+def test_a_finished_tasks_result_whose_actor_died_with_their_worker(fleet, way):
+    def plan():
+        actor, _ = start_actor()
+        result = at_work(score_with).remote(treadle.put(actor) if way == "a put" else actor)
+        if way == "an earlier task":
+            result = at_work(lambda it: it).remote(result)
+        return saved(result), actor, os.getpid()
+
+    result, _actor, pid = treadle.get(at_home(plan).remote())
+    os.kill(pid, signal.SIGKILL)
+    eventually(lambda: fleet.members[0].metrics()["store_memory_bytes"] >= SIZE)
+    assert get_after_restart(fleet, result) == bytes(SIZE)

@@ -183,6 +183,7 @@ impl Tasks {
         if self.inherited.get(id).is_some() {
             objects.set_has_task(id, true);
             self.inherited.mark_wanted(id);
+            self.lineage.unreviewed_creators.insert(id.owner);
         }
     }
 

@@ -198,6 +198,8 @@ impl Tasks {
         self.break_cycles(ctx, objects);
         self.copy_what_rests_on_actors(ctx, objects);
         self.copy_items_that_rest_on_actors(ctx, objects);
+        self.copy_what_rests_on_actors_of_dead_workers(ctx, objects);
+        self.ask_for_owed_copies(ctx, objects);
         self.tick_budgets(ctx, objects);
         self.kept_stages.tick(ctx, objects, &self.held);
         if !self.kept_stages.is_empty() || self.lineage.holding().len() > 0 || self.inherited.len() > 0 {

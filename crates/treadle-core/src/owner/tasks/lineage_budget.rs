@@ -200,6 +200,11 @@ impl Tasks {
 
 fn choose(objects: &mut Objects, cut: &mut Cut, (task, size): (RecordId, Size), records: Vec<RecordId>) {
     cut.tasks.insert(task);
+    add_results(objects, cut, records);
+    cut.excess = if cut.results.len() < MOST_RESULTS { cut.excess.without(size) } else { Size::default() };
+}
+
+fn add_results(objects: &mut Objects, cut: &mut Cut, records: Vec<RecordId>) {
     for id in records {
         let record = objects.get(id).filter(|it| objects.owns(id) && it.has_refs());
         let locations = match (record, objects.standby().get(id).map(|saved| &saved.outcome)) {
@@ -213,7 +218,6 @@ fn choose(objects: &mut Objects, cut: &mut Cut, (task, size): (RecordId, Size), 
             cut.pinned.push(id);
         }
     }
-    cut.excess = if cut.results.len() < MOST_RESULTS { cut.excess.without(size) } else { Size::default() };
 }
 
 fn ask_for_copies(ctx: &mut Context, cut: &mut Cut, shortage_ends_at: Time) {
@@ -251,7 +255,7 @@ fn ask_for_copies(ctx: &mut Context, cut: &mut Cut, shortage_ends_at: Time) {
 impl Tasks {
     /// These tasks are about to be forgotten with no wait. Asks for further copies of their wanted results, and of those that
     /// were made from their results.
-    pub(super) fn copy_what_rests_on(&self, ctx: &mut Context, objects: &mut Objects, tasks: Set<RecordId>) {
+    pub(super) fn copy_what_rests_on(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: Set<RecordId>) {
         self.copy_results_of(ctx, objects, self.with_their_readers(ctx, tasks));
     }
 
@@ -270,7 +274,7 @@ impl Tasks {
         tasks
     }
 
-    pub(super) fn copy_results_of(&self, ctx: &mut Context, objects: &mut Objects, tasks: Set<RecordId>) {
+    pub(super) fn copy_results_of(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: Set<RecordId>) {
         let mut cut = Cut::new(Size::default(), Kind::Own, None);
         for id in tasks {
             let records = match id.owner == ctx.id() {
@@ -279,15 +283,41 @@ impl Tasks {
             };
             choose(objects, &mut cut, (id, Size::default()), records);
         }
+        self.copy_without_waiting(ctx, objects, cut);
+    }
+
+    /// Their creator has just died, so a result may be wanted by a borrower that has yet to tell the driver.
+    pub(super) fn copy_inherited_results_of(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: Set<RecordId>) {
+        let mut cut = Cut::new(Size::default(), Kind::Inherited, None);
+        let records = tasks.into_iter().flat_map(|id| self.inherited.records_of(id)).filter(|&id| objects.owns(id));
+        cut.results.extend(records.filter_map(|id| Some((id, objects.get(id)?.locations()?.clone()))));
+        self.copy_without_waiting(ctx, objects, cut);
+    }
+
+    pub(super) fn copy_records(&mut self, ctx: &mut Context, objects: &mut Objects, records: Vec<RecordId>) {
+        let mut cut = Cut::new(Size::default(), Kind::Own, None);
+        add_results(objects, &mut cut, records);
+        self.copy_without_waiting(ctx, objects, cut);
+    }
+
+    /// No later cut will choose these results again, so a holder that cannot be asked now is asked when it is back.
+    fn copy_without_waiting(&mut self, ctx: &mut Context, objects: &mut Objects, mut cut: Cut) {
         ask_for_copies(ctx, &mut cut, self.lineage.shortage_ends_at);
+        let unasked = Set::from_iter(cut.unasked);
+        for (id, locations) in cut.results.iter().filter(|(id, _)| unasked.contains(id)) {
+            for node in locations.all_holders().into_iter().filter(|&node| ctx.health(node) == Health::GivenUp) {
+                self.lineage.owed_copies.entry(node).or_default().insert(*id);
+            }
+        }
         objects.unpin_later(cut.pinned);
     }
 
-    pub(super) fn copy_items(&self, ctx: &mut Context, objects: &mut Objects, task: RecordId, items: Vec<RecordId>) {
-        let mut cut = Cut::new(Size::default(), Kind::Own, None);
-        choose(objects, &mut cut, (task, Size::default()), items);
-        ask_for_copies(ctx, &mut cut, self.lineage.shortage_ends_at);
-        objects.unpin_later(cut.pinned);
+    pub(super) fn ask_for_owed_copies(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        let is_silence_over = |node: &NodeId| ctx.health(*node) != Health::GivenUp;
+        for node in Vec::from_iter(self.lineage.owed_copies.keys().copied().filter(is_silence_over)) {
+            let records = self.lineage.owed_copies.remove(&node).into_iter().flatten().collect();
+            self.copy_records(ctx, objects, records);
+        }
     }
 
     pub fn on_spares_made(&mut self, ctx: &mut Context, objects: &Objects, id: RequestId, has_lacked_room: bool) {

@@ -56,7 +56,8 @@ impl Tasks {
         }
     }
 
-    /// The driver does not review the tasks that it inherits. So a worker calls this before it leaves it any, and before it exits.
+    /// The driver reviews an inherited task only for the actors that die with its creator. So a worker calls this before it
+    /// leaves the driver any, and before it exits.
     pub fn copy_what_rests_on_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
         let mut serials = mem::take(&mut self.lineage.unreviewed);
         if mem::take(&mut self.lineage.has_actor_ended) {
@@ -107,13 +108,36 @@ impl Tasks {
             let needs_copies = !may_count_on(&task.template, prospect);
             if stream.last_copied.is_some() {
                 let items = self.streams.repeatable_items(id).rev().take_while(is_new).collect();
-                self.copy_items(ctx, objects, id, items);
+                self.copy_records(ctx, objects, items);
             } else if needs_copies || task.prospect < prospect {
                 self.lower_prospects(ctx, objects, Set::from_iter([id]), prospect);
             }
             if needs_copies {
                 self.streams.mark_copied(latest);
             }
+        }
+    }
+
+    /// A worker's actors die with it, and one that crashes reviews nothing. An actor's record has no heir.
+    pub(super) fn copy_what_rests_on_actors_of_dead_workers(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        let mut bad = Set::default();
+        for creator in mem::take(&mut self.lineage.unreviewed_creators) {
+            let has_died = |id: RecordId| id.owner == creator && objects.has_died_with_its_creator(id);
+            // A task comes after those that make its inputs.
+            for id in self.inherited.records_created_by(creator).filter(|id| id.item == 0) {
+                let (task, _) = self.inherited.task_and_share_of_bytes(id);
+                let weak = Vec::from_iter(task.held.iter().copied().filter(|span| span.is_weak()));
+                let records = with_records_inside(objects, &weak);
+                let inside = records.iter().flat_map(|it| it.nested_refs()).flat_map(|(_, spans)| spans);
+                if weak.iter().chain(inside.take(MOST_REFS_FOLLOWED)).any(|span| has_died(span.record))
+                    || self.inherited.producers_of(id).any(|it| bad.contains(&it.task()))
+                {
+                    bad.insert(id);
+                }
+            }
+        }
+        if !bad.is_empty() {
+            self.copy_inherited_results_of(ctx, objects, bad);
         }
     }
 

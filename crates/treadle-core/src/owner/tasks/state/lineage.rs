@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::cut::Kind;
-use crate::Set;
-use crate::protocol::ids::{NodeId, Span};
+use crate::protocol::ids::{NodeId, OwnerId, RecordId, Span};
 use crate::protocol::time::Time;
+use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub struct Lineage {
@@ -24,6 +24,10 @@ pub struct Lineage {
     /// The tasks that may have been given an actor's handle, and have yet to be looked at.
     pub unreviewed: BTreeSet<u64>,
     pub has_actor_ended: bool,
+    /// The dead workers from which the driver has inherited results since it last looked at their tasks.
+    pub unreviewed_creators: BTreeSet<OwnerId>,
+    /// The results that are due a further copy, under each holder that was given up on and so could not be asked.
+    pub owed_copies: Map<NodeId, Set<RecordId>>,
     /// Further copies have waited for room in vain. Until this time no others do, or each cut would take as long again.
     pub shortage_ends_at: Time,
     pub kind_cut_first: Kind,
