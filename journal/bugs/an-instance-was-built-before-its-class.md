@@ -22,8 +22,7 @@ that does. A function is pickled together with its globals, so it cannot go firs
 ## The cost
 
 Such a class's members are walked once more whenever it is pickled, and a result takes two more calls for each
-instance. Neither was measured. Instances with their own `__hash__` that hold each other in sets now fail to load inside
-their class, as they do with plain pickle. They used to arrive in sets that found nothing.
+instance. Neither was measured. It made some tasks fail: see early-members-failed-tasks-that-used-to-run.md.
 
 ## The test
 

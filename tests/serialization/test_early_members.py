@@ -1,10 +1,12 @@
 """An instance inside its own class is built with that class's methods, in a process that has never seen the class."""
 
+import gc
 import subprocess
 import sys
 
 import pytest
 
+from support import OPEN_BUGS_MAY_PASS
 from treadle._serialization.pickling import pickle_parts
 
 SCRIPTS = {
@@ -43,16 +45,154 @@ class Point(NamedTuple):
 ORIGIN = Point(0)
 check = lambda: ORIGIN.is_origin() and ORIGIN.x == 0
 """,
+    "helper that leads to the class": """
+def folded(it, *, suffix="!"): return (it.code if isinstance(it, Key) else it).lower() + suffix + END
+class Key:
+    def __init__(self, code): self.code = code
+    def __hash__(self): return hash(folded(self))
+    def __eq__(self, other): return folded(self) == folded(other)
+    def is_known(self): return self in KNOWN
+END = "."
+KNOWN = {Key("A")}
+check = lambda first=folded: first.__globals__["Key"]("a").is_known()
+""",
+    "other class that leads to the class": """
+class Rules:
+    @staticmethod
+    def fold(it): return (it.code if isinstance(it, Key) else it).lower()
+    @staticmethod
+    def key(code): return Key(code)
+class Key:
+    def __init__(self, code): self.code = code
+    def __hash__(self): return hash(Rules.fold(self))
+    def __eq__(self, other): return Rules.fold(self) == Rules.fold(other)
+    def is_known(self): return self in KNOWN
+KNOWN = {Key("A")}
+check = lambda: Rules.key("a").is_known()
+""",
+    "closure that leads to the class": """
+def main():
+    class Key:
+        def __init__(self, code): self.code = code
+        def __hash__(self): return hash((Key.__name__, self.code))
+        def __eq__(self, other): return self.code == other.code
+        def is_known(self): return self in known
+    known = {Key("a")}
+    return lambda: Key("a").is_known()
+check = main()
+""",
+    "hash that reads the table of classes": """
+class Key:
+    def __init__(self, code): self.code = code
+    def __hash__(self): return hash((SETTINGS["salt"], self.code))
+    def __eq__(self, other): return self.code == other.code
+    def is_known(self): return self in KNOWN
+SETTINGS = {"salt": 1, "kind": Key}
+KNOWN = {Key("a")}
+check = lambda: SETTINGS["kind"]("a").is_known()
+""",
+    "hook that reads the table of functions": """
+class Step:
+    def __init__(self, name): self.name, self.function = name, FUNCTIONS.get(name)
+    def __setstate__(self, state): self.__init__(state["name"]); self.is_restored = True
+    def default(self): return DEFAULT
+FUNCTIONS = {"step": (lambda: Step("step"),), "abs": abs}
+DEFAULT = Step("abs")
+check = lambda: (it := FUNCTIONS["step"][0]().default()).function is abs and it.is_restored and len(FUNCTIONS) == 2
+""",
+    **{
+        f"hook that reads the {name} of classes": f"""
+from types import SimpleNamespace
+class Step:
+    def __init__(self): self.count = len({read})
+    def __setstate__(self, state): self.__init__(); self.count += 1
+    def default(self): return DEFAULT
+KINDS = {kinds}
+DEFAULT = Step()
+check = lambda: next(iter({read}))().default().count - 1 == len({read}) == 1
+"""
+        for name, kinds, read in [
+            ("list", "[Step]", "KINDS"),
+            ("set", "{Step}", "KINDS"),
+            ("holder", "SimpleNamespace(all=(Step,))", "KINDS.all"),
+        ]
+    },
+    "hash that reads a long list of classes": """
+class Key:
+    def __hash__(self): return len(KINDS)
+    def __eq__(self, other): return True
+    def is_known(self): return self in KNOWN
+KINDS = [*range(1500), Key, *range(1500)]
+KNOWN = {Key()}
+check = lambda: KINDS[1500]().is_known() and KINDS[:1500] == KINDS[1501:]
+""",
+    "getattr": """
+@dataclass
+class Config:
+    values: dict
+    def __getattr__(self, name): return self.values[name] if name in self.values else getattr(0, name)
+    def rates(self): return [it.rate for it in DEFAULTS]
+DEFAULTS = [Config({"rate": 1}), Config({"rate": 2})]
+check = lambda: Config({}).rates() == [1, 2]
+""",
+    "new with arguments": """
+class Unit:
+    def __new__(cls, name):
+        (unit := super().__new__(cls)).name = name
+        return unit
+    def names(self): return [it.name for it in UNITS]
+UNITS = [Unit("m"), Unit("s")]
+check = lambda: Unit("g").names() == ["m", "s"]
+""",
+    **{
+        f"graph of keys {name}": f"""
+class City:
+    {slots}
+    def __init__(self, name): self.roads, self.name = {{}}, name
+    def __hash__(self): return hash(self.name)
+    def __eq__(self, other): return self.name == other.name
+    def to(self, other): return CITIES[self.name].roads[other]
+    def order(self): return list(getattr(CITIES[self.name], "__dict__", ["roads", "name"]))
+CITIES = {{name: City(name) for name in "ab"}}
+CITIES["a"].roads[CITIES["b"]] = CITIES["b"].roads[CITIES["a"]] = 3
+check = lambda: City("a").to(City("b")) == City("b").to(City("a")) == 3 and City("a").order() == ["roads", "name"]
+"""
+        for name, slots in {"with dicts": "", "with slots": "__slots__ = 'roads', 'name'"}.items()
+    },
 }
+OPEN = {
+    "graph that hashes by a date": """
+from datetime import date
+class Day:
+    def __init__(self, number): self.date, self.near = date(2000, 1, number), set()
+    def __hash__(self): return hash(self.date)
+    def __eq__(self, other): return self.date == other.date
+    def is_near(self): return self in FIRST.near
+FIRST, second = Day(1), Day(2)
+FIRST.near.add(second), second.near.add(FIRST)
+check = lambda: Day(2).is_near()
+""",
+}
+IS_OPEN = pytest.mark.xfail(reason="A hook runs before what it reads has been filled", strict=not OPEN_BUGS_MAY_PASS)
 READER = "import sys; from treadle._serialization.imports import loads; assert loads(sys.stdin.buffer.read())()"
 
 
 @pytest.mark.parametrize("is_result", [False, True])
-@pytest.mark.parametrize("name", SCRIPTS)
+@pytest.mark.parametrize("name", [*SCRIPTS, *(pytest.param(it, marks=IS_OPEN) for it in OPEN)])
 def test_an_instance_inside_its_class_is_built_with_its_methods(name, is_result):
     script = {"__name__": "__main__"}
     exec("from dataclasses import dataclass; from enum import Enum; from typing import NamedTuple", script)
-    exec(SCRIPTS[name], script)
+    exec((SCRIPTS | OPEN)[name], script)
     [pickled] = pickle_parts(script["check"], None, name if is_result else None)
     reader = subprocess.run([sys.executable, "-c", READER], input=pickled, capture_output=True, check=False)
     assert reader.returncode == 0, reader.stderr.decode()
+
+
+def test_a_table_that_many_methods_use_is_looked_through_once(monkeypatch):
+    script = {"__name__": "__main__", "ROWS": [[0]]}
+    methods = "".join(f"    def column_{number}(self): return ROWS\n" for number in range(5))
+    exec(f"class Key:\n{methods}    __hash__ = None\n    def first(self): return FIRST\nFIRST = Key()", script)
+    seen, get_referents = [], gc.get_referents
+    monkeypatch.setattr(gc, "get_referents", lambda *values: seen.extend(values) or get_referents(*values))
+    pickle_parts(script["Key"], None, None)
+    assert sum(it is script["ROWS"] for it in seen) == 1

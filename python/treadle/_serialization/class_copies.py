@@ -25,6 +25,8 @@ _copies: weakref.WeakSet[type] = weakref.WeakSet()
 _unfilled: weakref.WeakSet[type] = weakref.WeakSet()
 # Those of them that have no members yet, but for what a hook that came by value has given them.
 _hooked: weakref.WeakSet[type] = weakref.WeakSet()
+# For each unfilled class, the lists around it that have been lent their later items, each with its own length.
+_lent: weakref.WeakKeyDictionary[type, list[tuple[list[Any], int]]] = weakref.WeakKeyDictionary()
 # The names of the subclasses that each had in the sender.
 _descendants: weakref.WeakKeyDictionary[type, set[str]] = weakref.WeakKeyDictionary()
 _look_up, _make_class = cloudpickle._lookup_class_or_track, cloudpickle._make_skeleton_class
@@ -79,6 +81,8 @@ def _is_own(kind: type) -> bool:
 def _set_state_unless_own(kind: type, state: Any) -> Any:
     """A library such as Ray Data unpickles what workers have written without Treadle's unpickler."""
     _unfilled.discard(kind)
+    for holder, length in _lent.pop(kind, ()):
+        del holder[length:]
     return kind if _native.is_connected() and _is_own(kind) else _set_state(kind, state)
 
 
@@ -102,14 +106,24 @@ def _set_state_of_copy(kind: type, state: Any) -> Any:
     return kind
 
 
-def fill_early(states: list[tuple[type, Any]], make: Callable[..., Any]) -> Callable[..., Any]:
+def fill_early(states: list[tuple[type, Any]], code: list[Any], make: Callable[..., Any]) -> Callable[..., Any]:
     """Gives new copies the members that `early_members` has chosen. Any other class has all of its own."""
+    for fill, holder, state in code:
+        fill(holder, state)
     for kind, (members, extras) in states:
         if kind in _unfilled:
             _set_state(kind, (members, extras))
             if enums.GAINED in extras:
                 enums.set_extras(kind, extras)
     return make
+
+
+def lend_items(holder: list[Any], loan: tuple[type, list[Any]]) -> None:
+    """Completes a list until a class inside it has been read. The rest of the pickle then appends those items."""
+    kind, items = loan
+    if kind in _unfilled:
+        _lent.setdefault(kind, []).append((holder, len(holder)))
+        holder += items[len(holder) :]
 
 
 def with_descendants(kind: type, reduced: Any) -> Any:

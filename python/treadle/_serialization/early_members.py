@@ -2,7 +2,8 @@
 
 Such a class is made empty, and filled once all its members have been read. A member may lead to an instance, as a
 method that uses `ORIGIN = Point(0, 0)` does, and that would be built and hashed without the class's own methods. So the
-first such instance is preceded by every member that does not need one. No other pickle is changed.
+first such instance is preceded by every member that does not need one, and by whatever they use that is still
+empty. No other pickle is changed.
 """
 
 from __future__ import annotations
@@ -10,24 +11,34 @@ from __future__ import annotations
 import copyreg
 import enum
 import gc
+import math
+from collections import defaultdict
 from collections.abc import Callable, Iterable
-from types import FrameType, FunctionType, ModuleType
+from types import CellType, FrameType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from cloudpickle import cloudpickle
 
-from treadle._serialization import class_copies
+from treadle._serialization import attributes, class_copies, instances
+from treadle._serialization.sets import SCALARS
 
-_HOOKS = frozenset({"__hash__", "__new__", "__setstate__", "__reduce__", "__reduce_ex__"})
+_HOOKS = frozenset({"__hash__", "__new__", "__getattr__", "__setstate__", "__reduce__", "__reduce_ex__"})
+_Memo = dict[int, tuple[int, object]]
+_NEW_OBJECT = copyreg.__newobj__  # type: ignore[attr-defined]
 
-Unfinished = dict[int, Any]
-"""The state of each class that a pickler is in the middle of, by the class's `id`. None once it has been sent early."""
+
+class Unfinished(dict[int, Any]):
+    """The state of each class that a pickler is in the middle of, by its `id`. None once it has been sent early."""
+
+    def __init__(self) -> None:
+        # The same for functions and the cells of closures, which are also made empty. Each comes with its setter.
+        self.code: dict[int, tuple[Callable[..., object], Any]] = {}
 
 
-class _ClassReduction(tuple[Any, ...]):
+class _OpenReduction(tuple[Any, ...]):
     """A pickler has no hook for the end of an object, but that is when it lets go of the object's reduction."""
 
-    unfinished: Unfinished
+    unfinished: dict[int, Any]
     key: int
 
     def __del__(self) -> None:
@@ -35,42 +46,51 @@ class _ClassReduction(tuple[Any, ...]):
 
 
 class _Maker:
-    """Is unpickled as `make`, once the classes have these members."""
+    """Is unpickled as `make`, once the classes have these members, and what those use is filled."""
 
-    def __init__(self, make: Callable[..., Any], states: list[tuple[type, Any]]) -> None:
-        self._make, self._states = make, states
+    def __init__(self, make: Callable[..., Any], states: list[tuple[type, Any]], code: list[Any]) -> None:
+        self._make, self._states, self._code = make, states, code
 
     def __call__(self, *arguments: Any) -> Any:
         return self._make(*arguments)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return class_copies.fill_early, (self._states, self._make)
+        return class_copies.fill_early, (self._states, self._code, self._make)
 
 
-def completed(obj: Any, reduced: Any, unfinished: Unfinished, protocol: int) -> Any:
+def completed(obj: Any, reduced: Any, unfinished: Unfinished, memo: Callable[[], _Memo], protocol: int) -> Any:
     """Takes what a pickler is about to write for any object. The result must go to that pickler, and nowhere else."""
     kind: Any = type(obj)
-    if issubclass(kind, type):
-        if type(reduced) is tuple and reduced[-1] is cloudpickle._class_setstate:
-            reduced = _ClassReduction(reduced)
-            reduced.unfinished, reduced.key, unfinished[id(obj)] = unfinished, id(obj), reduced[2]
-        return reduced
-    if not unfinished or not any(unfinished.get(id(it)) for it in kind.__mro__) or not _has_hooks(kind):
+    if kind is FunctionType or kind is CellType or issubclass(kind, type):
+        return _followed(obj, reduced, unfinished)
+    if not unfinished or not (empty := unfinished.keys() & map(id, kind.__mro__)) or not _has_hooks(kind):
         return reduced
     if reduced is NotImplemented:
         reducer = copyreg.dispatch_table.get(kind)
         reduced = reducer(obj) if reducer else obj.__reduce_ex__(protocol)
     if not isinstance(reduced, tuple):
         return reduced
-    empty = {id(it) for it in kind.__mro__} & unfinished.keys()
-    states = []
-    for base in reversed(kind.__mro__):
-        if state := unfinished.get(id(base)):
-            unfinished[id(base)] = None
-            members, extras = state
-            if _names_used_by(extras, empty) is not None:
-                states.append((base, (_independent(members, empty), extras)))
-    return _Maker(reduced[0], states), *reduced[1:]
+    reduced = _past_unready_hooks(kind, reduced)
+    if not any(unfinished[it] for it in empty):
+        return reduced
+    return _Maker(reduced[0], *_early_states(kind, empty, unfinished, memo())), *reduced[1:]
+
+
+def _followed(obj: Any, reduced: Any, unfinished: Unfinished) -> Any:
+    if type(reduced) is not tuple or len(reduced) < 3:
+        return reduced
+    notes: dict[int, Any]
+    if type(obj) is CellType:
+        notes, note = unfinished.code, (_fill_cell, reduced[2])
+    elif reduced[-1] is cloudpickle._class_setstate:
+        notes, note = unfinished, reduced[2]
+    elif reduced[-1] is cloudpickle._function_setstate:
+        notes, note = unfinished.code, (reduced[-1], reduced[2])
+    else:
+        return reduced
+    reduced = _OpenReduction(reduced)
+    reduced.unfinished, reduced.key, notes[id(obj)] = notes, id(obj), note
+    return reduced
 
 
 def _has_hooks(kind: type) -> bool:
@@ -79,39 +99,169 @@ def _has_hooks(kind: type) -> bool:
     return any(not hooks.isdisjoint(vars(it)) for it in kind.__mro__ if it.__module__ not in ("builtins", "enum"))
 
 
-def _independent(members: dict[str, Any], empty: set[int]) -> dict[str, Any]:
-    """Leaves out the members that lead to an instance, and those that would fail for want of one that is left out."""
-    uses = {name: used for name, it in members.items() if (used := _names_used_by(it, empty)) is not None}
-    late = members.keys() - uses.keys()
-    while late := {name for name, used in uses.items() if used & late}:
-        uses = {name: used for name, used in uses.items() if name not in late}
-    return {name: members[name] for name in uses}
+def _early_states(kind: type, empty: set[int], unfinished: Unfinished, memo: _Memo) -> tuple[list[Any], list[Any]]:
+    """Returns the states of the classes, and those of the functions, cells and containers."""
+    pending = [(base, state) for base in reversed(kind.__mro__) if (state := unfinished.get(id(base)))]
+    unfinished.update((id(base), None) for base, _ in pending)
+    graph = _Graph([it for _, state in pending for part in state for it in part.values()], empty)
+    # A member may use what has led the pickler to its class, and that is as empty as the class.
+    begun = graph.around_classes(memo)
+    fillable = {key for key, it in begun.items() if type(it) in (dict, set, list) or _is_code(it) or _is_record(it)}
+    late = graph.leading_to(graph.instances | (begun.keys() - fillable))
+    states = [
+        (base, (_independent(members, graph, late), extras))
+        for base, (members, extras) in pending
+        if late.isdisjoint(map(id, extras.values()))
+    ]
+    early = {id(it) for _, (members, _) in states for it in members.values()}
+    used = {key: it for key, it in graph.objects.items() if key in unfinished or key in unfinished.code or key in begun}
+    used = {key: it for key, it in used.items() if not early.isdisjoint(graph.leading_to({key}))}
+    others = [(used[key], _copied(state)) for key, state in unfinished.items() if state and key in used]
+    code = [(fill, used[key], _copied(state)) for key, (fill, state) in unfinished.code.items() if key in used]
+    classes = sorted((it for it in kind.__mro__ if id(it) in empty and id(it) in memo), key=lambda it: memo[id(it)][0])
+    tables = [_filling(it, classes, memo) for key, it in begun.items() if key in used and not _is_code(it)]
+    return others + states, code + tables
 
 
-def _names_used_by(member: object, empty: set[int]) -> set[str] | None:
-    """Returns the names in all the code that a member leads to, or None if it leads to an instance of `empty`."""
-    names: set[str] = set()
-    seen: dict[int, object] = dict.fromkeys(empty)
-    pending: list[Any] = [member]
-    while pending:
-        if id(each := pending.pop()) in seen:
-            continue
-        seen[id(each)] = each
-        if not empty.isdisjoint(map(id, type(each).__mro__)):
-            return None
-        is_definition = issubclass(type(each), FunctionType | type)
-        if not (is_definition and cloudpickle._should_pickle_by_reference(each)):
-            names.update(each.__code__.co_names if type(each) is FunctionType else ())
-            pending += [it for it in _parts_of(each) if type(it) not in (str, int, float)]
-    return names
+def _filling(holder: Any, classes: list[type], memo: _Memo) -> tuple[Callable[..., object], object, object]:
+    """Returns the call that gives a container what the rest of the pickle will give it again."""
+    if type(holder) is list:
+        outermost = next((it for it in classes if memo[id(it)][0] > memo[id(holder)][0]), object)
+        return class_copies.lend_items, holder, (outermost, holder.copy())
+    if type(holder) in (dict, set):
+        return type(holder).update, holder, holder.copy()
+    return attributes.assign, holder, attributes.of(holder)
+
+
+def _is_record(value: Any) -> bool:
+    """Whether its pickle has its attributes and nothing else."""
+    kind: Any = type(value)
+    return kind is SimpleNamespace or (kind.__new__ is object.__new__ and _has_plain_state(kind))
+
+
+def _copied(state: tuple[Any, ...]) -> tuple[Any, ...]:
+    """The pickler is inside one of these dicts, so a reader would find that one empty too."""
+    return tuple(it and it | ({"__globals__": dict(it["__globals__"])} if "__globals__" in it else {}) for it in state)
+
+
+def _fill_cell(cell: CellType, state: tuple[None, dict[str, Any]]) -> None:
+    cell.cell_contents = state[1]["cell_contents"]
+
+
+def _independent(members: dict[str, Any], graph: _Graph, late: set[int]) -> dict[str, Any]:
+    """Leaves out the members that are `late`, and those that would fail for want of one that is left out."""
+    while names := {name for name, it in members.items() if id(it) in late}:
+        members = {name: it for name, it in members.items() if name not in names}
+        late = graph.leading_to({id(it) for it in graph.functions if not names.isdisjoint(it.__code__.co_names)})
+    return members
+
+
+class _Graph:
+    """What some values lead to, as far as the `empty` classes and their instances. Objects go by their `id`."""
+
+    def __init__(self, values: list[Any], empty: set[int]) -> None:
+        self.objects = {id(it): it for it in values}
+        self.instances, self.functions = set[int](), list[FunctionType]()
+        self._empty, self._holders = empty, defaultdict[int, list[int]](list)
+        pending = list(self.objects.values())
+        while pending:
+            if not empty.isdisjoint(map(id, type(each := pending.pop()).__mro__)):
+                self.instances.add(id(each))
+            elif id(each) not in empty and not _goes_by_name(each):
+                if type(each) is FunctionType:
+                    self.functions.append(each)
+                for part in filter(gc.is_tracked, _parts_of(each)):  # The others hold only numbers and the like.
+                    self._holders[id(part)].append(id(each))
+                    if id(part) not in self.objects:
+                        self.objects[id(part)] = part
+                        pending.append(part)
+
+    def leading_to(self, targets: set[int]) -> set[int]:
+        found, newest = set(targets), targets
+        while newest := {it for key in newest for it in self._holders.get(key, ()) if it not in found}:
+            found |= newest
+        return found
+
+    def around_classes(self, memo: _Memo) -> dict[int, Any]:
+        """Returns what the pickler is inside, in its order: whatever it began before an unfinished part."""
+        places: dict[int, float] = {key: memo[key][0] if key in memo else math.inf for key in self._empty}
+        pending = list(places)
+        while pending:
+            limit = places[key := pending.pop()]
+            for holder in self._holders.get(key, ()):
+                # The pickler notes a tuple, or an object that is made from arguments, only after its parts.
+                place = memo[holder][0] if holder in memo else limit
+                if places.get(holder, -1) < place <= limit:
+                    places[holder] = place
+                    pending.append(holder)
+        return {key: self.objects[key] for key in sorted((places.keys() & memo) - self._empty, key=places.__getitem__)}
+
+
+def _is_code(value: object) -> bool:
+    return issubclass(type(value), CellType | FunctionType | type)
+
+
+def _goes_by_name(value: Any) -> bool:
+    if issubclass(kind := type(value), FunctionType | type):
+        return bool(cloudpickle._should_pickle_by_reference(value))
+    return issubclass(kind, ModuleType | FrameType)
 
 
 def _parts_of(obj: Any) -> Iterable[object]:
     """Asks no reducer, since one may have side effects."""
-    kind = type(obj)
-    if kind is FunctionType:
+    if type(obj) is FunctionType:
         variables = map(obj.__globals__.get, cloudpickle._extract_code_globals(obj.__code__))
         return *variables, obj.__closure__, obj.__defaults__, obj.__kwdefaults__, vars(obj)
-    if issubclass(kind, type):
-        return *obj.__bases__, *vars(obj).values()
-    return () if issubclass(kind, ModuleType | FrameType) else gc.get_referents(obj)
+    return (*obj.__bases__, *vars(obj).values()) if issubclass(type(obj), type) else gc.get_referents(obj)
+
+
+def _past_unready_hooks(kind: Any, reduced: Any) -> Any:
+    """A class's author never meant its constants to be pickled, so its hooks may not bear an empty instance."""
+    make, arguments, *rest = reduced
+    state, items, pairs, set_state = (*rest, None, None, None, None)[:4]
+    if make is not _NEW_OBJECT:
+        return reduced
+    if type(kind.__new__) is FunctionType and _needs_more(kind.__new__, len(arguments)):
+        make = _new_natively
+    if state and set_state is None and _has_plain_state(kind):
+        own = (state[0] or {}) | state[1] if type(state) is tuple else state
+        # A cycle may use the instance as a key before it has its state. Its hash is likely to be of its plain values.
+        plain = {name: it for name, it in own.items() if _is_plain(it)}
+        if type(kind.__hash__) is FunctionType and 0 < len(plain) < len(own):
+            make, arguments = _make_with, (plain, make, *arguments)
+            state, set_state = own, _assign_in_order
+    if set_state is None and hasattr(kind, "__getattr__"):
+        set_state = instances.set_own_state  # Pickle would ask the empty instance for `__setstate__`.
+    return make, arguments, state, items, pairs, set_state
+
+
+def _needs_more(function: FunctionType, count: int) -> bool:
+    code, defaults, keywords = function.__code__, function.__defaults__ or (), function.__kwdefaults__ or {}
+    return code.co_argcount - len(defaults) > count or code.co_kwonlyargcount > len(keywords)
+
+
+def _has_plain_state(kind: Any) -> bool:
+    names = "__getstate__", "__setstate__", "__reduce__", "__reduce_ex__"
+    return kind not in copyreg.dispatch_table and all(getattr(kind, it, None) is vars(object).get(it) for it in names)
+
+
+def _is_plain(value: object) -> bool:
+    return type(value) in SCALARS or (type(value) is tuple and SCALARS.issuperset(map(type, value)))
+
+
+def _new_natively(kind: Any, *arguments: Any) -> Any:
+    base = next(it for it in kind.__mro__ if type(vars(it).get("__new__")) is type(object.__new__))
+    return base.__new__(kind, *arguments)
+
+
+def _make_with(plain: dict[str, Any], make: Callable[..., Any], *arguments: Any) -> Any:
+    attributes.assign(value := make(*arguments), plain)
+    return value
+
+
+def _assign_in_order(value: object, own: dict[str, Any]) -> None:
+    if type(value).__dictoffset__:
+        variables = object.__getattribute__(value, "__dict__")
+        for name in own:
+            variables.pop(name, None)
+    attributes.assign(value, own)

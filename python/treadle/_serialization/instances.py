@@ -238,10 +238,10 @@ def _set_contents_and_state(value: Any, whole: tuple[list[Any], Any, Any, bool, 
         defaultdict.__init__(value, setting)
     contents.fill(value, stored)
     if state is not None:
-        (set_state or _set_own_state)(value, state)
+        (set_state or set_own_state)(value, state)
 
 
-def _set_own_state(value: Any, state: Any) -> None:
+def set_own_state(value: Any, state: Any) -> None:
     """Does what pickle does with a state."""
     if hasattr(type(value), "__setstate__"):
         value.__setstate__(state)
@@ -291,7 +291,7 @@ def _make_or_find(found: list[object], make: Any, arguments: Any) -> Any:
 def _set_added_attributes(value: Any, whole: tuple[Any, Any, type, dict[str, Any], list[str], list[object]]) -> None:
     state, set_state, kind, sent, hidden, found = whole
     if state is not None:
-        (set_state or _set_own_state)(value, state)
+        (set_state or set_own_state)(value, state)
     if type(value) is kind and not found:  # A library may send a stand-in of another class.
         _set_state(value, (None, sent, hidden))
 

@@ -107,7 +107,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._plain_kinds: set[type] = set()
         # This is set only while a value that could not be pickled is tried again.
         self._is_sendable: dict[int, tuple[bool, object]] | None = None
-        self._unfinished: early_members.Unfinished = {}
+        self._unfinished = early_members.Unfinished()
         file = SimpleNamespace(write=self._chunks.append)
         super().__init__(file, _PROTOCOL, self._buffers.append if out_of_band else None)
 
@@ -163,7 +163,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) in self._plain_kinds and not self._unfinished:
             return NotImplemented
-        return early_members.completed(obj, self._reduce_specially(obj), self._unfinished, _PROTOCOL)
+        return early_members.completed(obj, self._reduce_specially(obj), self._unfinished, self._written, _PROTOCOL)
+
+    def _written(self) -> dict[int, tuple[int, object]]:
+        """Returns the place in the pickle of each object so far, by its `id`."""
+        return dict(self.memo.copy())
 
     def _reduce_specially(self, obj: Any) -> Any:
         kind = type(obj)
@@ -398,7 +402,11 @@ class _ResultPickler(_Pickler):
         return _first_equal_dtype(obj, self._firsts) if type(kind) is not type else None
 
     def reducer_override(self, obj: Any) -> Any:
-        return early_members.completed(obj, self._reduce_in_order(obj), self._unfinished, _PROTOCOL)
+        return early_members.completed(obj, self._reduce_in_order(obj), self._unfinished, self._written, _PROTOCOL)
+
+    def _written(self) -> dict[int, tuple[int, object]]:
+        memo = super()._written()
+        return memo | {key: memo[id(it)] for key, it in self._sets.items() if id(it) in memo}
 
     def _reduce_in_order(self, obj: Any) -> Any:
         kind: Any = type(obj)
