@@ -62,6 +62,23 @@ def test_generated_frames_are_shuffled_joined_and_sorted_as_by_dasks_own_schedul
                 assert_frame_equal(ours, theirs, check_exact=True)
 
 
+@pytest.mark.parametrize(("inputs", "outputs", "branches"), [(6, 6, 32), (6, 3, 32), (3, 9, 32), (7, 7, 2), (7, 9, 3)])
+@pytest.mark.parametrize("names", [["float", "known"], ["float", "sometimes mixed"]], ids=str)
+def test_an_ignored_index_is_numbered_as_by_dasks_own_scheduler(job, names, inputs, outputs, branches):
+    def answers():
+        frame = dd.from_map(partition, range(inputs), args=[names, ["row"]], meta=partition(0, names, ["row"]).iloc[:0])
+        options = {"npartitions": outputs, "ignore_index": True, "max_branch": branches}
+        shuffled = frame.shuffle("float", **options)
+        queries = shuffled, shuffled.partitions[[2, 0]], frame.sort_values("row", ignore_index=True)
+        return [part for query in queries for part in dask.compute(*query.to_delayed())]
+
+    with dask.config.set({"dataframe.convert-string": False, "dataframe.shuffle.method": "tasks", "scheduler": "sync"}):
+        expected = answers()
+        with enable_dask_on_treadle():
+            for ours, theirs in zip(answers(), expected, strict=True):
+                assert_frame_equal(ours, theirs, check_exact=True)
+
+
 def test_a_shuffle_into_fewer_partitions_casts_unlike_partitions_as_dasks_own_scheduler_does(job):
     def one_row(number):
         return pd.DataFrame({"key": [number], "value": [2**53 + 2 * number + 1 if number else 0.5]})

@@ -115,6 +115,23 @@ def gather(exchange: Mapping[int, Sequence[Any]], index: int, layout: Layout, sh
     return frame.reset_index(drop=True) if layout.ignore_index else frame
 
 
+def labelled(frame: Any, label: Any) -> Any:
+    """Gives every row the same label, which is a NumPy integer, in place of an index that is ignored."""
+    frame = frame.copy(deep=False)
+    frame.index = pd.Index(np.full(len(frame), label), copy=False)
+    return frame
+
+
+def gather_numbered(*arguments: Any) -> Any:
+    """Gathers the pieces of labelled frames, and numbers each run of rows with one label from 0."""
+    frame = gather(*arguments).copy(deep=False)
+    labels = frame.index.to_numpy()
+    starts = np.r_[0, np.flatnonzero(labels[1:] != labels[:-1]) + 1]
+    numbers = np.arange(len(labels)) - starts.repeat(np.diff(starts, append=len(labels)))
+    frame.index = pd.Index(numbers, copy=False) if len(starts) > 1 else pd.RangeIndex(len(labels))
+    return frame
+
+
 def _columns_of(frame: Any, ignore_index: bool) -> list[Any]:
     """Returns a series for each column, followed by an index for each level of the index that is kept."""
     levels = range(0 if ignore_index else frame.index.nlevels)

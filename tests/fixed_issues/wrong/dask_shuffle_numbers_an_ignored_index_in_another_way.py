@@ -1,6 +1,6 @@
-"""`shuffle(ignore_index=True)` gives other labels than Dask's own shuffle by tasks. The rows are the same.
+"""`shuffle(ignore_index=True)` gave other labels than Dask's own shuffle by tasks. The rows are the same.
 
-Cause: Treadle numbers each new partition from 0, and Dask each piece of its last stage. `--control` keeps the index.
+Cause: Treadle numbered each new partition from 0, and Dask each piece of its last stage. `--control` keeps the index.
 """
 
 import sys
