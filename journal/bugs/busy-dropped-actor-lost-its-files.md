@@ -20,7 +20,7 @@ The job's end waits up to 5 s for the flush.
 
 Flushing before a removed group's halt was tried and undone. A worker cannot tell a dropped actor from a killed one, and an independent test showed a killed one's buffer to overwrite its successor's file.
 
-Other cases stay open too. A call that holds the GIL keeps the flush from running. Files are not closed, since the call may still write to them, so a compressed one has no ending. And an actor on a silent node cannot be asked, while the driver does not know whether it has files.
+Other cases stayed open too. See [the removal](removal-cut-a-dropped-actor-short-unflushed.md) and [what a flush cannot save](flush-that-could-not-save-a-file-was-silent.md). A call that holds the GIL keeps the flush from running. Files are not closed, since the call may still write to them, so a compressed one has no ending. And an actor on a silent node cannot be asked, while the driver does not know whether it has files.
 
 ## The test
 

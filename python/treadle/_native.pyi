@@ -571,7 +571,9 @@ def find_group(name: str, claimant: str | None = None) -> dict[str, Any] | None:
 
 def describe_groups(group: str | None = None) -> list[dict[str, Any]]: ...
 def when_group_is_ready(group: str, value: object) -> ObjectRef[Any]: ...
-def remove_group(group: str) -> None: ...
+def remove_group(group: str, handles: list[ObjectRef[Any]]) -> None:
+    """Takes the refs of all the actors' handles that the program has."""
+
 def current_group() -> tuple[str, bool] | None:
     """Returns the group of this worker's actor or task, and whether that captures its children."""
 

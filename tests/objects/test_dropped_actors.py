@@ -1,12 +1,19 @@
 """An actor whose last handle is dropped just before its job or its group ends still finishes its files."""
 
+import bz2
+import ctypes
+import gzip
+import io
+import lzma
 import os
+import tarfile
 import time
+import zipfile
 
 import pytest
 
 import treadle
-from support import MIB, eventually
+from support import MIB, OPEN_BUGS_MAY_PASS, eventually
 from treadle.util import placement_group, remove_placement_group
 from treadle.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 
@@ -153,9 +160,7 @@ def test_a_hook_that_a_removal_cuts_off_fails_the_job_if_a_borrower_had_dropped_
 
 
 @pytest.mark.parametrize("is_borrowed", [False, True])
-@pytest.mark.parametrize(
-    "is_removed", [False, pytest.param(True, marks=pytest.mark.xfail(reason="a known issue", strict=False))]
-)
+@pytest.mark.parametrize("is_removed", [False, True])
 def test_an_endless_call_does_not_cost_a_dropped_actor_its_confirmed_rows(end_job, tmp_path, is_removed, is_borrowed):
     group = placement_group([{"CPU": 1}])
 
@@ -167,6 +172,99 @@ def test_an_endless_call_does_not_cost_a_dropped_actor_its_confirmed_rows(end_jo
         remove_placement_group(group)
     assert not end_job()
     assert (tmp_path / "rows").read_text() == "row\n" * ROWS
+
+
+@treadle.remote(num_cpus=0)
+class Keeper:
+    def keep(self, make):
+        self.kept = make()
+
+    def call(self, function):
+        return function()
+
+
+def keeper_of(make, **options):
+    keeper = Keeper.options(**options).remote()
+    treadle.get(keeper.keep.remote(make))
+    return keeper
+
+
+def parquet_writer(path):
+    import pyarrow.parquet
+
+    return pyarrow.parquet.ParquetWriter(path, pyarrow.schema([("number", "int8")]))
+
+
+WRITERS_OF_ENDINGS = {
+    "gzip": lambda path: gzip.open(path, "wt"),  # noqa: SIM115
+    "bz2": lambda path: bz2.open(path, "wb"),  # noqa: SIM115
+    "xz": lambda path: lzma.open(path, "wb"),  # noqa: SIM115
+    "zip": lambda path: zipfile.ZipFile(path, "w"),
+    "tar": lambda path: tarfile.open(str(path), "w|gz"),  # noqa: SIM115
+    "parquet": lambda path: parquet_writer(path),
+}
+
+
+@pytest.mark.parametrize("kind", WRITERS_OF_ENDINGS)
+def test_a_file_that_is_left_without_its_ending_fails_the_job(end_job, tmp_path, kind):
+    busy(keeper_of(lambda: WRITERS_OF_ENDINGS[kind](tmp_path / "rows")), tmp_path / "started")
+    assert str(tmp_path / "rows") in end_job()
+
+
+def test_a_file_that_a_removal_leaves_without_its_ending_fails_the_job(end_job, tmp_path):
+    inside = {"scheduling_strategy": PlacementGroupSchedulingStrategy(group := placement_group([{"CPU": 1}]))}
+    busy(keeper_of(lambda: WRITERS_OF_ENDINGS["gzip"](tmp_path / "rows"), **inside), tmp_path / "started")
+    remove_placement_group(group)
+    assert str(tmp_path / "rows") in end_job()
+
+
+def test_files_that_are_closed_only_read_or_in_memory_do_not_fail_the_job(end_job, tmp_path):
+    def make():
+        writers = [make(tmp_path / kind) for kind, make in WRITERS_OF_ENDINGS.items()]
+        for writer in writers:
+            writer.close()
+        readers = gzip.GzipFile(tmp_path / "gzip"), zipfile.ZipFile(tmp_path / "zip")
+        return writers, readers, gzip.GzipFile(fileobj=io.BytesIO(), mode="w"), zipfile.ZipFile(io.BytesIO(), "w")
+
+    busy(keeper_of(make), tmp_path / "started")
+    assert not end_job()
+
+
+@pytest.mark.xfail(reason="a known issue", strict=not OPEN_BUGS_MAY_PASS)
+def test_a_writer_of_another_library_is_closed_or_fails_the_job(end_job, tmp_path):
+    class Batch:
+        def close(self):
+            (tmp_path / "rows").touch()
+
+        def __del__(self):
+            self.close()
+
+    busy(keeper_of(Batch), tmp_path / "started")
+    assert end_job() or (tmp_path / "rows").exists()
+
+
+@pytest.mark.parametrize("mode", ["r", "w"])
+def test_a_call_that_holds_the_gil_fails_the_job_only_if_a_file_is_being_written(end_job, tmp_path, mode):
+    (rows := tmp_path / "rows").touch()
+    started = tmp_path / "started"
+    keeper_of(lambda: rows.open(mode)).call.remote(lambda: started.touch() or ctypes.PyDLL(None).sleep(1000))
+    eventually(started.exists)
+    assert end_job().count(str(rows)) == (mode == "w")
+
+
+@pytest.mark.parametrize("is_borrowed", [False, True])
+def test_a_busy_actor_that_is_dropped_only_after_its_groups_removal_is_not_flushed(end_job, tmp_path, is_borrowed):
+    """Its buffer could overwrite its successor's file."""
+    group = placement_group([{"CPU": 1}])
+
+    def make():
+        return writer_of(Plain, tmp_path / "rows", scheduling_strategy=PlacementGroupSchedulingStrategy(group))
+
+    busy(writer := treadle.get(in_a_task(make, num_cpus=0)) if is_borrowed else make(), tmp_path / "started")
+    remove_placement_group(group)
+    del writer
+    assert not end_job()
+    assert not (tmp_path / "rows").read_text()
 
 
 @treadle.remote(num_cpus=0)

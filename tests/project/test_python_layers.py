@@ -20,7 +20,7 @@ LAYERS = [
         "util.debug",
     },
     {"_process_names", "exceptions", "types"},
-    {"_group_handle"},
+    {"_group_handle", "_live_handles"},
     {"job_config", "util.scheduling_strategies"},
     {"_daemon", "_options", "_runtime_env", "_serialization"},
     {"_resuming", "util.placement_group"},

@@ -23,6 +23,7 @@ mod cancellation;
 mod clock;
 mod convert;
 mod current_folder;
+mod descriptors;
 mod halt;
 mod heap;
 mod hooks;
@@ -67,6 +68,8 @@ mod _native {
         why::explain,
     };
     #[pymodule_export]
+    use crate::descriptors::note_own_descriptor;
+    #[pymodule_export]
     use crate::partitions::{RowOrder, hash_partitions};
     #[pymodule_export]
     use crate::refs::pieces::Merged;
@@ -91,7 +94,7 @@ mod _native {
         effects::excuses::excuse_packages,
         effects::sightings::{record_found_module, record_missed_module, record_sightings},
         effects::signals::{note_pythons_handler, spare_held_calls},
-        effects::{EffectWatch, note_own_descriptor, without_signals},
+        effects::{EffectWatch, without_signals},
         effects::{excuses::excusing_looks, new_files::note_start_of_life},
         left_work::{announce_left_threads, note_submitted_job, note_work_of_call},
         mapped_files::watch_mapped_files,

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any, Generic, Literal, TypeVar, Unpack
 
-from treadle import _options
+from treadle import _live_handles, _options
 from treadle._native import ObjectRef, mark_actor, note_unpickled_actor
 from treadle._options import MethodOptions, Options
 from treadle._submission import templates
@@ -56,6 +56,7 @@ class ActorHandle(Generic[T_co]):
         # These attributes have a prefix so that they do not hide any of the actor's methods.
         self._treadle_ref = actor
         self._treadle_interface = interface
+        _live_handles.add(self)
 
     def __getattr__(self, name: str) -> ActorMethod:
         interface = Interface.decode(self._treadle_interface)

@@ -3,11 +3,15 @@
 from __future__ import annotations
 
 import atexit
+import collections
 import contextlib
 import gc
 import io
+import os
+import stat
 import sys
 import threading
+import time
 import traceback
 from collections.abc import Callable
 from types import FunctionType, ModuleType
@@ -17,10 +21,21 @@ from treadle import _native
 
 # A worker that has not wound down after 25 s is halted, so the threads get less, and the later steps still run.
 _WAIT_FOR_THREADS_SECONDS = 20
+_WAIT_FOR_STREAMS_SECONDS = 4
 _IO_BASE = io.IOBase.__mro__[1]
 # These bound the search for the file that a writer writes to.
 _MOST_LINKS = 3
 _MOST_MEMBERS = 64
+# The classes that add an ending as they are closed. Each function gives an open writer's file, descriptor or path.
+_WRITERS_OF_ENDINGS: list[tuple[str, str, Callable[[Any], Any]]] = [
+    ("gzip", "GzipFile", lambda it: it),
+    ("bz2", "BZ2File", lambda it: it),
+    ("lzma", "LZMAFile", lambda it: it),
+    ("compression.zstd", "ZstdFile", lambda it: it),
+    ("zipfile", "ZipFile", lambda it: it._didModify and it.fp),
+    ("tarfile", "_Stream", lambda it: it.mode == "w" and not it.closed and getattr(it.fileobj, "fd", it.fileobj)),
+    ("pyarrow.parquet", "ParquetWriter", lambda it: it.is_open and it.where),
+]
 # The objects whose finalizers have been called. Python would call those again if the objects were freed.
 _finalized: list[Any] = []
 
@@ -88,8 +103,54 @@ def _flush(files: list[Any]) -> None:
 
 def flush_files() -> None:
     """Runs beside calls that are about to be cut short. They may yet write, so it closes nothing."""
-    _flush(_writable_files())
+    files, streams = [], collections.defaultdict[int, list[Any]](list)
+    for file in _writable_files():
+        if (descriptor := _descriptor_of_stream(file)) is None:
+            files.append(file)
+        else:
+            streams[descriptor].append(file)
+    _flush(files)
+    if (unfinished := _file_that_needs_an_ending()) is not None:
+        _native.report_failed_ending(
+            f"had no handle left, and was cut short in a call before it had closed {unfinished}. That file has no "
+            "ending. Wait for the call, or end the actor with kill()."
+        )
+    # A stream that nobody reads blocks for ever, so each has a thread of its own.
+    threads = [threading.Thread(target=_flush, args=[layers], daemon=True) for layers in streams.values()]
+    for thread in threads:
+        thread.start()
     _native.flush_c_streams()
+    deadline = time.monotonic() + _WAIT_FOR_STREAMS_SECONDS
+    for thread in threads:
+        thread.join(deadline - time.monotonic())
+
+
+def _descriptor_of_stream(file: Any) -> int | None:
+    """Returns the descriptor of the pipe, socket or device that a file writes to, if it does."""
+    with contextlib.suppress(Exception):
+        if not stat.S_ISREG(os.fstat(descriptor := int(file.fileno())).st_mode):
+            return descriptor
+    return None
+
+
+def _file_that_needs_an_ending() -> str | None:
+    """Names a file on disk that is being written in a format which a flush does not complete.
+
+    To close it would make a file that the running call has half written look whole.
+    """
+    known = ((getattr(sys.modules.get(module), name, None), target) for module, name, target in _WRITERS_OF_ENDINGS)
+    targets = {kind: target for kind, target in known if isinstance(kind, type)}
+    kinds = tuple(targets)
+    for writer in [it for it in gc.get_objects() if issubclass(type(it), kinds)]:
+        with contextlib.suppress(Exception):
+            target = next(targets[it] for it in kinds if isinstance(writer, it))(writer)
+            if hasattr(target, "fileno"):
+                target = target.writable() and target.fileno()
+            if target and os.path.isfile(
+                path := os.readlink(f"/proc/self/fd/{target}") if type(target) is int else target
+            ):
+                return os.fsdecode(path)
+    return None
 
 
 def _finish_files() -> None:

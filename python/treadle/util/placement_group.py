@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from treadle import _native
+from treadle import _live_handles, _native
 from treadle._group_handle import PlacementGroup as PlacementGroup
 from treadle._ids import PlacementGroupID
 from treadle._options import groups
@@ -38,14 +38,14 @@ def placement_group(
                 f"A placement group with the name '{name}' already exists. Remove it, or choose another."
             )
     except BaseException:
-        _native.remove_group(hex_id)
+        _native.remove_group(hex_id, [])
         raise
     return PlacementGroup(PlacementGroupID.from_hex(hex_id), specs)
 
 
 def remove_placement_group(placement_group: PlacementGroup) -> None:
     """Frees the group's bundles, and ends the tasks and actors in them. It is harmless to remove a group twice."""
-    _native.remove_group(_hex_id(placement_group))
+    _native.remove_group(_hex_id(placement_group), _live_handles.actors())
 
 
 def get_placement_group(placement_group_name: str) -> PlacementGroup:

@@ -32,8 +32,8 @@ impl Owner {
     }
 
     /// Answers `Effect::FlushFiles`.
-    pub fn files_flushed(&mut self) {
-        self.worker.on_files_flushed(&mut self.ctx);
+    pub fn flush_ended(&mut self, is_complete: bool) {
+        self.worker.on_flush_ended(&mut self.ctx, is_complete);
     }
 
     /// `what` completes a sentence that begins with the actor's name.
@@ -78,6 +78,11 @@ impl Owner {
 }
 
 impl Owner {
+    /// Call this before a group is removed, with the actors whose handles the program has.
+    pub fn announce_removal(&mut self, group: RecordId, held: &[RecordId]) {
+        self.actors.announce_removal(&mut self.ctx, &self.tasks, group, held);
+    }
+
     /// Call this before a group is removed, and again while it returns true. It runs the hooks of this process's actors that may
     /// call an actor of the group.
     pub fn advance_hooks_in(&mut self, group: RecordId) -> bool {

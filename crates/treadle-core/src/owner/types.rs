@@ -42,7 +42,7 @@ pub enum Effect {
     Stopped,
     /// This worker will get no more tasks. Clean up as a program does when it ends, and then call `wound_down`.
     WindDown,
-    /// The actor's running calls are about to be cut short. Flush the program's files beside them, and then call `files_flushed`.
+    /// The actor's running calls are about to be cut short. Flush the program's files beside them, and then call `flush_ended`.
     FlushFiles,
     /// Stop all user code in this worker where it is, for good. The owner must go on being polled.
     Halt,

@@ -36,4 +36,4 @@ pub mod timing;
 pub mod wire;
 
 /// Raise this whenever the encoding of a message changes. The handshake refuses a peer that has another version.
-pub const PROTOCOL_VERSION: u32 = 22;
+pub const PROTOCOL_VERSION: u32 = 23;

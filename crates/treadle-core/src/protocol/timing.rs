@@ -367,6 +367,8 @@ const _: () = assert!(fit_within(&[WIND_DOWN_LIMIT, TICK, TICK], PROMISED_LIMIT)
 /// How long after an actor's orderly end its running calls are halted, if it has also been killed. Programs kill an actor
 /// right after its end is reported, in case it is stuck, and a halt at that moment would lose its clean-up.
 pub const KILLED_CALLS_LIMIT: Duration = Duration::from_secs(5);
+/// How long an actor has to flush its files beside calls that are about to be cut short, if it has any on disk.
+pub const FLUSH_LIMIT: Duration = Duration::from_secs(10);
 /// How long after an actor's orderly end its process is waited for, by its creator's end and by its job's, and how long a
 /// turn to run a hook is. That covers its
 /// running calls and its clean-up. The process itself stays for as long as its own tasks and calls take.

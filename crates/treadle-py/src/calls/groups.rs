@@ -77,10 +77,14 @@ pub fn find_group<'py>(py: Python<'py>, name: String, claimant: Option<&str>) ->
 }
 
 #[pyfunction]
-pub fn remove_group(py: Python<'_>, group: &str) -> PyResult<()> {
+pub fn remove_group(py: Python<'_>, group: &str, handles: Vec<Bound<'_, ObjectRef>>) -> PyResult<()> {
     let (group, session) = (parse_group_id(group)?, session::connect::current_with_job(py)?);
     // An actor whose last handle has just been dropped ends for that reason, and so owes its hook.
     session.apply_drops()?;
+    // A weak handle does not count, and nor does one of an earlier session.
+    let handles = handles.into_iter().filter_map(|it| Some(it.borrow().locate().ok()?.0));
+    let held = Vec::from_iter(handles.filter(|it| *it == it.record.object(0)).map(|it| it.record));
+    session.with(|owner| owner.announce_removal(group, &held))?;
     await_hooks_in(py, &session, group)?;
     ask(py, GroupQuestion::Remove(group)).map(drop)
 }

@@ -8,14 +8,13 @@ use std::os::unix::fs::FileTypeExt;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use pyo3::prelude::*;
-use treadle_core::owner::{Effect, Owner};
+use treadle_core::owner::Effect;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::FORGET_AFTER;
 use treadle_net::Hello;
 use treadle_net::framing::Received;
 
-use super::{Session, WakeKey};
+use super::{Session, WakeKey, flushing};
 use crate::{clock, halt, interpreter};
 
 /// A call that comes within this time of the last packet or the last call is part of a burst, and shares a packet.
@@ -117,7 +116,7 @@ impl Session {
                         self.drop_queue.alarm.ring_by(now);
                     }
                 }
-                Effect::FlushFiles => flush_files_in_background(),
+                Effect::FlushFiles => flushing::begin(),
                 Effect::CollectGarbage => interpreter::collect_garbage_in_background(),
                 Effect::LineageCut(_) | Effect::TaskTaken { .. } => {}
                 Effect::Halt => halt::halt(),
@@ -196,17 +195,4 @@ impl Session {
             self.state.lock().owner.link_broke();
         }
     }
-}
-
-/// The main thread may be in a call that never returns.
-fn flush_files_in_background() {
-    let flush = |py: Python<'_>| -> PyResult<()> {
-        interpreter::call(&interpreter::import(py, "treadle._worker.wind_down")?.getattr("flush_files")?, (), None)?;
-        if let Some(session) = super::connect::existing() {
-            session.with(Owner::files_flushed)?;
-            session.flush();
-        }
-        Ok(())
-    };
-    _ = std::thread::Builder::new().name("treadle-flush".to_owned()).spawn(move || drop(Python::try_attach(flush)));
 }

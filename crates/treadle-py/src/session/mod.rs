@@ -17,6 +17,7 @@ mod depositing;
 pub mod drop_queue;
 mod exchange;
 mod failover;
+mod flushing;
 mod function_thread;
 mod job_origin;
 mod last_report;

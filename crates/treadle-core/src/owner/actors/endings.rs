@@ -8,7 +8,7 @@ use crate::protocol::ids::OwnerId;
 use crate::protocol::member::Health;
 use crate::protocol::message::{EndingNews, ListedActor, OwnerToOwner, actor_name};
 use crate::protocol::time::Time;
-use crate::protocol::timing::KILLED_CALLS_LIMIT;
+use crate::protocol::timing::{FLUSH_LIMIT, KILLED_CALLS_LIMIT};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -21,9 +21,10 @@ pub struct Endings {
     awaited: Set<OwnerId>,
     /// Those of the awaited workers whose hooks had yet to begin.
     owed: Set<OwnerId>,
-    /// The actors without handles that have yet to say that their files are flushed, and when they were asked.
+    /// The actors without handles that have yet to say whether their files are flushed, and when they were asked.
     flushing: Set<OwnerId>,
     asked_at: Time,
+    flushed: Set<OwnerId>,
     unprinted_failures: Vec<String>,
     first_failure: Option<String>,
 }
@@ -42,7 +43,10 @@ impl Endings {
                 self.hooks.on_begun(worker, actor);
                 self.under_way.insert(worker, actor_name(&class, actor));
             }
-            EndingNews::FilesFlushed => _ = self.flushing.remove(&worker),
+            EndingNews::FlushEnded { is_complete } => {
+                self.flushing.remove(&worker);
+                self.flushed.extend(is_complete.then_some(worker));
+            }
             EndingNews::Over => _ = self.under_way.remove(&worker),
             EndingNews::Failed(actor, what) => {
                 if worker != actor.owner {
@@ -93,15 +97,19 @@ impl Endings {
         self.awaited = self.under_way.keys().chain(&self.with_unread_errors).copied().collect();
         self.owed = self.hooks.owed(ctx, objects).collect();
         self.awaited.extend(&self.owed);
-        self.flushing = self.hooks.only_called().map(|(worker, _)| worker).chain(self.hooks.ended()).collect();
-        self.flushing.iter().for_each(|&worker| ctx.send_to_owner(worker, OwnerToOwner::FlushFiles));
+        let only_called = self.hooks.only_called().map(|(worker, _)| (worker, false));
+        for (worker, has_ended) in only_called.chain(self.hooks.ended().map(|worker| (worker, true))) {
+            self.flushing.insert(worker);
+            ctx.send_to_owner(worker, OwnerToOwner::FlushFiles { has_ended });
+        }
         self.asked_at = ctx.now();
     }
 
     /// Last calls are waited for only if there is `time_for_calls`.
     pub fn awaits_last_reports(&self, ctx: &Context, time_for_calls: bool) -> bool {
+        // A worker that cannot flush says so when its own time is up.
         if self.flushing.iter().any(|&it| ctx.health(it) < Health::GivenUp)
-            && ctx.now() - self.asked_at < KILLED_CALLS_LIMIT
+            && ctx.now() - self.asked_at < FLUSH_LIMIT + KILLED_CALLS_LIMIT
         {
             return true;
         }
@@ -126,12 +134,12 @@ impl Endings {
                 ));
             }
         }
-        if let Some((worker, listed)) = self.hooks.only_called().max_by_key(|(it, _)| self.flushing.contains(it)) {
+        if let Some((worker, listed)) = self.hooks.only_called().min_by_key(|(it, _)| self.flushed.contains(it)) {
             ctx.warn(format!(
                 "{} had no handle left, but was still busy with a call when the job ended. It is killed, and its files are {}. \
                  Have the driver wait for the call, or end the actor with kill().",
                 name_of(listed),
-                if self.flushing.contains(&worker) { "not flushed" } else { "flushed but not closed" }
+                if self.flushed.contains(&worker) { "flushed but not closed" } else { "not flushed" }
             ));
         }
         let is_cut_short = |worker: &OwnerId, _: &mut _| self.awaited.contains(worker) && !ctx.is_dead(*worker);

@@ -51,6 +51,7 @@ impl Actors {
                 is_kept: false,
                 may_make_last_calls: false,
                 has_hook: false,
+                is_killed_with_its_group: false,
                 class: String::new(),
                 listed: None,
                 made_by: None,

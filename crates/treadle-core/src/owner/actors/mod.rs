@@ -106,6 +106,8 @@ struct Actor {
     /// Whether the actor has a `__ray_shutdown__`, or actors of its own.
     may_make_last_calls: bool,
     has_hook: bool,
+    /// Whoever removed the actor's group had its handle at that moment.
+    is_killed_with_its_group: bool,
     /// The name of the actor's class, once it has been constructed.
     class: String,
     /// What the driver was last told of the present instance.

@@ -416,19 +416,26 @@ impl Worker {
         self.retirement.note_kill();
     }
 
-    pub fn flush_files(&mut self, ctx: &mut Context) {
+    pub fn on_actor_dropped(&mut self) {
+        self.retirement.note_drop();
+    }
+
+    pub fn flush_files(&mut self, ctx: &mut Context, has_ended: bool) {
         self.is_flush_awaited = true;
-        if self.running.is_empty() || self.has_program_stopped() {
-            self.on_files_flushed(ctx);
-        } else {
+        // A program that winds down flushes its files itself, and another thread would be in its way.
+        let winds_down = self.retirement.is_winding_down() || (has_ended && self.running.is_empty());
+        if winds_down || self.has_program_stopped() {
+            self.on_flush_ended(ctx, true);
+        } else if !self.retirement.is_flushing() {
             ctx.emit(Effect::FlushFiles);
         }
     }
 
-    pub fn on_files_flushed(&mut self, ctx: &mut Context) {
+    pub fn on_flush_ended(&mut self, ctx: &mut Context, is_complete: bool) {
         if std::mem::take(&mut self.is_flush_awaited) {
-            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::FilesFlushed));
+            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::FlushEnded { is_complete }));
         }
+        self.retirement.on_flush_ended();
     }
 
     pub fn on_wound_down(&mut self, ctx: &Context) {

@@ -18,6 +18,8 @@ pub(super) struct Retirement {
     last_started: Option<AttemptId>,
     /// Whether `kill` was called on the actor when it was exiting already.
     is_killed: bool,
+    /// Only an actor that was dropped flushes its files before a halt. A killed one's buffers could overwrite its successor's file.
+    is_dropped: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,6 +28,9 @@ enum Stage {
     Running,
     /// The actor has ended, and some of its calls are still running.
     FinishingCalls(Time),
+    /// Those calls are about to be halted, and another thread has been flushing the files since this time.
+    Flushing(Time),
+    Flushed,
     WindingDown(Time),
     /// The program ended at this time. The node is told only if the worker stays for longer than a moment.
     WoundDown(Time),
@@ -43,6 +48,20 @@ impl Retirement {
         self.is_killed = true;
     }
 
+    pub fn note_drop(&mut self) {
+        self.is_dropped = true;
+    }
+
+    pub fn is_flushing(&self) -> bool {
+        matches!(self.stage, Stage::Flushing(_))
+    }
+
+    pub fn on_flush_ended(&mut self) {
+        if self.is_flushing() {
+            self.stage = Stage::Flushed;
+        }
+    }
+
     pub fn is_killed(&self) -> bool {
         self.is_killed
     }
@@ -54,6 +73,10 @@ impl Retirement {
 
     pub fn refuses_tasks(&self) -> bool {
         matches!(self.policy, Some(RetirePolicy::WhenIdle | RetirePolicy::Replaced))
+    }
+
+    pub fn is_winding_down(&self) -> bool {
+        matches!(self.stage, Stage::WindingDown(_))
     }
 
     pub fn has_program_stopped(&self) -> bool {
@@ -95,8 +118,20 @@ impl Retirement {
                 ctx.emit(Effect::WindDown);
             }
             Stage::Running if is_urgent => self.stage = Stage::FinishingCalls(now),
-            Stage::FinishingCalls(since) if self.is_killed && now - since >= KILLED_CALLS_LIMIT => self.halt(ctx),
-            Stage::FinishingCalls(since) | Stage::WindingDown(since) if now - since >= limit => self.halt(ctx),
+            Stage::FinishingCalls(since) if self.is_killed && now - since >= KILLED_CALLS_LIMIT => {
+                if self.is_dropped {
+                    self.stage = Stage::Flushing(now);
+                    ctx.emit(Effect::FlushFiles);
+                } else {
+                    self.halt(ctx);
+                }
+            }
+            Stage::Flushed => self.halt(ctx),
+            Stage::FinishingCalls(since) | Stage::Flushing(since) | Stage::WindingDown(since)
+                if now - since >= limit =>
+            {
+                self.halt(ctx)
+            }
             Stage::WoundDown(at) if now - at >= TICK => self.report_stop(ctx, false),
             _ => {}
         }

@@ -206,8 +206,14 @@ pub enum OwnerToOwner {
     /// From a driver that is about to end the job to a worker that has unread errors.
     PrintUnreadErrors,
     /// From a driver that is about to end the job to an actor that has no handle left, and may be in a call. Answered by
-    /// `EndingNews::FilesFlushed`.
-    FlushFiles,
+    /// `EndingNews::FlushEnded`.
+    FlushFiles {
+        has_ended: bool,
+    },
+    /// From an actor's creator to its worker: the actor had no handle left when its group was removed, so that was no kill.
+    WasDropped,
+    /// From a process that is about to remove a group, ahead of its later releases: lists the receiver's actors whose handles it has.
+    HeldAtRemoval(RecordId, Vec<RecordId>),
     /// From any process to the job's driver: asks for the names of the job's actors. Answered by `ActorNames`.
     ListActorNames(OperationId),
     /// Answers `ListActorNames`.
@@ -297,7 +303,9 @@ pub enum EndingNews {
     /// Says, for people, how a last call of this actor has failed. It comes from the actor or from its creator.
     Failed(RecordId, String),
     HasUnreadErrors(bool),
-    FilesFlushed,
+    FlushEnded {
+        is_complete: bool,
+    },
 }
 
 /// An actor of which the end of the job may have to give an account.

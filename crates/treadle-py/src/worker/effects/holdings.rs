@@ -1,6 +1,5 @@
 //! What this process holds through which it could have an effect with no watched call: descriptors, mappings and children.
 
-use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::{fs, io, mem};
 
@@ -8,6 +7,7 @@ use rustix::io::Errno;
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 
 use super::calls::SEMAPHORES;
+use crate::descriptors;
 
 /// How the kernel's names begin for the things that are writable, but are no files. The last is anonymous shared memory.
 const NOT_FILES: [&str; 6] = [SEMAPHORES, "pipe:", "socket:", "anon_inode:", "/memfd:", "/dev/zero (deleted)"];
@@ -27,11 +27,9 @@ fn is_writable_file(link: &str) -> io::Result<bool> {
     look().or_else(|error: io::Error| if error.kind() == io::ErrorKind::NotFound { Ok(false) } else { Err(error) })
 }
 
-pub fn has_writable_descriptor(except: &[RawFd]) -> io::Result<bool> {
-    for entry in fs::read_dir("/proc/self/fd")? {
-        let number = entry?.file_name().to_string_lossy().into_owned();
-        if !number.parse().is_ok_and(|it| except.contains(&it)) && is_writable_file(&format!("/proc/self/fd/{number}"))?
-        {
+pub fn has_writable_descriptor() -> io::Result<bool> {
+    for link in descriptors::of_program()? {
+        if is_writable_file(&link.to_string_lossy())? {
             return Ok(true);
         }
     }

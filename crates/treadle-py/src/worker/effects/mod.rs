@@ -16,7 +16,6 @@ pub mod signals;
 
 use std::fs::File;
 use std::mem;
-use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
@@ -33,12 +32,6 @@ use crate::threads;
 static SEEN: OnceLock<Option<&Mutex<Seen>>> = OnceLock::new();
 /// The count of effects at which this process was last found to hold no file that it could write.
 static HELD_NOTHING_AT: AtomicU64 = AtomicU64::new(u64::MAX);
-static OWN_DESCRIPTORS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
-
-#[pyfunction]
-pub fn note_own_descriptor(descriptor: RawFd) {
-    lock(&OWN_DESCRIPTORS).push(descriptor);
-}
 
 #[pyfunction]
 pub fn without_signals<'py>(call: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
@@ -113,7 +106,7 @@ fn check_holds_no_file(seen: &Mutex<Seen>) -> Result<(), SideEffect> {
         lock(seen).under_way.extend(under_way);
         return Err(SideEffect::Unknown);
     }
-    let has_descriptor = holdings::has_writable_descriptor(&lock(&OWN_DESCRIPTORS));
+    let has_descriptor = holdings::has_writable_descriptor();
     match has_descriptor.and_then(|has_any| Ok(has_any || holdings::has_writable_mapping()?)) {
         Ok(false) => Ok(()),
         Ok(true) => Err(SideEffect::WroteFile),
