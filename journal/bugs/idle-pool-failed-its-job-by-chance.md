@@ -1,0 +1,23 @@
+# An actor's idle pool failed its job by chance
+
+## How it showed
+
+Actors kept an idle `multiprocessing.Pool` until their submitted job ended. About one such job in twenty failed with 75, with no fault.
+
+Found by a black-box test of submitted jobs.
+
+## The cause
+
+The zygote read a worker's mappings, to see whether it had a pool, while that worker was exiting. The kernel then ends the listing early, and the part that was read had no semaphore.
+
+## The fix
+
+A listing without a semaphore is believed only if the process still has its memory afterwards.
+
+## The cost
+
+A second read of the mappings of a process that has no pool.
+
+## The test
+
+`tests/fixed_issues/worker_that_exits_as_it_is_read_seems_to_have_no_pool.py`.
