@@ -123,7 +123,7 @@ def has_children(pid: int) -> bool:
 def may_have_a_pool(pid: int) -> bool:
     """Whether this process has the semaphores that a pool's queues need. One that is exiting no longer shows that."""
     try:
-        # An exit cuts the listing short with no error, so it is whole only if the process still has its memory afterwards.
+        # An exit cuts the listing short with no error, so it is whole only if the process has its memory after it.
         return b"/dev/shm/sem." in _read_from_memory(pid, "maps") or not _read_from_memory(pid, "maps")
     except OSError as error:
         return not isinstance(error, PermissionError)
