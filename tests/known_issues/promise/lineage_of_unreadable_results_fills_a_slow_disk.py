@@ -1,6 +1,5 @@
-# shows: sometimes
 """Four finished tasks keep large puts, and results that are wanted then fill the rest of two disks whose reads take 25 s.
-The puts must give way, so that 19 results fit. With `--control` a read takes 3 s.
+The puts must give way, so that 18 results fit. With `--control` reads are not slowed.
 """
 
 import contextlib
@@ -11,7 +10,7 @@ import treadle
 from faultkit import Fleet
 from support import KIB, MIB, eventually
 
-LATENCY = 3 if "--control" in sys.argv else 25
+LATENCY = 0 if "--control" in sys.argv else 25
 shorten = treadle.remote(lambda value: value[: 120 * KIB])
 make = treadle.remote(lambda number: bytes([number]) * (3 * MIB))
 
@@ -27,14 +26,15 @@ def find_problem():
             large.drain()
             small = [shorten.remote(treadle.put(bytes([number]) * (3 * MIB))) for number in range(4)]
             treadle.get(small)
-            kept, problem = [make.remote(number) for number in range(10)], None
+            # These just fit beside the puts. So room is needed at once, before the small results can be computed again.
+            kept, problem = [make.remote(number) for number in range(14)], None
             treadle.wait(kept, num_returns=len(kept), fetch_local=False)
             for disk in disks:
                 disk.slow_reads(LATENCY)
             # The small results have been spilled by now, and this read finds that out.
             with contextlib.suppress(treadle.exceptions.RayError):
                 treadle.get(small, timeout=20)
-            while len(kept) < 19 and not problem:
+            while len(kept) < 18 and not problem:
                 began = time.monotonic()
                 kept.append(ref := make.remote(len(kept)))
                 try:
@@ -52,7 +52,6 @@ def find_problem():
     return problem and f"result {len(kept)} had {problem} after {took:.0f} s"
 
 
-# About one time in four, the small results are computed again just in time.
-problem = next(filter(None, (find_problem() for _ in range(1 if LATENCY == 3 else 6))), None)
+problem = find_problem()
 print(f"BUG: {problem}" if problem else "ok: the lineage gave way")
 sys.exit(int(bool(problem)))
