@@ -297,8 +297,12 @@ class Cluster(contextlib.ExitStack):
             options = [f"--address={each.address}", f"--timeout={timeout_s}"]
             options += [f"--deadline={deadline_s}"] if deadline_s else []
             commands.append(self.launch(machine, [_TREADLE, "drain", each.address, *options]))
-        if psutil.wait_procs(machine.daemons(), timeout=_DRAIN_S)[1]:
-            message = f"The drain of {machine.name} did not end. Its workers: {[it.pid for it in machine.workers()]}"
+        if staying := psutil.wait_procs(machine.daemons(), timeout=_DRAIN_S)[1]:
+            workers = []
+            for node in staying:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    workers += [worker.pid for worker in workers_of(node.pid)]
+            message = f"The drain of {machine.name} did not end. Its workers: {workers}"
             recorder.append(self.history, "nemesis", "surprise", message=message)
             signal_all(machine.daemons(), "kill")
             psutil.wait_procs(machine.daemons())
