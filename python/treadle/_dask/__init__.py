@@ -19,6 +19,7 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 | `copies` | Refuses a `store` that fills only a copy of what a task has loaded. |
 | `generators` | Refuses tasks that would repeat each other's random numbers. |
 | `locks` | Makes a program's `SerializableLock` hold between workers. |
+| `callbacks` | Tells Dask's callbacks, such as a `ProgressBar`, of each task. |
 | `backlog` | Holds back the tasks that make chunks while earlier chunks are unread. |
 | `plan` | Turns a graph into a list of tasks. It needs no cluster. |
 | `program` | Turns one task's nodes into a flat list of calls. |

@@ -23,6 +23,7 @@ import treadle
 from treadle import _native
 from treadle._dask import generators, locks, settings
 from treadle._dask.backlog import Backlog
+from treadle._dask.callbacks import Progress
 from treadle._dask.diversion import attempting
 from treadle._dask.nodes import InDriver, Kept, Key, Persisted, Write
 from treadle._dask.plan import Stage, Transposition
@@ -45,11 +46,13 @@ normalize_token.register(frozenset, lambda members: ("frozenset", sorted(map(tok
 locks.install()
 
 
-def run(steps: Sequence[Step], outputs: Collection[Key], staging: Staging) -> dict[Key, ObjectRef[Any]]:
+def run(
+    steps: Sequence[Step], outputs: Collection[Key], staging: Staging, progress: Progress | None
+) -> dict[Key, ObjectRef[Any]]:
     """Returns the outputs' refs once they are saved. A failure or an interrupt cancels the unfinished tasks."""
     tasks = _PendingTasks()
     try:
-        return _Submitter(steps, outputs, tasks, staging).submit_all()
+        return _Submitter(steps, outputs, tasks, staging, progress).submit_all()
     except BaseException:
         tasks.cancel()
         raise
@@ -59,10 +62,19 @@ class _Submitter:
     """Submits each step in turn.
 
     A step is put aside while it follows a writer that has yet to have its effect, or a stage that may yet be retried.
+    Under callbacks it waits for each of its inputs, since they expect to hear of a task only after those.
     """
 
-    def __init__(self, steps: Sequence[Step], outputs: Collection[Key], tasks: _PendingTasks, staging: Staging) -> None:
+    def __init__(
+        self,
+        steps: Sequence[Step],
+        outputs: Collection[Key],
+        tasks: _PendingTasks,
+        staging: Staging,
+        progress: Progress | None,
+    ) -> None:
         self._steps, self._outputs, self._tasks, self._staging = steps, outputs, tasks, staging
+        self._progress = progress
         # A key's value is a ref, the `LazyRefs` that a split returned, `_Exchanged` or `_Here`.
         self._held: dict[Key, Any] = {}
         self._uses_left = Counter(itertools.chain(outputs, *map(_sources_of, steps)))
@@ -80,6 +92,9 @@ class _Submitter:
         self._siblings: defaultdict[object, Siblings] = defaultdict(Siblings)
 
     def submit_all(self) -> dict[Key, ObjectRef[Any]]:
+        if self._progress:
+            data = {step.key for step in self._steps if isinstance(step, Stage) and _is_data(step)}
+            self._progress.begin({step.key: _sources_of(step) for step in self._steps}, data)
         with self._watch.running():
             return self._run_steps()
 
@@ -125,6 +140,8 @@ class _Submitter:
 
     def _hold(self, key: Key, value: Any) -> None:
         self._held[key] = value
+        if self._progress:
+            self._progress.finish(key, functools.partial(_result_in, value))
         self._released += self._put_aside.pop(key, ())
 
     def _use(self, key: Key) -> Any:
@@ -132,6 +149,8 @@ class _Submitter:
         return self._held[key] if self._uses_left[key] else self._held.pop(key)
 
     def _submit(self, step: Step) -> None:
+        if self._progress:
+            self._progress.start(step.key)
         if isinstance(step, Transposition):
             self._hold(step.key, _Exchanged(tuple(map(self._use, step.inputs)), step.offsets))
         elif _is_data(step):
@@ -174,7 +193,7 @@ class _Submitter:
             retry = functools.partial(self._start, stage._replace(retries=stage.retries - 1), arguments)
         if is_write:
             self._tasks.add(first, functools.partial(self._commit, stage.key, first, returned), retry)
-        elif retry:
+        elif retry or self._progress:
             self._tasks.add(first, functools.partial(self._finish, stage.key, returned), retry)
         else:
             self._tasks.add(first, functools.partial(self._backlog.finish, stage.key), retry)
@@ -225,6 +244,11 @@ class _Here(NamedTuple):
 
 def _sendable(held: Any) -> Any:
     return treadle.put(held.value) if isinstance(held, _Here) else held
+
+
+def _result_in(held: Any) -> Any:
+    """The pieces of an exchange are left where they are."""
+    return held.value if isinstance(held, _Here) else treadle.get(held) if isinstance(held, ObjectRef) else None
 
 
 class _Exchanged:

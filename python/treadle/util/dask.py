@@ -16,6 +16,7 @@ from dask.utils import is_dataframe_like, is_series_like
 
 import treadle
 from treadle._dask.annotations import refuse_demands, retries_of
+from treadle._dask.callbacks import reporting
 from treadle._dask.copies import Copies
 from treadle._dask.nodes import Key, Persisted
 from treadle._dask.plan import plan
@@ -80,16 +81,20 @@ get.persist = _persist  # type: ignore[attr-defined]  # This is where Dask looks
 def _compute(graph: Any, keys: Any, options: dict[str, object]) -> dict[Key, ObjectRef[Any]]:
     refuse_demands(graph, options)
     outputs, copies = dict.fromkeys(flatten([keys])), Copies()
-    with Staging() as staging:
+    with contextlib.ExitStack() as callbacks, Staging() as staging:
         with _without_collections():
             with _building_graph():
                 built = graph.__dask_graph__() if hasattr(graph, "__dask_graph__") else graph
                 nodes = convert_legacy_graph(dict(built))
             _refuse_shuffles_on_disk(nodes)
+            if progress := callbacks.enter_context(reporting(nodes)):
+                nodes = convert_legacy_graph(nodes)
             nodes = make_safe(nodes, staging, copies)
+            if progress:
+                progress.add_nodes(nodes)
             steps = plan(nodes, outputs, retries_of(nodes, graph, options))
-        refs = run(steps, outputs, staging)
-    copies.refuse_changed()
+        refs = run(steps, outputs, staging, progress)
+        copies.refuse_changed()
     return refs
 
 
