@@ -9,6 +9,24 @@ import pytest
 from support import OPEN_BUGS_MAY_PASS
 from treadle._serialization.pickling import pickle_parts
 
+
+def _registry(count, member):
+    classes = "".join(
+        f"""
+@dataclass(frozen=True)
+class Kind{number}(Registered):
+    code: int
+    def peers(self): return len(KINDS)
+    def is_known(self): return self in KNOWN{number}
+    {member}
+"""
+        for number in range(count)
+    )
+    constants = "".join(f"KNOWN{number} = {{Kind{number}(1)}}\n" for number in range(count))
+    base = "class Registered:\n    def __init_subclass__(cls): KINDS.append(cls)"
+    return f"KINDS, END = [], 'rs'\n{base}{classes}{constants}check = lambda: all(it(1).is_known() for it in KINDS)"
+
+
 SCRIPTS = {
     "table in the class": """
 @dataclass(frozen=True)
@@ -159,6 +177,21 @@ check = lambda: City("a").to(City("b")) == City("b").to(City("a")) == 3 and City
 """
         for name, slots in {"with dicts": "", "with slots": "__slots__ = 'roads', 'name'"}.items()
     },
+    "registry of many classes": _registry(70, ""),
+    "registry that an inherited hash reads": """
+class Hashed:
+    def __hash__(self): return self.peers()
+    def __eq__(self, other): return type(self) is type(other)
+class Key(Hashed):
+    def peers(self): return len(KINDS)
+    def is_known(self): return self in KNOWN
+KINDS, KNOWN = [Key], set()
+KNOWN.add(Key())
+check = lambda: KINDS[0]().is_known()
+""",
+    "registry that a hash reads by a computed name": _registry(
+        2, "def __hash__(self): return getattr(self, 'pee' + END)()"
+    ),
 }
 OPEN = {
     "graph that hashes by a date": """
@@ -173,6 +206,8 @@ FIRST.near.add(second), second.near.add(FIRST)
 check = lambda: Day(2).is_near()
 """,
 }
+if sys.version_info < (3, 12):  # Later versions let the pickler go deeper.
+    OPEN["large registry that each hash reads"] = _registry(70, "def __hash__(self): return self.peers()")
 IS_OPEN = pytest.mark.xfail(reason="A hook runs before what it reads has been filled", strict=not OPEN_BUGS_MAY_PASS)
 READER = "import sys; from treadle._serialization.imports import loads; assert loads(sys.stdin.buffer.read())()"
 

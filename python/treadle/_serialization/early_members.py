@@ -14,7 +14,7 @@ import gc
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from types import CellType, FrameType, FunctionType, ModuleType, SimpleNamespace
+from types import CellType, CodeType, FrameType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from cloudpickle import cloudpickle
@@ -23,6 +23,9 @@ from treadle._serialization import attributes, class_copies, instances
 from treadle._serialization.sets import SCALARS
 
 _HOOKS = frozenset({"__hash__", "__new__", "__getattr__", "__setstate__", "__reduce__", "__reduce_ex__"})
+_LOOKUPS = frozenset({"getattr", "__getattribute__", "attrgetter", "methodcaller"})
+# No instance runs these, and they lead to all of a base class or to its registry.
+_NEVER_RUN = frozenset({"__dict__", "__weakref__", "__orig_bases__", "__init_subclass__"})
 _Memo = dict[int, tuple[int, object]]
 _NEW_OBJECT = copyreg.__newobj__  # type: ignore[attr-defined]
 
@@ -103,7 +106,10 @@ def _early_states(kind: type, empty: set[int], unfinished: Unfinished, memo: _Me
     """Returns the states of the classes, and those of the functions, cells and containers."""
     pending = [(base, state) for base in reversed(kind.__mro__) if (state := unfinished.get(id(base)))]
     unfinished.update((id(base), None) for base, _ in pending)
-    graph = _Graph([it for _, state in pending for part in state for it in part.values()], empty)
+    bases = [it for it in kind.__mro__ if it.__module__ != "builtins" and not any(it is base for base, _ in pending)]
+    inherited = [it for base in bases for it in vars(base).items()]
+    own = [it for _, state in pending for part in state for it in part.values()]
+    graph = _Graph(own + [it for _, it in inherited], empty)
     # A member may use what has led the pickler to its class, and that is as empty as the class.
     begun = graph.around_classes(memo)
     fillable = {key for key, it in begun.items() if type(it) in (dict, set, list) or _is_code(it) or _is_record(it)}
@@ -119,8 +125,25 @@ def _early_states(kind: type, empty: set[int], unfinished: Unfinished, memo: _Me
     others = [(used[key], _copied(state)) for key, state in unfinished.items() if state and key in used]
     code = [(fill, used[key], _copied(state)) for key, (fill, state) in unfinished.code.items() if key in used]
     classes = sorted((it for it in kind.__mro__ if id(it) in empty and id(it) in memo), key=lambda it: memo[id(it)][0])
-    tables = [_filling(it, classes, memo) for key, it in begun.items() if key in used and not _is_code(it)]
+    # A container's later items are pickled from here. In a registry of classes, each would be inside the one before.
+    needed = used.keys() & _used_by_hooks([it for _, (sent, _) in states for it in sent.items()] + inherited, graph)
+    tables = [_filling(it, classes, memo) for key, it in begun.items() if key in needed and not _is_code(it)]
     return others + states, code + tables
+
+
+def _used_by_hooks(members: list[tuple[str, Any]], graph: _Graph) -> set[int]:
+    """Returns what building or hashing an instance may use, by way of special members, and any that those name."""
+    found, newest = set[int](), {id(it) for name, it in members if name.startswith("__") and name not in _NEVER_RUN}
+    while newest:
+        found |= graph.behind(newest)
+        functions = [it for key in found if type(it := graph.objects[key]) is FunctionType]
+        names = {name for it in functions for name in _names_in(it.__code__)}
+        newest = {id(it) for name, it in members if name in names or names & _LOOKUPS} - found
+    return found
+
+
+def _names_in(code: CodeType) -> set[str]:
+    return set(code.co_names).union(*(_names_in(it) for it in code.co_consts if type(it) is CodeType))
 
 
 def _filling(holder: Any, classes: list[type], memo: _Memo) -> tuple[Callable[..., object], object, object]:
@@ -163,6 +186,7 @@ class _Graph:
         self.objects = {id(it): it for it in values}
         self.instances, self.functions = set[int](), list[FunctionType]()
         self._empty, self._holders = empty, defaultdict[int, list[int]](list)
+        self._parts = defaultdict[int, list[int]](list)
         pending = list(self.objects.values())
         while pending:
             if not empty.isdisjoint(map(id, type(each := pending.pop()).__mro__)):
@@ -172,15 +196,16 @@ class _Graph:
                     self.functions.append(each)
                 for part in filter(gc.is_tracked, _parts_of(each)):  # The others hold only numbers and the like.
                     self._holders[id(part)].append(id(each))
+                    self._parts[id(each)].append(id(part))
                     if id(part) not in self.objects:
                         self.objects[id(part)] = part
                         pending.append(part)
 
     def leading_to(self, targets: set[int]) -> set[int]:
-        found, newest = set(targets), targets
-        while newest := {it for key in newest for it in self._holders.get(key, ()) if it not in found}:
-            found |= newest
-        return found
+        return _reached(targets, self._holders)
+
+    def behind(self, sources: set[int]) -> set[int]:
+        return _reached(sources, self._parts)
 
     def around_classes(self, memo: _Memo) -> dict[int, Any]:
         """Returns what the pickler is inside, in its order: whatever it began before an unfinished part."""
@@ -195,6 +220,13 @@ class _Graph:
                     places[holder] = place
                     pending.append(holder)
         return {key: self.objects[key] for key in sorted((places.keys() & memo) - self._empty, key=places.__getitem__)}
+
+
+def _reached(start: set[int], edges: dict[int, list[int]]) -> set[int]:
+    found, newest = set(start), start
+    while newest := {it for key in newest for it in edges.get(key, ()) if it not in found}:
+        found |= newest
+    return found
 
 
 def _is_code(value: object) -> bool:
