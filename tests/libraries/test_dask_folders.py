@@ -10,8 +10,9 @@ import xarray as xr
 import zarr
 
 import treadle
+from support import OPEN_BUGS_MAY_PASS
 from treadle.exceptions import UnsupportedError
-from treadle.util.dask import enable_dask_on_treadle
+from treadle.util.dask import enable_dask_on_treadle, get
 
 pytestmark = pytest.mark.treadle_only("tests Treadle's own scheduler for Dask")
 
@@ -33,6 +34,42 @@ def test_a_zarr_array_that_a_task_does_not_see_is_not_read_as_fill_values(only_t
                 total.compute()
         shape, returned = treadle.get(treadle.remote(lambda it: (it.shape, it)).remote(zarr.open_array(array)))
         assert shape == (8,) and returned[:].all()
+
+
+@pytest.mark.parametrize(
+    "writer",
+    [
+        "dask",
+        pytest.param(
+            "zarr",
+            marks=pytest.mark.xfail(strict=not OPEN_BUGS_MAY_PASS, reason="nothing tells an old copy from a good one"),
+        ),
+    ],
+)
+def test_an_old_copy_at_a_zarr_arrays_path_is_not_read(job, tmp_path, writer):
+    def mount(name):
+        (tmp_path / "disk").unlink(missing_ok=True)
+        (tmp_path / "disk").symlink_to(name)
+
+    zarr.create_array(tmp_path / "drivers/array", shape=8, chunks=(4,), dtype=int)[:] = 1
+    for file in shutil.copytree(tmp_path / "drivers", tmp_path / "old").rglob("*"):
+        os.utime(file, (1e9, 1e9))
+    mount("drivers")
+    array = zarr.open_array(tmp_path / "disk/array")
+    if writer == "dask":
+        da.full(8, 7, chunks=4).store(array, scheduler=get)
+    else:
+        array[:] = 7
+    sent, total = treadle.put(array), treadle.remote(lambda it: it[:].sum())
+    array[:] = 7
+    shutil.copytree(tmp_path / "drivers", tmp_path / "new")
+    for good in ("drivers", "new"):
+        mount(good)
+        assert treadle.get(total.remote(sent)) == 56
+    mount("old")
+    assert treadle.get(total.remote(array)) == 8  # The driver now has the old copy too.
+    with pytest.raises(UnsupportedError, match="does not see the Zarr array"):
+        treadle.get(total.remote(sent))
 
 
 def test_a_zarr_array_with_a_relative_path_is_not_read_from_the_jobs_old_copy(tmp_path, monkeypatch):

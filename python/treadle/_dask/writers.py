@@ -8,6 +8,7 @@ that can keep two steps from overlapping whatever fails, and that has the user's
 from __future__ import annotations
 
 import copy
+import functools
 import os
 import posixpath
 import re
@@ -19,6 +20,7 @@ from dask._task_spec import Alias, DataNode, GraphNode, NestedContainer, Task, T
 from dask.utils import key_split
 from fsspec import AbstractFileSystem, filesystem
 from fsspec.core import OpenFile
+from fsspec.implementations.local import LocalFileSystem
 
 from treadle._dask import targets
 from treadle._dask.copies import Copies
@@ -28,7 +30,7 @@ from treadle._dask.zarr_chunks import Block, StagedStore, block_of
 from treadle._native import ObjectRef
 from treadle._output.folder import Folder, absolute
 from treadle._output.staging import Staging
-from treadle._serialization.folders import changed_arrays
+from treadle._serialization.folders import changed_arrays, note_written
 from treadle.exceptions import UnsupportedError
 
 # The writers are known by name, because their modules need packages that may not be installed.
@@ -132,6 +134,9 @@ class _Rewriter:
         in_parts = (block for _, _, block in self._zarr_blocks if not block.covers_whole_files())
         shared = {(block.path, name) for block in in_parts for name in block.files()}
         changed_arrays.update(map(os.path.realpath, {block.path for _, _, block in self._zarr_blocks}))
+        for block in {block.path: block for _, _, block in self._zarr_blocks}.values():
+            if isinstance(block.fs, LocalFileSystem):
+                self._staging.after_success(functools.partial(note_written, block.path, block.files()))
         for key, node, block in self._zarr_blocks:
             if (folder := self._staging.callers_folder(block.fs, block.path)) is None:
                 continue

@@ -68,6 +68,7 @@ class Staging:
         self._clean_ups = contextlib.ExitStack()
         self._shelf: IO[bytes] | None = None
         self._held_bytes = 0
+        self._sequels: list[Callable[[], None]] = []
         self._earlier_intents: dict[Folder, list[Intent]] = {}
         self._cut_short: dict[Folder, list[Intent]] = {}
         # The files of those commits, by their output and their `total`, and then by their own folders.
@@ -82,6 +83,11 @@ class Staging:
                 self._clean_ups.callback(self._withdraw, folder, [intent.path for intent in ended])
             for revoke in self._revocations.values():
                 self._clean_ups.callback(_if_possible, revoke)
+        for sequel in self._sequels if error_type is None else ():
+            sequel()
+
+    def after_success(self, sequel: Callable[[], None]) -> None:
+        self._sequels.append(sequel)
 
     @functools.cached_property
     def _errands(self) -> Errands:

@@ -9,8 +9,9 @@ import copy
 import functools
 import os
 import weakref
+from collections.abc import Iterable
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 from treadle import _native
 from treadle._serialization.imports import import_module
@@ -22,6 +23,40 @@ changed_arrays: set[str] = set()
 _appended: weakref.WeakKeyDictionary[_native.Task, set[str]] = weakref.WeakKeyDictionary()
 
 
+class _Chunk(NamedTuple):
+    """A file that has been written. A copy of the array that has an older one was made before that write."""
+
+    name: str
+    modified: int
+
+    def is_outdated_in(self, folder: str) -> bool:
+        modified = _time_of(os.path.join(folder, self.name))
+        return modified is not None and modified < self.modified
+
+
+# One such file of each array, by the array's folder.
+_written_chunks: dict[str, _Chunk] = {}
+
+
+def note_written(folder: str, names: Iterable[str]) -> None:
+    for name in names:
+        if (modified := _time_of(os.path.join(folder, name))) is not None:
+            _written_chunks[os.path.realpath(folder)] = _Chunk(name, modified)
+            return
+
+
+def _time_of(path: str) -> int | None:
+    try:
+        with open(path, "rb") as file:  # NFS may answer a plain `stat` from its cache.
+            return os.fstat(file.fileno()).st_mtime_ns // 10**9  # Some mounts keep only whole seconds.
+    except OSError:
+        return None
+
+
+def _folder_of(place: Any) -> str:
+    return os.path.realpath(Path(getattr(place.store, "root", None) or place.store.path, place.path))
+
+
 def _reduce_array(array: Any) -> Any:
     if type(array).__name__ != "AsyncArray" or not _is_array_here(array.store_path):
         return None
@@ -30,12 +65,15 @@ def _reduce_array(array: Any) -> Any:
         (store := copy.copy(place.store)).root = root.absolute()
         is_changed = os.path.realpath(root / place.path) in changed_arrays
         places = [type(place)(store, place.path), *([] if is_changed else places)]
-    return _restore_array, (type(array), vars(array), places)
+    chunk = _written_chunks.get(_folder_of(place)) if _written_chunks else None
+    if chunk and chunk.is_outdated_in(_folder_of(place)):
+        chunk = None  # The array has been replaced here too.
+    return _restore_array, (type(array), vars(array), places, chunk)
 
 
-def _restore_array(kind: Any, state: dict[str, Any], places: list[Any]) -> Any:
+def _restore_array(kind: Any, state: dict[str, Any], places: list[Any], chunk: _Chunk | None) -> Any:
     array = object.__new__(kind)
-    vars(array).update(state, store_path=next(filter(_is_array_here, places), None) or _Unseen(places[0]))
+    vars(array).update(state, store_path=_restore_place(next(filter(_is_array_here, places), places[0]), chunk))
     return array
 
 
@@ -54,14 +92,14 @@ def _is_array_here(place: Any) -> bool:
 class _Unseen:
     """Stands for an array's place. The array can be described and passed on, but none of its chunks can be named."""
 
-    def __init__(self, place: Any) -> None:
-        self._place = place
+    def __init__(self, place: Any, chunk: _Chunk | None) -> None:
+        self._place, self._chunk = place, chunk
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._place, name)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _restore_place, (self._place,)
+        return _restore_place, (self._place, self._chunk)
 
     def __truediv__(self, _name: str) -> NoReturn:
         raise UnsupportedError(
@@ -70,8 +108,12 @@ class _Unseen:
         )
 
 
-def _restore_place(place: Any) -> Any:
-    return place if _is_array_here(place) else _Unseen(place)
+def _restore_place(place: Any, chunk: _Chunk | None) -> Any:
+    if not _is_array_here(place) or (chunk and chunk.is_outdated_in(_folder_of(place))):
+        return _Unseen(place, chunk)
+    if chunk:
+        _written_chunks[_folder_of(place)] = chunk  # This process may pass the array on.
+    return place
 
 
 def _reduce_shuffle(files: Any) -> Any:
