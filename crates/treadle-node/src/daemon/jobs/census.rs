@@ -129,7 +129,12 @@ impl Census {
             match sightings.iter().filter(|(node, it)| **node != me && it.means_to_start).map(|(node, _)| *node).min() {
                 Some(rival) if rival < me => return None,
                 None if !membership.iter().any(is_awaited) && treadle_net::now() - asked_at < FRESH_FOR => {
-                    return Some(Self { sightings, membership, asked_at, _intent: intent });
+                    return Some(Self {
+                        sightings: without_stale_copies(sightings),
+                        membership,
+                        asked_at,
+                        _intent: intent,
+                    });
                 }
                 _ => sleep(PAUSE_BETWEEN_ROUNDS).await,
             }
@@ -161,13 +166,16 @@ impl Census {
         let sightings = || self.sightings.values();
         let records = || sightings().flat_map(|sighting| &sighting.records);
         let found = Set::from_iter(records().map(|it| it.id));
-        let is_full_since = sightings().filter_map(|sighting| sighting.is_full_since).max();
+        let is_full_since = is_full_since(&self.sightings);
         let lacks_success =
             sightings().any(|it| it.has_succeeded) && records().all(|it| it.state != JobState::Succeeded);
         // A full history also drops the record of a running job, once a silent node has ceased to refresh it.
+        // If a later start has replaced that job, it is the later one's record that decides.
         let may_be_running = |start: &Start| {
             let node = start.record.driver.home;
-            self.status_of(node) != MemberStatus::Dead && !self.sightings.contains_key(&node)
+            self.status_of(node) != MemberStatus::Dead
+                && !self.sightings.contains_key(&node)
+                && records().all(|it| it.started_at < start.at)
         };
         lacks_success
             || sightings()
@@ -181,6 +189,26 @@ impl Census {
         self.status_of(node) == MemberStatus::Dead
             && (is_listed || self.sightings.values().any(|it| it.heard_to_their_ends.contains(&node)))
     }
+}
+
+fn is_full_since(sightings: &Map<NodeId, Sighting>) -> Option<Stamp> {
+    sightings.values().filter_map(|sighting| sighting.is_full_since).max()
+}
+
+/// A node that was silent may still have a copy that says "running" after the history has dropped the job's outcome. The job's own
+/// node shows that up, since it has the record for as long as the command runs.
+fn without_stale_copies(mut sightings: Map<NodeId, Sighting>) -> Map<NodeId, Sighting> {
+    let is_full_since = is_full_since(&sightings);
+    let records = || sightings.values().flat_map(|sighting| &sighting.records);
+    let is_old_and_unended =
+        |it: &JobRecord| !it.state.is_final() && it.ending.error.is_none() && Some(it.last_seen_at) < is_full_since;
+    let is_stale = |record: &&JobRecord| {
+        sightings.get(&record.node).is_some_and(|own| own.records.iter().all(|it| it.id != record.id))
+            && records().filter(|it| it.id == record.id).all(is_old_and_unended)
+    };
+    let stale = Set::from_iter(records().filter(is_stale).map(|it| it.id));
+    sightings.values_mut().for_each(|sighting| sighting.records.retain(|it| !stale.contains(&it.id)));
+    sightings
 }
 
 pub fn status_of(membership: &[MemberState], node: NodeId) -> MemberStatus {
