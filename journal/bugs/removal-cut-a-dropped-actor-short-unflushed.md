@@ -12,12 +12,12 @@ Its worker halted it after 5 s. An earlier fix flushed before every such halt, a
 
 ## The fix
 
-The creator already works out whether an actor with a hook had a handle left. It now does so for every actor, and tells the worker with `WasDropped`. Only such a worker flushes, just before its halt. To flush at the removal itself could damage a compressed file that the call would have finished in time.
+None: it is open. In a second attempt the creator told the worker that its actor had been dropped, and only such a worker flushed before its halt. That was undone too, since [it overwrote a retry's file](removals-flush-overwrote-a-retrys-file.md). To flush at the removal itself could damage a compressed file that the call would have finished in time.
 
 ## The cost
 
-That halt comes later by the time that the flush takes: 10 s at most, if the call holds the GIL. The protocol has a new message.
+None.
 
 ## The test
 
-`test_an_endless_call_does_not_cost_a_dropped_actor_its_confirmed_rows`, in `tests/objects/test_dropped_actors.py`.
+`test_an_endless_call_does_not_cost_a_dropped_actor_its_confirmed_rows` and `test_a_file_that_a_removal_leaves_without_its_ending_fails_the_job`, in `tests/objects/test_dropped_actors.py`, are expected to fail for a removal.

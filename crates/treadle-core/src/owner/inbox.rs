@@ -439,7 +439,6 @@ impl Owner {
             Ending(news) => actors.endings_mut().on_news(ctx, from, news),
             FlushFiles { has_ended } => worker.flush_files(ctx, has_ended),
             HeldAtRemoval(group, held) => actors.on_held_at_removal(ctx, tasks, group, &held),
-            WasDropped => worker.on_actor_dropped(),
             PrintUnreadErrors => self.report_unread_errors(Unread::All),
             MayMakeLastCalls { actor, has_hook } => actors.expect_last_calls(ctx, actor, has_hook),
             ListActorNames(operation) => ctx.send_to_owner(from, ActorNames(operation, actors.names())),

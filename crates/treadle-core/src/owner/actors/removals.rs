@@ -1,4 +1,4 @@
-//! Whether an actor whose group has been removed owes its hook and its files.
+//! Whether an actor whose group has been removed owes its hook.
 //!
 //! To remove the group of an actor that is still in use is to kill it, even if its hook may then get to run. One that has only
 //! unfinished calls left has ended in good order. A borrower's ref looks the same in both cases, so the borrowers are asked.
@@ -59,19 +59,12 @@ impl Actors {
         if self.all[&id].is_killed_with_its_group {
             self.excuse_hook(ctx, id);
         } else if self.calls_that_alone_keep(objects, tasks, id).is_some() {
-            self.count_as_dropped(ctx, id);
+            self.list_with_driver(ctx, id, Standing::Ended);
         } else if awaited.is_empty() || objects[id].refs().count_of(0) as usize > of_calls_at_most {
             self.excuse_hook(ctx, id);
-        } else {
+        } else if self.all[&id].listed.is_some() {
             awaited.iter().for_each(|&holder| ctx.send_to_owner(holder, OwnerToOwner::SendReleases));
             self.removals.insert(id, Removal { group: group_of(tasks, id), awaited, callers: Set::default() });
-        }
-    }
-
-    fn count_as_dropped(&mut self, ctx: &mut Context, id: RecordId) {
-        self.list_with_driver(ctx, id, Standing::Ended);
-        if let Some(worker) = self.all.get(&id).and_then(|actor| actor.process) {
-            ctx.send_to_owner(worker, OwnerToOwner::WasDropped);
         }
     }
 
@@ -91,7 +84,7 @@ impl Actors {
         for (id, Removal { callers, .. }) in Vec::from_iter(answered) {
             let of_callers = objects.other_holders_of(id).filter(|it| callers.contains(it)).count();
             if has_only_refs(objects, id, of_callers + refs_of_own_calls(tasks, id)) {
-                self.count_as_dropped(ctx, id);
+                self.list_with_driver(ctx, id, Standing::Ended);
             } else {
                 self.excuse_hook(ctx, id);
             }

@@ -416,17 +416,13 @@ impl Worker {
         self.retirement.note_kill();
     }
 
-    pub fn on_actor_dropped(&mut self) {
-        self.retirement.note_drop();
-    }
-
     pub fn flush_files(&mut self, ctx: &mut Context, has_ended: bool) {
         self.is_flush_awaited = true;
         // A program that winds down flushes its files itself, and another thread would be in its way.
         let winds_down = self.retirement.is_winding_down() || (has_ended && self.running.is_empty());
         if winds_down || self.has_program_stopped() {
             self.on_flush_ended(ctx, true);
-        } else if !self.retirement.is_flushing() {
+        } else {
             ctx.emit(Effect::FlushFiles);
         }
     }
@@ -435,7 +431,6 @@ impl Worker {
         if std::mem::take(&mut self.is_flush_awaited) {
             ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::FlushEnded { is_complete }));
         }
-        self.retirement.on_flush_ended();
     }
 
     pub fn on_wound_down(&mut self, ctx: &Context) {

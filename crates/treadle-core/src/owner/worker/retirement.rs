@@ -18,8 +18,6 @@ pub(super) struct Retirement {
     last_started: Option<AttemptId>,
     /// Whether `kill` was called on the actor when it was exiting already.
     is_killed: bool,
-    /// Only an actor that was dropped flushes its files before a halt. A killed one's buffers could overwrite its successor's file.
-    is_dropped: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,9 +26,6 @@ enum Stage {
     Running,
     /// The actor has ended, and some of its calls are still running.
     FinishingCalls(Time),
-    /// Those calls are about to be halted, and another thread has been flushing the files since this time.
-    Flushing(Time),
-    Flushed,
     WindingDown(Time),
     /// The program ended at this time. The node is told only if the worker stays for longer than a moment.
     WoundDown(Time),
@@ -46,20 +41,6 @@ impl Retirement {
 
     pub fn note_kill(&mut self) {
         self.is_killed = true;
-    }
-
-    pub fn note_drop(&mut self) {
-        self.is_dropped = true;
-    }
-
-    pub fn is_flushing(&self) -> bool {
-        matches!(self.stage, Stage::Flushing(_))
-    }
-
-    pub fn on_flush_ended(&mut self) {
-        if self.is_flushing() {
-            self.stage = Stage::Flushed;
-        }
     }
 
     pub fn is_killed(&self) -> bool {
@@ -118,20 +99,9 @@ impl Retirement {
                 ctx.emit(Effect::WindDown);
             }
             Stage::Running if is_urgent => self.stage = Stage::FinishingCalls(now),
-            Stage::FinishingCalls(since) if self.is_killed && now - since >= KILLED_CALLS_LIMIT => {
-                if self.is_dropped {
-                    self.stage = Stage::Flushing(now);
-                    ctx.emit(Effect::FlushFiles);
-                } else {
-                    self.halt(ctx);
-                }
-            }
-            Stage::Flushed => self.halt(ctx),
-            Stage::FinishingCalls(since) | Stage::Flushing(since) | Stage::WindingDown(since)
-                if now - since >= limit =>
-            {
-                self.halt(ctx)
-            }
+            // Nothing is flushed first, since the buffers could overwrite the file of a successor that has begun meanwhile.
+            Stage::FinishingCalls(since) if self.is_killed && now - since >= KILLED_CALLS_LIMIT => self.halt(ctx),
+            Stage::FinishingCalls(since) | Stage::WindingDown(since) if now - since >= limit => self.halt(ctx),
             Stage::WoundDown(at) if now - at >= TICK => self.report_stop(ctx, false),
             _ => {}
         }

@@ -210,8 +210,6 @@ pub enum OwnerToOwner {
     FlushFiles {
         has_ended: bool,
     },
-    /// From an actor's creator to its worker: the actor had no handle left when its group was removed, so that was no kill.
-    WasDropped,
     /// From a process that is about to remove a group, ahead of its later releases: lists the receiver's actors whose handles it has.
     HeldAtRemoval(RecordId, Vec<RecordId>),
     /// From any process to the job's driver: asks for the names of the job's actors. Answered by `ActorNames`.
