@@ -4,8 +4,10 @@ import bz2
 import ctypes
 import gzip
 import io
+import itertools
 import lzma
 import os
+import sys
 import tarfile
 import time
 import zipfile
@@ -204,6 +206,7 @@ WRITERS_OF_ENDINGS = {
     "zip": lambda path: zipfile.ZipFile(path, "w"),
     "tar": lambda path: tarfile.open(str(path), "w|gz"),  # noqa: SIM115
     "parquet": lambda path: parquet_writer(path),
+    "parquet by URI": lambda path: parquet_writer(path.as_uri()),
 }
 
 
@@ -219,6 +222,49 @@ def test_a_file_that_a_removal_leaves_without_its_ending_fails_the_job(end_job, 
     busy(keeper_of(lambda: WRITERS_OF_ENDINGS["gzip"](tmp_path / "rows"), **inside), tmp_path / "started")
     remove_placement_group(group)
     assert str(tmp_path / "rows") in end_job()
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_call_that_writes_snapshots_fails_the_job_only_if_it_writes_them_in_place(end_job, tmp_path, is_renamed):
+    rows = tmp_path / "rows"
+
+    def write_snapshots():
+        while True:
+            with gzip.open(tmp_path / "scratch" if is_renamed else rows, "wt") as file:
+                file.write("row")
+                (tmp_path / "started").touch()
+                time.sleep(0.5)
+                # The next one is open already, so that the job's end cannot fall between two.
+                _next = None if is_renamed else gzip.open(rows, "wt")  # noqa: SIM115
+            if is_renamed:
+                os.replace(tmp_path / "scratch", rows)
+
+    keeper_of(list).call.remote(write_snapshots)
+    eventually((tmp_path / "started").exists)
+    assert bool(end_job()) != is_renamed
+    assert not is_renamed or gzip.decompress(rows.read_bytes()) == b"row"
+
+
+def test_the_flush_runs_no_python_code_for_each_object_of_a_large_heap(end_job):
+    """Such code would take so long that the job failed."""
+
+    def count_steps():
+        from treadle._worker import wind_down
+
+        _heap, steps = [[] for _ in range(1_000_000)], itertools.count()
+
+        def trace(*_):
+            next(steps)
+            return trace
+
+        sys.settrace(trace)
+        try:
+            wind_down.flush_files()
+        finally:
+            sys.settrace(None)
+        return next(steps)
+
+    assert treadle.get(keeper_of(list).call.remote(count_steps)) < 100_000
 
 
 def test_files_that_are_closed_only_read_or_in_memory_do_not_fail_the_job(end_job, tmp_path):

@@ -17,6 +17,7 @@ for each task, and on which thread.
 | `lookups` | Prepares a named run's worker for having its lookups of paths watched. |
 | `waking` | Holds a function that wakes from a pause until it is known whether its attempt still counts. |
 | `wind_down` | Ends a worker's program as Python would: its threads, its `atexit` functions and its open files. |
+| `unfinished_files` | Finds the compressed files that a call which is cut short leaves without their endings. |
 | `zeroed_arrays` | Keeps what earlier tasks left in memory out of new NumPy arrays. |
 | `thread_pools` | Which task a thread pool's work belongs to. |
 | `output_pipes` | The pipes that capture a worker's standard output and standard error. |

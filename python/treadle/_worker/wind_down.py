@@ -14,28 +14,20 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
+from itertools import compress, repeat
 from types import FunctionType, ModuleType
 from typing import Any
 
 from treadle import _native
+from treadle._worker import unfinished_files
 
 # A worker that has not wound down after 25 s is halted, so the threads get less, and the later steps still run.
 _WAIT_FOR_THREADS_SECONDS = 20
-_WAIT_FOR_STREAMS_SECONDS = 4
+_WAIT_BESIDE_CALLS_SECONDS = 4
 _IO_BASE = io.IOBase.__mro__[1]
 # These bound the search for the file that a writer writes to.
 _MOST_LINKS = 3
 _MOST_MEMBERS = 64
-# The classes that add an ending as they are closed. Each function gives an open writer's file, descriptor or path.
-_WRITERS_OF_ENDINGS: list[tuple[str, str, Callable[[Any], Any]]] = [
-    ("gzip", "GzipFile", lambda it: it),
-    ("bz2", "BZ2File", lambda it: it),
-    ("lzma", "LZMAFile", lambda it: it),
-    ("compression.zstd", "ZstdFile", lambda it: it),
-    ("zipfile", "ZipFile", lambda it: it._didModify and it.fp),
-    ("tarfile", "_Stream", lambda it: it.mode == "w" and not it.closed and getattr(it.fileobj, "fd", it.fileobj)),
-    ("pyarrow.parquet", "ParquetWriter", lambda it: it.is_open and it.where),
-]
 # The objects whose finalizers have been called. Python would call those again if the objects were freed.
 _finalized: list[Any] = []
 
@@ -85,9 +77,15 @@ def run_for_limited_time(step: Callable[[], object]) -> None:
     thread.join(_WAIT_FOR_THREADS_SECONDS)
 
 
-def _writable_files() -> list[Any]:
+def _instances_of(*kinds: type) -> list[Any]:
+    """Runs no Python code for each object, since the heap may be large and a running call shares the GIL."""
+    everything = gc.get_objects()
+    return list(compress(everything, map(issubclass, map(type, everything), repeat(kinds))))
+
+
+def _writable_files(candidates: list[Any] | None = None) -> list[Any]:
     files = []
-    for candidate in gc.get_objects():
+    for candidate in _instances_of(_IO_BASE) if candidates is None else candidates:
         if issubclass(type(candidate), _IO_BASE) and candidate is not sys.stdout and candidate is not sys.stderr:
             with contextlib.suppress(Exception):
                 if not candidate.closed and candidate.writable():
@@ -103,24 +101,30 @@ def _flush(files: list[Any]) -> None:
 
 def flush_files() -> None:
     """Runs beside calls that are about to be cut short. They may yet write, so it closes nothing."""
-    files, streams = [], collections.defaultdict[int, list[Any]](list)
-    for file in _writable_files():
-        if (descriptor := _descriptor_of_stream(file)) is None:
-            files.append(file)
-        else:
+    # The other writers of endings are files, and their classes are abstract ones, which are slow to test for.
+    found = _instances_of(_IO_BASE, *(it for it in unfinished_files.classes() if not issubclass(it, _IO_BASE)))
+    unfinished = unfinished_files.among(found)
+    files, held_back, streams = [], [], collections.defaultdict[int, list[Any]](list)
+    for file in _writable_files(found):
+        if (descriptor := _descriptor_of_stream(file)) is not None:
             streams[descriptor].append(file)
+        elif any(it.is_written_by(file) for it in unfinished):
+            held_back.append(file)  # The call may yet finish it, and a flush from this thread could damage it.
+        else:
+            files.append(file)
     _flush(files)
-    if (unfinished := _file_that_needs_an_ending()) is not None:
-        _native.report_failed_ending(
-            f"had no handle left, and was cut short in a call before it had closed {unfinished}. That file has no "
-            "ending. Wait for the call, or end the actor with kill()."
-        )
     # A stream that nobody reads blocks for ever, so each has a thread of its own.
     threads = [threading.Thread(target=_flush, args=[layers], daemon=True) for layers in streams.values()]
     for thread in threads:
         thread.start()
     _native.flush_c_streams()
-    deadline = time.monotonic() + _WAIT_FOR_STREAMS_SECONDS
+    deadline = time.monotonic() + _WAIT_BESIDE_CALLS_SECONDS
+    if (path := unfinished_files.first_that_stays(unfinished, deadline)) is not None:
+        _native.report_failed_ending(
+            f"had no handle left, and was cut short in a call before it had closed {path}. That file has no "
+            "ending. Wait for the call, or end the actor with kill()."
+        )
+    _flush(held_back)
     for thread in threads:
         thread.join(deadline - time.monotonic())
 
@@ -130,26 +134,6 @@ def _descriptor_of_stream(file: Any) -> int | None:
     with contextlib.suppress(Exception):
         if not stat.S_ISREG(os.fstat(descriptor := int(file.fileno())).st_mode):
             return descriptor
-    return None
-
-
-def _file_that_needs_an_ending() -> str | None:
-    """Names a file on disk that is being written in a format which a flush does not complete.
-
-    To close it would make a file that the running call has half written look whole.
-    """
-    known = ((getattr(sys.modules.get(module), name, None), target) for module, name, target in _WRITERS_OF_ENDINGS)
-    targets = {kind: target for kind, target in known if isinstance(kind, type)}
-    kinds = tuple(targets)
-    for writer in [it for it in gc.get_objects() if issubclass(type(it), kinds)]:
-        with contextlib.suppress(Exception):
-            target = next(targets[it] for it in kinds if isinstance(writer, it))(writer)
-            if hasattr(target, "fileno"):
-                target = target.writable() and target.fileno()
-            if target and os.path.isfile(
-                path := os.readlink(f"/proc/self/fd/{target}") if type(target) is int else target
-            ):
-                return os.fsdecode(path)
     return None
 
 
