@@ -20,4 +20,4 @@ None. What a reader has not taken by then is lost, as it was.
 
 ## The test
 
-`tests/fixed_issues/one_blocked_pipe_keeps_a_dropped_actors_files_unflushed.py`.
+`test_a_blocked_pipe_does_not_keep_the_files_from_being_flushed`, in `tests/objects/test_dropped_actors.py`. The first script, `tests/known_issues/loss/one_blocked_pipe_keeps_a_dropped_actors_files_unflushed.py`, removes the actor's group, and so still shows [that bug](removal-cut-a-dropped-actor-short-unflushed.md).

@@ -267,6 +267,19 @@ def test_the_flush_runs_no_python_code_for_each_object_of_a_large_heap(end_job):
     assert treadle.get(keeper_of(list).call.remote(count_steps)) < 100_000
 
 
+def test_a_blocked_pipe_does_not_keep_the_files_from_being_flushed(end_job, tmp_path):
+    def block():
+        with open(os.pipe()[1], "wb") as pipe, open(tmp_path / "rows", "w") as file:
+            file.write("row")
+            (tmp_path / "started").touch()
+            pipe.write(bytes(MIB))
+
+    keeper_of(list).call.remote(block)
+    eventually((tmp_path / "started").exists)
+    assert not end_job()
+    assert (tmp_path / "rows").read_text() == "row"
+
+
 def test_files_that_are_closed_only_read_or_in_memory_do_not_fail_the_job(end_job, tmp_path):
     def make():
         writers = [make(tmp_path / kind) for kind, make in WRITERS_OF_ENDINGS.items()]

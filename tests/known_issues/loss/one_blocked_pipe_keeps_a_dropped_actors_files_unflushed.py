@@ -1,9 +1,8 @@
 """A writer with no hook has confirmed a row, and is dropped in a call that is blocked as it writes to a pipe, without the GIL.
-Its group is removed. The row is lost, with no warning, and the job succeeds (docs/working.md: "the actor's files are flushed,
-unless the call holds the GIL"). With `--control` the call sleeps instead.
+Its group is removed. The row is lost, with no warning, and the job succeeds. With `--control` the call sleeps instead, which loses
+the row too.
 
-Cause: `flush_files` takes the files in turn on one thread, and waits for ever for the lock of the pipe's BufferedWriter.
-9677b56d and 9896d031 lose the row too.
+Cause: the actor is halted with no flush, since that could overwrite a retry's file.
 """
 
 import os, sys, time, treadle
