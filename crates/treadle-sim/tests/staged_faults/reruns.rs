@@ -511,6 +511,38 @@ fn a_chain_is_computed_again_while_its_creator_is_silent_and_only_its_end_is_kep
 }
 
 #[test]
+fn a_reader_gets_no_error_while_a_silent_creators_chain_is_computed_again_in_time() {
+    for (is_read_by_driver, read_after) in [(true, 0), (false, 0), (false, 40)] {
+        let mut cluster = Cluster::start(3);
+        let reader = if is_read_by_driver { cluster.driver } else { cluster.start_task(cluster.driver, 2).1 };
+        let (_, _, chain) = return_the_end_of_a_chain(&mut cluster, reader);
+        cluster.cut_off(1);
+        cluster.run_for(seconds(read_after));
+        let get = cluster.start_get(reader, chain[2]);
+        chain.into_iter().for_each(|object| run_again(&mut cluster, object));
+        let answer = cluster.answer(get);
+        assert!(matches!(answer, Answer::Pieces(..)), "{is_read_by_driver}, {read_after}: {answer:?}");
+    }
+}
+
+#[test]
+fn a_reader_is_told_in_time_if_a_run_in_a_silent_creators_place_fails_or_does_not_end() {
+    for (is_read_by_driver, has_failed) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut cluster = Cluster::start(3);
+        let reader = if is_read_by_driver { cluster.driver } else { cluster.start_task(cluster.driver, 2).1 };
+        let (_, _, chain) = return_the_end_of_a_chain(&mut cluster, reader);
+        cluster.cut_off(1);
+        let (cut_off_at, get) = (cluster.now, cluster.start_get(reader, chain[2]));
+        let (worker, Assignment { task, .. }) = cluster.start_next_attempt();
+        if has_failed {
+            cluster.finish(worker, task, Ending::Raised { error: vec![0].into(), retryable: false });
+        }
+        assert!(matches!(cluster.answer(get), Answer::Failed(_, failure) if failure.is_transient()));
+        assert!(cluster.now - cut_off_at <= LOSS_DEADLINE + seconds(2), "it took {:?}", cluster.now - cut_off_at);
+    }
+}
+
+#[test]
 fn a_chain_can_still_be_computed_again_however_a_run_in_its_silent_creators_place_has_ended() {
     for (has_failed, comes_back) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut cluster = Cluster::start(3);

@@ -357,7 +357,7 @@ impl Recovery {
         }
         // A rerun repeats the task's effects. A process that has no node has learnt nothing of the holders.
         let is_given_up = health == Health::Dead || (health == Health::GivenUp && !ctx.has_no_node());
-        let may_rerun = (record.has_task() || tasks.can_stand_in(objects, id))
+        let may_rerun = can_be_made_again(objects, tasks, id)
             && !tasks.is_being_computed(id)
             && (is_given_up || record.lacks_needed_pieces() || tasks.allows_early_rerun(objects, id));
         let before_stall = self.unreadable.last_good_before_stall(now, id).filter(|_| health == Health::Dead);
@@ -390,7 +390,7 @@ impl Recovery {
                 }
             }
         }
-        if let Some(declared) = self.what_is_lost(ctx, objects, id, search) {
+        if let Some(declared) = self.what_is_lost(ctx, objects, tasks, id, search) {
             objects.declare_lost(ctx, id, declared);
         } else if search.is_some() && objects.unavailable().declared(id).is_some() {
             // What was lost is back, and another stripe has only just become suspect.
@@ -418,6 +418,7 @@ impl Recovery {
         &self,
         ctx: &Context,
         objects: &Objects,
+        tasks: &Tasks,
         id: RecordId,
         search: Option<SearchResult>,
     ) -> Option<DeclaredLoss> {
@@ -430,7 +431,7 @@ impl Recovery {
             let cause = match health {
                 Health::Healthy => None,
                 Health::Suspect if is_new => None,
-                _ if record.has_task() => is_overdue.then_some(Loss::RerunTooSlow),
+                _ if can_be_made_again(objects, tasks, id) => is_overdue.then_some(Loss::RerunTooSlow),
                 Health::Dead if search == Some(SearchResult::Complete) => Some(Loss::NoCopy),
                 Health::Dead | Health::GivenUp if search.is_some() => Some(Loss::Unreachable),
                 _ => is_overdue.then_some(Loss::Unreachable),
@@ -448,6 +449,11 @@ impl Recovery {
         let is_whole = losses.len() == stripes.len() && losses.iter().all(|&(_, other)| other == cause);
         Some(if is_whole { DeclaredLoss::Whole(cause) } else { DeclaredLoss::Pieces(losses) })
     }
+}
+
+/// Whether this process can compute the record again, as its owner or in place of a silent creator.
+fn can_be_made_again(objects: &Objects, tasks: &Tasks, id: RecordId) -> bool {
+    objects[id].has_task() || tasks.can_stand_in(objects, id)
 }
 
 /// Whether this attempt's result has yet to arrive, and may still be accepted.
