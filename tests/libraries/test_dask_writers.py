@@ -1,5 +1,6 @@
 """What Dask's writers have written is right when they return, and stays right whatever wakes later."""
 
+import functools
 import json
 import logging
 import operator
@@ -18,6 +19,7 @@ import numpy as np
 import pandas as pd
 import pyarrow.parquet as pq
 import pytest
+import scipy.sparse
 import xarray as xr
 import zarr
 from dask._task_spec import Task, TaskRef, convert_legacy_graph
@@ -26,7 +28,7 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.implementations.memory import MemoryFileSystem
 
 import treadle
-from support import eventually
+from support import OPEN_BUGS_MAY_PASS, eventually
 from support.fleets import connected_fleet
 from support.needs import cannot_run
 from treadle._output import permits, placing
@@ -344,6 +346,80 @@ def test_a_target_may_read_what_a_task_has_loaded_and_write_to_its_files(enabled
     assert found.tolist() == [8, 16, 24, 32]
     store_through(lambda: zarr.create_array(tmp_path / "z", shape=4, dtype=int), operator.setitem)
     assert zarr.open_array(tmp_path / "z")[:].tolist() == [1, 2, 3, 4]
+
+
+def opened(path):
+    if not path.exists():
+        xr.Dataset({"v": ("x", np.zeros(4))}, {"x": range(4)}).to_netcdf(path, engine="scipy")
+    return xr.open_dataset(path, engine="scipy")
+
+
+def sparse(_):
+    return scipy.sparse.csr_array(([1.0, 2.0, 3.0], [0, 1, 2], [0, 3]), (1, 4))
+
+
+def dated(_):
+    return pd.DataFrame({"n": pd.array([1, None, 3, 4]), "kind": pd.Categorical([*"abab"])}, dates(_))
+
+
+def dates(_):
+    return pd.date_range("2020", periods=4)
+
+
+def labelled(_):
+    return xr.DataArray(np.zeros(4), {"x": dates(_)}, "x")
+
+
+def masked(_):
+    return np.ma.array([0, 0, 0, 0], mask=[0, 1, 0, 0])
+
+
+@pytest.mark.parametrize(
+    ("make", "read"),
+    [
+        (dates, lambda it: (it.strftime("%F"), it.year, it.get_loc("2020-01-02"))),
+        (dated, lambda it: (it.n.sum(), it.n + 1, it.groupby("kind").sum(), it.loc["2020-01"], it.to_csv())),
+        (labelled, lambda it: (it.sel(x="2020-01-02"), it.x.dt.year, it.attrs, it.encoding, repr(it))),
+        (opened, lambda it: (it.v[:2].values, it.attrs)),
+        (opened, lambda it: (it.v.values, it.load())),
+        (sparse, lambda it: it.max()),
+        (masked, lambda it: it.filled()),
+        (lambda _: labelled(_).chunk(2), lambda it: it.compute(scheduler="sync")),
+    ],
+)
+def test_what_a_read_leaves_in_a_librarys_object_is_no_change(enabled, tmp_path, make, read):
+    def write(held, index, cells):
+        read(held)
+        found[index] = cells
+
+    found = np.zeros(4, int)
+    store_through(functools.partial(make, tmp_path / "v.nc"), write)
+    assert found.tolist() == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize(
+    ("make", "write"),
+    [
+        (dated, lambda it, at, cells: operator.setitem(it.iloc, (*at, 0), cells)),
+        (dated, lambda it, at, cells: operator.setitem(it, str(at), cells.sum())),
+        (labelled, lambda it, at, cells: operator.setitem(it.attrs, str(at), cells)),
+        (labelled, lambda it, at, cells: operator.setitem(it.coords, str(at), cells.sum())),
+        (opened, lambda it, at, cells: operator.setitem(it.v, at, cells)),
+        (opened, lambda it, at, cells: operator.setitem(it.v.values, at, cells)),
+        (opened, lambda it, at, cells: operator.setitem(it, str(at), ("y", cells))),
+        (lambda _: scipy.sparse.lil_array((1, 4)), lambda it, at, cells: operator.setitem(it, (0, *at), cells)),
+        (lambda _: np.ma.array([None] * 4), operator.setitem),
+        (lambda _: labelled(_).chunk(2), operator.setitem),
+    ],
+)
+def test_a_target_that_writes_into_a_librarys_loaded_object_is_refused(enabled, tmp_path, make, write):
+    with pytest.raises(UnsupportedError, match="only a copy"):
+        store_through(functools.partial(make, tmp_path / "v.nc"), write)
+
+
+@pytest.mark.xfail(strict=not OPEN_BUGS_MAY_PASS, reason="a cache of the program's own looks like its output")
+def test_a_target_may_fill_a_cache_in_what_a_task_has_loaded(enabled):
+    store_through(dict, lambda held, _index, _cells: held.setdefault("scale", 2))
 
 
 def test_a_target_in_a_file_that_an_earlier_call_has_mapped_is_filled(enabled, tmp_path):

@@ -17,6 +17,7 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 | `settings` | Carries the driver's settings, such as pandas' options, to the tasks. |
 | `targets` | Has the driver run the delayed calls that give a target of `store`. |
 | `copies` | Refuses a `store` that fills only a copy of what a task has loaded. |
+| `contents` | Tells what a library's object holds from what a read leaves in it. |
 | `generators` | Refuses tasks that would repeat each other's random numbers. |
 | `locks` | Makes a program's `SerializableLock` hold between workers. |
 | `callbacks` | Tells Dask's callbacks, such as a `ProgressBar`, of each task. |

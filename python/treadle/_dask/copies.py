@@ -16,6 +16,7 @@ from typing import Any
 
 import cloudpickle
 
+from treadle._dask.contents import Contents
 from treadle._native import ObjectRef
 from treadle.exceptions import UnsupportedError
 
@@ -28,23 +29,34 @@ class Copies:
 
     def __init__(self) -> None:
         self._held: list[tuple[list[Any], bytes | None]] = []
+        self._contents = Contents()
 
     def admit(self, target: Any, *copies: Any) -> Any:
         """Returns the target, unless its cells are plainly in the memory of one of the copies."""
         if copies:
             _refuse_part_of(target, copies)
         if copies and not _is_plain_array(target):
-            loaded = _Pickler.of(copies).parts
-            held = [part for part in _held_by(target) if id(part) in loaded]
-            self._held.append((held, _digest_of(held)))
+            loaded = _Pickler.of(copies, self._contents).parts
+            # A target may hold a view of an array that a library keeps to itself.
+            array = sys.modules["numpy"].ndarray
+            loaded |= {at: part for at, part in _Pickler.of(copies).parts.items() if isinstance(part, array)}
+            wholes = {at for at, part in loaded.items() if self._contents.of(part) is not None}
+            held = [part for part in _held_by(target, wholes) if id(part) in loaded]
+            self._held.append((held, self._digest_of(held)))
         return target
 
     def refuse_changed(self) -> None:
-        if any(_digest_of(parts) != digest for parts, digest in self._held):
+        if any(self._digest_of(parts) != digest for parts, digest in self._held):
             raise UnsupportedError(
                 "The target of store has changed an object that a task has loaded, so only a copy of that object was "
                 f"filled. {_ADVICE}"
             )
+
+    def _digest_of(self, parts: list[Any]) -> bytes | None:
+        try:
+            return _Pickler.of(parts, self._contents).digest.digest()
+        except Exception:  # The parts had a pickle when they arrived, so this too is a change.
+            return None
 
 
 def _refuse_part_of(target: Any, copies: tuple[Any, ...]) -> None:
@@ -70,16 +82,17 @@ def _is_plain_array(target: Any) -> bool:
     return type(target) is sys.modules["numpy"].ndarray
 
 
-def _held_by(target: Any) -> list[Any]:
-    """Returns all that the target refers to. It may have no pickle, as when it holds an open file."""
+def _held_by(target: Any, wholes: set[int]) -> list[Any]:
+    """Returns all that the target refers to, but not through `wholes`. It may have no pickle, as with an open file."""
     found: dict[int, Any] = {}
     stack, array = [target], sys.modules["numpy"].ndarray
     while stack:
         kind = type(part := stack.pop())
         if id(part) not in found and kind not in _CONSTANTS and not issubclass(kind, type | ModuleType):
             found[id(part)] = part
-            stack += _own_state_of(part) if kind is FunctionType else gc.get_referents(part)
-            stack += [part.base] if issubclass(kind, array) else ()
+            if id(part) not in wholes:
+                stack += _own_state_of(part) if kind is FunctionType else gc.get_referents(part)
+                stack += [part.base] if issubclass(kind, array) else ()
     return list(found.values())
 
 
@@ -88,25 +101,19 @@ def _own_state_of(function: Any) -> list[Any]:
     return [*gc.get_referents(*function.__closure__ or ()), function.__defaults__, function.__kwdefaults__]
 
 
-def _digest_of(parts: list[Any]) -> bytes | None:
-    try:
-        return _Pickler.of(parts).digest.digest()
-    except Exception:  # The parts had a pickle when they arrived, so this too is a change.
-        return None
-
-
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Visits the state that pickling copies. What it leaves out, such as a logger's, is no copy's own."""
 
-    def __init__(self) -> None:
+    def __init__(self, contents: Contents | None) -> None:
+        self._contents = contents
         self.digest = hashlib.sha256()
         self.parts: dict[int, Any] = {}
         file = SimpleNamespace(write=lambda data: self.digest.update(pickle.PickleBuffer(data).raw()))
         super().__init__(file)
 
     @classmethod
-    def of(cls, value: Any) -> _Pickler:
-        (pickler := cls()).dump(value)
+    def of(cls, value: Any, contents: Contents | None = None) -> _Pickler:
+        (pickler := cls(contents)).dump(value)
         return pickler
 
     def persistent_id(self, part: Any) -> Any:
@@ -117,10 +124,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_new, self.parts[id(part)] = id(part) not in self.parts, part
         if type(part) is FunctionType:
             return _own_state_of(part) if is_new else 0
-        if (zarr := sys.modules.get("zarr")) and isinstance(part, zarr.Array | zarr.Group):
-            return [part.store]  # The rest is caches and metadata.
-        if (stores := sys.modules.get("zarr.abc.store")) and isinstance(part, stores.Store):
-            return [value for name, value in vars(part).items() if name != "_is_open"]
+        if self._contents and (contents := self._contents.of(part)) is not None:
+            return contents if is_new else 0
         return None
 
 
