@@ -1,5 +1,6 @@
 """A write removes the files of a commit that was cut short only if it has repeated them."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -11,8 +12,9 @@ import treadle
 from support import OPEN_BUGS_MAY_PASS, eventually
 from support.fleets import connected_fleet
 from treadle import _native
-from treadle._output import intents
+from treadle._output import authors, intents
 from treadle._output.files import StagedFile
+from treadle._output.folder import INTENT_SUFFIX, hidden_path_in
 from treadle._output.staging import Batch, Staging
 
 pytestmark = pytest.mark.treadle_only("tests how Treadle commits the libraries' files")
@@ -89,6 +91,79 @@ def test_a_file_that_a_direct_write_has_replaced_is_no_longer_a_commits_own(stal
     stalled.wait()
     (output / "old-a").write_text("b")
     assert "old-a" in names_after_writing(output, "ab")
+
+
+@contextlib.contextmanager
+def committing(output, prefix):
+    """Is a commit of this process, whose two files are in place."""
+    with Staging() as staging:
+        folder = staging.folder(LocalFileSystem(), str(output))
+        with staging.adding_once(StagedFile(folder, f"{output}/{prefix}-{it}", 0) for it in "ab"):
+            for it in "ab":
+                (output / f"{prefix}-{it}").write_text(it)
+            yield
+
+
+@pytest.fixture
+def connected():
+    with connected_fleet(1):
+        yield
+
+
+@pytest.fixture
+def first_seems_ended(connected, monkeypatch):
+    """So does a writer on another machine, once its node has been given up on."""
+    monkeypatch.setattr(authors.Author, "has_ended", lambda author: author.job_id == "silent")
+    silent, this = [authors.this_process()._replace(job_id="silent")], authors.this_process
+    monkeypatch.setattr(authors, "this_process", lambda: silent.pop() if silent else this())
+
+
+def test_a_silent_write_whose_files_were_removed_does_not_succeed(first_seems_ended, output):
+    with pytest.raises(OSError, match="took this one for ended"), committing(output, "old"):
+        names_after_writing(output, "ab")
+    assert sorted(os.listdir(output)) == ["new-a", "new-b"]
+
+
+def test_a_silent_write_that_has_lost_no_file_succeeds(first_seems_ended, output):
+    with committing(output, "old"):
+        names_after_writing(output, "cd")
+    assert sorted(os.listdir(output)) == ["new-c", "new-d", "old-a", "old-b"]
+
+
+def test_a_write_that_could_not_remove_its_intent_keeps_its_files(connected, output, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(Staging, "_withdraw", lambda *_: None)
+        names_after_writing(output, "ab", prefix="old")
+    (left,) = intents.found_in(str(output))
+    intents.give_up(left.path)
+    assert names_after_writing(output, "ab") == ["new-a", "new-b", "old-a", "old-b"]
+
+
+@pytest.mark.parametrize("state", ["connected", "first_seems_ended"])
+def test_a_commit_that_fails_leaves_the_files_that_another_has_replaced(request, state, output):
+    request.getfixturevalue(state)
+    with contextlib.suppress(InterruptedError), committing(output, "old"):
+        names_after_writing(output, "ab", prefix="old")
+        raise InterruptedError
+    assert sorted(os.listdir(output)) == ["old-a", "old-b"]
+
+
+def test_a_commit_takes_its_names_from_one_that_began_after_it(connected, output):
+    with committing(output, "old"):
+        later = intents.Intent(hidden_path_in(str(output)) + INTENT_SUFFIX, authors.this_process(), 2)
+        intents.declare(later, [f"{output}/old-{it}" for it in "ab"])
+    intents.give_up(later.path)
+    assert names_after_writing(output, "ab") == ["new-a", "new-b", "old-a", "old-b"]
+
+
+@pytest.mark.xfail(strict=not OPEN_BUGS_MAY_PASS, reason="a name that a commit has taken over is in no intent")
+def test_a_rerun_removes_a_file_that_two_commits_were_cut_short_over(stalled, output, monkeypatch):
+    stalled.kill()
+    stalled.wait()
+    monkeypatch.setattr(Staging, "_undo_unless_stopped", lambda *_: None)
+    with contextlib.suppress(InterruptedError), committing(output, "old"):
+        raise InterruptedError
+    assert names_after_writing(output, "ab") == ["new-a", "new-b"]
 
 
 def test_a_node_that_gives_no_report_for_a_while_does_not_hide_a_jobs_end(stalled, output, monkeypatch):

@@ -21,6 +21,9 @@ from treadle._output.folder import INTENT_SUFFIX, is_hidden
 
 _FILES_IN_A_NAME = 14  # A name has at most 255 bytes.
 _GIVEN_UP = "given-up"
+# An author that counts as ended may only be silent. It and a later write each leave a mark and then look for the
+# other's, so no file is both confirmed and removed.
+_FINISHED, _CLAIMED = "finished", "claimed"
 
 
 class Intent(NamedTuple):
@@ -48,6 +51,24 @@ def take_over(others: list[Intent], output: str, targets: list[str]) -> None:
             permits.revoke([intent.path])
 
 
+def not_taken(path: str, targets: list[str]) -> list[str]:
+    """Returns the names that no other write has taken over from this intent, or none if it has been removed."""
+    taken = set[str]().union(*_entries(path, "taken"))
+    kept = [target for target in targets if _digest_of_name(target, os.path.dirname(path)) not in taken]
+    return kept if os.path.isdir(path) else []
+
+
+def finish(path: str, added: list[str]) -> None:
+    """Keeps every later write from the commit's files, or raises if one has come first."""
+    if not _mark(path, _FINISHED):
+        permits.revoke([path])
+    if _entries(path, _CLAIMED) or not (os.path.isdir(path) or all(map(os.path.lexists, added))):
+        raise OSError(
+            f"Another write to {os.path.dirname(path)} took this one for ended while it was silent, and may have "
+            "removed files that both have written. Check the output, and write again if rows are missing."
+        )
+
+
 def give_up(path: str) -> None:
     """Says that the commit has ended, although its process may go on."""
     os.mkdir(os.path.join(path, f".{_GIVEN_UP}"))
@@ -65,8 +86,9 @@ def found_in(output: str) -> list[Intent]:
 
 
 def files_left(ended: list[Intent], output: str, folders: Iterable[str]) -> dict[str, list[str]]:
-    """Returns the files that those commits have added to each of the output's folders."""
-    theirs = {digest for intent in ended for digest in _files_of(intent)}
+    """Claims and returns the files that those commits have added to each of the output's folders."""
+    claimed = [intent for intent in ended if _mark(intent.path, _CLAIMED) and not _entries(intent.path, _FINISHED)]
+    theirs = {digest for intent in claimed for digest in _files_of(intent)}
     found = {folder: [os.path.join(folder, name) for name in _names_in(folder)] for folder in folders}
     return {folder: [it for it in paths if _digest_of_name(it, output) in theirs] for folder, paths in found.items()}
 
@@ -80,6 +102,12 @@ def remove_repeated(left: list[str], targets: list[str]) -> None:
         if (os.path.dirname(path), content) in written:
             with contextlib.suppress(FileNotFoundError):
                 os.remove(path)
+
+
+def _mark(path: str, kind: str) -> bool:
+    with contextlib.suppress(OSError):
+        os.mkdir(os.path.join(path, f".{kind}"))
+    return os.path.isdir(os.path.join(path, f".{kind}"))
 
 
 def _names_in(folder: str) -> list[str]:

@@ -222,25 +222,35 @@ class Staging:
         total = 0 if has_checkpoint else len(targets)
         if folder not in self._earlier_intents:
             self._earlier_intents[folder] = self._at(folder, intents.found_in, folder.path)
-        if others := self._earlier_intents[folder]:
-            self._at(folder, intents.take_over, others, folder.path, targets)
+        self._take_over(folder, self._earlier_intents[folder], targets)
+        is_declared = False
         try:
-            _if_possible(lambda: self._at(folder, intents.declare, Intent(intent, authors.this_process(), total), new))
+            with contextlib.suppress(OSError, RayError):
+                self._at(folder, intents.declare, Intent(intent, authors.this_process(), total), new)
+                is_declared = True
             yield
+            if not has_checkpoint:  # Another commit of these names may have begun since. A checkpoint's are unique.
+                found = self._at(folder, intents.found_in, folder.path)
+                self._take_over(folder, [it for it in found if it.path != intent], targets)
+            _if_possible(lambda: self._remove_repeated(folder, targets, total))
+            self._at(folder, intents.finish, intent, new if is_declared else [])
         except BaseException:
             for revoke in self._revocations.values():  # A task that is still running must add no more.
                 _if_possible(revoke)
             _if_possible(lambda: self._at(folder, intents.give_up, intent))
             if not has_checkpoint:
-                _if_possible(lambda: self._undo_unless_stopped(folder, new, intent))
+                _if_possible(lambda: self._undo_unless_stopped(folder, new, intent, is_declared))
             raise
-        _if_possible(lambda: self._remove_repeated(folder, targets, total))
         self._withdraw(folder, [intent])
 
-    def _undo_unless_stopped(self, folder: Folder, paths: list[str], intent: str) -> None:
+    def _take_over(self, folder: Folder, others: list[Intent], targets: list[str]) -> None:
+        if others:
+            self._at(folder, intents.take_over, others, folder.path, targets)
+
+    def _undo_unless_stopped(self, folder: Folder, paths: list[str], intent: str, is_declared: bool) -> None:
         # This raises in a job that has been stopped, whose successor may have written the same names.
         treadle.get(self._errands.start(int))
-        self._at(folder, _remove, paths)
+        self._at(folder, _remove, self._at(folder, intents.not_taken, intent, paths) if is_declared else paths)
         self._withdraw(folder, [intent])
 
     def _remove_repeated(self, folder: Folder, targets: list[str], total: int) -> None:
