@@ -120,7 +120,11 @@ check = lambda: (it := FUNCTIONS["step"][0]().default()).function is abs and it.
 """,
     **{
         f"hook that reads the {name} of classes": f"""
+from collections import OrderedDict, defaultdict, deque
+from functools import partial
 from types import SimpleNamespace
+class Row(list): pass
+class Table(dict): pass
 class Step:
     def __init__(self): self.count = len({read})
     def __setstate__(self, state): self.__init__(); self.count += 1
@@ -132,9 +136,63 @@ check = lambda: next(iter({read}))().default().count - 1 == len({read}) == 1
         for name, kinds, read in [
             ("list", "[Step]", "KINDS"),
             ("set", "{Step}", "KINDS"),
+            ("defaultdict", "defaultdict(list, all=[Step])", "KINDS['all']"),
+            ("OrderedDict", "OrderedDict(step=Step)", "KINDS.values()"),
+            ("deque", "deque([Step], 3)", "KINDS"),
+            ("subclass of list", "Row([Step])", "KINDS"),
+            ("subclass of dict", "Table(step=Step)", "KINDS.values()"),
+            ("partial", "partial(list, [Step])", "KINDS()"),
             ("holder", "SimpleNamespace(all=(Step,))", "KINDS.all"),
         ]
     },
+    "hash that reads a table of a class that names its own": """
+class Unit:
+    def __hash__(self): return len(SETTINGS)
+    def __eq__(self, other): return True
+    def is_metric(self): return self in METRIC
+@dataclass(frozen=True)
+class Scale:
+    factor: int
+    def is_usual(self): return self in USUAL
+    def unit(self): return Unit()
+SETTINGS = {"scale": Scale}
+METRIC, USUAL = {Unit()}, {Scale(1)}
+check = lambda: Unit().is_metric() and SETTINGS["scale"](1).is_usual() and len(SETTINGS) == 1
+""",
+    "classes that use only each other's constants": """
+class Unit:
+    def __hash__(self): return len(Scale.__name__)
+    def __eq__(self, other): return True
+    def is_usual(self, scale): return scale in USUAL
+    def is_metric(self): return self in METRIC
+class Scale:
+    def __hash__(self): return len(Unit.__name__)
+    def __eq__(self, other): return True
+    def has(self, unit): return unit in METRIC
+METRIC, USUAL = {Unit()}, {Scale()}
+check = lambda: Unit().is_usual(Scale()) and Scale().has(Unit()) and len(USUAL) == len(METRIC) == 1
+""",
+    "hash of a finished subclass that reads a closure": """
+def main():
+    class Base:
+        def is_known(self): return self in known
+    class Key(Base):
+        def __hash__(self): return len(kinds)
+        def __eq__(self, other): return True
+    Base.__hash__ = lambda self: 0
+    kinds = (Base,)
+    known, new = {Key()}, Key
+    return lambda: (kinds, new)[1]().is_known()
+check = main()
+""",
+    "exception whose constructor has other arguments": """
+class Refusal(Exception):
+    def __init__(self, code, text): super().__init__(text); self.code = code
+    def __setstate__(self, state): vars(self).update(state)
+    def usual(self): return USUAL
+USUAL = Refusal(3, "no")
+check = lambda: (it := Refusal(0, "").usual()).code == 3 and it.args == ("no",)
+""",
     "hash that reads a long list of classes": """
 class Key:
     def __hash__(self): return len(KINDS)

@@ -82,7 +82,8 @@ def _set_state_unless_own(kind: type, state: Any) -> Any:
     """A library such as Ray Data unpickles what workers have written without Treadle's unpickler."""
     _unfilled.discard(kind)
     for holder, length in _lent.pop(kind, ()):
-        del holder[length:]
+        while len(holder) > length:  # It may be a `deque`, which has no slices.
+            holder.pop()
     return kind if _native.is_connected() and _is_own(kind) else _set_state(kind, state)
 
 
@@ -106,16 +107,12 @@ def _set_state_of_copy(kind: type, state: Any) -> Any:
     return kind
 
 
-def fill_early(states: list[tuple[type, Any]], code: list[Any], make: Callable[..., Any]) -> Callable[..., Any]:
-    """Gives new copies the members that `early_members` has chosen. Any other class has all of its own."""
-    for fill, holder, state in code:
-        fill(holder, state)
-    for kind, (members, extras) in states:
-        if kind in _unfilled:
-            _set_state(kind, (members, extras))
-            if enums.GAINED in extras:
-                enums.set_extras(kind, extras)
-    return make
+def fill_early(kind: type, state: tuple[dict[str, Any], dict[str, Any]]) -> None:
+    """Gives a new copy the members that `early_members` has chosen. Any other class has all of its own."""
+    if kind in _unfilled:
+        _set_state(kind, state)
+        if enums.GAINED in state[1]:
+            enums.set_extras(kind, state[1])
 
 
 def lend_items(holder: list[Any], loan: tuple[type, list[Any]]) -> None:

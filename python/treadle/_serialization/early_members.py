@@ -12,10 +12,12 @@ import copyreg
 import enum
 import gc
 import math
-from collections import defaultdict
+import operator
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable
+from functools import partial
 from types import CellType, CodeType, FrameType, FunctionType, ModuleType, SimpleNamespace
-from typing import Any
+from typing import Any, cast
 
 from cloudpickle import cloudpickle
 
@@ -26,16 +28,22 @@ _HOOKS = frozenset({"__hash__", "__new__", "__getattr__", "__setstate__", "__red
 _LOOKUPS = frozenset({"getattr", "__getattribute__", "attrgetter", "methodcaller"})
 # No instance runs these, and they lead to all of a base class or to its registry.
 _NEVER_RUN = frozenset({"__dict__", "__weakref__", "__orig_bases__", "__init_subclass__"})
+# What filling a container early calls, and pickle does not.
+_FILLERS = frozenset({"update", "pop", "__iadd__", "__len__"})
 _Memo = dict[int, tuple[int, object]]
 _NEW_OBJECT = copyreg.__newobj__  # type: ignore[attr-defined]
 
 
 class Unfinished(dict[int, Any]):
-    """The state of each class that a pickler is in the middle of, by its `id`. None once it has been sent early."""
+    """The state of each class that a pickler is in the middle of, by its `id`."""
 
     def __init__(self) -> None:
         # The same for functions and the cells of closures, which are also made empty. Each comes with its setter.
         self.code: dict[int, tuple[Callable[..., object], Any]] = {}
+
+
+class _Sent(tuple[Any, ...]):
+    """The state of a class whose early members have been written, or are being written."""
 
 
 class _OpenReduction(tuple[Any, ...]):
@@ -48,17 +56,27 @@ class _OpenReduction(tuple[Any, ...]):
         self.unfinished.pop(self.key, None)
 
 
-class _Maker:
-    """Is unpickled as `make`, once the classes have these members, and what those use is filled."""
+class _Step:
+    """Fills something as soon as it is unpickled, since the next step may hold an instance whose hook reads that."""
 
-    def __init__(self, make: Callable[..., Any], states: list[tuple[type, Any]], code: list[Any]) -> None:
-        self._make, self._states, self._code = make, states, code
+    def __init__(self, fill: Callable[..., object], holder: object, state: object) -> None:
+        self._fill, self._holder, self._state = fill, holder, state
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._fill, (self._holder, self._state)
+
+
+class _Maker:
+    """Is unpickled as `make`, once the classes have their early members, and what those use is filled."""
+
+    def __init__(self, make: Callable[..., Any], steps: list[_Step]) -> None:
+        self._make, self._steps = make, steps
 
     def __call__(self, *arguments: Any) -> Any:
         return self._make(*arguments)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return class_copies.fill_early, (self._states, self._code, self._make)
+        return operator.getitem, ((*self._steps, self._make), -1)
 
 
 def completed(obj: Any, reduced: Any, unfinished: Unfinished, memo: Callable[[], _Memo], protocol: int) -> Any:
@@ -74,9 +92,9 @@ def completed(obj: Any, reduced: Any, unfinished: Unfinished, memo: Callable[[],
     if not isinstance(reduced, tuple):
         return reduced
     reduced = _past_unready_hooks(kind, reduced)
-    if not any(unfinished[it] for it in empty):
+    if all(type(unfinished[it]) is _Sent for it in empty):
         return reduced
-    return _Maker(reduced[0], *_early_states(kind, empty, unfinished, memo())), *reduced[1:]
+    return _Maker(reduced[0], _early_steps(kind, empty, unfinished, memo())), *reduced[1:]
 
 
 def _followed(obj: Any, reduced: Any, unfinished: Unfinished) -> Any:
@@ -102,58 +120,100 @@ def _has_hooks(kind: type) -> bool:
     return any(not hooks.isdisjoint(vars(it)) for it in kind.__mro__ if it.__module__ not in ("builtins", "enum"))
 
 
-def _early_states(kind: type, empty: set[int], unfinished: Unfinished, memo: _Memo) -> tuple[list[Any], list[Any]]:
-    """Returns the states of the classes, and those of the functions, cells and containers."""
-    pending = [(base, state) for base in reversed(kind.__mro__) if (state := unfinished.get(id(base)))]
-    unfinished.update((id(base), None) for base, _ in pending)
+def _early_steps(kind: type, empty: set[int], unfinished: Unfinished, memo: _Memo) -> list[_Step]:
+    """Fills the class and its bases, and then the other classes, functions, cells and containers that those use."""
+    pending = [(it, unfinished[id(it)]) for it in reversed(kind.__mro__) if type(unfinished.get(id(it))) is tuple]
+    unfinished.update((id(base), _Sent(state)) for base, state in pending)
     bases = [it for it in kind.__mro__ if it.__module__ != "builtins" and not any(it is base for base, _ in pending)]
     inherited = [it for base in bases for it in vars(base).items()]
-    own = [it for _, state in pending for part in state for it in part.values()]
-    graph = _Graph(own + [it for _, it in inherited], empty)
+    own = [it for _, state in pending for part in state for it in part.items()]
+    # A class that still waits for its base has not been written, so whatever leads to it leads to all of it.
+    written = {key: state for key, state in unfinished.items() if key in memo}
+    graph = _Graph([it for _, it in own + inherited], empty, written)
+    # A hook needs of another unfinished class only what it may use. The rest can wait, as that class's constants must.
+    for_hooks = _used_by_hooks(own + inherited, graph)
+    for key, members in graph.others.items():
+        graph.link(key, [it for it in members.values() if id(it) in for_hooks])
     # A member may use what has led the pickler to its class, and that is as empty as the class.
     begun = graph.around_classes(memo)
-    fillable = {key for key, it in begun.items() if type(it) in (dict, set, list) or _is_code(it) or _is_record(it)}
-    late = graph.leading_to(graph.instances | (begun.keys() - fillable))
+    with_instances = graph.leading_to(graph.instances | graph.instances_of_others)
+    unfillable = {key for key, it in begun.items() if not _is_fillable(it) or (key in with_instances and _has_keys(it))}
+    late = graph.leading_to(graph.instances | unfillable)
     states = [
-        (base, (_independent(members, graph, late), extras))
+        (base, _copied((_independent(members, graph, late), extras)))
         for base, (members, extras) in pending
         if late.isdisjoint(map(id, extras.values()))
     ]
-    early = {id(it) for _, (members, _) in states for it in members.values()}
-    used = {key: it for key, it in graph.objects.items() if key in unfinished or key in unfinished.code or key in begun}
-    used = {key: it for key, it in used.items() if not early.isdisjoint(graph.leading_to({key}))}
-    others = [(used[key], _copied(state)) for key, state in unfinished.items() if state and key in used]
-    code = [(fill, used[key], _copied(state)) for key, (fill, state) in unfinished.code.items() if key in used]
-    classes = sorted((it for it in kind.__mro__ if id(it) in empty and id(it) in memo), key=lambda it: memo[id(it)][0])
+    waiting = (late | graph.leading_to({key for key, it in graph.objects.items() if _is_code(it)})) - for_hooks
+    parts = {key: {name: it for name, it in its.items() if id(it) not in waiting} for key, its in graph.others.items()}
+    for key, members in parts.items():
+        graph.link(key, members.values())
+    sent = [it for _, (members, _) in states for it in members.items()]
+    behind = graph.behind({id(it) for _, it in sent})
     # A container's later items are pickled from here. In a registry of classes, each would be inside the one before.
-    needed = used.keys() & _used_by_hooks([it for _, (sent, _) in states for it in sent.items()] + inherited, graph)
+    needed = _used_by_hooks(sent + inherited, graph) & (behind | graph.behind({id(it) for _, it in inherited} - late))
+    used = {key: graph.objects[key] for key in behind | needed}
+    others = [
+        (class_copies.fill_early, used[key], _copied((parts[key], unfinished[key][1]))) for key in used.keys() & parts
+    ]
+    code = [(fill, used[key], _copied(state)) for key, (fill, state) in unfinished.code.items() if key in used]
+    classes = sorted(memo[key] for key in written)
     tables = [_filling(it, classes, memo) for key, it in begun.items() if key in needed and not _is_code(it)]
-    return others + states, code + tables
+    # The innermost goes first, as it would have been finished first. What has no place is written anew.
+    rest = sorted((it for it in others + code + tables if id(it[1]) in memo), key=lambda it: -memo[id(it[1])][0])
+    return [_Step(class_copies.fill_early, *it) for it in states] + [_Step(*it) for it in rest]
 
 
 def _used_by_hooks(members: list[tuple[str, Any]], graph: _Graph) -> set[int]:
     """Returns what building or hashing an instance may use, by way of special members, and any that those name."""
-    found, newest = set[int](), {id(it) for name, it in members if name.startswith("__") and name not in _NEVER_RUN}
-    while newest:
+    found, names, known = set[int](), set[str](), members
+    while newest := {id(it) for name, it in known if _is_special(name) or name in names or names & _LOOKUPS} - found:
         found |= graph.behind(newest)
         functions = [it for key in found if type(it := graph.objects[key]) is FunctionType]
         names = {name for it in functions for name in _names_in(it.__code__)}
-        newest = {id(it) for name, it in members if name in names or names & _LOOKUPS} - found
+        known = members + [it for key in graph.others.keys() & found for it in graph.others[key].items()]
     return found
 
 
+def _is_special(name: str) -> bool:
+    return name.startswith("__") and name not in _NEVER_RUN
+
+
 def _names_in(code: CodeType) -> set[str]:
-    return set(code.co_names).union(*(_names_in(it) for it in code.co_consts if type(it) is CodeType))
+    names = {*code.co_names, *(it for it in code.co_consts if type(it) is str)}
+    return names.union(*(_names_in(it) for it in code.co_consts if type(it) is CodeType))
 
 
-def _filling(holder: Any, classes: list[type], memo: _Memo) -> tuple[Callable[..., object], object, object]:
+def _filling(
+    holder: Any, classes: list[tuple[int, object]], memo: _Memo
+) -> tuple[Callable[..., object], object, object]:
     """Returns the call that gives a container what the rest of the pickle will give it again."""
-    if type(holder) is list:
-        outermost = next((it for it in classes if memo[id(it)][0] > memo[id(holder)][0]), object)
-        return class_copies.lend_items, holder, (outermost, holder.copy())
-    if type(holder) in (dict, set):
-        return type(holder).update, holder, holder.copy()
+    if isinstance(holder, list | deque):
+        outermost = next((it for place, it in classes if place > memo[id(holder)][0]), object)
+        return class_copies.lend_items, holder, (outermost, list(holder))
+    if isinstance(holder, dict | set):
+        return type(holder).update, holder, dict(holder) if isinstance(holder, dict) else holder.copy()
+    if type(holder) is partial:
+        return _fill_partial, holder, (holder.func, holder.args, dict(holder.keywords), dict(vars(holder)))
     return attributes.assign, holder, attributes.of(holder)
+
+
+def _is_fillable(value: object) -> bool:
+    return _is_table(value) or _is_code(value) or _is_record(value) or type(value) is partial
+
+
+def _has_keys(value: object) -> bool:
+    """Whether filling it may hash an instance. If that were not ready, the pickle would later add it a second time."""
+    return issubclass(type(value), dict | set) and not all(_is_plain(it) or _is_code(it) for it in cast("Any", value))
+
+
+def _is_table(value: Any) -> bool:
+    """Whether its pickle only adds items to it, and runs no code of the program's to do so."""
+    if (kind := type(value)) in (dict, set, list, defaultdict, OrderedDict, deque):
+        return True
+    is_plain = issubclass(kind, dict | list) and _has_plain_state(kind) and not instances.may_lose_state(kind)
+    own = (name for it in kind.__mro__ if it.__module__ != "builtins" for name in vars(it))
+    return is_plain and _FILLERS.isdisjoint(own) and not attributes.of(value)
 
 
 def _is_record(value: Any) -> bool:
@@ -171,6 +231,10 @@ def _fill_cell(cell: CellType, state: tuple[None, dict[str, Any]]) -> None:
     cell.cell_contents = state[1]["cell_contents"]
 
 
+def _fill_partial(holder: Any, state: tuple[Any, ...]) -> None:
+    holder.__setstate__(state)
+
+
 def _independent(members: dict[str, Any], graph: _Graph, late: set[int]) -> dict[str, Any]:
     """Leaves out the members that are `late`, and those that would fail for want of one that is left out."""
     while names := {name for name, it in members.items() if id(it) in late}:
@@ -180,11 +244,15 @@ def _independent(members: dict[str, Any], graph: _Graph, late: set[int]) -> dict
 
 
 class _Graph:
-    """What some values lead to, as far as the `empty` classes and their instances. Objects go by their `id`."""
+    """What some values lead to, as far as the `empty` classes and their instances. Objects go by their `id`.
 
-    def __init__(self, values: list[Any], empty: set[int]) -> None:
+    The members of any other unfinished class are in the graph too, but it leads only to those that `link` is given.
+    """
+
+    def __init__(self, values: list[Any], empty: set[int], unfinished: dict[int, Any]) -> None:
         self.objects = {id(it): it for it in values}
         self.instances, self.functions = set[int](), list[FunctionType]()
+        self.others, self.instances_of_others = dict[int, dict[str, Any]](), set[int]()
         self._empty, self._holders = empty, defaultdict[int, list[int]](list)
         self._parts = defaultdict[int, list[int]](list)
         pending = list(self.objects.values())
@@ -194,12 +262,23 @@ class _Graph:
             elif id(each) not in empty and not _goes_by_name(each):
                 if type(each) is FunctionType:
                     self.functions.append(each)
-                for part in filter(gc.is_tracked, _parts_of(each)):  # The others hold only numbers and the like.
-                    self._holders[id(part)].append(id(each))
-                    self._parts[id(each)].append(id(part))
+                elif not unfinished.keys().isdisjoint(map(id, type(each).__mro__)):
+                    self.instances_of_others.add(id(each))
+                if id(each) in unfinished:
+                    self.others[id(each)], extras = unfinished[id(each)]
+                    self.link(id(each), parts := [*each.__bases__, *extras.values()])
+                    parts += self.others[id(each)].values()
+                else:  # What is not tracked holds only numbers and the like.
+                    self.link(id(each), parts := list(filter(gc.is_tracked, _parts_of(each))))
+                for part in parts:
                     if id(part) not in self.objects:
                         self.objects[id(part)] = part
                         pending.append(part)
+
+    def link(self, holder: int, parts: Iterable[object]) -> None:
+        for part in parts:
+            self._holders[id(part)].append(holder)
+            self._parts[holder].append(id(part))
 
     def leading_to(self, targets: set[int]) -> set[int]:
         return _reached(targets, self._holders)
@@ -209,7 +288,8 @@ class _Graph:
 
     def around_classes(self, memo: _Memo) -> dict[int, Any]:
         """Returns what the pickler is inside, in its order: whatever it began before an unfinished part."""
-        places: dict[int, float] = {key: memo[key][0] if key in memo else math.inf for key in self._empty}
+        classes = self._empty | self.others.keys()
+        places: dict[int, float] = {key: memo[key][0] if key in memo else math.inf for key in classes}
         pending = list(places)
         while pending:
             limit = places[key := pending.pop()]
@@ -219,7 +299,7 @@ class _Graph:
                 if places.get(holder, -1) < place <= limit:
                     places[holder] = place
                     pending.append(holder)
-        return {key: self.objects[key] for key in sorted((places.keys() & memo) - self._empty, key=places.__getitem__)}
+        return {key: self.objects[key] for key in sorted((places.keys() & memo) - classes, key=places.__getitem__)}
 
 
 def _reached(start: set[int], edges: dict[int, list[int]]) -> set[int]:
@@ -251,9 +331,11 @@ def _past_unready_hooks(kind: Any, reduced: Any) -> Any:
     """A class's author never meant its constants to be pickled, so its hooks may not bear an empty instance."""
     make, arguments, *rest = reduced
     state, items, pairs, set_state = (*rest, None, None, None, None)[:4]
+    if make is kind and any(_needs_more(it, len(arguments) + 1) for it in (kind.__new__, kind.__init__)):
+        return _make_natively, (kind, *arguments), *rest  # A base such as `Exception` knows only its own arguments.
     if make is not _NEW_OBJECT:
         return reduced
-    if type(kind.__new__) is FunctionType and _needs_more(kind.__new__, len(arguments)):
+    if _needs_more(kind.__new__, len(arguments)):
         make = _new_natively
     if state and set_state is None and _has_plain_state(kind):
         own = (state[0] or {}) | state[1] if type(state) is tuple else state
@@ -267,7 +349,9 @@ def _past_unready_hooks(kind: Any, reduced: Any) -> Any:
     return make, arguments, state, items, pairs, set_state
 
 
-def _needs_more(function: FunctionType, count: int) -> bool:
+def _needs_more(function: object, count: int) -> bool:
+    if type(function) is not FunctionType:
+        return False
     code, defaults, keywords = function.__code__, function.__defaults__ or (), function.__kwdefaults__ or {}
     return code.co_argcount - len(defaults) > count or code.co_kwonlyargcount > len(keywords)
 
@@ -284,6 +368,12 @@ def _is_plain(value: object) -> bool:
 def _new_natively(kind: Any, *arguments: Any) -> Any:
     base = next(it for it in kind.__mro__ if type(vars(it).get("__new__")) is type(object.__new__))
     return base.__new__(kind, *arguments)
+
+
+def _make_natively(kind: Any, *arguments: Any) -> Any:
+    base = next(it for it in kind.__mro__ if type(vars(it).get("__init__")) is type(object.__init__))
+    base.__init__(value := _new_natively(kind, *arguments), *arguments)
+    return value
 
 
 def _make_with(plain: dict[str, Any], make: Callable[..., Any], *arguments: Any) -> Any:

@@ -1,0 +1,48 @@
+"""A set of a script's constants finds nothing in a task, if `__hash__` reads a table that holds other classes, and
+methods of those use the set.
+
+Promise: V1, "A class that defines its own pickling is obeyed" (docs/ray.md, "What a value keeps").
+
+Cause: the table is unpickled with the whole of each class that has not been begun, so
+python/treadle/_serialization/early_members.py cannot send `__hash__` ahead of the instance.
+"""
+
+import sys
+
+import treadle
+
+
+class Recipe:
+    def units(self):
+        return METRIC
+
+
+class Shop:
+    def units(self):
+        return METRIC
+
+
+class Unit:
+    def is_metric(self):
+        return self in METRIC
+
+    def __hash__(self):
+        return len(KINDS)
+
+    def __eq__(self, other):
+        return isinstance(other, Unit)
+
+
+KINDS = [Recipe, Shop]
+METRIC = {Unit()}
+
+
+def check():
+    return Unit().is_metric()
+
+
+with treadle.init(num_cpus=1, object_store_memory=256 << 20):
+    if not treadle.get(treadle.remote(check).remote()):
+        print("BUG: the constant was hashed without __hash__")
+        sys.exit(1)
+print("ok: the set finds its member")
