@@ -354,6 +354,21 @@ def opened(path):
     return xr.open_dataset(path, engine="scipy")
 
 
+def decoded(path):
+    if not path.exists():
+        columns = {"v": np.zeros(4), "text": [*"abcd"], "date": dates(path), "flag": [True] * 4}
+        packing = {"v": {"dtype": "i2", "scale_factor": 0.1, "_FillValue": -1}}
+        dataset = xr.Dataset({name: ("x", cells) for name, cells in columns.items()})
+        dataset.to_netcdf(path, engine="scipy", encoding=packing)
+    return xr.open_dataset(path, engine="scipy")
+
+
+def sparse_of(dtype, _):
+    matrix = scipy.sparse.csr_matrix(np.ones((1, 4)))
+    matrix.data = matrix.data.astype(dtype)
+    return matrix
+
+
 def sparse(_):
     return scipy.sparse.csr_array(([1.0, 2.0, 3.0], [0, 1, 2], [0, 3]), (1, 4))
 
@@ -382,7 +397,10 @@ def masked(_):
         (labelled, lambda it: (it.sel(x="2020-01-02"), it.x.dt.year, it.attrs, it.encoding, repr(it))),
         (opened, lambda it: (it.v[:2].values, it.attrs)),
         (opened, lambda it: (it.v.values, it.load())),
+        (decoded, lambda it: [variable.values for variable in it.values()]),
         (sparse, lambda it: it.max()),
+        (functools.partial(sparse_of, np.float16), lambda it: it.data[0]),
+        (functools.partial(sparse_of, object), lambda it: it.data[0]),
         (masked, lambda it: it.filled()),
         (lambda _: labelled(_).chunk(2), lambda it: it.compute(scheduler="sync")),
     ],
@@ -407,6 +425,9 @@ def test_what_a_read_leaves_in_a_librarys_object_is_no_change(enabled, tmp_path,
         (opened, lambda it, at, cells: operator.setitem(it.v, at, cells)),
         (opened, lambda it, at, cells: operator.setitem(it.v.values, at, cells)),
         (opened, lambda it, at, cells: operator.setitem(it, str(at), ("y", cells))),
+        (decoded, lambda it, at, cells: operator.setitem(it.v, at, cells)),
+        (decoded, lambda it, at, cells: operator.setitem(it.v.values, at, cells)),
+        (functools.partial(sparse_of, np.float16), lambda it, _at, cells: setattr(it, "data", cells.repeat(2))),
         (lambda _: scipy.sparse.lil_array((1, 4)), lambda it, at, cells: operator.setitem(it, (0, *at), cells)),
         (lambda _: np.ma.array([None] * 4), operator.setitem),
         (lambda _: labelled(_).chunk(2), operator.setitem),

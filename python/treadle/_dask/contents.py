@@ -6,6 +6,14 @@ import copy
 import sys
 from typing import Any
 
+# Each caches or decodes its `array`, and has no cells of its own.
+_XARRAYS_WRAPPERS = {
+    "xarray.core.indexing": ("MemoryCachedArray", "CopyOnWriteArray"),
+    "xarray.coding.common": ("_ElementwiseFunctionArray",),
+    "xarray.coding.strings": ("StackedBytesArray",),
+    "xarray.coding.variables": ("BoolTypeArray", "NativeEndiannessArray"),
+}
+
 
 class Contents:
     """Describes objects, so that two descriptions of one have the same pickle unless something was written to it."""
@@ -27,9 +35,7 @@ class Contents:
         if _is(part, "numpy.ma", "MaskedArray"):
             return [part.data, sys.modules["numpy.ma"].getmaskarray(part)]
         if _is(part, "scipy.sparse", "sparray", "spmatrix"):
-            cells = part.tocoo(copy=True)
-            cells.sum_duplicates()  # A read may do this in place.
-            return [cells.shape, cells.data, cells.row.astype(int), cells.col.astype(int)]
+            return _entries_of(part)
         if _is(part, "dask.array", "Array"):
             return [part.name]  # A write gives it another.
         if _is(part, "xarray", "Dataset"):
@@ -59,8 +65,17 @@ def _fields_of(part: Any, but: str) -> list[Any]:
     return [value for name, value in vars(part).items() if name != but]
 
 
+def _entries_of(matrix: Any) -> list[Any] | None:
+    try:
+        cells = matrix.tocoo(copy=True)
+    except ValueError:  # A matrix can hold cells that SciPy does not convert, such as float16.
+        return None
+    cells.sum_duplicates()  # A read may do this in place.
+    return [cells.shape, cells.data, cells.row.astype(int), cells.col.astype(int)]
+
+
 def _is_only_in_a_file(variable: Any) -> bool:
     cells = variable._data
-    while _is(cells, "xarray.core.indexing", "MemoryCachedArray", "CopyOnWriteArray"):
+    while any(_is(cells, module, *classes) for module, classes in _XARRAYS_WRAPPERS.items()):
         cells = cells.array
     return _is(cells, "xarray.core.indexing", "LazilyIndexedArray", "LazilyVectorizedIndexedArray")
