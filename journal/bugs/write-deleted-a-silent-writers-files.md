@@ -25,8 +25,8 @@ it. Marking only after the commit would mend that, but lets a third write remove
 
 ## The cost
 
-One more listing of the output, and one more folder for each intent. A rerun that may not write in the first's intent,
-as another user's, now keeps its files.
+One more listing of the output, and one more folder for each intent. A rerun that may not write in the first's intent
+keeps its files. That, and an undo that spared everything, [doubled rows](guarded-commits-doubled-rows.md).
 
 ## The test
 

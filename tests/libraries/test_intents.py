@@ -148,6 +148,32 @@ def test_a_commit_that_fails_leaves_the_files_that_another_has_replaced(request,
     assert sorted(os.listdir(output)) == ["old-a", "old-b"]
 
 
+@pytest.mark.parametrize(
+    ("contents", "prefix", "names"),
+    [("c", "new", ["new-c"]), ("cd", "new", ["new-c", "new-d"]), ("ab", "old", ["old-a", "old-b"])],
+)
+def test_an_undo_outlasts_another_write_and_spares_its_files(connected, output, monkeypatch, contents, prefix, names):
+    def undo_late(*arguments):
+        names_after_writing(output, contents, prefix)
+        undo(*arguments)
+
+    undo = Staging._undo_unless_stopped
+    monkeypatch.setattr(Staging, "_undo_unless_stopped", undo_late)
+    with contextlib.suppress(InterruptedError), committing(output, "old"):
+        raise InterruptedError
+    assert sorted(os.listdir(output)) == names
+
+
+@pytest.mark.parametrize(("mode", "expected"), [(0o777, 0o022), (0o775, 0o020), (0o755, 0), (0o1777, 0)])
+def test_whoever_may_remove_a_commits_files_may_claim_its_intent(output, mode, expected):
+    output.mkdir()
+    output.chmod(mode)
+    intent = intents.Intent(hidden_path_in(str(output)) + INTENT_SUFFIX, authors.Author(*"abcde"), 1)
+    os.mkdir(intent.path, 0o755)
+    intents.declare(intent, [f"{output}/a"])
+    assert os.stat(intent.path).st_mode & 0o022 == expected
+
+
 def test_a_commit_takes_its_names_from_one_that_began_after_it(connected, output):
     with committing(output, "old"):
         later = intents.Intent(hidden_path_in(str(output)) + INTENT_SUFFIX, authors.this_process(), 2)

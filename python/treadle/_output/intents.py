@@ -20,7 +20,7 @@ from treadle._output.authors import Author
 from treadle._output.folder import INTENT_SUFFIX, is_hidden
 
 _FILES_IN_A_NAME = 14  # A name has at most 255 bytes.
-_GIVEN_UP = "given-up"
+_GIVEN_UP, _UNDOING = "given-up", "undoing"
 # An author that counts as ended may only be silent. It and a later write each leave a mark and then look for the
 # other's, so no file is both confirmed and removed.
 _FINISHED, _CLAIMED = "finished", "claimed"
@@ -32,12 +32,15 @@ class Intent(NamedTuple):
     total: int
     """How many files the whole write has, or 0 if it is under a checkpoint."""
     is_given_up: bool = False
+    is_being_undone: bool = False
 
 
 def declare(intent: Intent, targets: list[str]) -> None:
     digests = [_digest_of_name(target, os.path.dirname(intent.path)) for target in targets]
     for name in ["-".join((".by", str(intent.total), *intent.author)), *_names_of("files", digests)]:
         os.makedirs(os.path.join(intent.path, name), exist_ok=True)
+    with contextlib.suppress(OSError):  # Not every file system has modes.
+        _share_as_its_output(intent.path)
 
 
 def take_over(others: list[Intent], output: str, targets: list[str]) -> None:
@@ -65,7 +68,8 @@ def finish(path: str, added: list[str]) -> None:
     if _entries(path, _CLAIMED) or not (os.path.isdir(path) or all(map(os.path.lexists, added))):
         raise OSError(
             f"Another write to {os.path.dirname(path)} took this one for ended while it was silent, and may have "
-            "removed files that both have written. Check the output, and write again if rows are missing."
+            "removed files that both have written. Check the output, and write again if rows are missing. Rows may "
+            "also be there twice."
         )
 
 
@@ -74,12 +78,22 @@ def give_up(path: str) -> None:
     os.mkdir(os.path.join(path, f".{_GIVEN_UP}"))
 
 
+def begin_undo(path: str) -> None:
+    """Asks other writes to leave the intent, without which an undo cannot tell which files are still its own."""
+    _mark(path, _UNDOING)
+
+
+def end_undo(path: str) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        os.rmdir(os.path.join(path, f".{_UNDOING}"))
+
+
 def found_in(output: str) -> list[Intent]:
     paths = [
         os.path.join(output, name) for name in _names_in(output) if name.endswith(INTENT_SUFFIX) and is_hidden(name)
     ]
     return [
-        Intent(path, Author(*author), int(total), bool(_entries(path, _GIVEN_UP)))
+        Intent(path, Author(*author), int(total), bool(_entries(path, _GIVEN_UP)), bool(_entries(path, _UNDOING)))
         for path in paths
         for total, *author in _entries(path, "by")
     ]
@@ -102,6 +116,19 @@ def remove_repeated(left: list[str], targets: list[str]) -> None:
         if (os.path.dirname(path), content) in written:
             with contextlib.suppress(FileNotFoundError):
                 os.remove(path)
+
+
+def _share_as_its_output(path: str) -> None:
+    """Lets the users who may remove the commit's files mark its intent, as their rerun must."""
+    output = os.stat(os.path.dirname(path))
+    if output.st_mode & stat.S_ISVTX or not output.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+        return
+    with contextlib.suppress(OSError):
+        os.chown(path, -1, output.st_gid)
+    own = os.stat(path)
+    is_for_the_group = own.st_gid == output.st_gid or output.st_mode & stat.S_IWOTH
+    shared = stat.S_IRWXO | (stat.S_IRWXG if is_for_the_group else 0)
+    os.chmod(path, stat.S_IMODE(own.st_mode) | output.st_mode & shared)
 
 
 def _mark(path: str, kind: str) -> bool:

@@ -80,7 +80,7 @@ class Staging:
     def __exit__(self, error_type: object, *_error: object) -> None:
         with self._clean_ups:
             for folder, ended in self._cut_short.items() if error_type is None else ():
-                self._clean_ups.callback(self._withdraw, folder, [intent.path for intent in ended])
+                self._clean_ups.callback(self._withdraw, folder, [it.path for it in ended if not it.is_being_undone])
             for revoke in self._revocations.values():
                 self._clean_ups.callback(_if_possible, revoke)
         for sequel in self._sequels if error_type is None else ():
@@ -237,9 +237,14 @@ class Staging:
         except BaseException:
             for revoke in self._revocations.values():  # A task that is still running must add no more.
                 _if_possible(revoke)
+            if not has_checkpoint:
+                _if_possible(lambda: self._at(folder, intents.begin_undo, intent))
             _if_possible(lambda: self._at(folder, intents.give_up, intent))
             if not has_checkpoint:
-                _if_possible(lambda: self._undo_unless_stopped(folder, new, intent, is_declared))
+                try:
+                    _if_possible(lambda: self._undo_unless_stopped(folder, new, intent, is_declared))
+                finally:
+                    _if_possible(lambda: self._at(folder, intents.end_undo, intent))
             raise
         self._withdraw(folder, [intent])
 
@@ -257,7 +262,11 @@ class Staging:
         if folder not in self._cut_short:
             found = self._at(folder, intents.found_in, folder.path)
             has_ended = functools.cache(authors.Author.has_ended)  # Each answer may take a wait.
-            self._cut_short[folder] = [it for it in found if it.is_given_up or has_ended(it.author)]
+            self._cut_short[folder] = [
+                it._replace(is_being_undone=it.is_being_undone and not has_ended(it.author))
+                for it in found
+                if it.is_given_up or has_ended(it.author)
+            ]
         # A write of another number of files is no rerun, and may mean to add equal rows.
         if ended := [intent for intent in self._cut_short[folder] if intent.total == total]:
             left, parents = self._left.setdefault((folder, total), {}), set(map(posixpath.dirname, targets))

@@ -1,0 +1,33 @@
+# The guards of confirmed files doubled rows
+
+## How it showed
+
+A rerun gave 62 of 60 rows in two cases. Another job appended to the folder just before a failed commit's undo, or
+another user reran a killed commit. Found by a review of
+[the fix for a silent writer](write-deleted-a-silent-writers-files.md), with real drivers.
+
+## The cause
+
+Each write that succeeded withdrew every given-up intent, and an undo without its intent spares every file. And an
+intent was made under the umask, so another user could not claim it.
+
+## The fix
+
+A failed commit marks its intent while it is being undone, and other writes leave that intent unless its author has
+ended. Leaving every given-up intent of a living author was rejected: one whose undo had failed would outlast its rerun.
+An intent gets the output's group, and its rights for the group and for others, unless the output is sticky.
+
+**Still open:** a writer that was taken for ended loses its intent, so its undo removes nothing when it wakes. Removing
+its files anyway could delete those that the other write has confirmed under the same names. Doing so only for names with
+the write's own uuid should be safe, but was not tried. Rights that come from an ACL, from owning the output, or from a
+group that the first user is not in, are not passed on to the intent.
+
+## The cost
+
+One more folder during an undo, and up to four more system calls for each intent.
+
+## The test
+
+`test_an_undo_outlasts_another_write_and_spares_its_files` and
+`test_whoever_may_remove_a_commits_files_may_claim_its_intent` in `tests/libraries/test_intents.py`. The open case is
+`tests/known_issues/wrong/woken_writer_raises_and_leaves_doubled_rows.py`.
