@@ -167,8 +167,6 @@ impl Census {
         let records = || sightings().flat_map(|sighting| &sighting.records);
         let found = Set::from_iter(records().map(|it| it.id));
         let is_full_since = is_full_since(&self.sightings);
-        let lacks_success =
-            sightings().any(|it| it.has_succeeded) && records().all(|it| it.state != JobState::Succeeded);
         // A full history also drops the record of a running job, once a silent node has ceased to refresh it.
         // If a later start has replaced that job, it is the later one's record that decides.
         let may_be_running = |start: &Start| {
@@ -177,10 +175,23 @@ impl Census {
                 && !self.sightings.contains_key(&node)
                 && records().all(|it| it.started_at < start.at)
         };
-        lacks_success
+        self.lacks_success()
             || sightings()
                 .flat_map(|it| &it.starts)
                 .any(|it| !found.contains(&it.record) && (Some(it.at) > is_full_since || may_be_running(it)))
+    }
+
+    /// Whether the id is noted as having succeeded, and no record says so.
+    pub fn lacks_success(&self) -> bool {
+        let mut records = self.sightings.values().flat_map(|sighting| &sighting.records);
+        self.sightings.values().any(|it| it.has_succeeded) && records.all(|it| it.state != JobState::Succeeded)
+    }
+
+    /// Whether the last command of the id that is known to have succeeded was started before this one.
+    pub fn has_succeeded_only_before(&self, command: JobId) -> bool {
+        let starts = || self.sightings.values().flat_map(|sighting| &sighting.starts);
+        let last_success = starts().filter(|it| it.has_succeeded).map(|it| it.at).max();
+        last_success.is_some_and(|at| starts().any(|it| it.record == command && at < it.at))
     }
 
     /// A node that is not listed may only not be back yet after a restart, and its jobs may have succeeded after the others stopped.

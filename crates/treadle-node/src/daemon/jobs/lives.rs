@@ -282,8 +282,8 @@ fn next_step(census: &Census, watched: &Standby) -> Step {
     let is_lost = latest.is_some_and(|record| record.ending.error.is_some())
         || !census.sightings.values().any(|sighting| sighting.hears_suspect);
     match latest {
-        // The note of a success outlasts its record.
-        _ if census.sightings.values().any(|it| it.has_succeeded) => Step::Retire,
+        // The note of a success outlasts its record. But a life that was replaced leaves one too, and that ends no later life.
+        _ if census.lacks_success() && !census.has_succeeded_only_before(watched.id) => Step::Retire,
         _ if lives.values().any(has_taken_the_id) => Step::Retire,
         Some(record) if record.state.is_final() => Step::Retire,
         // The job has ended, and the history has had no room for its record.
