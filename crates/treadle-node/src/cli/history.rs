@@ -84,6 +84,7 @@ impl History {
         let is_earlier_try = |job: &JobView| {
             job.submission_id.as_deref() == Some(id_or_name)
                 && matches!(job.outcome, JobState::Failed | JobState::Stopped)
+                && !jobs.iter().any(|it| it.submission_id == job.submission_id && it.has_successful_life)
                 && has_succeeded()
         };
         let job = match with_id(&jobs, id_or_name) {
