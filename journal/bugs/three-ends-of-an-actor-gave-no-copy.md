@@ -15,18 +15,18 @@ what it inherited. A task's owner sees only the handles among its arguments.
 ## The fix
 
 The owner notes each copy that it could not ask for, and asks when the holder's silence is over. When the driver inherits a result, it copies
-those of the dead worker's tasks that were given one of that worker's actors, and what was made from them. Once a subtask or a call has returned refs to a task, a handle
-that it reads from any object counts as one that was found by name. The first version counted every handle from `get`. A task that had its handle inside
-an argument's object then needed a second copy, and `test_a_result_is_computed_again_from_an_input_that_has_an_actors_handle_inside` ran out of disk.
+those of the dead worker's tasks that were given one of that worker's actors, and what was made from them.
 
-**One case is open.** A task that passes a call's ref to a subtask never sees the handle inside, and for the subtask it is an argument.
-To count every handle in an input would give two copies at once to tasks whose owner does see the actor, and such copies have made a healthy job run out of disk.
+**The handle from a call's result is open.** Two attempts counted it as one that was found by name. Counting every handle from `get` made
+`test_a_result_is_computed_again_from_an_input_that_has_an_actors_handle_inside` run out of disk. Counting only those read after a call had returned refs
+closed two of three cases, but also changed jobs with default settings: a generator that had a `Queue` from a call kept an item that used to be freed, and
+`test_an_item_that_cannot_be_repeated_beside_its_running_generator_is_computed_afterwards` failed. That was undone, since the bug needs `copies=1` and gives an error.
 
 ## The cost
 
-A task with `copies=1` that uses a handle from a call's result needs room for two copies of its result.
+Those results take the room of one more copy.
 
 ## The test
 
-`item_gets_no_copy_if_its_actor_ends_during_a_pause.py`, `actor_that_dies_with_its_creator_gets_its_user_no_copy.py` and
-`actor_from_a_registry_gets_its_user_no_copy.py` in `tests/fixed_issues`, and the last two tests of `tests/faults/test_doubtful_reruns.py`.
+`item_gets_no_copy_if_its_actor_ends_during_a_pause.py` and `actor_that_dies_with_its_creator_gets_its_user_no_copy.py` in `tests/fixed_issues`, and the last
+test of `tests/faults/test_doubtful_reruns.py`. The test before it and `actor_from_a_registry_gets_its_user_no_copy.py` show what is open.

@@ -6,6 +6,7 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
+from pathlib import Path
 from typing import Literal
 
 import psutil
@@ -75,10 +76,15 @@ def victims_workers(context: FaultContext) -> Iterator[list[psutil.Process]]:
     On a busy machine, inspecting every process takes longer than the job does. So only the processes that are younger
     than the driver are inspected, and each of them only once.
     """
+    pid_max = int(Path("/proc/sys/kernel/pid_max").read_text())
+
+    def is_younger(pid: int) -> bool:
+        return 0 < (pid - context.run.process.pid) % pid_max < pid_max // 2  # Pids wrap round.
+
     seen: set[int] = set()
     workers: list[psutil.Process] = []
     while context.run.process.poll() is None:
-        for pid in [pid for pid in psutil.pids() if pid > context.run.process.pid and pid not in seen]:
+        for pid in [pid for pid in psutil.pids() if is_younger(pid) and pid not in seen]:
             seen.add(pid)
             with contextlib.suppress(psutil.NoSuchProcess):
                 process = psutil.Process(pid)

@@ -192,17 +192,8 @@ def test_a_result_that_only_passes_on_its_callers_ref_has_one_copy(fleet):
     assert treadle.get(get_after_restart(fleet, result)[1]) == [1]
 
 
-@pytest.mark.parametrize(
-    "way",
-    [
-        "a put",
-        "a method",
-        pytest.param(
-            "a subtask's input",
-            marks=pytest.mark.xfail(raises=AssertionError, strict=not OPEN_BUGS_MAY_PASS, reason="no use is noted"),
-        ),
-    ],
-)
+@pytest.mark.xfail(raises=AssertionError, strict=not OPEN_BUGS_MAY_PASS, reason="no use is noted")
+@pytest.mark.parametrize("way", ["a put", "a method", "a subtask's input"])
 def test_a_result_whose_task_had_the_handle_from_another_actor(fleet, way):
     class Registry:
         def __init__(self, actor):

@@ -1,6 +1,7 @@
 """A deterministic result is still there when its copies are gone, even where its rerun is hardest to provide for."""
 
 import contextlib
+import hashlib
 import os
 import random
 
@@ -11,6 +12,7 @@ from support import KIB, MIB, ON_RAY, OPEN_BUGS_MAY_PASS, eventually
 from support.needs import need
 from support.processes import is_gone
 from support.tasks import Keeper
+from treadle._serialization.pickling import pickle_parts
 from treadle.exceptions import ObjectLostError, OutOfDiskError
 
 if ON_RAY:
@@ -125,7 +127,6 @@ def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart(log, l
         pass
 
     def link_each_to_three_others():
-        log.add()
         # The gaps stand for what earlier tasks have left in the worker's memory.
         spaced = [(Token(), [Token() for _ in range(os.urandom(1)[0])]) for _ in range(2000)]
         tokens, shuffler, links = [token for token, _ in spaced], random.Random(1), set()
@@ -133,7 +134,9 @@ def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart(log, l
             shuffler.shuffle(tokens)
             pairs = set(map(frozenset, zip(tokens[::2], tokens[1::2], strict=True)))
             links |= pairs if links.isdisjoint(pairs) else set()
-        return links, bytes(300 * KIB)
+        result = links, bytes(300 * KIB)
+        log.add(hashlib.sha256(b"".join(pickle_parts(result, None, "result"))).hexdigest())
+        return result
 
     with Fleet() as fleet:
         [home], [doomed] = fleet.start(), fleet.start(resources="work=1")
@@ -144,4 +147,5 @@ def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart(log, l
             eventually(lambda: len(treadle.nodes()) == 3)
             fleet.kill(*[doomed, home][:lost])
             assert len(get_eventually(result)[0]) == 3000
-            assert len(log.lines()) == 1, "a rerun has other bytes, and must not be accepted"
+            # A rerun can have the same bytes by chance.
+            assert log.lines()[-1] == log.lines()[0], "a rerun that has other bytes must not be accepted"

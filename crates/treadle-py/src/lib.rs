@@ -75,8 +75,8 @@ mod _native {
     use crate::refs::pieces::Merged;
     #[pymodule_export]
     use crate::refs::{
-        ObjectRef, lazy::LazyRefs, name_of_ref, note_unpickled_actor, own_ref_if_alive, ref_named, restore_items,
-        restore_ref, streamed::Streamed,
+        ObjectRef, lazy::LazyRefs, name_of_ref, own_ref_if_alive, ref_named, restore_items, restore_ref,
+        streamed::Streamed,
     };
     #[pymodule_export]
     use crate::session::connect::{

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any, Generic, Literal, TypeVar, Unpack
 
 from treadle import _live_handles, _options
-from treadle._native import ObjectRef, mark_actor, note_unpickled_actor
+from treadle._native import ObjectRef, mark_actor
 from treadle._options import MethodOptions, Options
 from treadle._submission import templates
 from treadle._submission.actor_interface import Interface
@@ -36,10 +36,6 @@ class ActorMethod(Submitter[Callable[..., Any], Any]):
     def __getstate__(self) -> dict[str, Any]:
         mark_actor(self._actor)
         return super().__getstate__()
-
-    def __setstate__(self, state: dict[str, Any]) -> None:
-        vars(self).update(state)
-        note_unpickled_actor(self._actor)
 
     def _prepare(self) -> Callable[..., Any]:
         return Interface.decode(self._interface).submitter(self._actor, self._name, self._options)
@@ -76,7 +72,7 @@ class ActorHandle(Generic[T_co]):
 
     def __reduce__(self) -> tuple[Any, ...]:
         mark_actor(self._treadle_ref)
-        return _restore_handle, (self._treadle_ref, self._treadle_interface)
+        return ActorHandle, (self._treadle_ref, self._treadle_interface)
 
     def _treadle_describe(self) -> object:
         """What stands for this in a named run. The interface has a random id, and the ref's key covers the class."""
@@ -90,8 +86,3 @@ class ActorHandle(Generic[T_co]):
 
     def __repr__(self) -> str:
         return f"Actor({Interface.decode(self._treadle_interface).class_name}, {self._actor_id.hex()})"
-
-
-def _restore_handle(actor: ObjectRef[Any], interface: bytes) -> ActorHandle[Any]:
-    note_unpickled_actor(actor)
-    return ActorHandle(actor, interface)

@@ -94,14 +94,6 @@ impl Owner {
         }
     }
 
-    /// A handle has been read from a value that is no argument. Unless the task has had refs from its own subtasks or calls,
-    /// its arguments have led to that value, and so its owner knows of the actor.
-    pub fn note_handle_in_value(&mut self, actor: RecordId) {
-        if self.worker.has_received_refs() {
-            self.objects.mark_found_by_name(actor);
-        }
-    }
-
     /// A ref that was pickled by hand has been acquired. If it is an actor's, the pickle has served as that actor's name.
     pub fn note_unpickled_by_hand(&mut self, record: RecordId) {
         self.objects.mark_found_by_name(record);

@@ -300,9 +300,6 @@ impl Owner {
             }
             let (attempt_id, cause) = (report.attempt_id, report.exception().and_then(|it| stored_cause_in(it)));
             self.progress_reporter.profiler.on_report(ctx, tasks, node, &report);
-            if report.has_refs_inside() {
-                self.worker.note_received_refs();
-            }
             // The running task may read the refs that its subtask has made, and will not hear what their own tasks have met.
             if !ctx.is_driver()
                 && report.may_not_repeat()

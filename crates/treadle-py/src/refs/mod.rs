@@ -12,7 +12,7 @@ pub mod pieces;
 mod shared_counts;
 pub mod streamed;
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{RefCell, RefMut};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
@@ -275,26 +275,6 @@ impl ObjectRef {
 thread_local! {
     /// The refs that this thread has pickled inside the innermost call of [`collect_pickled`], if there is one.
     static COLLECTED: RefCell<Option<Vec<Py<ObjectRef>>>> = const { RefCell::new(None) };
-    static IS_DECODING_TASK: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Runs `decode` on a task's function or arguments. The task's owner knows of the handles in those.
-pub fn as_given_to_task<T>(decode: impl FnOnce() -> T) -> T {
-    let outer = IS_DECODING_TASK.replace(true);
-    let result = decode();
-    IS_DECODING_TASK.set(outer);
-    result
-}
-
-/// A handle to this actor has been unpickled. Does nothing once the ref's session has ended.
-#[pyfunction]
-pub fn note_unpickled_actor(actor: &ObjectRef) {
-    if !IS_DECODING_TASK.get()
-        && let Ok((object, session)) = actor.locate()
-        && session.is_worker
-    {
-        _ = session.with(|owner| owner.note_handle_in_value(object.record));
-    }
 }
 
 /// Runs `pickle`, and returns its result with the refs that it pickled. Calls may be nested.

@@ -108,7 +108,7 @@ static CACHE: LazyLock<Mutex<Cache>> = LazyLock::new(Mutex::default);
 fn unpickle<'py>(py: Python<'py>, session: &Session, code: Bytes) -> PyResult<(VerifiedPiece, Bound<'py, PyAny>)> {
     let code = VerifiedPiece::new(py, code);
     let code = code.ok_or_else(|| Problem::Corrupt.error("The function was damaged on its way. Define it again."))?;
-    let object = refs::as_given_to_task(|| code.decode(py, session))?;
+    let object = code.decode(py, session)?;
     Ok((code, object))
 }
 

@@ -139,8 +139,6 @@ struct RunningTask {
     item_window: ItemWindow,
     error_item: Option<ErrorItem>,
     caveats: Option<Box<Caveats>>,
-    /// Whether a subtask or a call has returned refs, which may lead to handles that the task's owner knows nothing of.
-    has_received_refs: bool,
     /// As in [`Template`].
     refused_nodes: BTreeSet<NodeId>,
     effect: Option<SideEffect>,
@@ -496,7 +494,6 @@ impl Worker {
             yielded_items: 0,
             error_item: None,
             caveats: None,
-            has_received_refs: false,
             refused_nodes: template.refused_nodes.clone(),
             effect: (!template.watches_effects()).then_some(SideEffect::Unknown),
             usage,
@@ -587,14 +584,6 @@ impl Worker {
             caveats.may_not_repeat |= more.may_not_repeat;
             caveats.refused_nodes.extend(&more.refused_nodes);
         }
-    }
-
-    pub fn note_received_refs(&mut self) {
-        self.running.values_mut().for_each(|running| running.has_received_refs = true);
-    }
-
-    pub fn has_received_refs(&self) -> bool {
-        self.running.values().any(|running| running.has_received_refs)
     }
 
     pub fn note_unrepeatable(&mut self) {

@@ -168,11 +168,6 @@ impl AttemptReport {
         Self { attempt_id, result, took, at, borrower, calls_kept, error_item, usage, caveats }
     }
 
-    pub(crate) fn has_refs_inside(&self) -> bool {
-        let AttemptResult::Succeeded(TaskOutput { nested, .. }) = &self.result else { return false };
-        nested.iter().any(|it| !it.by_piece.is_empty())
-    }
-
     /// Whether a rerun cannot be counted on for this result. The refs that a run creates have other ids in each rerun.
     pub(crate) fn may_not_repeat(&self) -> bool {
         let AttemptResult::Succeeded(TaskOutput { nested, .. }) = &self.result else { return false };

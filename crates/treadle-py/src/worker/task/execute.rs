@@ -19,7 +19,7 @@ use crate::cancellation::interruption;
 use crate::clock;
 use crate::convert::amounts;
 use crate::hooks::Problem;
-use crate::refs::{ObjectRef, as_given_to_task};
+use crate::refs::ObjectRef;
 use crate::session::waiting::{Poll, SlotPolicy};
 use crate::sync::lock;
 use crate::values::arguments::{self, Call};
@@ -50,9 +50,7 @@ impl Task {
         }
         lock(&self.rerun_notes).received = arguments::rerun_note(&row);
         let open_stream = |batch, rest| UnreadInputs::open_stream(slf, batch, rest);
-        as_given_to_task(|| {
-            arguments::decode(py, &self.session, &row, inputs, self.template.streams_inputs_from, open_stream)
-        })
+        arguments::decode(py, &self.session, &row, inputs, self.template.streams_inputs_from, open_stream)
     }
 
     /// Verifies the inputs' checksums, and reads the inputs again if one fails. Returns `None` if they keep failing.
