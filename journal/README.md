@@ -270,6 +270,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [second-pass-of-fixes](runs/second-pass-of-fixes.md) | Finds in the store and the operator's tools, the fixes that were undone, which tests changed, and the costs. |
 | [third-pass-of-fixes](runs/third-pass-of-fixes.md) | Finds in values, backups and upgrades, the heartbeats, which tests changed, and the costs. |
 | [fourth-pass-of-fixes](runs/fourth-pass-of-fixes.md) | Finds in classes, Dask and ids, which tests changed, and the costs. |
+| [fifth-pass-of-fixes](runs/fifth-pass-of-fixes.md) | Finds in commits, classes, ids and the ends of actors, the fixes that were undone, and the costs. |
 | [unreleased-work](unreleased-work.md) | What became of commit 7be861fa, whose features were not released. |
 
 These entries are about that unreleased commit: [detached-actors](detached-actors.md),

@@ -15,19 +15,19 @@ intent was made under the umask, so another user could not claim it.
 
 A failed commit marks its intent while it is being undone, and other writes leave that intent unless its author has
 ended. Leaving every given-up intent of a living author was rejected: one whose undo had failed would outlast its rerun.
-An intent gets the output's group, and its rights for the group and for others, unless the output is sticky.
+
+Giving the intent the output's group and mode was tried for the other user, and undone. It followed a link that replaced the intent, and so opened
+a private folder, and it took an ACL's mask for the group's rights. Doubled rows are the lesser harm, so that case is open.
 
 **Still open:** a writer that was taken for ended loses its intent, so its undo removes nothing when it wakes. Removing
 its files anyway could delete those that the other write has confirmed under the same names. Doing so only for names with
-the write's own uuid should be safe, but was not tried. Rights that come from an ACL, from owning the output, or from a
-group that the first user is not in, are not passed on to the intent.
+the write's own uuid should be safe, but was not tried.
 
 ## The cost
 
-One more folder during an undo, and up to four more system calls for each intent.
+One more folder during an undo.
 
 ## The test
 
-`test_an_undo_outlasts_another_write_and_spares_its_files` and
-`test_whoever_may_remove_a_commits_files_may_claim_its_intent` in `tests/libraries/test_intents.py`. The open case is
+`test_an_undo_outlasts_another_write_and_spares_its_files` in `tests/libraries/test_intents.py`. The open case is
 `tests/known_issues/wrong/woken_writer_raises_and_leaves_doubled_rows.py`.

@@ -164,14 +164,24 @@ def test_an_undo_outlasts_another_write_and_spares_its_files(connected, output, 
     assert sorted(os.listdir(output)) == names
 
 
-@pytest.mark.parametrize(("mode", "expected"), [(0o777, 0o022), (0o775, 0o020), (0o755, 0), (0o1777, 0)])
-def test_whoever_may_remove_a_commits_files_may_claim_its_intent(output, mode, expected):
-    output.mkdir()
-    output.chmod(mode)
-    intent = intents.Intent(hidden_path_in(str(output)) + INTENT_SUFFIX, authors.Author(*"abcde"), 1)
-    os.mkdir(intent.path, 0o755)
-    intents.declare(intent, [f"{output}/a"])
-    assert os.stat(intent.path).st_mode & 0o022 == expected
+@pytest.mark.parametrize("prefix", ["old", "new"])
+def test_no_write_confirms_a_name_that_an_undo_is_removing(connected, output, monkeypatch, prefix):
+    def choose_and_stall(*arguments):
+        chosen = choose(*arguments)
+        try:
+            confirmed.extend(name for name in names_after_writing(output, "cd", "new") if name.startswith("new"))
+            confirmed.extend(name for name in names_after_writing(output, "ae", prefix) if name.startswith(prefix))
+        except OSError as error:
+            errors.append(str(error))
+        return chosen
+
+    choose, confirmed, errors = intents.choose_for_removal, [], []
+    monkeypatch.setattr(intents, "choose_for_removal", choose_and_stall)
+    monkeypatch.setattr("treadle._output.staging._TIME_FOR_AN_UNDO_S", 0.5)
+    with contextlib.suppress(InterruptedError), committing(output, "old"):
+        raise InterruptedError
+    assert {"new-c", "new-d"} <= set(confirmed) <= set(os.listdir(output))
+    assert ["still removing" in error for error in errors] == [True] * (prefix == "old")
 
 
 def test_a_commit_takes_its_names_from_one_that_began_after_it(connected, output):

@@ -20,7 +20,7 @@ from treadle._output.authors import Author
 from treadle._output.folder import INTENT_SUFFIX, is_hidden
 
 _FILES_IN_A_NAME = 14  # A name has at most 255 bytes.
-_GIVEN_UP, _UNDOING = "given-up", "undoing"
+_GIVEN_UP, _UNDOING, _REMOVING = "given-up", "undoing", "removing"
 # An author that counts as ended may only be silent. It and a later write each leave a mark and then look for the
 # other's, so no file is both confirmed and removed.
 _FINISHED, _CLAIMED = "finished", "claimed"
@@ -39,8 +39,6 @@ def declare(intent: Intent, targets: list[str]) -> None:
     digests = [_digest_of_name(target, os.path.dirname(intent.path)) for target in targets]
     for name in ["-".join((".by", str(intent.total), *intent.author)), *_names_of("files", digests)]:
         os.makedirs(os.path.join(intent.path, name), exist_ok=True)
-    with contextlib.suppress(OSError):  # Not every file system has modes.
-        _share_as_its_output(intent.path)
 
 
 def take_over(others: list[Intent], output: str, targets: list[str]) -> None:
@@ -54,8 +52,16 @@ def take_over(others: list[Intent], output: str, targets: list[str]) -> None:
             permits.revoke([intent.path])
 
 
-def not_taken(path: str, targets: list[str]) -> list[str]:
+def removers_of(output: str, targets: list[str]) -> list[Author]:
+    """Returns those who may have chosen one of these names for removal before it was taken over from them."""
+    ours = {_digest_of_name(target, output) for target in targets}
+    removing = [intent for intent in found_in(output) if _entries(intent.path, _REMOVING)]
+    return [it.author for it in removing if not all(map(ours.isdisjoint, _entries(it.path, "files")))]
+
+
+def choose_for_removal(path: str, targets: list[str]) -> list[str]:
     """Returns the names that no other write has taken over from this intent, or none if it has been removed."""
+    _mark(path, _REMOVING)  # A write that takes a name after this sees the mark, and waits.
     taken = set[str]().union(*_entries(path, "taken"))
     kept = [target for target in targets if _digest_of_name(target, os.path.dirname(path)) not in taken]
     return kept if os.path.isdir(path) else []
@@ -84,8 +90,9 @@ def begin_undo(path: str) -> None:
 
 
 def end_undo(path: str) -> None:
-    with contextlib.suppress(FileNotFoundError):
-        os.rmdir(os.path.join(path, f".{_UNDOING}"))
+    for kind in _REMOVING, _UNDOING:
+        with contextlib.suppress(FileNotFoundError):
+            os.rmdir(os.path.join(path, f".{kind}"))
 
 
 def found_in(output: str) -> list[Intent]:
@@ -116,19 +123,6 @@ def remove_repeated(left: list[str], targets: list[str]) -> None:
         if (os.path.dirname(path), content) in written:
             with contextlib.suppress(FileNotFoundError):
                 os.remove(path)
-
-
-def _share_as_its_output(path: str) -> None:
-    """Lets the users who may remove the commit's files mark its intent, as their rerun must."""
-    output = os.stat(os.path.dirname(path))
-    if output.st_mode & stat.S_ISVTX or not output.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
-        return
-    with contextlib.suppress(OSError):
-        os.chown(path, -1, output.st_gid)
-    own = os.stat(path)
-    is_for_the_group = own.st_gid == output.st_gid or output.st_mode & stat.S_IWOTH
-    shared = stat.S_IRWXO | (stat.S_IRWXG if is_for_the_group else 0)
-    os.chmod(path, stat.S_IMODE(own.st_mode) | output.st_mode & shared)
 
 
 def _mark(path: str, kind: str) -> bool:

@@ -6,6 +6,7 @@ import contextlib
 import functools
 import os
 import posixpath
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +28,7 @@ from treadle.exceptions import RayError, UnsupportedError
 
 # Each other write to a folder may take the sign of a look for a permit, and remove it.
 _LOOKS = 8
+_TIME_FOR_AN_UNDO_S = 20.0
 # A shelved batch is in this process's memory while it is committed.
 _SHELVED_BYTES_AT_ONCE = 128 << 20
 
@@ -223,6 +225,8 @@ class Staging:
         if folder not in self._earlier_intents:
             self._earlier_intents[folder] = self._at(folder, intents.found_in, folder.path)
         self._take_over(folder, self._earlier_intents[folder], targets)
+        if self._earlier_intents[folder] and self._await_undos(folder, targets):
+            new = self._at(folder, _missing, targets)
         is_declared = False
         try:
             with contextlib.suppress(OSError, RayError):
@@ -252,10 +256,23 @@ class Staging:
         if others:
             self._at(folder, intents.take_over, others, folder.path, targets)
 
+    def _await_undos(self, folder: Folder, targets: list[str]) -> bool:
+        """Returns whether it had to wait for a failed write that was removing files of these names."""
+        deadline, has_waited = time.monotonic() + _TIME_FOR_AN_UNDO_S, False
+        while not all(author.has_ended() for author in self._at(folder, intents.removers_of, folder.path, targets)):
+            if time.monotonic() > deadline:
+                raise OSError(
+                    f"A failed write to {folder.path} is still removing files that have the names of this write's. "
+                    "Let its process go on, or kill it, and write again."
+                )
+            has_waited = True
+            time.sleep(0.2)
+        return has_waited
+
     def _undo_unless_stopped(self, folder: Folder, paths: list[str], intent: str, is_declared: bool) -> None:
         # This raises in a job that has been stopped, whose successor may have written the same names.
         treadle.get(self._errands.start(int))
-        self._at(folder, _remove, self._at(folder, intents.not_taken, intent, paths) if is_declared else paths)
+        self._at(folder, _remove, self._at(folder, intents.choose_for_removal, intent, paths) if is_declared else paths)
         self._withdraw(folder, [intent])
 
     def _remove_repeated(self, folder: Folder, targets: list[str], total: int) -> None:
