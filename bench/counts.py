@@ -133,6 +133,12 @@ def tracing(pids: list[int], *options: str) -> Iterator[list[Calls]]:
         sys.exit("strace saw no call")
 
 
+def calls_for_pieces(thread: Calls) -> Calls:
+    """A thread that spills looks at the free memory for each file, so none of its calls is made by the clock."""
+    spills = any("write" in call and "/spill/" in arguments for call, arguments, _ in thread)
+    return thread if spills else [it for it in thread if not BY_THE_CLOCK.search(it[1])]
+
+
 def measure(case: Case) -> dict[str, float]:
     with local.cluster(NODES, f"--object-store-memory={case.store}") as address, treadle.init(address=address):
         _, calls_before = run(case)
@@ -143,7 +149,7 @@ def measure(case: Case) -> dict[str, float]:
         with tracing(pids, "--follow-forks", "--decode-fds=path,socket", f"--trace={COPYING},{OTHERS}") as threads:
             size, calls = run(case)
         seconds = time.monotonic() - began
-    for_pieces = [it for thread in threads for it in thread if not BY_THE_CLOCK.search(it[1])]
+    for_pieces = [it for thread in threads for it in calls_for_pieces(thread)]
     copied = sum(int(result, 0) for call, _, result in for_pieces if call in COPYING.split(","))
     pieces = case.maps * case.reduces
     assert size == sum(sum(map(len, case.make(case.reduces, index))) for index in range(case.maps))

@@ -25,6 +25,7 @@ a documented `AmbiguousPutError` for which the checker has no rule.
 - The promise and the tests that the fourth pass listed as weaker are [restored](../bugs/fixes-weakened-promises.md). A task that runs twice for lack of room is an expected failure.
 - The script of a slow disk asked for 19 results where 18 fit, and now asks for 18. Its control no longer has reads of 3 s, which is weaker: that failure has a line in the README and no test.
 - [Two fault tests that could fail by chance](../bugs/two-fault-tests-could-fail-by-chance.md) changed. An independent reading found them as strict.
+- The [count of system calls](../bugs/counts-failed-on-an-idle-machine.md) moves a spilling thread's looks at memory from one limit to the other. No limit was raised.
 - Two tests of a dropped actor in a removed group are expected failures that are never strict. One of them is new.
 
 ## The costs

@@ -24,7 +24,7 @@ LIMITS = {
     "pandas": {"system_calls": 0.95, "bytes_copied": 7_200, "python_calls": 65},
 }
 # A busy machine stretches a run, so the calls that a node makes by the clock are limited by the second.
-MOST_CLOCK_CALLS_PER_S = dict.fromkeys(LIMITS, 2_000) | {"spilled": 5_000, "bytes": 3_000}
+MOST_CLOCK_CALLS_PER_S = dict.fromkeys(LIMITS, 2_000) | {"spilled": 3_000, "bytes": 3_000}
 
 
 def counts_of(case):

@@ -3,6 +3,7 @@
 //! left.
 
 use std::fs;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 const LEAST_AVAILABLE_PERCENT: u64 = 10;
@@ -129,8 +130,11 @@ pub fn field(text: &str, name: &str) -> Option<u64> {
     lines.find_map(|mut words| if words.next()? == name { words.next()?.parse().ok() } else { None })
 }
 
+/// These files report no size, so `fs::read_to_string` would ask for it in vain, and then read them in small steps.
 fn read(path: PathBuf) -> String {
-    fs::read_to_string(path).unwrap_or_default()
+    let mut text = String::with_capacity(8 << 10);
+    let outcome = fs::File::open(path).and_then(|file| file.take(u64::MAX).read_to_string(&mut text));
+    outcome.map(|_| text).unwrap_or_default()
 }
 
 #[cfg(test)]

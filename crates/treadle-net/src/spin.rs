@@ -3,6 +3,7 @@
 //! measurements.
 
 use std::fs;
+use std::io::Read;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -46,8 +47,10 @@ impl Spin {
 /// Whether the whole machine has at most half as many runnable threads as there are cores that this process may use.
 fn cores_are_idle() -> bool {
     static CORES: LazyLock<usize> = LazyLock::new(crate::cores);
-    let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-    runnable_threads(&load).is_some_and(|runnable| runnable <= *CORES / 2)
+    // One read gets the whole line. Reading to the end would take five system calls instead of three.
+    let mut line = [0; 128];
+    let length = fs::File::open("/proc/loadavg").and_then(|mut file| file.read(&mut line)).unwrap_or(0);
+    runnable_threads(&String::from_utf8_lossy(&line[..length])).is_some_and(|runnable| runnable <= *CORES / 2)
 }
 
 fn runnable_threads(load: &str) -> Option<usize> {
