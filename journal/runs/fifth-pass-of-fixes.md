@@ -15,7 +15,7 @@ This pass began at 19b58a75, which had failed CI because [a drain gave up on a s
 | The first repairs | 4 | Two are fixed. A woken writer and another user's rerun still double rows. |
 | The second repairs | 3 | Two holes went with the change that made them. A paused undo's deletion is narrowed. |
 
-The last rewrite of the pickling of classes, and the wait for an undo, had no independent trial.
+The last rewrite of the pickling of classes had no independent trial. The wait for an undo was only read, which gave two more known issues.
 
 The fourth pass's two record checks had 17 violations. Two were the needless error above, 14 were a silent generator, which is a known issue, and one was
 a documented `AmbiguousPutError` for which the checker has no rule.
@@ -26,6 +26,7 @@ a documented `AmbiguousPutError` for which the checker has no rule.
 - The script of a slow disk asked for 19 results where 18 fit, and now asks for 18. Its control no longer has reads of 3 s, which is weaker: that failure has a line in the README and no test.
 - [Two fault tests that could fail by chance](../bugs/two-fault-tests-could-fail-by-chance.md) changed. An independent reading found them as strict.
 - The [count of system calls](../bugs/counts-failed-on-an-idle-machine.md) moves a spilling thread's looks at memory from one limit to the other. No limit was raised.
+  Periodic calls are still limited only by the second, which is looser than at 9677b56d on a slow run.
 - Two tests of a dropped actor in a removed group are expected failures that are never strict. One of them is new.
 
 ## The costs

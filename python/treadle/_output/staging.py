@@ -263,7 +263,8 @@ class Staging:
             if time.monotonic() > deadline:
                 raise OSError(
                     f"A failed write to {folder.path} is still removing files that have the names of this write's. "
-                    "Let its process go on, or kill it, and write again."
+                    "Let its process go on, or kill it, and write again. If it is gone already, delete the hidden "
+                    f"folder there whose name ends in {INTENT_SUFFIX}."
                 )
             has_waited = True
             time.sleep(0.2)
