@@ -46,4 +46,11 @@ a documented `AmbiguousPutError` for which the checker has no rule.
 | Round trips of a task a second | 1,956 | 1,685 |
 | Round trips of an actor's call a second | 2,182 | 2,178 |
 
+## The runs
+
+At ef326514 the libraries' checks passed, as did 333 of the 334 cases that were known at 9677b56d. The other is a known issue: a worker's task with a large argument.
+
+CI failed there in one test, `test_a_task_runs_again_however_it_has_learned_of_what_the_run_changed`: a task that should have been adopted ran again, and gave
+the right answer. That is not traced. No library or system file had changed at the time, and 463 more runs passed, 400 of them 60 at once. The test is unchanged.
+
 No clean run is claimed.
