@@ -17,7 +17,7 @@ from treadle.cluster_utils import Cluster
 def live(address: str, size: int, is_first: bool) -> None:
     started, cpu_started = time.perf_counter(), time.process_time()
     treadle.init(address, resume="adoption")
-    cut = treadle.remote(num_returns=size)(lambda _row: [None] * size)
+    cut = treadle.remote(num_returns=size, resume=True)(lambda _row: [None] * size)
     rows = [cut.remote(row) for row in range(size)]
     treadle.wait([row[0] for row in rows], num_returns=size, fetch_local=False)
     figures = {"wall_s": time.perf_counter() - started, "driver_cpu_s": time.process_time() - cpu_started}

@@ -39,6 +39,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [lineage-budgets](lineage-budgets.md) | Lineage has budgets, and a result gets a further copy before its task is cut. | Dropped batches filled a disk, and a job was refused at 1.6 million tasks. |
 | [owner-death](owner-death.md) | One process owns each record, and pending records die with it. Partly replaced. | No rival was built. |
 | [resume](resume.md) | A later life of a named run adopts a result only if its call and its inputs are the same. | Adopting 10,000 maps of 10,000 returns takes 0.3 s. |
+| [resume-marks](resume-marks.md) | Only the tasks that the user has marked are adopted. | Six wrong answers and 2,000 lines went with the watcher. |
 | [inheritance](inheritance.md) | The driver inherits the saved objects of a dead worker. | One kill failed 14 of 17 runs before. |
 | [repair-by-holders](repair-by-holders.md) | Nodes replace lost replicas without the owner. | With the driver paused, two kills lost 185 of 500 objects before, and none after. |
 | [waves](waves.md) | Repair begins at suspicion, and a rerun stores only the stripes that were lost. | With a machine replaced every 10 s, a job of 40 s takes 45 s, and never used to end. |
@@ -70,7 +71,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [one-deadline](one-deadline.md) | A waiter is told 20 s after its source was last good. | 8 s of detection and 22 s of rerun missed the promise of 30 s. |
 | [chained-silences](chained-silences.md) | A move, a pause or a hand-off does not restart a deadline. | Staged waiters were told after up to 34.5 s. |
 | [read-deadlines](read-deadlines.md) | A deadline belongs to the obstacle, not to each waiter. Replaced. | Queued tasks were told after 18.3 s, and not up to 58.1 s. |
-| [watching-effects](watching-effects.md) | A seccomp filter tells whether an attempt changed a file. | It has 0.2% of the main job's CPU time. |
+| [watching-effects](watching-effects.md) | Replaced by resume-marks: a seccomp filter told whether an attempt changed a file. | It has 0.2% of the main job's CPU time. |
 | [early-backups](early-backups.md) | A backup that can have no effects is still not safe by default. | 10 of 10 such backups returned half of a file. |
 | [patience](patience.md) | A job may ask its waiters to sit out errors that are not final. | Losing two machines of 30 ended a plain script. |
 | [transient-losses](transient-losses.md) | A loss that may be temporary is never a task's result. | A job survives a driver's pause of 60 s. One of 20 s used to fail it. |

@@ -31,7 +31,8 @@ one column.
 
 **`a_list += refs`** was the trap. Python asks the right operand's `__radd__` before it lets a list extend itself, so with that method the name is bound to a
 new list, and the old one's aliases miss the refs. Without it, `sum(rows, [])` raises. `UserList` and NumPy's arrays both have the first fault.
-The method now declines if its caller's current instruction is `+=`. `operator.iadd(a_list, refs)` still returns the right list without changing `a_list`.
+Up to b26e5de2 the method declined only if its caller's current instruction was `+=`, which left `operator.iadd(a_list, refs)` wrong in silence.
+It now always declines. So `a_list + refs` and `sum(rows, [])` raise `TypeError`, and nothing looks at its caller.
 
 `shuffle.py --size 10000 --mean-bytes 16`, on eight nodes of four CPUs, on a quiet machine of 32 AMD EPYC cores. Release builds, in turn, with nothing
 else changed. All six digests were equal.

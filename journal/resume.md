@@ -21,18 +21,12 @@ The claim is that every value which a life sees could have been seen by one undi
    differs, everything that depends on it misses.
 4. A freed result has only its digest. Adopting its consumer *binds* it: if it must be made after all, it must have that digest.
    If it has not, it fails with `ResumeError` and the ledger is forgotten. Nobody sees both versions.
-5. Binding is put off until some value is really needed. By then the script has usually submitted the consumers that have
-   no entry, which makes the freed result run again unbound, and its other consumers then simply miss.
-6. Digests cannot see what travels through a file. So an attempt that may have had an effect has no entry, and nor has anything
-   that depends on it, unless the task says `resume=True`. Nor has an attempt whose worker has
-   [read a file that the run may have written](bugs/resume-kept-a-reader-of-a-rewritten-file.md) or has
-   [a module that the key leaves out](bugs/resume-missed-a-module-that-only-workers-find.md), or
-   [a task's second attempt](bugs/resume-adopted-a-retry-that-skipped-its-write.md), or one whose worker has
-   [heard from an actor, a subtask or a child](bugs/resume-kept-what-a-worker-had-cached.md). An entry counts only while
-   [the paths that its worker had looked at](bugs/resume-missed-what-a-later-life-changed.md) are as they were.
+5. A consumer binds its inputs as soon as it is matched, since the script may only wait for its effects and go on.
+6. Digests cannot see what travels beside a result, as through a file. So only a task that [the user has marked](resume-marks.md) has an entry.
+   Up to b26e5de2 the kernel was asked instead, and binding was put off for tasks with no effects.
 7. Whatever has no sure digest (an actor's result, a stream's item, a value with refs inside) makes its consumers miss.
 
-What the argument cannot cover is in [the manual](../docs/resume.md): outside inputs, and the network.
+What the argument cannot cover is in [the manual](../docs/resume.md): whatever a mark vouches for.
 
 ## Whose id an adopted result has
 

@@ -1,5 +1,7 @@
 # Have the kernel tell whether an attempt had an effect
 
+**Replaced by [marks](resume-marks.md).** b26e5de2 has this design.
+
 ## The problem
 
 A resumed run may adopt a result only if its attempt wrote no file and started no process, since the script may have cleared its output

@@ -37,6 +37,7 @@ def main() -> None:
         launched = time.time()
         if args.kill_after:
             os.environ["TREADLE_RESUME"] = f"night-{seed}"
+            os.environ["TREADLE_RESUME_TASKS"] = "map_task"
             was_killed = run(seed, passed_on, args.kill_after).get("failed") == "TimeoutExpired"
             record("harm", what="driver killed" if was_killed else "driver had ended", at=round(time.time(), 2))
         result = run(seed, passed_on, args.start + args.seconds - time.time())

@@ -19,10 +19,8 @@ from treadle._serialization.tables import polars_reader, polars_survives_arrow
 from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.captured_refs import refs_inside, take_class_copies
-from treadle._worker.known_modules import has_unknown_module
 from treadle._worker.left_processes import left_processes, left_processes_beside_others
 from treadle._worker.left_threads import left_by_call, left_threads
-from treadle._worker.own_globals import has_changed_global
 from treadle._worker.process import encode_error
 from treadle._worker.thread_pools import call_of_thread, follow_thread_pools, follow_threads
 
@@ -43,8 +41,6 @@ __all__ = [
     "failure_error",
     "follow_thread_pools",
     "follow_threads",
-    "has_changed_global",
-    "has_unknown_module",
     "iterate_asynchronously",
     "join_polars",
     "join_pyarrow",

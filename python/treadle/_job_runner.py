@@ -38,7 +38,6 @@ from treadle._runtime_env.places import Places
 from treadle.exceptions import RuntimeEnvSetupError
 
 _PR_SET_CHILD_SUBREAPER = 36
-_CLOCK_OF_FILE_TIMES = 5  # CLOCK_REALTIME_COARSE
 _SECONDS_BEFORE_KILL = 3.0
 _SECONDS_BEFORE_NOTICE = 3.0
 _POLL_SECONDS = 0.02
@@ -114,7 +113,6 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         while not tenure.holds():  # The node may have been paused since it gave the word to begin.
             if not sleep(None):
                 return _SIGNAL_BASE + signal.SIGTERM
-        variables["TREADLE_COMMAND_BEGAN"] = str(time.clock_gettime(_CLOCK_OF_FILE_TIMES))
         status = _wait(_spawn(command, variables), sleep)
         if status is None:
             return _SIGNAL_BASE + signal.SIGTERM

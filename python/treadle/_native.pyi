@@ -136,12 +136,6 @@ class Hooks(Protocol):
     def left_by_call(self, call: str, has_finished: bool, /) -> list[tuple[int, str]]:
         """The same, as an actor's call ends. Only what that call has given to executors is added."""
 
-    def has_changed_global(self) -> bool:
-        """Whether any task of this worker has changed a global of one of the program's own modules."""
-
-    def has_unknown_module(self, details: bytes, /) -> bool:
-        """Whether this worker has a module of the program's that the key of a call with these `details` leaves out."""
-
     def follow_threads(self) -> None:
         """Makes threads know the call that they work for. This is called before each call that may be retried."""
 
@@ -639,41 +633,8 @@ class TableBatches:
 
 # ---- Running tasks
 
-def note_start_of_life(began: float, code_cache: str) -> None:
-    """Says when the script of this worker's run was started. Looking at a newer file keeps tasks from being adopted."""
-
-def note_pythons_handler(signal: int) -> None: ...
-def spare_held_calls(signal: int, ends_waits: bool) -> None: ...
-def excuse_packages(folders: Sequence[str]) -> None: ...
-def record_sightings(code_cache: str, nodes_own: list[str], unwatched: list[str]) -> None:
-    """Has this worker record what it finds at each path, except under the `unwatched` ones."""
-
-def record_found_module(path: str) -> None: ...
-def record_missed_module(path: str) -> None:
-    """Records that a search found no package or module at this path, which has no suffix."""
-
-def check_sightings(on_ready: Callable[[], object]) -> None:
-    """Compares paths with what earlier lives' workers found there, until the session ends, and then raises.
-
-    It calls `on_ready` once it has taken hold of the current session.
-    """
-
-def excusing_looks(call: Callable[[], Any]) -> Any:
-    """Makes a call whose lookups of paths count against no task."""
-
-def without_signals(call: Callable[[], Any]) -> Any:
-    """Makes a call with this thread's signals blocked."""
-
 def note_own_descriptor(descriptor: int) -> None:
     """Says that Treadle keeps this file open for writing until the process ends, so that it counts against no task."""
-
-@final
-class EffectWatch:
-    """Has the kernel watch this worker for side effects from now on, as for an attempt that may be adopted."""
-
-    def __new__(cls) -> EffectWatch: ...
-    def describe(self) -> str | None:
-        """Says what effect there may have been so far. Calls to Treadle are not covered, since the owner sees those."""
 
 @final
 class Task:

@@ -9,6 +9,7 @@ from treadle import _options
 from treadle._native import ObjectRef
 from treadle._objects.generator import ObjectRefGenerator
 from treadle._options import ActorOptions, Options, TaskOptions
+from treadle._resuming import marks
 from treadle._submission.actor_handle import ActorHandle
 from treadle._submission.actor_interface import methods_of
 from treadle._submission.templates import Definition
@@ -76,4 +77,5 @@ def _make_remote(target: object, options: Options) -> object:
         return ActorClass(Definition(target), methods_of(target), options)
     if not callable(target) or isinstance(target, RemoteFunction | ActorClass):
         raise TypeError(f"@remote must be applied to a function or a class, not to {target!r}.")
+    marks.note_definition(target)
     return RemoteFunction(Definition(target), _options.merged({}, _options.checked("task", options)))

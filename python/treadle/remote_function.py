@@ -72,8 +72,9 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
         function_id, pickled = self._definition.pickled()
         retries = options.get("max_retries", _DEFAULT_RETRIES)
         worker_keywords = self._definition.worker_keywords(options)
-        resume = _resuming.describe_call(self._definition.description, options, worker_keywords["environment"])
-        modules = _resuming.known_modules(worker_keywords["environment"])
+        resume = _resuming.describe_call(
+            self._definition.description, options, worker_keywords["environment"], function
+        )
         template = _native.Template(
             "function",
             function_id,
@@ -87,7 +88,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             resume=resume,
             **worker_keywords,
             **templates.placement_keywords(options, default_cpus=1),
-            **templates.call_keywords(options, yields(function), retries, modules=modules),
+            **templates.call_keywords(options, yields(function), retries),
         )
         lifecycle.reset_at_shutdown(self)
         return templates.submitter(template, templates.streams(options, yields(function)))

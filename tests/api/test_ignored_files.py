@@ -43,14 +43,14 @@ def test_an_ignored_file_that_does_not_fit_fails_only_its_readers(shared_cluster
 
 
 @pytest.mark.parametrize("look", ["None", "open('job.log').read()", "os.stat('job.log')", "os.listdir('cache')"])
-def test_a_log_keeps_only_its_readers_from_being_adopted(shared_cluster, tmp_path, look):
+def test_a_log_keeps_no_marked_task_from_being_adopted_and_its_readers_run(shared_cluster, tmp_path, look):
     program = f"""if True:
         import os, pathlib, time, treadle
         os.mkdir("cache")
         for name in ("job.log", f"cache/{{time.time_ns()}}"):
             pathlib.Path(name).write_text(str(time.time_ns()))
         treadle.init(resume={os.urandom(8).hex()!r})
-        ref = treadle.remote(lambda: (time.time_ns(), {look}, bytes(200_000))).remote()
+        ref = treadle.remote(resume={look == "None" or None})(lambda: (time.time_ns(), {look}, bytes(200_000))).remote()
         print("stamp", treadle.get(ref)[0])
         raise RuntimeError("a later step fails")
     """

@@ -115,7 +115,7 @@ def test_a_wheel_that_was_made_again_is_installed_again(shared_cluster, tmp_path
 def test_a_resumed_run_adopts_a_task_until_its_wheel_is_made_again(shared_cluster, tmp_path):
     script = f"""
         treadle.init(runtime_env={needing(wheels.wheel(tmp_path, "weft", "1.0"))})
-        finish([ref := treadle.remote(lambda: ran("task") or bytes(LARGE)).remote()])
+        finish([ref := marked(lambda: ran("task") or bytes(LARGE)).remote()])
         crash_in(1, 2)
     """
     with named_run(shared_cluster.address, tmp_path) as run:

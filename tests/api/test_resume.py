@@ -31,15 +31,15 @@ def stored_parts(run):
 @pytest.mark.parametrize(
     "call",
     [
-        "treadle.remote(lambda *pieces: total(pieces)).remote(*column)",
-        "treadle.remote(lambda refs: total(treadle.get(refs))).remote(list(column))",
-        "treadle.remote(total).remote(treadle.stream(list(column)))",
+        "marked(lambda *pieces: total(pieces)).remote(*column)",
+        "marked(lambda refs: total(treadle.get(refs))).remote(list(column))",
+        "marked(total).remote(treadle.stream(list(column)))",
     ],
     ids=["arguments", "list", "stream"],
 )
 def test_a_shuffle_keeps_the_maps_that_had_finished(run, call):
     script = f"""
-        @treadle.remote(num_returns=4)
+        @marked(num_returns=4)
         def cut(row):
             ran("cut")
             return [bytes([row + part]) * 500_000 for part in range(4)]
@@ -61,7 +61,7 @@ def test_a_shuffle_keeps_the_maps_that_had_finished(run, call):
 
 
 STAGES = """
-    @treadle.remote
+    @marked
     def stage(number, data):
         ran(f"stage {number}")
         return bytes([data[0] + 1]) * LARGE
@@ -90,7 +90,7 @@ def test_a_fix_to_the_last_stage_keeps_the_earlier_ones_although_the_script_had_
 
 
 DRAWS = """
-    draw = treadle.remote(lambda: ran("draw") or os.urandom(LARGE))
+    draw = marked(lambda: ran("draw") or os.urandom(LARGE))
     print([value[:8].hex() for value in treadle.get([draw.remote() for _ in range(2 + LIFE)])])
 """
 
@@ -113,7 +113,7 @@ def test_a_resumable_run_is_listed_until_it_is_stopped(run):
 
 def test_an_earlier_life_that_was_only_paused_is_stopped_and_deletes_nothing(run):
     script = """
-        ref = treadle.remote(lambda: ran("draw") or os.urandom(LARGE)).remote()
+        ref = marked(lambda: ran("draw") or os.urandom(LARGE)).remote()
         finish([ref]), settle(), print(), input()
         if LIFE == 1:
             del ref
@@ -146,13 +146,13 @@ def test_whatever_has_changed_runs_again_and_nothing_else_does(run):
         class Changed:
             size = LIFE
 
-        task = treadle.remote(make)
+        task = marked(make)
         same, small, large = treadle.put(bytes(LARGE)), treadle.put(LIFE), treadle.put(bytes([LIFE]) * LARGE)
         steady, drawn = treadle.remote(lambda: 7).remote(), treadle.remote(lambda: os.urandom(8)).remote()
         one, two, three = map(treadle.put, range(3))
         refs = [
             task.remote("kept", same, steady, treadle.put(1), [same], Same(steady), {"a", "b", "c"}, bytes(3 * LARGE)),
-            treadle.remote(lambda: make("kept", same)).remote(),
+            marked(lambda: make("kept", same)).remote(),
             task.options(max_retries=LIFE).remote("kept"),
             task.options(num_cpus=0, placement_group=treadle.util.placement_group([{"a": 1}])).remote("kept"),
             task.remote("argument", LIFE),
@@ -164,12 +164,12 @@ def test_whatever_has_changed_runs_again_and_nothing_else_does(run):
             task.remote("grouping", [one, two, three][:LIFE], [one, two, three][LIFE:]),
             task.remote("after a draw", task.remote("draw", drawn)),
             task.remote("nested draw", [drawn]),
-            treadle.remote(lambda: make("global", LIFE)).remote(),
-            treadle.remote(lambda: make("captured ref", large)).remote(),
+            marked(lambda: make("global", LIFE)).remote(),
+            marked(lambda: make("captured ref", large)).remote(),
             task.options(runtime_env={"env_vars": {"MODE": str(LIFE)}}).remote("environment"),
             task.options(resources={"ab"[LIFE - 1]: 1}).remote("resources"),
         ]
-        treadle.Executor().submit(make, "kept").result()
+        treadle.Executor(resume=True).submit(make, "kept").result()
         treadle.get(refs)
         crash_in(1)
     """
@@ -182,7 +182,7 @@ def test_whatever_has_changed_runs_again_and_nothing_else_does(run):
 def test_a_change_to_a_module_that_only_tasks_import_is_noticed(run, init):
     script = f"""
         {init}
-        @treadle.remote
+        @marked
         def scaled():
             import outer
             return ran("scaled") or bytes([outer.factor()]) * LARGE
@@ -201,7 +201,7 @@ def test_a_change_to_a_module_that_only_tasks_import_is_noticed(run, init):
 def test_a_change_to_a_module_that_no_file_of_the_drivers_names_is_noticed(run):
     script = """
         exec("def value():\\n import settings\\n return ran('value') or bytes([settings.VALUE]) * LARGE")
-        task = treadle.remote(runtime_env={"env_vars": {"PYTHONPATH": os.path.abspath("library")}})(value)
+        task = marked(runtime_env={"env_vars": {"PYTHONPATH": os.path.abspath("library")}})(value)
         print(treadle.get(ref := task.remote())[0])
         crash_in(1, 2)
     """
@@ -213,23 +213,21 @@ def test_a_change_to_a_module_that_no_file_of_the_drivers_names_is_noticed(run):
 
 
 @pytest.mark.parametrize(
-    ("place", "prelude", "statement", "is_adopted"),
+    ("place", "prelude", "statement"),
     [
-        ("src", "", "sys.path.append('src'); import settings", False),
         (
             "site-packages",
             "sys.path.append(os.path.abspath('site-packages'))",
             "sys.path.append('site-packages'); import settings",
-            True,
         ),
-        ("src", "treadle.init(runtime_env={'py_modules': ['src/settings.py']})", "import settings", True),
+        ("src", "treadle.init(runtime_env={'py_modules': ['src/settings.py']})", "import settings"),
     ],
-    ids=["found by the task", "installed again", "shipped"],
+    ids=["installed again", "shipped"],
 )
-def test_a_change_to_a_module_outside_the_drivers_own_is_noticed(run, place, prelude, statement, is_adopted):
+def test_a_change_to_a_module_outside_the_drivers_own_is_noticed(run, place, prelude, statement):
     script = f"""
         {prelude}
-        @treadle.remote
+        @marked
         def value():
             {statement}
             return ran("value") or bytes([settings.VALUE]) * LARGE
@@ -244,7 +242,7 @@ def test_a_change_to_a_module_outside_the_drivers_own_is_noticed(run, place, pre
 
     (metadata := run.folder / place / "settings-1.0.dist-info").mkdir(parents=True)
     install(1)
-    assert [run.live(script, KILLED).ran for _ in range(2)] == [{"value": 1}, {} if is_adopted else {"value": 1}]
+    assert [run.live(script, KILLED).ran for _ in range(2)] == [{"value": 1}, {}]
     install(22)
     assert run.live(script).stdout == "22\n"
 
@@ -267,137 +265,12 @@ def test_installed_code_is_described_by_its_content_whoever_has_written_it(tmp_p
 def test_a_life_that_begins_in_another_folder_reads_that_folders_files(run):
     script = """
         os.chdir(str(LIFE))
-        print(treadle.get(ref := treadle.remote(lambda: os.listdir() + [bytes(LARGE)]).remote())[0])
+        print(treadle.get(ref := marked(lambda: os.listdir() + [bytes(LARGE)]).remote())[0])
         crash_in(1)
     """
     for name in ("1/north", "2/south"):
         (run.folder / name).mkdir(parents=True)
     assert [run.live(script, status).stdout for status in (KILLED, 0)] == ["north\n", "south\n"]
-
-
-@pytest.mark.parametrize("write", ["write()", "treadle.get(treadle.remote(write).remote())"], ids=["driver", "task"])
-def test_a_task_runs_again_if_its_worker_has_read_a_file_that_the_run_wrote(run, write):
-    script = f"""
-        import pathlib, pyarrow
-        write = lambda: pathlib.Path("drawn").write_bytes(os.urandom(LARGE))
-
-        @treadle.remote
-        def read(name):
-            ran(name)
-            if name not in vars(sys):
-                setattr(sys, name, pyarrow.OSFile(name).read())
-            return getattr(sys, name)
-
-        {write}
-        finish(kept := [read.remote("input"), read.options(resume=True).remote("./drawn")])
-        refs = [read.remote("drawn") for _ in range(20)]
-        assert set(treadle.get(refs)) == {{pathlib.Path("drawn").read_bytes()}}
-        print(treadle.why(refs[-1]))
-        crash_in(1)
-    """
-    (run.folder / "input").write_bytes(bytes(100_000))
-    run.live(script, KILLED)
-    life = run.live(script)
-    assert life.ran == {"drawn": 20} and "newer than the start of the script" in life.stdout
-
-
-def test_a_task_runs_again_however_it_has_learned_of_what_the_run_changed(run):
-    script = """
-        import glob, importlib.metadata, pathlib, shutil
-        def natively(path):
-            import pyarrow.fs
-            return pyarrow.fs.LocalFileSystem().get_file_info(path).size
-
-        def load():
-            return vars(sys).setdefault("loaded", read("sized")) if "loaded" not in vars(sys) else sys.loaded
-
-        def untouched():
-            import numpy, pandas, polars
-            importlib.metadata.entry_points()
-            return os.listdir(os.path.realpath("v1")), read("v1/value"), os.path.exists("v1/absent")
-
-        read = lambda path: pathlib.Path(path).read_text()
-        pathlib.Path(f"listed/{LIFE}").touch()
-        pathlib.Path("sized").write_text("x" * LIFE)
-        os.remove(f"emptied/{LIFE}")
-        shutil.copy2(f"v{LIFE}/value", "copied")
-        os.symlink(f"v{LIFE}", "next"), os.replace("next", "link")
-        shutil.rmtree("moved", ignore_errors=True), os.rename(f"spare{LIFE}", "moved")
-        looks = {
-            "listed": lambda: len(glob.glob("listed/*")),
-            "sized": lambda: natively("sized"),
-            "missed": lambda: os.path.exists("emptied/1"),
-            "copied": lambda: read("copied"),
-            "linked": lambda: read("link/value"),
-            "moved": lambda: read("moved/value"),
-            "cached": load,
-            "untouched": untouched,
-        }
-        refs = []
-        for name, look in looks.items():
-            in_its_own_worker = treadle.remote(runtime_env={"env_vars": {"CASE": name}})
-            if name == "cached":
-                treadle.get(in_its_own_worker(load).options(resume=False).remote())
-            refs.append(in_its_own_worker(lambda: ran(name) or (look(), bytes(LARGE))).remote())
-        assert [found for found, _ in treadle.get(refs)] == [look() for look in looks.values()]
-        crash_in(1)
-    """
-    for name in ("listed/0", "emptied/1", "emptied/2", "v1/value", "v2/value", "spare1/value", "spare2/value"):
-        (run.folder / name).parent.mkdir(exist_ok=True)
-        (run.folder / name).write_text(name)
-    first = run.live(script, KILLED).ran
-    assert run.live(script).ran == dict.fromkeys(first.keys() - {"untouched"}, 1)
-
-
-def test_a_task_that_writes_output_costs_no_later_task_of_its_worker_its_adoption(run):
-    script = """
-        import tempfile
-        def write():
-            os.makedirs("out", exist_ok=True)
-            with tempfile.TemporaryDirectory(dir="out"), open("out/part", "w"):
-                ran("write")
-
-        os.makedirs("out", exist_ok=True)
-        for _ in range(3):
-            finish([treadle.remote(write).remote()])
-            finish([treadle.remote(lambda: ran("compute") or bytes(LARGE)).remote()])
-        crash_in(1)
-    """
-    run.live(script, KILLED)
-    assert run.live(script).ran == {"write": 3}
-
-
-def test_a_signal_hides_no_file_from_a_watched_task(run):
-    run.live("""
-        import glob
-        @treadle.remote(max_calls=1)
-        def look():
-            signal.signal(signal.SIGALRM, lambda *_: None)
-            signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
-            found = all(os.path.exists(".") and os.access(".", os.R_OK) and glob.glob("*") for _ in range(500))
-            signal.setitimer(signal.ITIMER_REAL, 0)
-            return found
-
-        assert treadle.get(look.remote())
-    """)
-
-
-@pytest.mark.parametrize("failure", ["raise OSError", "os._exit(1)"])
-def test_a_retry_that_finds_its_file_written_already_is_not_adopted(run, failure):
-    script = f"""
-        @treadle.remote(retry_exceptions=True)
-        def save():
-            if not os.path.exists("saved"):
-                os.mkdir("saved")
-                {failure}
-            return bytes(LARGE)
-
-        finish([ref := save.remote()])
-        os.rmdir("saved")
-        crash_in(1)
-    """
-    run.live(script, KILLED)
-    run.live(script)
 
 
 def test_a_task_that_vouches_for_its_calls_to_an_actor_is_adopted_while_the_actor_is_made_alike(run):
@@ -440,7 +313,7 @@ def test_an_adopted_instance_belongs_to_the_scripts_own_class(run):
         class Rows:
             data: bytes
 
-        ref = treadle.remote(lambda: ran("rows") or Rows(bytes(LARGE))).remote()
+        ref = marked(lambda: ran("rows") or Rows(bytes(LARGE))).remote()
         assert treadle.get(ref) == Rows(bytes(LARGE))
         crash_in(1)
     """
@@ -448,7 +321,7 @@ def test_an_adopted_instance_belongs_to_the_scripts_own_class(run):
     assert run.live(script).ran == {}
 
 
-def test_effects_small_results_refs_actors_and_generators_run_again_unless_the_task_says_otherwise(run):
+def test_only_marked_calls_of_plain_functions_on_known_inputs_are_adopted(run):
     script = """
         import pathlib, shutil
         out = pathlib.Path("out").absolute()
@@ -463,41 +336,43 @@ def test_effects_small_results_refs_actors_and_generators_run_again_unless_the_t
             yield bytes(LARGE)
 
         write = treadle.remote(lambda name: ran(name) or (out / name).touch() or bytes(LARGE))
-        make = treadle.remote(lambda name, size=LARGE, given=None: ran(name) or bytes(size))
+        make = marked(lambda name, size=LARGE, given=None: ran(name) or bytes(size))
         refs = [
             written := write.remote("wrote"),
-            make.remote("after a write", given=written),
-            make.remote("small", 1),
+            treadle.remote(lambda: ran("pure") or bytes(LARGE)).remote(),
             make.options(resume=False).remote("declined"),
-            treadle.remote(lambda: ran("refs") or [bytes(LARGE), treadle.put(1)]).remote(),
+            marked(lambda: ran("refs") or [bytes(LARGE), treadle.put(1)]).remote(),
             make.remote("after an actor", given=Source.remote().read.remote()),
-            make.remote("after a generator", given=next(treadle.remote(items).remote())),
-            write.options(resume=True).remote("vouched"),
-            make.options(resume=True).remote("vouched", 3),
+            make.remote("after a generator", given=next(marked(items).remote())),
+            make.remote("kept", given=written),
+            write.options(resume=True).remote("kept"),
+            make.remote("kept", 3),
         ]
         assert treadle.get(refs)[-1] == bytes(3)
         print(*map(treadle.why, refs), sep="\\n")
         crash_in(1)
     """
     first, second = run.live(script, KILLED), run.live(script)
-    assert second.ran == dict.fromkeys(first.ran.keys() - {"vouched"}, 1)
+    assert second.ran == dict.fromkeys(first.ran.keys() - {"kept"}, 1)
     assert [path.name for path in (run.folder / "out").iterdir()] == ["wrote"]
-    reasons = [
-        "a file",
-        "an effect",
-        "is small",
-        "resume=False",
-        "has refs",
-        "an actor",
-        "a generator",
-        *["was adopted"] * 2,
-    ]
+    reasons = [*["not marked"] * 2, "resume=False", "has refs", "an actor", "a generator", *["was adopted"] * 3]
     assert all(reason in line for reason, line in zip(reasons, second.stdout.splitlines(), strict=True)), second.stdout
 
 
+def test_a_marked_task_runs_again_if_the_unmarked_call_before_it_has_changed_although_its_result_has_not(run):
+    script = """
+        import pathlib
+        write = treadle.remote(lambda path, text: path.write_text(text) and path)
+        read = marked(lambda path: path.read_text())
+        print(treadle.get(ref := read.remote(write.remote(pathlib.Path("value").absolute(), str(LIFE)))))
+        crash_in(1)
+    """
+    assert [run.live(script, status).stdout for status in (KILLED, 0)] == ["1\n", "2\n"]
+
+
 FREED_SOURCE = """
-    source = treadle.remote(lambda: ran("source") or SOURCE).remote()
-    copy = treadle.remote(lambda number, data: ran("copy") or data)
+    source = marked(lambda: ran("source") or SOURCE).remote()
+    copy = marked(lambda number, data: ran("copy") or data)
     first = copy.remote(1, source)
     finish([first])
     if LIFE == 1:
@@ -510,13 +385,19 @@ FREED_SOURCE = """
 """
 
 
-@pytest.mark.parametrize(("source", "copies"), [("bytes(LARGE)", 1), ("os.urandom(LARGE)", 2)])
-def test_a_freed_result_that_is_needed_runs_again_and_its_consumers_are_kept_only_if_it_is_the_same(
-    run, source, copies
-):
+@pytest.mark.parametrize("source", ["bytes(LARGE)", "os.urandom(LARGE)"])
+def test_a_freed_result_that_is_needed_runs_again_and_must_be_the_same_if_a_consumer_was_adopted(run, source):
     script = FREED_SOURCE.replace("SOURCE", source).replace("BETWEEN", "")
     run.live(script, KILLED)
-    assert run.live(script).ran == {"source": 1, "copy": copies}
+    life = run.live(script, status := int("urandom" in source))
+    assert life.ran == {"source": 1} | ({} if status else {"copy": 1}) and ("ResumeError" in life.stderr) == status
+
+
+def test_a_random_source_with_no_mark_runs_again_and_so_do_its_consumers(run):
+    script = FREED_SOURCE.replace("SOURCE", "os.urandom(LARGE)").replace("BETWEEN", "treadle.get(first)")
+    script = script.replace("source = marked", "source = treadle.remote")
+    run.live(script, KILLED)
+    assert run.live(script).ran == {"source": 1, "copy": 2}
 
 
 def test_a_difference_that_shows_too_late_is_an_error_and_the_next_start_is_clean(run):

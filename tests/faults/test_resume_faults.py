@@ -12,13 +12,13 @@ pytestmark = pytest.mark.treadle_only("Ray cannot resume a job")
 
 def test_a_shuffle_is_resumed_elsewhere_after_its_drivers_machine_has_fallen_silent(tmp_path):
     script = """
-        cut = treadle.remote(num_returns=4)(lambda: ran("cut") or [os.urandom(LARGE)] * 4)
+        cut = marked(num_returns=4)(lambda: ran("cut") or [os.urandom(LARGE)] * 4)
         rows = [cut.remote() for _ in range(20 * LIFE)]
         if LIFE == 1:
             finish([row[0] for row in rows]), settle()
             treadle.available_resources()  # Every node answers this after it has the ledger's last page.
             print(), input()
-        gather = treadle.remote(lambda *pieces: tuple(piece[:8] for piece in pieces))
+        gather = marked(lambda *pieces: tuple(piece[:8] for piece in pieces))
         (draws,) = set(treadle.get([gather.remote(*column) for column in zip(*rows)]))
         assert len(set(draws)) == 40
     """
@@ -35,7 +35,7 @@ def test_a_shuffle_is_resumed_elsewhere_after_its_drivers_machine_has_fallen_sil
 
 def test_the_results_of_a_run_with_no_driver_give_way_when_the_disk_is_full(tmp_path):
     script = """
-        make = treadle.remote(lambda: os.urandom(2 << 20))
+        make = marked(lambda: os.urandom(2 << 20))
         refs = [make.remote() for _ in range(20)]
         print(sum(len(treadle.get(ref)) for ref in refs) >> 20)
         crash_in(1)

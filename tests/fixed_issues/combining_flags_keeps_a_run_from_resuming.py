@@ -1,4 +1,4 @@
-"""Tasks that only combine two members of the program's own `enum.Flag` are not adopted. `--control` uses one member.
+"""Marked tasks that only combine two members of the program's own `enum.Flag` are not adopted. `--control` uses one member.
 
 docs/resume.md lists why a task runs again, and these change no global. REGRESSION of 3c1a90db: 9677b56d and 9896d031 pass.
 Cause: `own_globals` counts Python's own cache, `_value2member_map_`.
@@ -14,7 +14,7 @@ from modes import Mode
 def work():
     ran("work")
     return {"Mode.READ" if "--control" in sys.argv else "Mode.READ | Mode.WRITE"}, bytes(LARGE)
-treadle.get(refs := [treadle.remote(work).remote() for _ in range(10)])
+treadle.get(refs := [marked(work).remote() for _ in range(10)])
 crash_in(1)
 """
 with Fleet() as fleet, tempfile.TemporaryDirectory() as folder:

@@ -30,7 +30,7 @@ pytestmark = pytest.mark.treadle_only("tests Treadle's own scheduler for Dask")
 
 def stages_of(sources, outputs):
     graph = {key: Task(key, print, *map(TaskRef, inputs)) for key, inputs in sources.items()}
-    return {frozenset(node.key for node in stage.nodes) for stage in plan(graph, outputs, {})}
+    return {frozenset(node.key for node in stage.nodes) for stage in plan(graph, outputs, {}, ())}
 
 
 def test_a_chain_is_one_stage_and_independent_branches_are_not():

@@ -3,6 +3,7 @@
 import copy
 import dataclasses
 import gc
+import heapq
 import operator
 import random
 import sys
@@ -50,8 +51,9 @@ USES = [
     lambda refs: list(reversed(refs)),
     lambda refs: (refs[7] in refs, None in refs, refs.index(refs[9]), refs.count(refs[9]), refs.remove(refs[4])),
     lambda refs: (refs == list(refs), list(refs) == refs, refs != refs[1:], refs == tuple(refs)),
-    lambda refs: sum([refs, refs], []),  # noqa: RUF017
-    lambda refs: (operator.add(refs, [None]), operator.add([None], refs), refs * 2, 2 * refs),
+    lambda refs: (operator.iadd(gathered := [None], refs), gathered),
+    lambda refs: (operator.iconcat(gathered := [None], refs), gathered),
+    lambda refs: (operator.add(refs, [None]), refs * 2, 2 * refs),
     lambda refs: operator.add((None,), refs),
     lambda refs: (operator.setitem(refs, 5, None), operator.delitem(refs, slice(10, 20)), refs.extend(refs)),
     lambda refs: refs.sort(key=treadle.ObjectRef.hex, reverse=True),
@@ -131,3 +133,14 @@ def test_each_object_is_freed_with_its_own_last_ref(let_go):
     assert treadle.get(kept) == (1234).to_bytes(size)
     del kept
     eventually(lambda: stored_bytes() == 0)
+
+
+@pytest.mark.parametrize(
+    "use",
+    [lambda refs: operator.add([None], refs), lambda refs: sum([refs], []), lambda refs: heapq.heappush(refs, None)],  # noqa: RUF017
+)
+def test_what_needs_a_real_list_raises_and_changes_nothing(use):
+    refs = numbers.remote()
+    with pytest.raises(TypeError, match="list"):
+        use(refs)
+    assert treadle.get(refs) == list(range(COUNT))

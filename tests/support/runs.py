@@ -18,9 +18,13 @@ import os, signal, socket, sys, time, treadle
 LIFE, LARGE = int(os.environ["LIFE"]), 100_000
 
 def ran(name):
-    '''Tells the test that a task has run. Unlike writing a file, that is no effect.'''
+    '''Tells the test that a task has run.'''
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         sender.sendto(name.encode(), {address})
+
+def marked(function=None, **options):
+    decorate = treadle.remote(resume=True, **options)
+    return decorate(function) if function else decorate
 
 def finish(refs):
     treadle.wait(refs, num_returns=len(refs), fetch_local=False)

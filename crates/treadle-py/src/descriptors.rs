@@ -18,7 +18,7 @@ pub fn note_own_descriptor(descriptor: RawFd) {
 }
 
 /// Lists the links in `/proc` of all the descriptors but Treadle's own files. A link's mode is that in which its target was opened.
-pub fn of_program() -> std::io::Result<Vec<PathBuf>> {
+fn of_program() -> std::io::Result<Vec<PathBuf>> {
     let (own, mut links) = (lock(&OWN).clone(), Vec::new());
     for entry in fs::read_dir("/proc/self/fd")? {
         let entry = entry?;

@@ -29,7 +29,6 @@ mod heap;
 mod hooks;
 mod interpreter;
 mod partitions;
-mod path_states;
 mod refs;
 mod session;
 mod sync;
@@ -59,7 +58,7 @@ mod _native {
         },
         observability::{history, listing, record_metric},
         printed_lines::PrintedLinesReceiver,
-        resuming::{adoption_of, check_sightings, open_run},
+        resuming::{adoption_of, open_run},
         stream::Stream,
         table_batches::TableBatches,
         template::{Function, Template},
@@ -91,11 +90,6 @@ mod _native {
     };
     #[pymodule_export]
     use crate::worker::{
-        effects::excuses::excuse_packages,
-        effects::sightings::{record_found_module, record_missed_module, record_sightings},
-        effects::signals::{note_pythons_handler, spare_held_calls},
-        effects::{EffectWatch, without_signals},
-        effects::{excuses::excusing_looks, new_files::note_start_of_life},
         left_work::{announce_left_threads, note_submitted_job, note_work_of_call},
         mapped_files::watch_mapped_files,
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},

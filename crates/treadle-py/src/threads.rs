@@ -28,13 +28,12 @@ pub fn is_runnable(stat: &[u8]) -> bool {
 }
 
 /// Blocks all signals on one of the extension's own threads. The kernel then delivers each signal to a Python thread,
-/// which can act on it. Returns the signals that were blocked before.
-pub fn block_signals() -> libc::sigset_t {
+/// which can act on it.
+pub fn block_signals() {
     // SAFETY: a set of signals is plain data, which `sigfillset` fills before it is read.
     unsafe {
-        let (mut all, mut before) = mem::zeroed();
+        let mut all = mem::zeroed();
         libc::sigfillset(&mut all);
-        libc::pthread_sigmask(libc::SIG_BLOCK, &all, &mut before);
-        before
+        libc::pthread_sigmask(libc::SIG_BLOCK, &all, std::ptr::null_mut());
     }
 }

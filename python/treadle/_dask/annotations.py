@@ -60,9 +60,38 @@ def retries_of(nodes: Mapping[Key, Any], graph: Any, options: Mapping[str, objec
         for key in layer
     }
     if annotated:
-        built = convert_legacy_graph({key: node for layer in layers for key, node in layer.items()})
-        retries |= _after_rewriting(annotated, built, nodes)
+        retries |= _after_rewriting(annotated, _nodes_as_built(layers), nodes)
     return {key: count for key, count in retries.items() if count}
+
+
+def marked_in(nodes: Mapping[Key, Any], graph: Any) -> set[Key]:
+    """Returns the nodes that a later life of a named run may adopt.
+
+    A layer's own `resume` counts before that of the whole computation. A node that Dask has fused from marked and
+    unmarked ones has no mark.
+    """
+    overall, layers = dask.get_annotations().get("resume", False), _layers_of(graph)
+    if not overall and not any("resume" in (layer.annotations or ()) for layer in layers):
+        return set()
+    is_unmarked = {
+        key: int(not _is_mark((layer.annotations or {}).get("resume", overall), key))
+        for layer in layers
+        for key in layer
+    }
+    is_unmarked = _after_rewriting(is_unmarked, _nodes_as_built(layers), nodes)
+    return {key for key in nodes if (not is_unmarked[key] if key in is_unmarked else _is_mark(overall, key))}
+
+
+def _is_mark(annotation: Any, key: Key) -> bool:
+    mark = annotation(key) if callable(annotation) else annotation
+    if not isinstance(mark, bool):
+        raise TypeError(f"Dask's annotation 'resume' must be True or False, but is {mark!r}.")
+    return mark
+
+
+def _nodes_as_built(layers: list[Any]) -> Mapping[Key, Any]:
+    built: Mapping[Key, Any] = convert_legacy_graph({key: node for layer in layers for key, node in layer.items()})
+    return built
 
 
 def _count(annotation: Any, key: Key) -> int:

@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any, NamedTuple
 
-from dask._task_spec import DataNode, Task, TaskRef
+from dask._task_spec import DataNode, GraphNode, Task, TaskRef
 from dask.order import order
 
 from treadle._dask.nodes import Exchange, Gather, InDriver, Key, Persisted, Split, Write
@@ -33,6 +33,8 @@ class Stage(NamedTuple):
     """If the stage ends in a `Split`, the number of pieces that it returns. Each piece is a separate object."""
     retries: int
     """How many times the stage is run again if it raises."""
+    is_marked: bool
+    """Whether a later life of a named run may adopt the stage."""
 
     @property
     def key(self) -> Key:
@@ -48,7 +50,9 @@ class Transposition(NamedTuple):
     offsets: tuple[int, ...]
 
 
-def plan(graph: Mapping[Key, Any], outputs: Collection[Key], retries: Mapping[Key, int]) -> list[Stage | Transposition]:
+def plan(
+    graph: Mapping[Key, Any], outputs: Collection[Key], retries: Mapping[Key, int], marked: Collection[Key]
+) -> list[Stage | Transposition]:
     """Returns the work that the outputs need, inputs first, in the order that Dask expects to take the least memory."""
     # Dask does not require a node to know the key that it is filed under.
     nodes = {key: node if node.key == key else _renamed(node, key) for key, node in needed(graph, outputs).items()}
@@ -64,7 +68,7 @@ def plan(graph: Mapping[Key, Any], outputs: Collection[Key], retries: Mapping[Ke
 
     steps: dict[Key, Stage | Transposition] = {}
     sources: dict[Key, set[Key]] = {}
-    for key, members in _fused(nodes, readers, {*outputs, *exchanges, *widths}, retries).items():
+    for key, members in _fused(nodes, readers, {*outputs, *exchanges, *widths}, retries, marked).items():
         sources[key] = {source for node in members for source in node.dependencies}
         sources[key].difference_update(node.key for node in members)
         if key in exchanges:
@@ -75,7 +79,7 @@ def plan(graph: Mapping[Key, Any], outputs: Collection[Key], retries: Mapping[Ke
         columns = [(node.exchange, index) for node in gathers for index in node.indexes]
         columns.sort(key=lambda column: position(column[0]))
         inputs = sorted(sources[key] - exchanges, key=position)
-        steps[key] = Stage(members, inputs, columns, widths.get(key), retries.get(key, 0))
+        steps[key] = Stage(members, inputs, columns, widths.get(key), retries.get(key, 0), key in marked)
     rank = order({key: Task(key, tuple, *map(TaskRef, inputs)) for key, inputs in sources.items()})
     return [steps[key] for key in sorted(steps, key=rank.__getitem__)]
 
@@ -92,7 +96,8 @@ def needed(graph: Mapping[Key, Any], outputs: Collection[Key], given: Collection
         node = graph[key]
         if key not in entered:
             entered.add(key)
-            stack += node.dependencies - entered
+            sources = node.dependencies - entered
+            stack += sources if len(sources) < 2 else [it for it in _in_order_of_use(node) if it in sources]
         elif stack.pop() not in done:
             if not node.dependencies <= done:
                 raise RuntimeError(f"The graph has a cycle, which goes through the key {key!r}.")
@@ -101,8 +106,25 @@ def needed(graph: Mapping[Key, Any], outputs: Collection[Key], given: Collection
     return nodes
 
 
+def _in_order_of_use(node: Any) -> dict[Key, None]:
+    """A set's order differs in each process, and a named run recognises a stage only if it is built in the same way."""
+    if not isinstance(node, Task):
+        return dict.fromkeys(node.dependencies)
+    keys: dict[Key, None] = {}
+    for argument in (*node.args, *node.kwargs.values()):
+        if isinstance(argument, TaskRef):
+            keys[argument.key] = None
+        elif isinstance(argument, GraphNode):
+            keys |= _in_order_of_use(argument)
+    return keys if len(keys) == len(node.dependencies) else keys | dict.fromkeys(node.dependencies)
+
+
 def _fused(
-    nodes: Mapping[Key, Any], readers: Mapping[Key, list[Key]], stored: set[Key], retries: Mapping[Key, int]
+    nodes: Mapping[Key, Any],
+    readers: Mapping[Key, list[Key]],
+    stored: set[Key],
+    retries: Mapping[Key, int],
+    marked: Collection[Key],
 ) -> dict[Key, list[Any]]:
     """Returns each stage's nodes, by the key of its last node. A key in `stored` is always the last of its stage."""
     chunk_counts = Counter(key[0] for key in nodes if type(key) is tuple and key)
@@ -114,7 +136,7 @@ def _fused(
 
     def can_fuse(key: Key, reader: Key) -> bool:
         """Whether a node may join its reader's stage. Other inputs stay separate, so that they run in parallel."""
-        if isinstance(nodes[reader], InDriver):
+        if isinstance(nodes[reader], InDriver) or (key in marked) != (reader in marked):
             return False
         if key in retries or reader in retries:
             # A stage is retried whole, so only the operations on one chunk share their retries, as they do in Dask.

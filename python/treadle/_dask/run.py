@@ -177,8 +177,10 @@ class _Submitter:
         siblings = self._siblings[key[0] if type(key) is tuple and key else name, len(program.constants)]
         is_write = isinstance(stage.nodes[-1], Write)
         work = tuple(program), columns, is_write, self._watch.era, self._turns[stage.key]
-        packed = siblings.pack(work, program.constants)
+        packed = siblings.pack(work, program.constants, essence=(tuple(program), columns, is_write))
         function = _function_for(name, 2 if is_write else stage.pieces or 1, self._settings, _libraries_of(program))
+        if stage.is_marked and not is_write:  # A write's files are staged anew in each life.
+            function = function.options(resume=True)
         with self._watch.sending(program.constants):
             if is_write:
                 first, returned = function.remote(*packed, *arguments)

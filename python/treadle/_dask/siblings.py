@@ -29,8 +29,11 @@ class Siblings:
         self._prefix: Prefix | None = None
         self._stored: ObjectRef[bytes] | None = None
 
-    def pack(self, value: object, constants: list[Any]) -> tuple[object, object]:
-        """Returns two arguments for a task, from which `unpack` gives the value. The constants are inside the value."""
+    def pack(self, value: object, constants: list[Any], essence: object) -> tuple[object, object]:
+        """Returns two arguments for a task, from which `unpack` gives the value. The constants are inside the value.
+
+        A named run recognises the task by `essence`, which is as much of the value as decides its result.
+        """
         own: dict[int, Any] = {}
         shared, level = self._shared or {}, constants
         for _ in range(_DEPTH):
@@ -38,14 +41,16 @@ class Siblings:
             level = [part for it in level if id(it) not in shared for part in islice(_parts_of(it), _BREADTH)]
         if self._shared is None:
             self._shared = own
-            return b"", _Parcel(Siblings(), value)
+            return b"", _Parcel(Siblings(), value, essence)
         if not self._shared.keys() <= own.keys():
             self._shared = {key: constant for key, constant in self._shared.items() if key in own}
             self._prefix = self._stored = None
         elif self._stored is None and self._prefix is not None and len(self._prefix.pickled) > _INLINE_BYTES:
             # Unlike a `put`, this cannot be lost, so the tasks can always run again.
             self._stored = _native.put_in_memory(self._prefix.pickled)
-        return b"" if self._stored is None else self._stored, _Parcel(self, value)
+        if self._stored is None:
+            return b"", _Parcel(self, value, essence)
+        return self._stored, _Parcel(self, value, None)
 
     def reduce(self, value: object) -> tuple[Any, ...]:
         self._prefix = prefix = self._prefix or Prefix(list((self._shared or {}).values()))
@@ -66,8 +71,12 @@ def _parts_of(constant: Any) -> Iterable[Any]:
 class _Parcel:
     """Puts off pickling until the task is submitted, since a ref that is pickled at any other time is never freed."""
 
-    def __init__(self, siblings: Siblings, value: object) -> None:
-        self._siblings, self._value = siblings, value
+    def __init__(self, siblings: Siblings, value: object, essence: object) -> None:
+        self._siblings, self._value, self._essence = siblings, value, essence
+
+    def _treadle_describe(self) -> object:
+        """The pickle depends on which siblings came first. It is used only where large constants would be costly."""
+        return self.__reduce__() if self._essence is None else self._essence
 
     def __reduce__(self) -> tuple[Any, ...]:
         return self._siblings.reduce(self._value)

@@ -2,12 +2,9 @@
 
 from __future__ import annotations
 
-import dis
-import sys
 from collections import UserList
 from collections.abc import Iterator
 from functools import cached_property
-from types import FrameType
 from typing import Any
 
 from treadle._native import LazyRefs
@@ -16,7 +13,7 @@ from treadle._native import LazyRefs
 class ObjectRefList(UserList[Any]):
     """Makes its refs on demand while it is only indexed, sliced or iterated. Any other use makes them all, for good.
 
-    It is a `list` to `isinstance`, and its copies, slices, sums and pickles are real lists.
+    It is a `list` to `isinstance`, and its copies, slices and pickles are real lists.
     """
 
     def __new__(cls, refs: Any = ()) -> Any:
@@ -56,12 +53,6 @@ class ObjectRefList(UserList[Any]):
         return list(self) + other
 
     def __radd__(self, other: Any) -> Any:
-        # Python asks this method for `a_list += refs` too. Declining has the list extend itself, as its aliases expect.
-        if not isinstance(other, list) or _is_adding_in_place(sys._getframe(1)):
-            return NotImplemented
-        return [*other, *self]
-
-
-def _is_adding_in_place(frame: FrameType) -> bool:
-    add = next(it for it in dis.get_instructions(compile("a += b", "", "exec")) if it.argrepr == "+=")
-    return frame.f_code.co_code.startswith(bytes([add.opcode, add.arg or 0]), frame.f_lasti)
+        # Python asks this method for `a_list += refs` too, and an answer would leave that list and its aliases as they
+        # were. Declining has the list extend itself, and makes `a_list + refs` a `TypeError`.
+        return NotImplemented

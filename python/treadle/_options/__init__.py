@@ -62,8 +62,9 @@ class TaskOptions(_Placement, _Call, total=False):
     # by default because a short pause would then repeat the task's effects. Turn it on for a task that may run twice at
     # once and be stopped at any point, or for a whole job with TREADLE_IDEMPOTENT=1. See journal/one-attempt.md.
     idempotent: bool | None
-    # In a named run, `True` lets a later life adopt the task even if it had an effect or its result is small. That is
-    # off by default because the script may have undone the effect. `False` has it always run. See journal/resume.md.
+    # In a named run, `True` lets a later life take the task's stored result in place of running it. It is off by
+    # default because nothing can tell what else a task reads or does. Turn it on for a costly task whose result depends
+    # only on its arguments. `False` overrules `init(resume_tasks=...)`. See journal/resume-marks.md.
     resume: bool | None
     max_calls: int | None
     timeout: float | None

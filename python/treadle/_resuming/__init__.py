@@ -1,22 +1,18 @@
 """The driver's side of a named run: beginning a life, and describing calls so that a later life recognises them.
 
-The extension decides what is adopted. `descriptions` hashes functions and values, and `modules` the program's own code.
+The extension decides what is adopted. `marks` finds the functions that the user has named, `descriptions` hashes
+functions and values, and `modules` the program's own code.
 """
 
 from __future__ import annotations
 
-import contextlib
 import os
 import sys
-import threading
-import time
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
-from treadle._process_names import start_of_process
-from treadle._threads import DaemonThread
-from treadle.exceptions import RayError
+from treadle._resuming.marks import Marks
 
 if TYPE_CHECKING:
     from treadle._resuming.descriptions import Describer
@@ -24,11 +20,24 @@ if TYPE_CHECKING:
 _LONGEST_NAME = 200
 # A driver puts its pid and its run here. A child that took up `$TREADLE_RESUME` too would stop its parent's job.
 _HELD = "TREADLE_RUN_OF_PARENT"
+
+
+class Run(NamedTuple):
+    name: str
+    marks: Marks
+
+
+class _Life(NamedTuple):
+    marks: Marks
+    describer: Describer
+
+
 # This is set while the process is the driver of a named run.
-_describer: Describer | None = None
+_life: _Life | None = None
 
 
-def checked_name(name: object) -> str | None:
+def checked_run(name: object, tasks: object) -> Run | None:
+    marks = Marks(tasks)
     if name is None:
         name = os.environ.get("TREADLE_RESUME", "")
         if name in ("", os.environ.get(_HELD, "").partition(" ")[2]):
@@ -39,72 +48,55 @@ def checked_name(name: object) -> str | None:
         raise ValueError(
             f"The name of a run must have 1 to {_LONGEST_NAME} characters, and no control codes, unlike {name[:300]!r}."
         )
-    return name
+    marks.add_those_of_the_environment()
+    return Run(name, marks)
 
 
-def begin_life(name: str, *, is_embedded: bool) -> None:
-    global _describer
+def begin_life(run: Run, *, is_embedded: bool) -> None:
+    global _life
     from treadle._resuming.descriptions import Describer
     from treadle._serialization import code
 
+    name = run.name
     if is_embedded:
         return _say(f"The run {name!r} cannot be resumed, since its node ends with this process. Use `treadle up`.")
     describer = Describer()
     earlier_lives, finished_tasks = _native.open_run(name)
     code.name_classes_after(name)
-    _describer = describer
+    _life = _Life(run.marks, describer)
     os.environ[_HELD] = f"{os.getpid()} {name}"
-    if finished_tasks:
-        is_ready = threading.Event()
-        DaemonThread(lambda: _check_sightings(is_ready), "treadle-resume").start()
-        is_ready.wait()
     if earlier_lives:
-        _say(f"This is life {earlier_lives + 1} of the run {name!r}, with {finished_tasks} finished tasks on record.")
-
-
-def _check_sightings(is_ready: threading.Event) -> None:
-    with contextlib.suppress(RayError):  # The session has ended.
-        _native.check_sightings(is_ready.set)
+        _say(f"This is life {earlier_lives + 1} of the run {name!r}, with {finished_tasks} marked tasks on record.")
 
 
 def end_life() -> None:
-    global _describer
+    global _life
     if os.environ.get(_HELD, "").startswith(f"{os.getpid()} "):
         del os.environ[_HELD]
-    if _describer is not None:
+    if _life is not None:
         from treadle._serialization import code
 
         code.name_classes_after(None)
-        _describer = None
+        if unmatched := _life.marks.unmatched():
+            _say(f"No remote function has these names, so they marked nothing: {', '.join(map(repr, unmatched))}.")
+        _life = None
 
 
 def describe_value(value: object, refs: list[_native.ObjectRef[Any]]) -> bytes | None:
     """Implements `Hooks.describe_value`."""
-    return None if _describer is None else _describer.of_value(value, refs)
+    return None if _life is None else _life.describer.of_value(value, refs)
 
 
 def describe_call(
-    function: bytes | None, options: Mapping[str, Any], environment: bytes
+    description: bytes | None, options: Mapping[str, Any], environment: bytes, function: object = None
 ) -> tuple[bytes | None, bool | None] | None:
-    """Returns the `resume` of a `Template`, given the description of its function."""
-    if _describer is None:
+    """Returns the `resume` of a `Template`, given the description of its function or class."""
+    if _life is None:
         return None
-    return function and _describer.of_call(function, options, environment), options.get("resume")
-
-
-def known_modules(environment: bytes) -> tuple[bytes, ...]:
-    """Returns the marks of the program's modules that the call which was last described is known to depend on."""
-    return () if _describer is None else _describer.known_modules(environment)
-
-
-def start_of_script() -> float:
-    """Returns when this process began, or its submitted command, in seconds since 1970.
-
-    The script may write files long before `init`, and so may the command's earlier steps.
-    """
-    if began := os.environ.get("TREADLE_COMMAND_BEGAN"):
-        return float(began)
-    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + start_of_process("self")
+    mark = options.get("resume")
+    if mark is None and _life.marks.has(function):
+        mark = True
+    return description and _life.describer.of_call(description, options, environment), mark
 
 
 def _say(text: str) -> None:

@@ -29,7 +29,8 @@ from treadle._runtime_env.uv_inputs import settings_in
 from treadle._serialization import code, pickling
 
 # These say how often, how long and with how much memory a task may be tried, which is what one changes after a failure.
-_IGNORED_OPTIONS = {"idempotent", "max_retries", "memory", "retry_exceptions", "timeout"}
+# So is a mark.
+_IGNORED_OPTIONS = {"idempotent", "max_retries", "memory", "resume", "retry_exceptions", "timeout"}
 
 
 class _Pickler(pickling._ResultPickler):
@@ -99,11 +100,6 @@ class Describer:
         chosen = [(name, options[name]) for name in names]
         return self.of_value((function, chosen, settings, self._installed_code.result(), of_modules), [])
 
-    def known_modules(self, environment: bytes) -> tuple[bytes, ...]:
-        """Call `of_call` first."""
-        _, modules = self._environments.get(environment, ("", None))
-        return tuple(sorted(self._modules.marks() | (modules.marks() if modules else set())))
-
 
 def _describe_setup(setup: JobSetup) -> str:
     if (requirements := setup.requirements) is not None and not requirements.local_digest:
@@ -128,7 +124,7 @@ def _describe_folder(setup: JobSetup) -> str | None:
 def _describe_package(package: CodePackage, setup: JobSetup) -> str:
     """The script is left out, since its functions travel by value. A fix to one then keeps the results of others.
 
-    So is what the command wrote in ignored files, such as its log, since no task that looks at those is adopted.
+    So is what the command wrote in ignored files, such as its log, which is an outside input like any other file.
     """
     script = package.part_at(script_path()) or ""
     if not script and package.source != setup.submitted_folder:
@@ -147,7 +143,7 @@ def _describe_package(package: CodePackage, setup: JobSetup) -> str:
 
 
 def _may_install_from(package: CodePackage, setup: JobSetup) -> bool:
-    """No worker records which files the installer reads."""
+    """An ignored file that the installer may read, such as a wheel, is code."""
     if (wanted := setup.requirements) is None:
         return False
     variables = {**os.environ, **setup.env_vars, local_files.WORKING_DIR_VARIABLE: package.source}

@@ -16,7 +16,7 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 from types import CodeType
 
-from treadle._resuming.own_modules import mark_of, own_spec
+from treadle._resuming.own_modules import own_spec
 
 
 def script_path() -> str:
@@ -47,11 +47,6 @@ class OwnModules:
                 self._imported = len(imported)
             return self._digest
 
-    def marks(self) -> set[bytes]:
-        """Returns the `mark_of` each module that counts so far."""
-        with self._lock:
-            return set(self._digests.values())
-
     def _add(self, names: list[str]) -> None:
         seen = set(self._seen)
         while names:
@@ -60,7 +55,8 @@ class OwnModules:
             seen.add(entry)
             names.append(name.rpartition(".")[0])
             if (spec := own_spec(name, self._folders)) is not None and spec.has_location:
-                self._digests[name], content = mark_of(name, spec)
+                content = spec.loader.get_data(spec.origin)  # type: ignore[union-attr]
+                self._digests[name] = hashlib.blake2b(content).digest()
                 names += _names_in(content, spec.parent or "") if str(spec.origin).endswith(".py") else ()
         self._seen = seen
 

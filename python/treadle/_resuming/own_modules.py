@@ -1,4 +1,4 @@
-"""Finds and hashes one of the program's own modules, which are those that are neither installed nor Python's."""
+"""Finds one of the program's own modules, which are those that are neither installed nor Python's."""
 
 from __future__ import annotations
 
@@ -32,11 +32,3 @@ def is_own(spec: ModuleSpec) -> bool:
     place = spec.origin or next(iter(spec.submodule_search_locations or ()), "")
     is_installed = "/site-packages/" in place or "/dist-packages/" in place
     return not (is_installed or place.startswith(os.path.dirname(os.__file__)))
-
-
-def mark_of(name: str, spec: ModuleSpec) -> tuple[bytes, bytes]:
-    """Returns a short hash of a module's name and file, and the file's content."""
-    import hashlib
-
-    content = spec.loader.get_data(spec.origin)  # type: ignore[union-attr]
-    return hashlib.blake2b(f"{name} ".encode() + content, digest_size=8).digest(), content

@@ -93,7 +93,6 @@ class JobSetup(NamedTuple):
     hash_seed: int | None = None  # The seed of the driver's node, which every worker of the job must have.
     is_submitted: bool = False  # Whether the driver is part of a submitted command.
     submitted_folder: str | None = None  # The command's own copy of its `--working-dir`, if that is the `working_dir`.
-    life_began: float | None = None  # When the script was started, if the job is a life of a named run.
 
     @staticmethod
     def of_this_process(

@@ -23,7 +23,6 @@ from typing import Any
 
 import cloudpickle
 
-from treadle import _native
 from treadle._serialization import type_hints
 from treadle._serialization.imports import import_module
 
@@ -67,7 +66,7 @@ def reduce_code_with_source(code: CodeType) -> tuple[Callable[..., CodeType], tu
 def _restore_with_source(fields: tuple[Any, ...], lines: list[str]) -> CodeType:
     code = CodeType(*fields)
     name, start = code.co_filename, code.co_firstlineno - 1
-    if lines and not _native.excusing_looks(lambda: os.path.exists(name)):
+    if lines and not os.path.exists(name):
         known = linecache.getlines(name)
         known = known + ["\n"] * (start - len(known))
         known[start : start + len(lines)] = lines

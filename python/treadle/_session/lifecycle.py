@@ -13,7 +13,7 @@ import pickle
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from typing import TYPE_CHECKING, Any, Protocol
 
@@ -127,6 +127,7 @@ def init(
     priority: float | None = None,
     patience: float | None = None,
     resume: str | None = None,
+    resume_tasks: Iterable[str] = (),
     log_to_driver: bool = True,
     ignore_reinit_error: bool = False,
     _memory: float | None = None,
@@ -150,11 +151,12 @@ def init(
     With `patience`, the job's waiters sit out an error that is not final for that many seconds before they raise it.
     The default is `$TREADLE_PATIENCE`, or else 0.
 
-    `resume`, or `$TREADLE_RESUME`, names a run. If its driver fails, the script adopts the stored results of its
-    finished tasks when it is started again under that name. Read docs/resume.md for what a name vouches for.
+    `resume`, or `$TREADLE_RESUME`, names a run. If its driver fails and the script is started again under that name,
+    it adopts the stored results of its marked tasks. Those say `resume=True`, or `resume_tasks` or
+    `$TREADLE_RESUME_TASKS` names their functions. Read docs/resume.md for what a mark vouches for.
     """
     _check_ray_keywords(ray_keywords)
-    resume = _resuming.checked_name(resume)
+    run = _resuming.checked_run(resume, resume_tasks)
     settings = _numbers_as_text(priority=priority, patience=patience)
     size = _checked_size(num_cpus, num_gpus, resources, object_store_memory, _memory)
     if labels is not None:
@@ -185,11 +187,10 @@ def init(
                 setup = setup._replace(
                     is_submitted="TREADLE_SUBMISSION" in os.environ,
                     submitted_folder=submitted_env.commands_folder(runtime_env),
-                    life_began=None if resume is None else _resuming.start_of_script(),
                 )
                 key_path = None if key_file is None else os.fspath(key_file)
                 _connect(chosen_address(address), key_path, size, setup, settings)
-                _begin_job(setup, packed, resume)
+                _begin_job(setup, packed, run)
             elif not ignore_reinit_error:
                 raise RuntimeError("init() was called twice. Call shutdown() first, or pass ignore_reinit_error=True.")
         for hook in after_init if is_new else ():
@@ -215,7 +216,7 @@ def install_as_ray() -> None:
         _as_ray = True
 
 
-def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv, run: str | None) -> None:
+def _begin_job(setup: JobSetup, packed: PackedRuntimeEnv, run: _resuming.Run | None) -> None:
     from treadle._session.worker_output import OutputPrinter
 
     try:

@@ -115,7 +115,6 @@ class CallDetails(NamedTuple):
     retried: tuple[type[BaseException], ...] = ()
     is_dynamic: bool = False
     unread_limits: UnreadLimits | None = None
-    modules: tuple[bytes, ...] = ()  # In a named run, the marks of the modules that the call's key covers.
 
 
 class ActorDetails(NamedTuple):
@@ -155,9 +154,7 @@ def placement_keywords(options: Options, default_cpus: float) -> dict[str, Any]:
     return keywords | groups.template_keywords(options, keywords["resources"])
 
 
-def call_keywords(
-    options: Options, yields: bool, retries: int, method: str = "", modules: tuple[bytes, ...] = ()
-) -> dict[str, Any]:
+def call_keywords(options: Options, yields: bool, retries: int, method: str = "") -> dict[str, Any]:
     """Returns the keywords of a `Template` that functions and methods have in common."""
     retried = options.get("retry_exceptions", False)
     returns, copies = options.get("num_returns", 1), options.get("copies", 2)
@@ -166,7 +163,6 @@ def call_keywords(
         (Exception,) if retried is True else tuple(retried or ()),
         returns == "dynamic",
         _unread_limits(options) if streams(options, yields) else None,
-        modules,
     )
     return {
         "num_returns": None if streams(options, yields) else 1 if returns == "dynamic" else returns,

@@ -14,7 +14,6 @@ for each task, and on which thread.
 | `captured_refs` | Finds the refs that only the worker's cached functions can reach. |
 | `left_processes` | Lists the processes that finished tasks have left running. |
 | `left_threads` | Lists the threads, and the work in executors, that finished tasks have left. |
-| `lookups` | Prepares a named run's worker for having its lookups of paths watched. |
 | `waking` | Holds a function that wakes from a pause until it is known whether its attempt still counts. |
 | `wind_down` | Ends a worker's program as Python would: its threads, its `atexit` functions and its open files. |
 | `unfinished_files` | Finds the compressed files that a call which is cut short leaves without their endings. |

@@ -16,7 +16,7 @@ from treadle._serialization import errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
-from treadle._worker import generators, known_modules, left_processes, left_threads, lookups, waking, zeroed_arrays
+from treadle._worker import generators, left_processes, left_threads, waking, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, is_a_taken_name, may_be_a_reruns_lack
 from treadle._worker.wind_down import wind_down
@@ -129,10 +129,6 @@ class _Worker:
                 _native.watch_mapped_files(os.path.realpath(self._code_cache.path))
         if setup.as_ray:
             install_as_ray()
-        if setup.life_began is not None:
-            _native.note_start_of_life(setup.life_began, self._code_cache.path)
-            lookups.prepare(self._code_cache.path)
-            known_modules.note_start(self._code_cache.path)
         self._resource_variables = _ResourceVariables(setup, self._node_gpus)
         return self._resource_variables
 

@@ -15,7 +15,7 @@ from dask.local import nested_get
 from dask.utils import is_dataframe_like, is_series_like
 
 import treadle
-from treadle._dask.annotations import refuse_demands, retries_of
+from treadle._dask.annotations import marked_in, refuse_demands, retries_of
 from treadle._dask.callbacks import reporting
 from treadle._dask.copies import Copies
 from treadle._dask.nodes import Key, Persisted
@@ -92,7 +92,7 @@ def _compute(graph: Any, keys: Any, options: dict[str, object]) -> dict[Key, Obj
             nodes = make_safe(nodes, staging, copies)
             if progress:
                 progress.add_nodes(nodes)
-            steps = plan(nodes, outputs, retries_of(nodes, graph, options))
+            steps = plan(nodes, outputs, retries_of(nodes, graph, options), marked_in(nodes, graph))
         refs = run(steps, outputs, staging, progress)
         copies.refuse_changed()
     return refs

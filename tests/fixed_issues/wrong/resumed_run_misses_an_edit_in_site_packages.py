@@ -25,7 +25,7 @@ OK = "every task used the fixed package"
 SCRIPT = """
 import json, sys, taxrules, treadle
 
-@treadle.remote
+@treadle.remote(resume=True)
 def taxed(part):
     return taxrules.rate(), bytes(100_000)
 

@@ -39,7 +39,7 @@ def main():
             logging.basicConfig(filename=str(time.time_ns()) + ".log", format="%(asctime)s %(message)s")
             logging.warning("starting")
         treadle.init(resume="nightly")
-        @treadle.remote
+        @treadle.remote(resume=True)
         def part(number):
             return time.time_ns(), bytes(200_000)
         refs = [part.remote(number) for number in range(6)]

@@ -119,7 +119,6 @@ pub fn template(name: &str) -> Template {
         label_selector: Default::default(),
         retries: 0,
         is_idempotent: false,
-        effects: Default::default(),
         max_calls: 0,
         timeout: None,
         second_copy: true,

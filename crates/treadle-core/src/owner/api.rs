@@ -21,7 +21,6 @@ use super::types::{
     Answer, Assignment, Backpressure, CannotForce, Ending, Hints, Output, Status, Step, Submission, UnreadLimits,
     Verdict, Waited,
 };
-use crate::protocol::effects::{SideEffect, Sighting};
 use crate::protocol::failure::Failure;
 use crate::protocol::groups::{GroupQuestion, GroupShape};
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
@@ -87,7 +86,6 @@ impl Owner {
     /// A ref to this object has been pickled by hand, so there is no telling where it is. The object is kept until the
     /// job ends. The caller has a ref to the object.
     pub fn mark_escaped(&mut self, object: ObjectId) {
-        self.note_effect(SideEffect::CalledTreadle);
         let Self { ctx, objects, .. } = self;
         if objects.mark_escaped(ctx, object) && !ctx.is_driver() && !objects.owns(object.record) {
             ctx.send_inheritance(ctx.driver_id(), Inheritance::Escaped(object.span()));
@@ -333,7 +331,6 @@ impl Owner {
     }
 
     pub(super) fn start_task(&mut self, id: RecordId, mut submission: Submission) {
-        self.worker.intake().note_doubt(SideEffect::CalledTreadle);
         if let Some(actor) = submission.target.actor() {
             self.note_use_of_actor(actor);
         }
@@ -365,7 +362,6 @@ impl Owner {
     }
 
     pub fn cancel(&mut self, record: RecordId, force: bool, recursive: bool) -> Result<(), CannotForce> {
-        self.note_effect(SideEffect::CalledTreadle);
         let children = if recursive { ChildPolicy::Cancelled } else { ChildPolicy::Spared };
         let result = self.tasks.cancel(&mut self.ctx, &mut self.objects, &mut self.placement, record, force, children);
         self.route_component_events();
@@ -374,7 +370,6 @@ impl Owner {
 
     /// Cancels a task that has not started. One that has runs to its end, but is not retried.
     pub fn cancel_if_unstarted(&mut self, record: RecordId) {
-        self.note_effect(SideEffect::CalledTreadle);
         let Self { ctx, objects, placement, tasks, .. } = self;
         _ = tasks.cancel(ctx, objects, placement, record, false, ChildPolicy::UnlessStarted);
         self.route_component_events();
@@ -455,7 +450,6 @@ impl Owner {
 
     /// Asks the job's driver for the actors' names. The answer is `Names`, or `Failed` if the driver is lost.
     pub fn list_actor_names(&mut self) -> Step {
-        self.worker.intake().note_doubt(SideEffect::CalledTreadle);
         let Self { ctx, objects, placement, tasks, actors, .. } = self;
         let operation = actors.list_names(ctx);
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
@@ -463,14 +457,12 @@ impl Owner {
     }
 
     pub fn kill_actor(&mut self, actor: RecordId, restart: bool) {
-        self.note_effect(SideEffect::CalledTreadle);
         Actors::request_kill(&mut self.ctx, &mut self.objects, &mut self.tasks, actor, restart);
     }
 
     /// Looks a name up at the job's driver. If the name is free, it is given to `claim`. The answer is a `Name`, or `Failed`
     /// if the driver is lost.
     pub fn resolve_name(&mut self, name: String, claim: Option<NamedActor>) -> Step {
-        self.worker.intake().note_doubt(SideEffect::CalledTreadle);
         let Self { ctx, objects, placement, tasks, actors, .. } = self;
         let operation = actors.resolve_name(ctx, objects, name, claim);
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
@@ -565,20 +557,6 @@ impl Owner {
     /// The running function leaves a thread behind, which may put or submit at any time. Call this before `finish`.
     pub fn announce_leftover_thread(&mut self) {
         self.worker.announce_leftover_thread(&mut self.ctx);
-    }
-
-    /// The running function may have had this effect. If its template watches effects, the caller must report those that the
-    /// owner cannot see before it calls `finish`.
-    pub fn note_effect(&mut self, effect: SideEffect) {
-        self.worker.note_effect(effect);
-    }
-
-    /// Takes what this worker has seen since it last said, or why that cannot be told. Call this before `finish`.
-    pub fn note_sightings(&mut self, latest: Result<Vec<Sighting>, SideEffect>) {
-        match latest {
-            Ok(latest) => self.worker.intake().note_sightings(latest),
-            Err(why) => self.worker.intake().note_doubt(why),
-        }
     }
 
     /// Answers `Effect::InstallPackages`. The error is an exception, as Python encoded it.
@@ -748,15 +726,6 @@ impl Owner {
         Step::Pending(operation)
     }
 
-    /// Takes whether each sighting of the last answer still holds. The next `SightingsToCheck` comes when a task needs it. The
-    /// driver of a resumed run must keep asking, since no task whose worker had seen anything is decided otherwise.
-    pub fn check_sightings(&mut self, holds: &[bool]) -> Step {
-        let operation = self.ctx.open_operation();
-        self.if_resumable(|it, below| it.on_checked(below, holds, operation));
-        self.route_component_events();
-        Step::Pending(operation)
-    }
-
     /// Whether a record's task was adopted, if this is the driver of a named run.
     pub fn verdict(&self, record: RecordId) -> Option<Verdict> {
         self.resumption.as_ref().map(|it| it.verdict(record))
@@ -770,7 +739,7 @@ impl Owner {
     /// Tells the job history how this driver's program has ended, or with `None` that only its exit status will tell.
     /// Call [`Self::leave`] next. The link may lose the report, so it is returned for the shell to have confirmed.
     pub fn report_ending(&mut self, ending: Option<JobEnding>) -> Option<DriverReport> {
-        if let Some(news) = self.if_resumable(|it, below| it.close(below.ctx, below.tasks)).flatten() {
+        for news in self.if_resumable(|it, below| it.close(below.ctx, below.tasks)).unwrap_or_default() {
             self.printing.print_warning(&mut self.ctx, news);
         }
         self.report_unread_errors(Unread::All);

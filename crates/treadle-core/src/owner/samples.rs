@@ -66,7 +66,6 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         label_selector: Default::default(),
         retries,
         is_idempotent: false,
-        effects: Default::default(),
         max_calls: 0,
         timeout: None,
         second_copy: true,
@@ -118,23 +117,9 @@ pub fn stored_on(attempt: u32, [home, second]: [u32; 2]) -> Arc<ReplicaLocations
 
 pub fn inline_result(value: &'static str) -> AttemptResult {
     let body = OutputBody::Inline(Segment::single(Bytes::from(value)));
-    AttemptResult::Succeeded(TaskOutput {
-        body,
-        digest: 0,
-        nested: None,
-        rerun_note: None,
-        effect: None,
-        sightings: None,
-    })
+    AttemptResult::Succeeded(TaskOutput { body, digest: 0, nested: None, rerun_note: None })
 }
 
 pub fn stored_result(locations: Arc<ReplicaLocations>, digest: u64) -> AttemptResult {
-    AttemptResult::Succeeded(TaskOutput {
-        body: OutputBody::Stored(locations),
-        digest,
-        nested: None,
-        rerun_note: None,
-        effect: None,
-        sightings: None,
-    })
+    AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), digest, nested: None, rerun_note: None })
 }

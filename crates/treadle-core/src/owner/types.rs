@@ -6,7 +6,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::outage::Outage;
-use crate::protocol::effects::{SideEffect, Sighting};
 use crate::protocol::failure::{Failure, Interruption, Loss};
 use crate::protocol::frame::Frame;
 use crate::protocol::groups::GroupView;
@@ -81,8 +80,8 @@ pub struct Call {
     /// A hash of the function, its options, its environment and its arguments, in which each ref counts only by its place. The
     /// error says why the task always runs.
     pub fingerprint: Result<u128, Verdict>,
-    /// The task says that it may be adopted whatever it has done, and however small its result is.
-    pub is_vouched_for: bool,
+    /// The user has said that the task's result may stand in for running it. No other task is ever adopted.
+    pub is_marked: bool,
     /// How many of the submission's `nested` spans the task may read. The fingerprint covers what the others contain.
     pub nested_inputs: usize,
 }
@@ -94,12 +93,9 @@ pub enum Verdict {
     Undecided,
     NewCall,
     InputChanged,
-    PathChanged,
     ResultGone,
-    InputInDoubt,
-    Effect(SideEffect),
-    Repeated,
-    SmallResult,
+    InputUnknown,
+    Unmarked,
     HoldsRefs,
     Declined,
     Indescribable,
@@ -111,7 +107,7 @@ pub enum Verdict {
 impl Verdict {
     /// Whether a later life could adopt a task that has finished with this verdict.
     pub(crate) fn is_in_ledger(self) -> bool {
-        matches!(self, Self::Adopted | Self::NewCall | Self::InputChanged | Self::PathChanged | Self::ResultGone)
+        matches!(self, Self::Adopted | Self::NewCall | Self::InputChanged | Self::ResultGone)
     }
 
     /// A sentence for people.
@@ -124,14 +120,9 @@ impl Verdict {
                 "no earlier life saved a call with this function, modules, environment, options and arguments"
             }
             Self::InputChanged => "an input is not what it was in the earlier life",
-            Self::PathChanged => "the driver cannot see that the files which its worker had looked at are unchanged",
             Self::ResultGone => "its earlier result has been freed or lost, and is needed",
-            Self::InputInDoubt => {
-                "it depends on an actor, a generator, a value with refs inside, or a task that may have had an effect"
-            }
-            Self::Effect(effect) => &format!("{}, and does not say resume=True", effect.describe()),
-            Self::Repeated => "an attempt that did not finish may have had an effect, and it does not say resume=True",
-            Self::SmallResult => "its result is small, and it does not say resume=True",
+            Self::InputUnknown => "an input comes from an actor or a generator, or has refs inside",
+            Self::Unmarked => "it is not marked with resume=True, or named in resume_tasks",
             Self::HoldsRefs => "its result has refs inside",
             Self::Declined => "it says resume=False",
             Self::Indescribable => "its function or an argument cannot be pickled in a repeatable way",
@@ -242,8 +233,6 @@ pub enum Answer {
         earlier_lives: usize,
         finished_tasks: usize,
     },
-    /// What the workers of earlier lives had found at some paths.
-    SightingsToCheck(Vec<Sighting>),
     /// The process that was asked is dead or silent.
     Unanswered(Loss),
 }

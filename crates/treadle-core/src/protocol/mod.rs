@@ -2,7 +2,6 @@
 //! Nothing here depends on either state machine.
 
 pub mod backlog;
-pub mod effects;
 pub mod failure;
 pub mod frame;
 pub mod groups;

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::effects::EffectPolicy;
 use crate::protocol::ids::{Attempt, AttemptId, FunctionId, JobId, NodeId, OwnerId, RecordId};
 use crate::protocol::job::JobOrigin;
 use crate::protocol::labels::LabelSelector;
@@ -32,7 +31,6 @@ pub struct Template {
     pub retries: u32,
     /// Whether the user has said that a function may run twice at once, and so need not wait to be given up on.
     pub is_idempotent: bool,
-    pub effects: EffectPolicy,
     /// A worker retires after this many calls of the function. Zero means no limit.
     pub max_calls: u32,
     pub timeout: Option<Duration>,
@@ -119,10 +117,6 @@ impl Template {
     /// Whether the owner may be asked which of the task's attempts has counted.
     pub fn has_fates(&self) -> bool {
         self.kind == Kind::Function || self.retries > 0
-    }
-
-    pub fn watches_effects(&self) -> bool {
-        self.effects != EffectPolicy::Ignored && self.kind == Kind::Function
     }
 
     /// Whether a task is started again as soon as its attempt, or every replica of its result, is suspect.

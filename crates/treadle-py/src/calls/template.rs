@@ -16,7 +16,6 @@ use pyo3::gc::{PyTraverseError, PyVisit};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyList, PyTuple};
 use treadle_core::owner::{Call, LONG_ARGUMENT_BYTES, Status, Submission, Target, Verdict};
-use treadle_core::protocol::effects::EffectPolicy;
 use treadle_core::protocol::ids::{FunctionId, RecordId};
 use treadle_core::protocol::piece;
 use treadle_core::protocol::resources::BundleChoice;
@@ -119,7 +118,7 @@ struct Prepared {
     returns_nothing: bool,
     /// In the driver of a named run, a hash of a class or a plain function with its options, or why its tasks always run.
     fingerprint: Option<Result<[u8; 16], Verdict>>,
-    is_vouched_for: bool,
+    is_marked: bool,
     /// The user has not said where the task runs, so it follows a parent whose placement group captures its children.
     may_be_captured: bool,
     check: Option<Py<PyAny>>,
@@ -254,11 +253,6 @@ impl Template {
             label_selector: convert::label_selector(label_selector),
             retries: retries.try_into().unwrap_or(u32::MAX),
             is_idempotent,
-            effects: if matches!((kind, fingerprint, resume), (Kind::Function, Some(Ok(_)), Some((_, None)))) {
-                EffectPolicy::Watched
-            } else {
-                EffectPolicy::Ignored
-            },
             max_calls,
             timeout: timeout.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()),
             second_copy,
@@ -285,7 +279,7 @@ impl Template {
                 archives,
                 returns_nothing,
                 fingerprint,
-                is_vouched_for: matches!(resume, Some((_, Some(true)))),
+                is_marked: matches!(resume, Some((_, Some(true)))),
                 may_be_captured,
                 check,
                 accepted,
@@ -410,7 +404,7 @@ impl Template {
             Box::new(Call {
                 fingerprint: fingerprint
                     .and_then(|it| arguments.fingerprint(it, &template.folder).ok_or(Verdict::Indescribable)),
-                is_vouched_for: self.prepared.is_vouched_for,
+                is_marked: self.prepared.is_marked,
                 nested_inputs: nested.len() + function.get().captured.len(),
             })
         });

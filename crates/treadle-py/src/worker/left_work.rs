@@ -13,7 +13,7 @@ use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::message::LeftRunning;
 use treadle_core::protocol::time::Time;
 
-use super::effects::holdings::{faults_of_reaped_children, has_children};
+use super::children::{faults_of_reaped_children, has_children};
 use crate::hooks;
 use crate::session::Session;
 use crate::sync::lock;

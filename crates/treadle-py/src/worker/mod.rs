@@ -9,8 +9,8 @@ pub mod serve;
 pub mod task;
 pub mod zeroed_arrays;
 
+mod children;
 pub mod current_group;
-pub mod effects;
 mod functions;
 pub mod left_work;
 pub mod mapped_files;

@@ -81,7 +81,6 @@ pub fn template(returns: u32) -> Template {
         label_selector: Default::default(),
         retries: 3,
         is_idempotent: false,
-        effects: Default::default(),
         max_calls: 0,
         timeout: None,
         second_copy: true,

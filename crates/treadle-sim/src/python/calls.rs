@@ -219,7 +219,6 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         label_selector: Default::default(),
         retries: ctx.rng.of([0, 1, 3]),
         is_idempotent: function < ctx.features.idempotent_functions,
-        effects: Default::default(),
         max_calls: 0,
         timeout: None,
         second_copy: !(ctx.features.options && ctx.rng.one_in(4)),

@@ -455,7 +455,6 @@ impl Cluster {
             label_selector: Default::default(),
             retries: 3,
             is_idempotent: false,
-            effects: Default::default(),
             max_calls: 0,
             timeout: None,
             second_copy: true,

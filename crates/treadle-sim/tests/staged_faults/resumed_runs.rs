@@ -9,9 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use treadle_core::node::Event;
 use treadle_core::owner::{Answer, Assignment, Call, Ending, Output, Status, Step, Submission, Target};
-use treadle_core::protocol::effects::{EffectPolicy, Sighting};
 use treadle_core::protocol::failure::Failure;
-use treadle_core::protocol::ids::{OperationId, RecordId, Span};
+use treadle_core::protocol::ids::{RecordId, Span};
 use treadle_core::protocol::piece::{self, Header, IdHash};
 use treadle_core::protocol::segment::Segment;
 use treadle_core::protocol::task::{Function, Returns, Strategy, Template};
@@ -29,9 +28,7 @@ struct Stage {
     is_shuffled: bool,
     is_random: bool,
     is_small: bool,
-    is_vouched_for: bool,
-    /// Each task finds its version in a file, and not among its arguments.
-    reads_files: bool,
+    is_unmarked: bool,
     /// How often each task's arguments have been edited.
     versions: [u64; WIDTH as usize],
 }
@@ -51,7 +48,6 @@ struct Run {
     executions: Vec<Place>,
     /// The tasks from this place on never end.
     stuck_from: Place,
-    check: Option<OperationId>,
 }
 
 fn verified(pieces: &[Bytes], ids: IdHash) -> Vec<Ancestry> {
@@ -63,49 +59,18 @@ fn verified(pieces: &[Bytes], ids: IdHash) -> Vec<Ancestry> {
 
 impl Run {
     fn new(stages: Vec<Stage>) -> Self {
-        let (places, seen, draws, executions, check) = Default::default();
-        Self {
-            cluster: Cluster::start(NODES),
-            stages,
-            places,
-            seen,
-            draws,
-            executions,
-            check,
-            stuck_from: (usize::MAX, 0),
-        }
+        let (places, seen, draws, executions) = Default::default();
+        Self { cluster: Cluster::start(NODES), stages, places, seen, draws, executions, stuck_from: (usize::MAX, 0) }
     }
 
     /// Returns how many tasks the earlier lives have recorded.
     fn begin_life(&mut self, machine: usize) -> usize {
         self.cluster.start_driver(machine);
-        (self.seen, self.executions, self.places, self.check) = Default::default();
+        (self.seen, self.executions, self.places) = Default::default();
         self.cluster.run_for(seconds(1));
         let step = self.cluster.owner(self.cluster.driver).open_run("nightly".to_owned());
         let Answer::RunOpened { finished_tasks, .. } = self.answer(step) else { panic!("the run did not open") };
-        self.await_check(&[]);
         finished_tasks
-    }
-
-    fn await_check(&mut self, holds: &[bool]) {
-        let Step::Pending(check) = self.cluster.owner(self.cluster.driver).check_sightings(holds) else {
-            panic!("a check did not wait")
-        };
-        self.check = Some(check);
-    }
-
-    fn file_of(&self, (stage, position): Place) -> Sighting {
-        let text = self.stages[stage].versions[position as usize];
-        Sighting::Source { path: vec![stage as u8, position as u8], text }
-    }
-
-    fn serve_check(&mut self) {
-        let Some(check) = self.check else { return };
-        if let Some(Answer::SightingsToCheck(sightings)) = self.cluster.owner(self.cluster.driver).take_answer(check) {
-            let places = (0..self.stages.len()).flat_map(|stage| (0..WIDTH).map(move |position| (stage, position)));
-            let files = Vec::from_iter(places.map(|place| self.file_of(place)));
-            self.await_check(&Vec::from_iter(sightings.iter().map(|it| files.contains(it))));
-        }
     }
 
     fn pieces(&self, stage: usize) -> u32 {
@@ -117,10 +82,9 @@ impl Run {
             Some(own) if own.count() == 1 => vec![own.first()],
             _ => before.iter().map(|span| span.record.object(position)).collect(),
         };
-        let (Stage { versions, is_vouched_for, reads_files, .. }, pieces) = (self.stages[stage], self.pieces(stage));
-        let (strategy, effects) = (Strategy::Spread, EffectPolicy::Watched);
-        let template = Arc::new(Template { strategy, effects, ..self.cluster.template(0, Returns::Fixed(pieces)) });
-        let version = if reads_files { 0 } else { versions[position as usize] };
+        let (Stage { versions, is_unmarked, .. }, pieces) = (self.stages[stage], self.pieces(stage));
+        let template = Template { strategy: Strategy::Spread, ..self.cluster.template(0, Returns::Fixed(pieces)) };
+        let (template, version) = (Arc::new(template), versions[position as usize]);
         let fingerprint = Ok(u128::from(version) << 64 | (stage as u128) << 32 | u128::from(position));
         let submission = Submission {
             target: Target::Function(Arc::new(Function { id: template.function, code: Default::default() })),
@@ -130,7 +94,7 @@ impl Run {
             put_bytes: 0,
             nested: Vec::new(),
             parent: None,
-            call: Some(Call { fingerprint, is_vouched_for, nested_inputs: 0 }.into()),
+            call: Some(Call { fingerprint, is_marked: !is_unmarked, nested_inputs: 0 }.into()),
         };
         let task = self.cluster.submit_as_is(self.cluster.driver, submission);
         self.places.insert(task, (stage, position));
@@ -182,8 +146,6 @@ impl Run {
         while let Some((worker, task)) = self.cluster.try_to_start_an_attempt() {
             if let Some(&place) = self.places.get(&task.task).filter(|&&place| place < self.stuck_from) {
                 let (output, now) = (self.execute(place, &task), self.cluster.now);
-                let sightings = Vec::from_iter(self.stages[place.0].reads_files.then(|| self.file_of(place)));
-                self.cluster.owner(worker).note_sightings(Ok(sightings));
                 self.cluster.owner(worker).finish(now, task.task, Ending::Returned(output), TICK);
             }
         }
@@ -199,7 +161,6 @@ impl Run {
             }
             let (waited, driver) = (self.cluster.now - started_at, self.cluster.owner(self.cluster.driver));
             assert!(waited < seconds(120), "the script hangs: {driver:?}");
-            self.serve_check();
             self.step();
         }
     }
@@ -256,10 +217,7 @@ impl Run {
                     0 => self.get(&refs[position as usize..])?,
                     1 => self.get(&before[..before.len().min(1)])?,
                     2..6 => self.wait(&refs),
-                    6..8 => {
-                        self.serve_check();
-                        self.step();
-                    }
+                    6..8 => self.step(),
                     _ => {}
                 }
                 if self.places.len() == crash_at {
@@ -372,19 +330,19 @@ fn no_life_of_a_random_script_sees_a_mixture() {
 }
 
 #[test]
-fn no_life_of_a_random_script_sees_a_file_as_it_was_before() {
+fn no_life_of_a_random_script_whose_marks_change_sees_a_mixture() {
     live_random_scripts(true);
 }
 
-fn live_random_scripts(reads_files: bool) {
+fn live_random_scripts(do_marks_change: bool) {
     let (mut spared, seeds) = (0, std::env::var("RESUME_SEEDS").unwrap_or("0..60".to_owned()));
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
         let rng = &mut fastrand::Rng::with_seed(seed);
         let stage = |_| {
-            let [is_shuffled, is_random, is_small, is_vouched_for] = [2, 3, 6, 6].map(|one_in| rng.u8(..one_in) == 0);
-            Stage { is_shuffled, is_random, is_small, is_vouched_for, reads_files, ..Stage::default() }
+            let [is_shuffled, is_random, is_small, is_unmarked] = [2, 3, 6, 6].map(|one_in| rng.u8(..one_in) == 0);
+            Stage { is_shuffled, is_random, is_small, is_unmarked, ..Stage::default() }
         };
         let mut run = Run::new((0..4).map(stage).collect());
         let (is_random, mut is_spoilt) = (run.stages.iter().any(|it| it.is_random), false);
@@ -407,6 +365,12 @@ fn live_random_scripts(reads_files: bool) {
             }
             run.cluster.run_for(seconds([0, 0, 3, 20][rng.usize(..4)]));
             run.stages[rng.usize(..4)].versions[rng.usize(..=4)..].iter_mut().for_each(|version| *version += 1);
+            if do_marks_change {
+                run.stages[rng.usize(..4)].is_unmarked ^= true;
+            }
+        }
+        for place in run.places.values().filter(|place| run.stages[place.0].is_unmarked) {
+            assert!(run.executions.contains(place), "{place:?} has no mark, and was not run");
         }
         spared += run.places.len().saturating_sub(run.executions.len());
         run.end_well();

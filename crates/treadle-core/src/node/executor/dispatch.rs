@@ -99,7 +99,7 @@ impl Executor {
         self.hurry_earlier_holders(ctx, &gpus);
         let assigned = self.scheduler.grant_slot(ctx, &self.tasks, first, worker);
         assigned.iter().for_each(|&attempt_id| self.tasks.assign(attempt_id, worker));
-        self.workers.assign(worker, &self.tasks[first].batch.template, assigned, gpus);
+        self.workers.assign(worker, assigned, gpus);
         self.update_input_recipient(first);
         self.fetch_inputs(ctx.now(), first);
     }

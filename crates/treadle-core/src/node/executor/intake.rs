@@ -214,14 +214,7 @@ impl Executor {
         is_already_saved: bool,
     ) {
         let job = self.workers.get(attempt_id.record.owner).map(|worker| worker.job);
-        let output = TaskOutput {
-            body: OutputBody::Inline(segment),
-            digest: 0,
-            nested: None,
-            rerun_note: None,
-            effect: None,
-            sightings: None,
-        };
+        let output = TaskOutput { body: OutputBody::Inline(segment), digest: 0, nested: None, rerun_note: None };
         let storage = Storage { second_copy, is_already_saved, job, ..Storage::default() };
         self.report_output(ctx, AttemptReport::new(attempt_id, AttemptResult::Succeeded(output)), storage);
     }

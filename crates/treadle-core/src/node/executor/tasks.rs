@@ -224,10 +224,7 @@ impl Task {
     /// Returns whether this task may be sent to a worker that is running `other`.
     pub fn may_follow(&self, other: &Task) -> bool {
         let (ours, theirs) = (&self.batch.template, &other.batch.template);
-        ours.function == theirs.function
-            && ours.environment == theirs.environment
-            && ours.effects == theirs.effects
-            && self.may_share_a_worker()
+        ours.function == theirs.function && ours.environment == theirs.environment && self.may_share_a_worker()
     }
 }
 

@@ -61,8 +61,6 @@ fn succeeded(pieces: u32) -> AttemptResult {
         digest: 0,
         nested: None,
         rerun_note: None,
-        effect: None,
-        sightings: None,
     })
 }
 
@@ -287,17 +285,7 @@ fn a_shortage_of_memory_holds_tasks_back_for_fewer_uncommitted_results() {
         fixture.poll();
         fixture.ctx.memory.on_sample(fixture.ctx.now(), 1 << 30, available);
         let body = OutputBody::Inline(crate::protocol::segment::Segment::single(vec![0; 16 << 20].into()));
-        fixture.report(
-            0,
-            AttemptResult::Succeeded(TaskOutput {
-                body,
-                digest: 0,
-                nested: None,
-                rerun_note: None,
-                effect: None,
-                sightings: None,
-            }),
-        );
+        fixture.report(0, AttemptResult::Succeeded(TaskOutput { body, digest: 0, nested: None, rerun_note: None }));
         fixture.submit(needing_cpus(1), 1..2);
         assert_eq!(fixture.poll().len(), started);
         fixture.executor.on_commit_ended(&mut fixture.ctx, attempt(0), Ok(Committed::At(locations(1))));

@@ -104,9 +104,6 @@ pub(super) struct Worker {
     /// The GPUs that the worker's first task was given. CUDA reads its list of devices only once in each process, so
     /// the worker gets no task with other GPUs.
     gpus: Option<Vec<u32>>,
-    /// Whether the worker's tasks are watched for effects. It gets no task of the other kind, since what an unwatched one has
-    /// left in its memory could come from anywhere.
-    is_watched: Option<bool>,
     deadline: Option<Time>,
     /// The timeout of the worker's task has been put off because of a pause.
     has_extra_time: bool,
@@ -198,7 +195,6 @@ impl Worker {
             is_blocked: false,
             has_silent_reader: false,
             gpus: None,
-            is_watched: None,
             deadline: None,
             has_extra_time: false,
             stopped_at: None,
@@ -301,7 +297,6 @@ impl Worker {
     fn suits(&self, template: &Template, gpus: &[u32]) -> bool {
         self.environment == template.environment.settings
             && self.gpus.as_ref().is_none_or(|seen| seen == gpus)
-            && self.is_watched.is_none_or(|it| it == template.watches_effects())
             && !(self.owns_records && template.is_stopped_by_a_kill())
     }
 
@@ -426,9 +421,8 @@ impl WorkerPool {
         }
     }
 
-    pub fn assign(&mut self, id: OwnerId, template: &Template, attempt_ids: Vec<AttemptId>, gpus: Vec<u32>) {
+    pub fn assign(&mut self, id: OwnerId, attempt_ids: Vec<AttemptId>, gpus: Vec<u32>) {
         let worker = self.known(id);
-        worker.is_watched = Some(template.watches_effects());
         (worker.unsent, worker.is_blocked, worker.gpus) = (attempt_ids, false, Some(gpus));
         (worker.has_extra_time, worker.has_silent_reader, worker.tenure) = (false, false, None);
         self.mark_dirty(id);

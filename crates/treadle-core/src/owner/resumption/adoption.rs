@@ -1,20 +1,20 @@
 //! Decides whether a task that an earlier life has finished is adopted, or runs.
 //!
-//! Such a task is held back as a *candidate*. It is *matched* once its inputs have the digests that they had then, and the paths
-//! that its worker had looked at are as they were. If its result is all there it is then adopted. If not, it only promises its
-//! digest, by which its consumers are matched in their turn.
+//! Such a task is held back as a *candidate*. It is *matched* once its inputs have the digests that they had then. If its result
+//! is all there it is then adopted. If not, it only promises its digest, by which its consumers are matched in their turn, and
+//! waits until it is *due*.
 //!
-//! A candidate that rests on promises waits until it is *due*. Every candidate behind it is then *bound* to its promise. Until
-//! then any of them may still run and give another value, which costs its consumers their match and nothing else.
+//! The script may only wait for a task that has had effects, and then go on. So a match *binds* every candidate behind it to its
+//! promise. An unbound one may still run and give another value, which costs its later consumers their match and nothing else.
 
 use super::inputs::{Contents, TaskInputs, Visit};
 use super::ledger::SavedResult;
-use super::notes::{Candidate, Check, Note};
+use super::notes::{Candidate, Note};
 use super::{Below, Resumption};
 use crate::Set;
 use crate::owner::objects::{RecordState, Watcher};
 use crate::owner::types::Verdict;
-use crate::protocol::ids::{OperationId, RecordId, Span};
+use crate::protocol::ids::{RecordId, Span};
 use crate::protocol::piece::{self, IdHash};
 use crate::ref_counts::RefCounts;
 
@@ -102,57 +102,25 @@ impl Resumption {
                 self.withdraw_promise(id);
                 return self.wait_for(below, id, input);
             }
-            Contents::Known { digests, is_sure, is_only_promised } if digests == wanted => {
-                if !is_sure && !self.notes[&id].is_vouched_for {
-                    return self.run(below, id, Verdict::InputInDoubt);
-                }
-                is_only_promised
-            }
+            Contents::Known { digests, is_only_promised } if digests == wanted => is_only_promised,
             Contents::Known { .. } | Contents::Unknown => return self.run(below, id, Verdict::InputChanged),
         };
-        let candidate = self.candidate(id).expect("it was one just now");
-        match candidate.check {
-            Check::Needed(horizon) => {
-                candidate.check = Check::Requested;
-                if !self.checks.request(below.ctx, id, horizon) {
-                    self.run(below, id, Verdict::PathChanged);
-                }
-                return;
-            }
-            Check::Requested => return,
-            Check::Failed => return self.run(below, id, Verdict::PathChanged),
-            Check::Passed => {}
-        }
         let pieces = below.tasks.get(id).expect("it is unfinished").template.returns.pieces();
-        // The script may only wait for a task that has effects, and must not go on before it is sure that they stand.
-        let is_vouched_for = self.notes[&id].is_vouched_for;
         let candidate = self.candidate(id).expect("it was one just now");
         let (is_due, is_whole) = (candidate.is_due, candidate.left.covers(0..pieces));
-        if (is_due || is_vouched_for)
-            && rests_on_promises
-            && let Err(unmatched) = self.bind_inputs(below, id)
-        {
+        if rests_on_promises && let Err(unmatched) = self.bind_inputs(below, id) {
             self.withdraw_promise(unmatched);
             self.withdraw_promise(id);
             self.work.push_back(Work::Examine(unmatched));
             return self.wait_for(below, id, unmatched);
         }
-        if is_due || (is_whole && (is_vouched_for || !rests_on_promises)) {
+        if is_due || is_whole {
             self.adopt(below, id, pieces);
         } else {
             self.candidate(id).expect("it was one just now").is_matched = true;
             below.objects.count_as_ready(id);
         }
         self.on_decided(id);
-    }
-
-    pub fn on_checked(&mut self, below: &mut Below, holds: &[bool], next: OperationId) {
-        for (id, has_passed) in self.checks.end(below.ctx, holds, next) {
-            if let Some(candidate) = self.candidate(id) {
-                candidate.check = if has_passed { Check::Passed } else { Check::Failed };
-                self.work.push_back(Work::Examine(id));
-            }
-        }
     }
 
     fn withdraw_promise(&mut self, id: RecordId) {
@@ -166,11 +134,8 @@ impl Resumption {
         let (mut found, mut seen, mut next) = (vec![id], Set::default(), 0);
         while let Some(&task) = found.get(next) {
             let wanted = self.candidate(task).expect("only candidates are listed").entry.inputs;
-            let is_vouched_for = self.notes[&task].is_vouched_for;
             let contents = below.tasks.is_unfinished(task).then(|| self.contents_of_inputs(below, task));
-            if !matches!(contents, Some(Contents::Known { digests, is_sure, .. })
-                if digests == wanted && (is_sure || is_vouched_for))
-            {
+            if !matches!(contents, Some(Contents::Known { digests, .. }) if digests == wanted) {
                 for &visited in &found[..next] {
                     self.inputs.undo_visit(TaskInputs::of(below.tasks, &self.notes, visited), Visit::Bind);
                 }
@@ -199,7 +164,7 @@ impl Resumption {
     fn adopt(&mut self, Below { ctx, objects, placement, tasks }: &mut Below, id: RecordId, pieces: u32) {
         let (note, candidate) = self.take_candidate(id, Verdict::Adopted);
         let Candidate { entry, left, .. } = *candidate;
-        (note.digest, note.is_sure) = (Some(entry.digest), true);
+        note.digest = Some(entry.digest);
         let rebound = |(index, mut piece): (u32, Vec<u8>)| {
             // Binding a piece to its own id again unbinds it.
             [entry.origin, id].into_iter().for_each(|record| piece::bind(&mut piece, IdHash::of(record.object(index))));

@@ -52,7 +52,6 @@ pub(super) enum Contents {
     Unknown,
     Known {
         digests: u64,
-        is_sure: bool,
         is_only_promised: bool,
     },
 }
@@ -126,17 +125,16 @@ fn contents_of(objects: &Objects, notes: &Notes, records: &[RecordId]) -> Conten
     if let Some(at) = last_undecided(objects, notes, records) {
         return Contents::Undecided(records[at]);
     }
-    let (mut digests, mut is_sure, mut is_only_promised) = (0, true, false);
+    let (mut digests, mut is_only_promised) = (0, false);
     // What a small put contains is in the key.
     for id in records.iter().filter(|id| !(id.is_run_of_puts() && id.owner.is_driver() && objects.owns(**id))) {
         let Some((note, digest)) = notes.get(id).and_then(|it| Some((it, it.digest.or(it.promised_digest())?))) else {
             return Contents::Unknown;
         };
         digests = piece::fold(digests, digest);
-        is_sure &= note.is_sure || note.digest.is_none();
         is_only_promised |= note.digest.is_none();
     }
-    Contents::Known { digests, is_sure, is_only_promised }
+    Contents::Known { digests, is_only_promised }
 }
 
 impl InputSummaries {
@@ -167,11 +165,10 @@ impl InputSummaries {
             Some((list, records, _)) => self.contents_of_list(objects, notes, list, records),
             None => contents_of(objects, notes, &Vec::from_iter(inputs.inline.iter().map(|it| it.record))),
         };
-        let Contents::Known { digests, is_sure, is_only_promised } = of_arguments else { return of_arguments };
+        let Contents::Known { digests, is_only_promised } = of_arguments else { return of_arguments };
         match contents_of(objects, notes, &Vec::from_iter(inputs.nested.iter().map(|it| it.record))) {
-            Contents::Known { digests: nested, is_sure: are_sure, is_only_promised: are_promised } => Contents::Known {
+            Contents::Known { digests: nested, is_only_promised: are_promised } => Contents::Known {
                 digests: piece::fold(digests, nested),
-                is_sure: is_sure && are_sure,
                 is_only_promised: is_only_promised || are_promised,
             },
             contents => contents,

@@ -10,6 +10,13 @@ const MOST_CALLS: usize = 1 << 20;
 /// A hash of a call, of the calls and puts that its inputs come from, and of how many equal calls came before it.
 pub(super) type Key = u128;
 
+/// Enough of a key for a report, in which a collision does no harm.
+pub(super) type ShortKey = [u8; 8];
+
+pub(super) fn short(key: Key) -> ShortKey {
+    (key as u64).to_le_bytes()
+}
+
 /// A hash that depends on the order of the words.
 pub(super) fn hash(words: impl IntoIterator<Item = u128>) -> u128 {
     XxHash3_128::oneshot(Vec::from_iter(words.into_iter().map(u128::to_le_bytes)).as_flattened())

@@ -11,10 +11,8 @@ use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use super::keys::{Key, hash};
-use crate::Map;
+use super::keys::{Key, ShortKey, hash, short};
 use crate::owner::session::Context;
-use crate::protocol::effects::{Horizon, Sightings};
 use crate::protocol::ids::{NodeId, RecordId};
 use crate::protocol::message::{LIST_LIMIT, OwnerToNode};
 use crate::protocol::piece;
@@ -23,14 +21,12 @@ use crate::protocol::resume::{KEEPERS, RunRequest, RunState};
 use crate::protocol::striping::Striping;
 use crate::protocol::time::Time;
 use crate::protocol::wire::{self, Blob};
+use crate::{Map, Set};
 
 /// The results of this long share a page.
 const PAGE_EVERY: Duration = Duration::from_millis(10);
 /// Keepers cannot spill a ledger, so it ends at this size, which is about a million entries.
 const MOST_BYTES: usize = 64 << 20;
-
-/// A page with this much of sightings goes at once.
-const SIGHTINGS_OF_A_PAGE: usize = 64 << 10;
 
 /// One execution of a call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,8 +37,6 @@ pub(super) struct Entry {
     /// The record to which the result's pieces are bound.
     pub origin: RecordId,
     pub result: SavedResult,
-    /// What its worker had seen by then, if anything.
-    pub horizon: Option<Horizon>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,7 +51,15 @@ struct Page {
     stripings: Vec<Striping>,
     /// Each entry without its striping, and the number of that.
     entries: Vec<(Key, Entry, usize)>,
-    sightings: Vec<Sightings>,
+    unmarked: Vec<ShortKey>,
+}
+
+/// What the earlier lives have finished.
+#[derive(Debug, Default)]
+pub(super) struct Earlier {
+    pub entries: Map<Key, Entry>,
+    /// The calls that had no mark. They serve only to tell the user what a mark would have saved.
+    pub unmarked: Set<ShortKey>,
 }
 
 #[derive(Debug, Default)]
@@ -65,7 +67,6 @@ pub(super) struct Ledger {
     pages: Vec<Blob>,
     bytes: usize,
     open_page: Page,
-    bytes_of_open_sightings: usize,
     next_page_at: Time,
     stripings: IndexSet<Striping, FxBuildHasher>,
     keepers: Vec<NodeId>,
@@ -97,25 +98,23 @@ impl Ledger {
         }
     }
 
-    pub fn append_sightings(&mut self, ctx: &mut Context, sightings: &Sightings) {
-        if !self.is_full() && !sightings.latest.is_empty() {
-            self.open_page.sightings.push(sightings.clone());
-            self.bytes_of_open_sightings += sightings.bytes();
-            if self.bytes_of_open_sightings >= SIGHTINGS_OF_A_PAGE {
+    pub fn append_unmarked(&mut self, ctx: &mut Context, key: Key) {
+        if !self.is_full() {
+            self.open_page.unmarked.push(short(key));
+            if self.open_page.unmarked.len() >= LIST_LIMIT {
                 self.send_page(ctx);
             }
         }
     }
 
     pub fn page_due_at(&self) -> Option<Time> {
-        (!self.open_page.entries.is_empty() || !self.open_page.sightings.is_empty()).then_some(self.next_page_at)
+        (!self.open_page.entries.is_empty() || !self.open_page.unmarked.is_empty()).then_some(self.next_page_at)
     }
 
     pub fn send_page(&mut self, ctx: &mut Context) {
         if self.page_due_at().is_none() {
             return;
         }
-        self.bytes_of_open_sightings = 0;
         let page = Blob::from(wire::to_bytes(&mem::take(&mut self.open_page)));
         self.keepers.iter().for_each(|&node| send(ctx, node, RunRequest::KeepPage(self.pages.len(), page.clone())));
         (self.bytes, self.next_page_at) = (self.bytes + page.len(), ctx.now() + PAGE_EVERY);
@@ -147,12 +146,12 @@ pub(super) fn send(ctx: &mut Context, node: NodeId, request: RunRequest) {
     ctx.send_to_node(node, OwnerToNode::Run(request.into()));
 }
 
-/// Adds an earlier life's entries to `entries`, in place of any that have the same keys, and its sightings to `sightings`.
-pub(super) fn read(pages: &[Blob], entries: &mut Map<Key, Entry>, sightings: &mut Vec<Sightings>) {
+/// Adds an earlier life's ledger to what is known. Its entries replace any that have the same keys.
+pub(super) fn read(pages: &[Blob], Earlier { entries, unmarked }: &mut Earlier) {
     let mut stripings = Vec::new();
     for page in pages.iter().map_while(|page| wire::from_bytes::<Page>(page).ok()) {
         stripings.extend(page.stripings);
-        sightings.extend(page.sightings);
+        unmarked.extend(page.unmarked);
         for (key, mut entry, number) in page.entries {
             if let SavedResult::Stored(locations) = &mut entry.result {
                 let Some(striping) = stripings.get(number) else { return };

@@ -1,16 +1,16 @@
 //! How the driver of a named run records its finished tasks, and adopts those of the run's earlier lives.
 //!
-//! **Guarantees.** A task is adopted only if an earlier life finished the same call on inputs with the same digests, and no
-//! execution is adopted twice. A task whose promised digest something has relied on gives that digest, or fails. So a life sees
-//! only what one undisturbed run could have seen: journal/resume.md has the argument. An adopted task is in the lineage like any
-//! other.
+//! **Guarantees.** A task is adopted only if the user has marked it, and an earlier life finished the same marked call on inputs
+//! with the same digests. No execution is adopted twice. A task whose promised digest something has relied on gives that digest,
+//! or fails. So a life sees only what one undisturbed run could have seen: journal/resume.md has the argument. An adopted task is
+//! in the lineage like any other.
 //!
 //! **Left to others.** The extension says what a call consists of. `node/runs` keeps the results and the ledgers between
 //! lives, and stops an earlier life. `recovery` deals with an adopted result that is lost later.
 //!
 //! **Where a new rule goes.** This file says what enters the `ledger`, and `adoption` what is taken from it. `keys` and `inputs`
 //! hash a call, `opening` begins a life, and `holdings` knows what is left of each result. `replicas` has what nodes report of those
-//! results, and `retention` keeps the ones that a later life would need. `sightings` compares the files that workers had seen.
+//! results, and `retention` keeps the ones that a later life would need. `tally` tells the user.
 
 mod adoption;
 mod divergences;
@@ -22,23 +22,22 @@ mod notes;
 mod opening;
 mod replicas;
 mod retention;
-mod sightings;
 mod tally;
 
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use self::adoption::Work;
 use self::divergences::Divergences;
 use self::holdings::Holdings;
 use self::inputs::{Contents, InputSummaries, TaskInputs, Visit};
-use self::keys::{EqualCalls, Key, hash};
-use self::ledger::{Entry, Ledger, SavedResult};
-use self::notes::{Candidate, Check, Note, Notes};
+use self::keys::{EqualCalls, hash, short};
+use self::ledger::{Earlier, Entry, Ledger, SavedResult};
+use self::notes::{Candidate, Note, Notes};
 use self::opening::Opening;
 use self::retention::Retention;
-use self::sightings::Checks;
 use self::tally::Tally;
 use super::objects::Objects;
 use super::placement::Placement;
@@ -51,7 +50,7 @@ use crate::protocol::ids::{NodeId, ObjectId, OperationId, RecordId, Span};
 use crate::protocol::message::{AttemptReport, AttemptResult, OutputBody, OwnerToNode, TaskOutput};
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::resume::{RunName, RunReply, RunRequest, RunState};
-use crate::protocol::task::Kind;
+use crate::protocol::task::{Kind, Template};
 use crate::protocol::time::Time;
 use crate::ref_counts::RefCounts;
 
@@ -68,7 +67,8 @@ pub struct Below<'a> {
 pub struct Finished {
     id: RecordId,
     digest: Option<u64>,
-    is_sure: bool,
+    template: Arc<Template>,
+    took: Duration,
     entry: Result<Entry, Verdict>,
 }
 
@@ -81,10 +81,9 @@ pub struct Resumption {
     notes: Notes,
     inputs: InputSummaries,
     retention: Retention,
-    /// The earlier lives' entries for the calls that this life has not made so far.
-    earlier: Map<Key, Entry>,
+    /// An entry leaves this when this life makes its call.
+    earlier: Earlier,
     holdings: Holdings,
-    checks: Checks,
     /// The earlier lives' results that may yet be adopted, and the records that the adopted ones have become.
     unclaimed: Map<RecordId, Arc<ReplicaLocations>>,
     adopted_as: Map<RecordId, RecordId>,
@@ -113,7 +112,6 @@ impl Resumption {
             retention: Default::default(),
             earlier: Default::default(),
             holdings: Default::default(),
-            checks: Default::default(),
             unclaimed: Default::default(),
             adopted_as: Default::default(),
             candidates: 0,
@@ -135,11 +133,8 @@ impl Resumption {
     fn advance_opening(&mut self, Below { ctx, objects, .. }: &mut Below) {
         let Some(opening) = self.opening.take_if(|it| it.advance(ctx, &mut self.run)) else { return };
         let operation = opening.operation;
-        let sightings;
-        (self.earlier, sightings, self.holdings) = opening.into_findings();
-        sightings.iter().for_each(|it| self.ledger.append_sightings(ctx, it));
-        self.checks = Checks::new(sightings);
-        for entry in self.earlier.values() {
+        (self.earlier, self.holdings) = opening.into_findings();
+        for entry in self.earlier.entries.values() {
             if let SavedResult::Stored(locations) = &entry.result {
                 self.unclaimed.insert(entry.origin, locations.clone());
             }
@@ -148,7 +143,7 @@ impl Resumption {
         self.ledger.review_keepers(ctx, &self.run);
         self.retention.review(ctx, objects);
         let earlier_lives = self.run.lives().len() - 1;
-        ctx.answer(operation, Answer::RunOpened { earlier_lives, finished_tasks: self.earlier.len() });
+        ctx.answer(operation, Answer::RunOpened { earlier_lives, finished_tasks: self.earlier.entries.len() });
     }
 
     /// Makes sure that the run's next start adopts nothing.
@@ -165,12 +160,12 @@ impl Resumption {
     }
 
     /// Returns what the user has yet to be told. The tasks that are still only matched have been spared too.
-    pub fn close(&mut self, ctx: &mut Context, tasks: &Tasks) -> Option<String> {
+    pub fn close(&mut self, ctx: &mut Context, tasks: &Tasks) -> Vec<String> {
         self.ledger.send_page(ctx);
         ctx.flush_messages();
         let spared = self.notes.iter().filter(|(_, note)| note.promised_digest().is_some());
         spared.filter_map(|(id, _)| tasks.get(*id)).for_each(|task| self.tally.add(&task.template.name));
-        self.tally.take_news()
+        self.tally.take_news().into_iter().chain(self.tally.take_repeats()).collect()
     }
 }
 
@@ -179,7 +174,7 @@ impl Resumption {
     pub fn on_put(&mut self, objects: &Objects, put: ObjectId, content_sum: u64) {
         if !put.record.is_run_of_puts() && !objects[put.record].has_refs_inside() {
             let note = Note::new(Some(content_sum.into()), Verdict::NoTask);
-            self.notes.insert(put.record, Note { digest: Some(content_sum), is_sure: true, ..note });
+            self.notes.insert(put.record, Note { digest: Some(content_sum), ..note });
         }
     }
 
@@ -188,22 +183,22 @@ impl Resumption {
         if !below.tasks.is_unfinished(id) {
             return;
         }
-        // Nothing says what an actor or a generator has done by the time that it is heard from.
-        self.checks.may_have_changed_copies |= call.is_none();
         let Some(call) = call else { return self.demand_inputs(below, id) };
-        let Call { fingerprint, is_vouched_for, nested_inputs } = *call;
-        self.notes.insert(id, Note { is_vouched_for, nested_inputs, ..Note::new(None, Verdict::NewCall) });
+        let Call { fingerprint, is_marked, nested_inputs } = *call;
+        self.notes.insert(id, Note { is_marked, nested_inputs, ..Note::new(None, Verdict::NewCall) });
         let key = fingerprint.and_then(|fingerprint| {
             let sources = self.inputs.sources(below.objects, &self.notes, TaskInputs::of(below.tasks, &self.notes, id));
             self.equal_calls.next_key(hash([fingerprint, sources])).ok_or(Verdict::LedgerFull)
         });
+        // An unmarked call has a key too, which is part of its consumers' keys: it may pass them more than its result, as in a file.
         let note = self.notes.get_mut(&id).expect("it was just made");
-        (note.key, note.verdict) = (key.ok(), key.err().unwrap_or(Verdict::NewCall));
+        note.key = key.ok();
+        note.verdict = key.err().unwrap_or(if is_marked { Verdict::NewCall } else { Verdict::Unmarked });
         if below.tasks.get(id).is_some_and(|task| task.template.kind == Kind::Actor) {
             self.note_actor(below, id);
         }
         let note = self.notes.get_mut(&id).expect("it was just made");
-        let Some((key, mut entry)) = note.key.and_then(|key| self.earlier.remove_entry(&key)) else {
+        let Some((key, mut entry)) = note.key.and_then(|key| self.earlier.entries.remove_entry(&key)) else {
             self.demand_inputs(below, id);
             return below.tasks.release_held(below.ctx, below.objects, below.placement, id);
         };
@@ -214,13 +209,17 @@ impl Resumption {
         }
         // An entry is true whether or not this life uses it.
         self.ledger.append(below.ctx, key, entry.clone());
-        let check = entry.horizon.map_or(Check::Passed, Check::Needed);
-        note.candidate = Some(Candidate { entry, left, is_matched: false, is_due: false, check }.into());
+        note.candidate = Some(Candidate { entry, left, is_matched: false, is_due: false }.into());
         self.candidates += 1;
-        self.work.push_back(Work::Examine(id));
+        if is_marked {
+            self.work.push_back(Work::Examine(id));
+        } else {
+            self.earlier.unmarked.insert(short(key));
+            self.run(below, id, Verdict::Unmarked);
+        }
     }
 
-    /// An actor is never adopted. But a task that was given its handle may vouch for itself, if the actor is made in the same way.
+    /// An actor is never adopted. But a task that was given its handle may be, if the actor is made in the same way.
     fn note_actor(&mut self, below: &Below, id: RecordId) {
         let contents = self.contents_of_inputs(below, id);
         let note = self.notes.get_mut(&id).expect("the caller has made the note");
@@ -234,12 +233,6 @@ impl Resumption {
     /// promise is turned into a failure.
     pub fn before_attempt_ends(&mut self, below: &mut Below, report: &mut AttemptReport) -> Option<Box<Finished>> {
         let (id, mut finished) = (report.attempt_id.record, None);
-        let output = if let AttemptResult::Succeeded(output) = &report.result { Some(output) } else { None };
-        self.checks.may_have_changed_copies |= output.is_none_or(|it| it.effect.is_some());
-        // The worker's later results rest on these, whatever becomes of this one.
-        if let Some(sightings) = output.and_then(|it| it.sightings.as_deref()) {
-            self.ledger.append_sightings(below.ctx, sightings);
-        }
         if id.item > 0 || !below.tasks.in_flight().contains(report.attempt_id) {
             return None;
         }
@@ -258,7 +251,7 @@ impl Resumption {
                 below.objects.discard_result(below.ctx, report.attempt_id, result);
                 self.spoil(below.ctx);
             }
-            (AttemptResult::Succeeded(output), Some(_)) => finished = Some(self.judge(below, id, output)),
+            (AttemptResult::Succeeded(output), Some(_)) => finished = Some(self.judge(below, id, output, report.took)),
             (AttemptResult::Succeeded(_) | AttemptResult::Failed { .. }, _) => {}
             _ => return None,
         }
@@ -271,46 +264,44 @@ impl Resumption {
     }
 
     /// Decides whether a later life may adopt this output.
-    fn judge(&mut self, below: &Below, id: RecordId, output: &TaskOutput) -> Finished {
-        let (contents, note) = (self.contents_of_inputs(below, id), &self.notes[&id]);
-        let inputs = match (output.effect, contents) {
-            _ if note.key.is_none() => Err(note.verdict),
+    fn judge(&mut self, below: &Below, id: RecordId, output: &TaskOutput, took: Option<Duration>) -> Finished {
+        let entry = match &self.notes[&id] {
+            note if note.key.is_none() || !note.is_marked => Err(note.verdict),
             _ if output.nested.is_some() => Err(Verdict::HoldsRefs),
-            (Some(effect), _) if !note.is_vouched_for => Err(Verdict::Effect(effect)),
-            (_, Contents::Known { digests, is_sure, .. }) if is_sure || note.is_vouched_for => Ok(digests),
-            _ => Err(Verdict::InputInDoubt),
-        };
-        // This attempt may have had no effect only because it found that an earlier one had had it.
-        let is_repeat = below.tasks.get(id).is_some_and(|task| task.was_repeated);
-        let entry = inputs.and_then(|inputs| {
-            let result = match &output.body {
-                _ if self.ledger.is_full() => return Err(Verdict::LedgerFull),
-                _ if is_repeat && !note.is_vouched_for => return Err(Verdict::Repeated),
-                OutputBody::Stored(locations) => SavedResult::Stored(locations.clone()),
-                OutputBody::Restored => unreachable!("only a rerun restores stripes"),
-                OutputBody::Inline(_) if !note.is_vouched_for => return Err(Verdict::SmallResult),
-                OutputBody::Inline(segment) => {
-                    SavedResult::Small((0..).map_while(|index| segment.piece(index)).map(Vec::from).collect())
+            _ if self.ledger.is_full() => Err(Verdict::LedgerFull),
+            _ => match self.contents_of_inputs(below, id) {
+                Contents::Known { digests, .. } => {
+                    Ok(Entry { inputs: digests, digest: output.digest, origin: id, result: saved(&output.body) })
                 }
-            };
-            Ok(Entry {
-                inputs,
-                digest: output.digest,
-                origin: id,
-                result,
-                horizon: output.sightings.as_ref().map(|it| it.horizon),
-            })
-        });
-        Finished { id, digest: output.nested.is_none().then_some(output.digest), is_sure: inputs.is_ok(), entry }
+                Contents::Undecided(_) | Contents::Unknown => Err(Verdict::InputUnknown),
+            },
+        };
+        let template = below.tasks.get(id).expect("it has an attempt").template.clone();
+        Finished {
+            id,
+            digest: output.nested.is_none().then_some(output.digest),
+            template,
+            took: took.unwrap_or_default(),
+            entry,
+        }
     }
 
     /// The output counts only if `tasks` has made it the outcome.
-    pub fn after_attempt_ended(&mut self, below: &mut Below, Finished { id, digest, is_sure, entry }: Finished) {
+    pub fn after_attempt_ended(&mut self, below: &mut Below, finished: Finished) {
+        let Finished { id, digest, template, took, entry } = finished;
         let is_saved = below.objects.get(id).is_some_and(|it| it.is_in_memory() || it.locations().is_some());
         let Some(note) = self.notes.get_mut(&id).filter(|_| is_saved) else { return };
-        (note.digest, note.is_sure) = (digest, is_sure);
+        note.digest = digest;
         match entry {
             Ok(entry) => self.ledger.append(below.ctx, note.key.expect("only a call with a key gets an entry"), entry),
+            // No mark would help a result with refs inside, which has no digest.
+            Err(Verdict::Unmarked) if digest.is_some() => {
+                let key = note.key.expect("a call with no key has another verdict");
+                self.ledger.append_unmarked(below.ctx, key);
+                if self.earlier.unmarked.remove(&short(key)) {
+                    self.tally.add_repeat(&template.name, took);
+                }
+            }
             Err(verdict) => note.verdict = verdict,
         }
     }
@@ -345,6 +336,16 @@ impl Resumption {
             Some(note) => note.verdict,
             None if id.is_run_of_puts() => Verdict::NoTask,
             None => Verdict::NoPlainTask,
+        }
+    }
+}
+
+fn saved(body: &OutputBody) -> SavedResult {
+    match body {
+        OutputBody::Stored(locations) => SavedResult::Stored(locations.clone()),
+        OutputBody::Restored => unreachable!("only a rerun restores stripes"),
+        OutputBody::Inline(segment) => {
+            SavedResult::Small((0..).map_while(|index| segment.piece(index)).map(Vec::from).collect())
         }
     }
 }

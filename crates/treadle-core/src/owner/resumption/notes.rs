@@ -4,7 +4,6 @@ use super::keys::Key;
 use super::ledger::Entry;
 use crate::Map;
 use crate::owner::types::Verdict;
-use crate::protocol::effects::Horizon;
 use crate::protocol::ids::RecordId;
 use crate::ref_counts::RefCounts;
 
@@ -15,10 +14,8 @@ pub(super) struct Note {
     pub key: Option<Key>,
     /// The digest of the value, once there is one. A value with refs inside has none.
     pub digest: Option<u64>,
-    /// Whether the value is all that passes from its making to its consumers, so that its digest says everything.
-    pub is_sure: bool,
-    /// The task says `resume=True`.
-    pub is_vouched_for: bool,
+    /// As in [`crate::owner::Call`].
+    pub is_marked: bool,
     /// How many of the task's nested refs count as inputs.
     pub nested_inputs: usize,
     pub verdict: Verdict,
@@ -39,22 +36,12 @@ pub(super) struct Candidate {
     pub is_matched: bool,
     /// It must be adopted or run: somebody needs its value, or nobody ever will.
     pub is_due: bool,
-    pub check: Check,
-}
-
-/// Whether this life has found the paths as the entry's worker had.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Check {
-    Needed(Horizon),
-    Requested,
-    Failed,
-    Passed,
 }
 
 impl Note {
     pub fn new(key: Option<Key>, verdict: Verdict) -> Self {
-        let (digest, is_sure, is_vouched_for, nested_inputs, was_got, bound_to, candidate) = Default::default();
-        Self { key, digest, is_sure, is_vouched_for, nested_inputs, verdict, was_got, bound_to, candidate }
+        let (digest, is_marked, nested_inputs, was_got, bound_to, candidate) = Default::default();
+        Self { key, digest, is_marked, nested_inputs, verdict, was_got, bound_to, candidate }
     }
 
     /// The digest that the value will have if the task is adopted.

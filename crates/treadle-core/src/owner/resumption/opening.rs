@@ -7,10 +7,8 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use super::holdings::Holdings;
-use super::keys::Key;
-use super::ledger::{self, Entry, send};
+use super::ledger::{self, Earlier, send};
 use crate::owner::session::Context;
-use crate::protocol::effects::Sightings;
 use crate::protocol::ids::{NodeId, OperationId};
 use crate::protocol::resume::{Holding, Life, RunReply, RunRequest, RunState};
 use crate::protocol::time::Time;
@@ -105,12 +103,9 @@ impl Opening {
         run.lives().len() == 1 || self.awaited.is_empty()
     }
 
-    pub fn into_findings(self) -> (Map<Key, Entry>, Vec<Sightings>, Holdings) {
-        let (mut entries, mut sightings) = Default::default();
-        self.ledgers.values().for_each(|pages| ledger::read(pages, &mut entries, &mut sightings));
-        // Each life's ledger repeats those of the lives before it.
-        let mut seen = Set::default();
-        sightings.retain(|it| seen.insert((it.horizon.worker, it.horizon.count)));
-        (entries, sightings, self.holdings)
+    pub fn into_findings(self) -> (Earlier, Holdings) {
+        let mut earlier = Earlier::default();
+        self.ledgers.values().for_each(|pages| ledger::read(pages, &mut earlier));
+        (earlier, self.holdings)
     }
 }

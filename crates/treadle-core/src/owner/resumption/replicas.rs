@@ -43,7 +43,7 @@ impl Resumption {
     fn on_disk_full(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.retention.on_store_full(ctx, objects);
         self.holdings = Default::default();
-        for origin in Vec::from_iter(self.earlier.values().map(|entry| entry.origin)) {
+        for origin in Vec::from_iter(self.earlier.entries.values().map(|entry| entry.origin)) {
             self.delete_unclaimed(ctx, objects, origin);
         }
     }

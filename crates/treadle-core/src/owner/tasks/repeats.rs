@@ -50,7 +50,6 @@ impl Tasks {
     }
 
     pub(super) fn count_repeat(&mut self, ctx: &mut Context, id: RecordId, repeat: Repeat) {
-        self.table[id].was_repeated = true;
         let template = &self.table[id].template;
         // `actors` tells of an actor's restarts.
         if template.kind == Kind::Actor {

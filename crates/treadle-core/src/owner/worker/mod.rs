@@ -13,7 +13,6 @@
 //! (for its reader) or `item_window` (for its node).
 
 mod descendants;
-mod intake;
 mod item_window;
 mod last_calls;
 mod queue;
@@ -27,7 +26,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::descendants::Descendants;
-use self::intake::Intake;
 use self::item_window::ItemWindow;
 use self::last_calls::LastCalls;
 use self::queue::TaskQueue;
@@ -38,7 +36,6 @@ use super::objects::{Objects, Record};
 use super::reads::RereadResult;
 use super::session::Context;
 use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimits};
-use crate::protocol::effects::{SideEffect, Sightings};
 use crate::protocol::failure::Failure;
 use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, ObjectId, OwnerId, RecordId, Span};
@@ -99,7 +96,6 @@ pub struct Worker {
     tasks_started: u64,
     last_started_at: Time,
     last_calls: LastCalls,
-    intake: Intake,
     retirement: Retirement,
     /// The driver waits to hear that the actor's files are flushed.
     is_flush_awaited: bool,
@@ -141,7 +137,6 @@ struct RunningTask {
     caveats: Option<Box<Caveats>>,
     /// As in [`Template`].
     refused_nodes: BTreeSet<NodeId>,
-    effect: Option<SideEffect>,
     usage: Usage,
     /// The largest value that the caller takes into its own memory.
     inline_bytes: u32,
@@ -495,7 +490,6 @@ impl Worker {
             error_item: None,
             caveats: None,
             refused_nodes: template.refused_nodes.clone(),
-            effect: (!template.watches_effects()).then_some(SideEffect::Unknown),
             usage,
             inline_bytes: batch.inline_bytes,
             unreadable_input: None,
@@ -594,17 +588,6 @@ impl Worker {
         !self.running.is_empty() && self.running.values().all(|running| running.rerun.is_some())
     }
 
-    /// Nothing shows whose work a thread does, so an effect counts against whichever function is running.
-    pub fn note_effect(&mut self, effect: SideEffect) {
-        if self.running.len() == 1 {
-            self.running.values_mut().for_each(|running| _ = running.effect.get_or_insert(effect));
-        }
-    }
-
-    pub fn intake(&mut self) -> &mut Intake {
-        &mut self.intake
-    }
-
     pub fn note_error_item(&mut self, task: RecordId, item: ErrorItem) {
         self.running.entry(task).and_modify(|running| running.error_item = Some(item));
     }
@@ -629,15 +612,7 @@ impl Worker {
         running.item_window.count_item(output.segment.contents.bytes());
         let attempt_id =
             AttemptId { record: RecordId { item: running.yielded_items, ..task }, attempt: running.attempt };
-        let result = succeeded(
-            ctx,
-            objects,
-            inheritance,
-            attempt_id,
-            output,
-            running.inline_bytes,
-            (Some(SideEffect::Unknown), None),
-        );
+        let result = succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes);
         let report = AttemptReport { caveats: running.caveats.clone(), ..AttemptReport::new(attempt_id, result) };
         ctx.send_to_own_node(OwnerToNode::AttemptEnded(report));
     }
@@ -670,10 +645,7 @@ impl Worker {
         let has_exited = matches!(ending, Ending::ActorExited);
         let is_unreadable = matches!(ending, Ending::Unreadable);
         let result = match ending {
-            Ending::Returned(output) => {
-                let account = self.intake.account_for(ctx.id(), running.effect);
-                succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes, account)
-            }
+            Ending::Returned(output) => succeeded(ctx, objects, inheritance, attempt_id, output, running.inline_bytes),
             Ending::Blocked { error, retryable, by, has_started } if running.may_be_retried || !has_started => {
                 AttemptResult::Interrupted { error, retryable, by: Box::new(by), has_started }
             }
@@ -1144,7 +1116,6 @@ fn succeeded(
     attempt_id: AttemptId,
     Output { segment, digest, nested, rerun_note }: Output,
     inline_bytes: u32,
-    (effect, sightings): (Option<SideEffect>, Option<Box<Sightings>>),
 ) -> AttemptResult {
     let nested = (!nested.is_empty()).then(|| {
         let spans: Vec<_> = nested.iter().flat_map(|(_, spans)| spans).copied().collect();
@@ -1153,12 +1124,5 @@ fn succeeded(
         let records = inheritance.records_for_result(ctx, objects, attempt_id, returned, inline_bytes);
         Box::new(NestedRefs { worker: ctx.id(), by_piece: nested, records })
     });
-    AttemptResult::Succeeded(TaskOutput {
-        digest,
-        body: OutputBody::Inline(segment),
-        nested,
-        rerun_note,
-        effect,
-        sightings,
-    })
+    AttemptResult::Succeeded(TaskOutput { digest, body: OutputBody::Inline(segment), nested, rerun_note })
 }

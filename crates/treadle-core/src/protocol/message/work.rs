@@ -8,7 +8,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{InputIndices, InputPieces, SavedRecord};
-use crate::protocol::effects::{SideEffect, Sightings};
 use crate::protocol::failure::{Failure, Interruption};
 use crate::protocol::ids::{Attempt, AttemptId, InputListId, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::piece::IdHash;
@@ -178,10 +177,9 @@ impl AttemptReport {
 
     pub(crate) fn inline_bytes(&self) -> usize {
         match &self.result {
-            AttemptResult::Succeeded(TaskOutput { body, nested, sightings, .. }) => {
+            AttemptResult::Succeeded(TaskOutput { body, nested, .. }) => {
                 let records = nested.as_ref().and_then(|nested| nested.records.as_deref()).unwrap_or_default();
                 SavedRecord::weight_of(records)
-                    + sightings.as_ref().map_or(0, |it| it.bytes())
                     + if let OutputBody::Inline(segment) = body { segment.data.len() } else { 0 }
             }
             _ => self.exception().map_or(0, |error| error.len()),
@@ -262,10 +260,6 @@ pub struct TaskOutput {
     pub nested: Option<Box<NestedRefs>>,
     /// What a rerun must find after its arguments in order to give the same digest. Few results need any.
     pub rerun_note: Option<Box<Blob>>,
-    /// This is `None` only if the attempt is known to have had no side effect.
-    pub effect: Option<SideEffect>,
-    /// An attempt with no effect has this, unless its worker has seen nothing.
-    pub sightings: Option<Box<Sightings>>,
 }
 
 /// The refs inside a result.

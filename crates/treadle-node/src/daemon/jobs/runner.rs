@@ -138,7 +138,7 @@ impl Runner {
         command.env("TREADLE_USER", &submission.user).env("TREADLE_PRIORITY", submission.priority.to_string());
         command.env("TREADLE_PATIENCE", submission.patience.to_string());
         // To name a run is to vouch for its inputs, which only the command itself can do.
-        command.env_remove("TREADLE_RESUME").env_remove("TREADLE_LIFE");
+        command.env_remove("TREADLE_RESUME").env_remove("TREADLE_RESUME_TASKS").env_remove("TREADLE_LIFE");
         command.envs(life.map(|life| ("TREADLE_LIFE", format!("{} {}", life.job, life.number))));
         command.env(JOB_VARIABLE, job.to_string()).process_group(0);
         command.stdin(Stdio::piped()).stdout(far_end).stderr(Stdio::piped());

@@ -25,7 +25,6 @@ use crate::sync::lock;
 use crate::values::arguments::{self, Call};
 use crate::values::decode::MOST_REREADS;
 use crate::values::piece_list::PieceList;
-use crate::worker::effects::{self, EffectWatch};
 use crate::worker::functions;
 
 impl Task {
@@ -34,9 +33,6 @@ impl Task {
         let undecoded = lock(&self.undecoded).take();
         let (row, inputs) = undecoded.ok_or_else(|| PyRuntimeError::new_err("The arguments were already taken."))?;
         ancestry::follow_threads(py, self)?;
-        if self.template.watches_effects() {
-            _ = self.effect_watch.set(EffectWatch::begin(py));
-        }
         *lock(&self.started) = Some(clock::now());
         if self.template.kind == Kind::Function {
             functions::put_members_back(py, self.template.function)?;
@@ -193,9 +189,6 @@ impl Task {
     }
 
     fn function(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
-        if self.template.watches_effects() {
-            effects::start_listening(py);
-        }
         match &self.target {
             Target::Function(function) => functions::load(py, &self.session, function, self.template.kind),
             Target::Actor(_) => Err(PyTypeError::new_err("A method's task carries no code.")),

@@ -10,7 +10,6 @@ use pyo3::prelude::*;
 use pyo3::types::{PyList, PyTuple, PyType};
 use smallvec::{SmallVec, smallvec};
 use treadle_core::owner::{Ending, Output, Owner};
-use treadle_core::protocol::effects::SideEffect;
 use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::wire::{self, Blob};
@@ -106,10 +105,6 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         drain_output(py);
     }
     let has_other_threads = task.template.kind == Kind::Function && has_other_threads(py);
-    let effect = task.effect_watch.get().and_then(|watch| {
-        watch.effect(py, has_other_threads).or_else(|| unknown_module(py, task)).or_else(|| changed_global(py))
-    });
-    let sightings = task.effect_watch.get().map(|watch| watch.take_sightings(py));
     if has_other_threads {
         super::running::note_leftover_threads(py, task.record);
         task.session.with(Owner::announce_leftover_thread)?;
@@ -133,8 +128,6 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         state.concurrency.on_ended(&task.template);
         state.running.remove(&task.record);
         new_peak.into_iter().for_each(|bytes| state.owner.note_peak_memory(task.record, bytes));
-        effect.into_iter().for_each(|effect| state.owner.note_effect(effect));
-        sightings.into_iter().for_each(|latest| state.owner.note_sightings(latest));
         state.owner.finish(now, task.record, ending, took);
         (was_full, state.owner.next_task_is_brief())
     };
@@ -152,16 +145,6 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
 fn has_other_threads(py: Python<'_>) -> bool {
     static COUNT: Cached<Py<PyAny>> = Cached::new();
     COUNT.import(py, "_thread", "_count").and_then(|count| count.call0()?.is_truthy()).unwrap_or(true)
-}
-
-fn unknown_module(py: Python<'_>, task: &Task) -> Option<SideEffect> {
-    let has_any = hooks::call(py, "has_unknown_module", (&task.template.details[..],)).and_then(|it| it.is_truthy());
-    has_any.unwrap_or(true).then_some(SideEffect::UnknownModule)
-}
-
-fn changed_global(py: Python<'_>) -> Option<SideEffect> {
-    let has_any = hooks::call(py, "has_changed_global", ()).and_then(|it| it.is_truthy());
-    has_any.unwrap_or(true).then_some(SideEffect::ChangedGlobal)
 }
 
 fn encode_returns(task: &Task, record: RecordId, value: Bound<'_, PyAny>) -> PyResult<Values> {

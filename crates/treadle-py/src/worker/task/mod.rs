@@ -11,7 +11,7 @@ pub mod running;
 pub mod unread_inputs;
 
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use pyo3::prelude::*;
@@ -25,7 +25,6 @@ use crate::cancellation::Cancellation;
 use crate::heap;
 use crate::session::Session;
 use crate::values::piece_list;
-use crate::worker::effects::EffectWatch;
 
 #[pyclass(frozen, weakref, module = "treadle._native")]
 #[derive(Debug)]
@@ -51,8 +50,6 @@ pub struct Task {
     ancestors: Mutex<Vec<ancestry::Ancestor>>,
     serves_an_ending: AtomicBool,
     rerun_notes: Mutex<RerunNotes>,
-    /// This begins with the task's own work, if its template asks for that.
-    effect_watch: OnceLock<EffectWatch>,
     ended: AtomicBool,
 }
 
@@ -85,7 +82,6 @@ impl Task {
             ancestors: Mutex::default(),
             serves_an_ending: AtomicBool::new(false),
             rerun_notes: Mutex::default(),
-            effect_watch: OnceLock::new(),
             ended: AtomicBool::new(false),
         }
     }

@@ -54,8 +54,6 @@ pub struct Task {
     has_constructed: bool,
     /// Why the next attempt that is sent would repeat an earlier one, if it would.
     pub repeat: Option<Repeat>,
-    /// Whether more than one attempt may have started.
-    pub was_repeated: bool,
     /// Whether making this finished task's inputs again could repeat a task that is not idempotent. Only set if this one is.
     pub rests_on_effects: bool,
     pub prospect: Prospect,
@@ -128,7 +126,6 @@ impl Task {
             is_cancelled: false,
             runs_on: false,
             is_held: false,
-            was_repeated: false,
             rests_on_effects: false,
             prospect: Prospect::Good,
             was_cut_short: false,

@@ -1,4 +1,3 @@
-# shows: sometimes
 """A loop gets 2,000 tasks in turn, each of which reads ten old files. Adopting them takes several times as long as running them did,
 and the time grows with the square of their number. Resuming is meant to save a run's finished work (docs/resume.md), and no
 document states this cost. With `--control` the tasks read nothing.
@@ -19,7 +18,7 @@ OK = "adoption took no longer than the work"
 SCRIPT = """
 import pathlib, sys, time, treadle
 treadle.init({address!r}, resume="nightly")
-read = treadle.remote(lambda n: ([pathlib.Path({folder!r}, str(n * 10 + k)).read_bytes() for k in range({files})], bytes(40_000)))
+read = treadle.remote(resume=True)(lambda n: ([pathlib.Path({folder!r}, str(n * 10 + k)).read_bytes() for k in range({files})], bytes(40_000)))
 began, kept = time.monotonic(), []
 for n in range(2000):
     kept.append(read.remote(n))

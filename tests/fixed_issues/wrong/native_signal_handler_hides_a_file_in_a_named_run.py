@@ -1,4 +1,3 @@
-# shows: sometimes
 """Native code in a named run's task sets a signal's handler without SA_RESTART, and some of its lookups of a file fail with
 EINTR (R1). With `--control` the handler restarts calls.
 
