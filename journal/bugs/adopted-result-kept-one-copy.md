@@ -20,4 +20,4 @@ A task whose `copies` has changed runs again.
 
 ## The test
 
-`test_a_result_with_one_copy_does_not_stand_in_for_one_with_two` in `tests/api/test_resume_intake.py`.
+`test_a_result_with_one_copy_does_not_stand_in_for_one_with_two` in `tests/api/test_resume_keys.py`.

@@ -23,3 +23,4 @@ What a lost machine was running in one life runs once more in the next, and need
 ## The test
 
 `test_a_retry_that_finds_its_file_written_already_is_not_adopted` in `tests/api/test_resume.py`.
+That test and the fix are in b26e5de2. Both went when [marks](../resume-marks.md) replaced the watcher.

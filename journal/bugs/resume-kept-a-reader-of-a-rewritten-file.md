@@ -35,3 +35,4 @@ With a handler on a timer of 100 Hz, 37 to 61 of 20,000 native calls of `open` f
 ## The test
 
 `test_a_task_runs_again_if_its_worker_has_read_a_file_that_the_run_wrote` in `tests/api/test_resume.py`.
+That test and the fix are in b26e5de2. Both went when [marks](../resume-marks.md) replaced the watcher.

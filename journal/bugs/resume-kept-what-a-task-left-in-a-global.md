@@ -25,4 +25,5 @@ A worker that fills a global lazily loses its results too, unless it uses `funct
 
 ## The test
 
-`tests/api/test_resume_globals.py`.
+`test_resume_globals.py`.
+That test and the fix are in b26e5de2. Both went when [marks](../resume-marks.md) replaced the watcher.

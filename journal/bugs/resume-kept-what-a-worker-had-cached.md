@@ -21,4 +21,5 @@ Such a worker's later tasks run again, even if they used nothing of that. Import
 
 ## The test
 
-`test_a_life_sees_only_its_own_nonce` in `tests/api/test_resume_intake.py`.
+`test_a_life_sees_only_its_own_nonce` in `test_resume_intake.py`.
+That test and the fix are in b26e5de2. Both went when [marks](../resume-marks.md) replaced the watcher.

@@ -21,4 +21,5 @@ Tasks that read changed files in these ways run again.
 
 ## The test
 
-The five channels "behind" and "beside" of `test_a_life_sees_only_its_own_nonce` in `tests/api/test_resume_intake.py`.
+The five channels "behind" and "beside" of `test_a_life_sees_only_its_own_nonce` in `test_resume_intake.py`.
+That test and the fix are in b26e5de2. Both went when [marks](../resume-marks.md) replaced the watcher.

@@ -30,4 +30,4 @@ which `init` only starts, and the first call waits for what is left. On four cor
 
 ## The test
 
-`test_installed_code_is_described_by_its_content_whoever_has_written_it` in `tests/api/test_resume.py`, and `test_an_installed_file_that_is_replaced_by_an_older_one_shows` in `tests/api/test_resume_intake.py`.
+`test_installed_code_is_described_by_its_content_whoever_has_written_it` in `tests/api/test_resume.py`, and `test_an_installed_file_that_is_replaced_by_an_older_one_shows` in `tests/api/test_resume_keys.py`.

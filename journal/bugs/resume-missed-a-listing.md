@@ -46,3 +46,4 @@ A named run that has both kinds of task can have twice as many workers for a mom
 ## The test
 
 `test_a_task_runs_again_however_it_has_learned_of_what_the_run_changed` and `test_a_signal_hides_no_file_from_a_watched_task` in `tests/api/test_resume.py`.
+That test and the fix are in b26e5de2. Both went when [marks](../resume-marks.md) replaced the watcher.

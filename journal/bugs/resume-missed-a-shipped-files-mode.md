@@ -20,4 +20,4 @@ None.
 
 ## The test
 
-`test_a_shipped_file_that_was_made_executable_has_changed` in `tests/api/test_resume_intake.py`.
+`test_a_shipped_file_that_was_made_executable_has_changed` in `tests/api/test_resume_keys.py`.

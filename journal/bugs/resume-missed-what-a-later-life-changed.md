@@ -31,4 +31,5 @@ Not covered is a value that one task was given and leaves in a global for anothe
 
 ## The test
 
-`tests/api/test_resume_intake.py`.
+`test_resume_intake.py`.
+That test and the fix are in b26e5de2. Both went when [marks](../resume-marks.md) replaced the watcher.

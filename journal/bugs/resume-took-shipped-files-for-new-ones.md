@@ -20,4 +20,4 @@ None.
 
 ## The test
 
-`test_the_readers_of_untouched_shipped_files_are_adopted` in `tests/api/test_resume_intake.py`.
+`test_the_readers_of_untouched_shipped_files_are_adopted` in `tests/api/test_resume_keys.py`.

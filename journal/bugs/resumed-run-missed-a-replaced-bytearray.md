@@ -21,4 +21,5 @@ In a named run, a `bytearray` that a module made at import is freed when the tas
 
 ## The test
 
-`tests/fixed_issues/resumed_run_misses_a_replaced_bytearray.py`, and `test_a_dropped_bytearray_is_freed_once_its_task_has_ended` in `tests/api/test_resume_globals.py`.
+`tests/fixed_issues/resumed_run_misses_a_replaced_bytearray.py`, and `test_a_dropped_bytearray_is_freed_once_its_task_has_ended` in `test_resume_globals.py`.
+That test and the fix are in b26e5de2. Both went when [marks](../resume-marks.md) replaced the watcher.

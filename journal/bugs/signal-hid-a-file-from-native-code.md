@@ -23,4 +23,5 @@ One more system call for each signal. The code for ARM64 has not been run.
 
 ## The test
 
-`tests/api/test_resume_signals.py`.
+`test_resume_signals.py`.
+That test and the fix are in b26e5de2. Both went when [marks](../resume-marks.md) replaced the watcher.

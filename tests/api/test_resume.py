@@ -385,12 +385,10 @@ FREED_SOURCE = """
 """
 
 
-@pytest.mark.parametrize("source", ["bytes(LARGE)", "os.urandom(LARGE)"])
-def test_a_freed_result_that_is_needed_runs_again_and_must_be_the_same_if_a_consumer_was_adopted(run, source):
-    script = FREED_SOURCE.replace("SOURCE", source).replace("BETWEEN", "")
+def test_a_freed_result_that_is_needed_runs_again_and_its_consumers_are_kept_if_it_is_the_same(run):
+    script = FREED_SOURCE.replace("SOURCE", "bytes(LARGE)").replace("BETWEEN", "")
     run.live(script, KILLED)
-    life = run.live(script, status := int("urandom" in source))
-    assert life.ran == {"source": 1} | ({} if status else {"copy": 1}) and ("ResumeError" in life.stderr) == status
+    assert run.live(script).ran == {"source": 1, "copy": 1}
 
 
 def test_a_random_source_with_no_mark_runs_again_and_so_do_its_consumers(run):
@@ -400,8 +398,9 @@ def test_a_random_source_with_no_mark_runs_again_and_so_do_its_consumers(run):
     assert run.live(script).ran == {"source": 1, "copy": 2}
 
 
-def test_a_difference_that_shows_too_late_is_an_error_and_the_next_start_is_clean(run):
-    script = FREED_SOURCE.replace("SOURCE", "os.urandom(LARGE)").replace("BETWEEN", "treadle.get(first)")
+@pytest.mark.parametrize("between", ["", "treadle.get(first)"], ids=["waited for", "read"])
+def test_a_difference_that_shows_too_late_is_an_error_and_the_next_start_is_clean(run, between):
+    script = FREED_SOURCE.replace("SOURCE", "os.urandom(LARGE)").replace("BETWEEN", between)
     run.live(script, KILLED)
     assert "ResumeError: <lambda>() had to run again" in run.live(script, 1).stderr
     assert run.live(script).ran == {"source": 1, "copy": 2}

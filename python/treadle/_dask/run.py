@@ -177,7 +177,9 @@ class _Submitter:
         siblings = self._siblings[key[0] if type(key) is tuple and key else name, len(program.constants)]
         is_write = isinstance(stage.nodes[-1], Write)
         work = tuple(program), columns, is_write, self._watch.era, self._turns[stage.key]
-        packed = siblings.pack(work, program.constants, essence=(tuple(program), columns, is_write))
+        # Dask's order varies, so the index of a chunk tells equal calls apart. A key's name may be random.
+        essence = tuple(program), columns, is_write, key[1:] if type(key) is tuple else None
+        packed = siblings.pack(work, program.constants, essence)
         function = _function_for(name, 2 if is_write else stage.pieces or 1, self._settings, _libraries_of(program))
         if stage.is_marked and not is_write:  # A write's files are staged anew in each life.
             function = function.options(resume=True)
