@@ -5,6 +5,7 @@ site_description: Runs Python tasks and actors on a cluster, and hands back futu
 nav:
   - Quick start: index.md
   - Working on a cluster: working.md
+  - Code and values: values.md
   - Data frames: dataframes.md
   - Shuffling tables: shuffles.md
   - Placement groups: placement-groups.md

@@ -165,6 +165,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | Entry | Decision | What settled it |
 |---|---|---|
 | [zygote](zygote.md) | Workers are forked from a process that has one thread. | No rival was built. 835 actors start in a second, against Ray's 32. |
+| [module-editions](module-editions.md) | A task runs the code that its driver had loaded when it was submitted. | A batch after a reload gives one answer, where it gave two. |
 | [preloading](preloading.md) | A node imports pyarrow and pandas once. | A later job starts in 0.03 s, against 0.54 s. |
 | [package-environments](package-environments.md) | A worker with no slot installs a job's packages. | When the first task installed them, it held a CPU and could not be cancelled. |
 | [job-copies](job-copies.md) | Each job has its own copy of its archives and its packages. | With one shared copy, a job read what another had written. A repeated job starts 0.2 to 0.6 s later. |

@@ -16,8 +16,8 @@ Functions travel by name, and workers search what was sent first.
 The driver compares the modules that it has imported with the sent ones, at `init` and at each function's first call. Workers refuse to import
 those that differ. Preferring the driver's would silently give a sent project the wrong `utils`.
 
-**Still open:** a function that was first called, or an actor that was made, before the driver's import. The standard library is left out: checking it
-refused a job's own `gzip.py`, because pandas had imported the standard one in the driver.
+A function that was first called, or an actor that was made, before the driver's import [gets the driver's code](../module-editions.md). The standard library's
+names were left out at first, since that refused a job's own `gzip.py` when pandas had imported the standard one in the driver. They are now checked like any other.
 
 ## The cost
 

@@ -18,6 +18,7 @@ tests/project/test_python_layers.py holds the package to that.
 | `_submission` | Turns `.remote(...)` into a call of the extension. |
 | `_objects` | `get`, `put` and `wait`, and refs as futures, awaitables and generators. |
 | `_session` | `init` and `shutdown`, and facts about this process and its cluster. |
+| `_modules` | Has tasks run the code that their driver has in the program's own modules. |
 | `_options`, `_runtime_env`, `_serialization`, `_daemon` | Option checks, job set-up, pickling, node processes. |
 | `job_config`, `runtime_env` | A job's settings as objects. |
 | `types`, `cloudpickle`, `_ids`, `_group_handle` | Small modules and classes that Ray programs import. |

@@ -5,6 +5,9 @@ from __future__ import annotations
 from typing import TYPE_CHECKING, TypeVar
 
 from treadle import exceptions
+from treadle._modules import loads
+from treadle._modules.manifests import describe_modules
+from treadle._modules.pinning import forget_edited_modules
 from treadle._objects import futures
 from treadle._objects.input_streams import iterate_asynchronously
 from treadle._objects.ref_list import ObjectRefList
@@ -34,6 +37,7 @@ __all__ = [
     "call_of_thread",
     "coroutine_task",
     "describe_folder",
+    "describe_modules",
     "describe_value",
     "encode_error",
     "ensure_connected",
@@ -41,6 +45,7 @@ __all__ = [
     "failure_error",
     "follow_thread_pools",
     "follow_threads",
+    "forget_edited_modules",
     "iterate_asynchronously",
     "join_polars",
     "join_pyarrow",
@@ -62,6 +67,8 @@ __all__ = [
 ]
 
 T = TypeVar("T")
+
+loads.start_recording()
 
 _PROBLEMS: dict[_Problem, type[exceptions.RayError]] = {
     "timeout": exceptions.GetTimeoutError,

@@ -118,6 +118,15 @@ class Hooks(Protocol):
     def describe_folder(self, path: str, /) -> bytes:
         """Returns the `Task.folder` of what this process submits from `path`, which is "" if it has been removed."""
 
+    def describe_modules(self, environment: bytes | None, /) -> tuple[bytes, bytes, bool]:
+        """Returns the `Task.environment` and `Task.modules` of what is submitted now, and whether code was replaced.
+
+        It is given the template's environment, or `None` for a method.
+        """
+
+    def forget_edited_modules(self) -> None:
+        """Is called before each function's task, from `note_unpinned_module` on."""
+
     def describe_value(self, value: object, refs: list[ObjectRef[Any]], /) -> bytes | None:
         """Returns 16 bytes that stand for an argument in each life of a named run, or `None` if nothing can."""
 
@@ -519,6 +528,8 @@ class Template:
         resume: tuple[bytes | None, bool | None] | None = None,
         bundle: tuple[str, int | None, bool] | None = None,  # The group, the index, and whether it captures children.
         may_be_captured: bool = False,
+        # Is asked for the function's id and pickle anew after a driver has reloaded a module.
+        pickled: Callable[[], tuple[bytes, Function]] | None = None,
     ) -> Template:
         """`check` must raise if a call's arguments do not fit the function.
 
@@ -660,6 +671,8 @@ class Task:
     def folder(self) -> bytes: ...
     @property
     def environment(self) -> bytes: ...
+    @property
+    def modules(self) -> bytes: ...
     @property
     def streams(self) -> bool: ...
     @property
@@ -840,6 +853,12 @@ def ask_about_attempts(process: bytes, attempts: Sequence[bytes]) -> tuple[str, 
 
 def check_before_tasks(check: Callable[[], object] | None) -> None:
     """Has this worker call `check` just before each task's own code, until it is given another or `None`."""
+
+def note_module_change() -> None:
+    """Has each template call `Hooks.describe_modules` again before it next submits."""
+
+def note_unpinned_module() -> None:
+    """Says that this worker has imported one of the program's modules which the driver has not."""
 
 def call_for_no_task(submit: Callable[[], Any]) -> Any:
     """Calls `submit`. What that submits is no task's child, and so is not cancelled with one."""

@@ -108,6 +108,7 @@ class ActorClass(Submitter[Target_co, Out_co]):
             class_id,
             f"{self._name}.__init__",
             function=pickled,
+            pickled=self._definition.pickled,
             retries=options.get("max_restarts", 0),
             details=dumps(
                 ActorDetails(options.get("name"), interface, self._is_async, (self._concurrency, *groups.values()))

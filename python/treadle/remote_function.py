@@ -80,6 +80,7 @@ class RemoteFunction(Submitter[Target_co, Out_co]):
             function_id,
             options.get("name") or self._name,
             function=pickled,
+            pickled=self._definition.pickled,
             # A GPU task's worker is not reused by default, since libraries rarely free GPU memory before they exit.
             max_calls=options.get("max_calls", 1 if options.get("num_gpus") else 0),
             idempotent=options.get("idempotent"),

@@ -1,11 +1,15 @@
 """A sent module is refused only if the driver has imported other code under its name."""
 
+import colorsys
 import os
 import subprocess
 import sys
 from importlib.machinery import EXTENSION_SUFFIXES
 
 import pytest
+
+import treadle
+from treadle.exceptions import RuntimeEnvSetupError
 
 pytestmark = pytest.mark.treadle_only("Ray runs whichever module it finds")
 
@@ -52,3 +56,29 @@ def test_a_module_is_compared_by_its_own_source(kind, change, expected, rate_aft
 def test_a_task_does_not_take_the_top_module_for_that_of_a_subfolder(order, expected, rate_after):
     steps = ["sys.path.insert(0, os.path.abspath('eu')); import rates", "init(runtime_env={'working_dir': '.'})"]
     assert rate_after({"rates.py": "def rate(): return 1", "eu/rates.py": RATE}, "; ".join(steps[::order])) == expected
+
+
+def test_a_function_that_was_called_before_the_drivers_import_gets_the_drivers_module(rate_after):
+    steps = (
+        "init(runtime_env=dict(py_modules=['sent/rates.py'])); rate = remote(lambda: __import__('rates').rate()); "
+        "actor = remote(type('A', (), {'rate': lambda _: __import__('rates').rate()})).remote(); "
+        "both = lambda: print(*get([rate.remote(), actor.rate.remote()])); both(); import rates; both()"
+    )
+    files = {"rates.py": RATE, "sent/rates.py": "def rate(): return 1"}
+    assert rate_after(files, steps).splitlines() == ["1 1", "2 2", "refused"]
+
+
+def test_a_proxy_whose_folder_has_left_the_path_is_not_taken_for_the_sent_module(rate_after):
+    steps = (
+        "sys.path.insert(0, 'eu'); import rates; del sys.path[0]; init(runtime_env=dict(py_modules=['sent/rates.py']))"
+    )
+    assert rate_after({"eu/rates.py": MODULES["proxy"], "sent/rates.py": "def rate(): return 1"}, steps) == "refused"
+
+
+def test_a_namesake_of_a_standard_module_is_refused_unless_a_task_sends_it(shared_cluster, tmp_path):
+    (tmp_path / "colorsys.py").write_text("ONE_THIRD = 0")
+    third, sent = treadle.remote(lambda: colorsys.ONE_THIRD), {"py_modules": [tmp_path / "colorsys.py"]}
+    with treadle.init(shared_cluster.address, runtime_env=sent), pytest.raises(RuntimeEnvSetupError, match="colorsys"):
+        treadle.get(third.remote())
+    with treadle.init(shared_cluster.address):
+        assert treadle.get(third.options(runtime_env=sent).remote()) == 0

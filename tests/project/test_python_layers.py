@@ -23,7 +23,7 @@ LAYERS = [
     {"_group_handle", "_live_handles"},
     {"job_config", "util.scheduling_strategies"},
     {"_daemon", "_options", "_runtime_env", "_serialization"},
-    {"_resuming", "util.placement_group"},
+    {"_modules", "_resuming", "util.placement_group"},
     {"_job_runner", "_session", "cloudpickle", "util.check_serialize", "util.serialization"},
     {"_objects"},
     {"_submission", "util.helpers"},

@@ -135,8 +135,10 @@ def test_a_job_whose_own_module_hides_an_installed_one_gets_its_own(
     if field is None:
         monkeypatch.syspath_prepend(tmp_path)
     runtime_env = {None: {}, "working_dir": {field: tmp_path}, "py_modules": {field: [module]}}[field]
-    with treadle.init(shared_cluster.address, runtime_env=runtime_env):
-        assert in_new_worker(lambda: (check(preloaded=False), pd.NA, gzip.MINE))[2]
+    with monkeypatch.context() as patch:
+        patch.delitem(sys.modules, "gzip")  # A sent module is refused while the driver has another of its name.
+        with treadle.init(shared_cluster.address, runtime_env=runtime_env):
+            assert in_new_worker(lambda: (check(preloaded=False), pd.NA, __import__("gzip").MINE))[2]
 
 
 def test_the_workers_of_a_killed_zygote_are_replaced_and_other_zygotes_carry_on(cluster, check, tmp_path):

@@ -16,7 +16,7 @@
 //! | `refs` | `ObjectRef` |
 //! | `session` | The owner and its link to the node, shared by all of the process's threads |
 //! | `cancellation`, `clock`, `hooks` | Interrupting a task; time and alarms; calling back into Python |
-//! | `convert`, `current_folder`, `interpreter`, `sync`, `threads` | Small helpers with no state of the session |
+//! | `convert`, `current_folder`, `interpreter`, `own_modules`, `sync`, `threads` | Small helpers with no state of the session |
 
 mod calls;
 mod cancellation;
@@ -28,6 +28,7 @@ mod halt;
 mod heap;
 mod hooks;
 mod interpreter;
+mod own_modules;
 mod partitions;
 mod refs;
 mod session;
@@ -68,6 +69,8 @@ mod _native {
     };
     #[pymodule_export]
     use crate::descriptors::note_own_descriptor;
+    #[pymodule_export]
+    use crate::own_modules::{note_module_change, note_unpinned_module};
     #[pymodule_export]
     use crate::partitions::{RowOrder, hash_partitions};
     #[pymodule_export]

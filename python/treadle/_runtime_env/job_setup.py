@@ -26,8 +26,8 @@ if TYPE_CHECKING:
 # These variables can change a result, and are read only when a process starts. A worker is forked, so it has the values
 # that its node was started with.
 _READ_AT_START = ("LD_LIBRARY_PATH", "LD_PRELOAD", "PYTHONHASHSEED", "PYTHONOPTIMIZE", "PYTHONUTF8")
-# These fields of a `JobSetup` are the ones that a task's own `runtime_env` can change.
-_ENVIRONMENT = ("env_entries", "code_packages", "requirements")
+# These fields of a `JobSetup` are the ones that a task's own `runtime_env`, or a reload, can change.
+_ENVIRONMENT = ("env_entries", "code_packages", "requirements", "edition")
 # The standard library's first entry in a module path. Its name is enough, as the driver's may be on another machine.
 _STANDARD_LIBRARY = re.compile(r"/python\d[\d.]*t?(\.zip)?$")
 # A driver shows a line with this label only if no earlier such line began with the same word.
@@ -54,6 +54,7 @@ class CodePackage(NamedTuple):
     overridden: overrides.Overrides = ()
     drivers_namesakes: namesakes.Namesakes = ()
     withholds_files: bool = False
+    is_meant_to_differ: bool = False  # A task has sent again what the job has, in spite of the driver's namesakes.
 
     @staticmethod
     def of(fields: Iterable[Any]) -> CodePackage:
@@ -93,6 +94,7 @@ class JobSetup(NamedTuple):
     hash_seed: int | None = None  # The seed of the driver's node, which every worker of the job must have.
     is_submitted: bool = False  # Whether the driver is part of a submitted command.
     submitted_folder: str | None = None  # The command's own copy of its `--working-dir`, if that is the `working_dir`.
+    edition: int = 0  # Tasks from before and after a reload of one of the driver's modules never share a worker.
 
     @staticmethod
     def of_this_process(
@@ -176,11 +178,11 @@ class JobSetup(NamedTuple):
         """Returns the variables that a node must have been started with to serve this job."""
         return {name: value for name, value in variables.expanded(self.env_entries).items() if name in _READ_AT_START}
 
-    def apply(self, code_cache: CodeCache) -> None:
+    def apply(self, code_cache: CodeCache) -> dict[CodePackage, str]:
         """Makes this worker import and open the same files as its driver would.
 
         The worker uses the copies that the driver has shipped, and otherwise the driver's own paths on this machine,
-        except those that another user of this machine could have prepared.
+        except those that another user of this machine could have prepared. It returns the copies.
         """
         global _working_copy, _node_folder
         _node_folder = _node_folder or current_folder()
@@ -202,6 +204,7 @@ class JobSetup(NamedTuple):
         if any(package.withholds_files for package in copies):
             withheld_files.show_as_present()
         package_versions.warn_of_differences(self.drivers_packages)
+        return copies
 
     def _enforce_overrides(self, working_dir: CodePackage) -> None:
         def is_sent(folder: str) -> bool:

@@ -27,6 +27,7 @@ Namesakes = tuple[tuple[str, str], ...]
 # it was packed from, and its checksum.
 _sent: dict[str, dict[str, tuple[str, str, int]]] = {}
 _checksums: dict[str, int | None] = {}
+_UNKNOWN = "a folder that is not on its module path"
 
 
 def note_sent(archives: Iterable[PackedArchive]) -> None:
@@ -45,9 +46,11 @@ def _modules_in(packed: PackedArchive) -> dict[str, tuple[str, str, int]]:
         path[:-3].removesuffix("/__init__").replace("/", "."): (path, os.path.join(top, path), checksum)
         for path, checksum in files
     }
-    # The script travels by value. Libraries import the standard modules, whether or not the program means them.
-    exempt = {"__main__", *sys.stdlib_module_names}
-    return {name: module for name, module in modules.items() if name.partition(".")[0] not in exempt}
+    return {name: module for name, module in modules.items() if name != "__main__"}  # The script travels by value.
+
+
+def is_sent(name: str) -> bool:
+    return any(name in modules for modules in _sent.values())
 
 
 def find(source: str) -> Namesakes:
@@ -55,7 +58,7 @@ def find(source: str) -> Namesakes:
     for name in sent.keys() & sys.modules.keys():
         (path, original, checksum), file = sent[name], _file_imported_as(name)
         # The very file that was sent may have been edited since.
-        if (
+        if file is _UNKNOWN or (
             file
             and os.path.normpath(code := _source_of(file)) != original
             and _checksum_of(code) not in (checksum, None)
@@ -75,7 +78,7 @@ def _file_imported_as(name: str) -> str | None:
     # A module that has put a proxy or another module in its place has left no word of its own file.
     *parents, last = name.split(".")
     spec = PathFinder.find_spec(last, [os.path.join(entry, *parents) for entry in sys.path if isinstance(entry, str)])
-    return spec.origin if spec else None
+    return spec.origin if spec else _UNKNOWN
 
 
 def _source_of(file: str) -> str:
@@ -109,7 +112,7 @@ class _Finder:
         if spec and spec.origin and spec.origin in self._drivers_files:
             raise RuntimeEnvSetupError(
                 f"The driver has imported {name} from {self._drivers_files[spec.origin]}, but the job's runtime_env "
-                "has sent another module of that name. Have the driver import the one that is sent. If they are meant "
-                "to differ, send it in the runtime_env of the task or the actor."
+                "has sent another module of that name. Rename that, or have the driver import it. If they are meant to "
+                "differ, send it in the runtime_env of the task or the actor."
             )
         return spec

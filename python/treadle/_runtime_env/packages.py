@@ -19,7 +19,7 @@ from types import ModuleType
 from typing import Any, NamedTuple
 
 from treadle import _native
-from treadle._runtime_env import archives, overrides
+from treadle._runtime_env import archives, namesakes, overrides
 from treadle._runtime_env.code_cache import CodeCache, Kind
 from treadle._runtime_env.job_setup import (
     CodePackage,
@@ -92,6 +92,7 @@ class PackedArchive(NamedTuple):
             original,
             self.overridden,
             withholds_files=archives.withholds_files(self.archive),
+            is_meant_to_differ=not is_for_job and bool(namesakes.find(str(self.source))),
         )
 
 

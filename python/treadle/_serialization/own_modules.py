@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
-import functools
+import os
 import sys
 import sysconfig
-from pathlib import PurePath
 from types import ModuleType
+
+# This is asked at every import, so it must import nothing itself, as `sysconfig.get_path` would.
+_STANDARD_LIBRARY = os.path.dirname(sysconfig.__file__) + "/"
 
 
 def is_own(name: str) -> bool:
@@ -18,7 +20,5 @@ def is_own(name: str) -> bool:
     return isinstance(file, str) and package not in ("treadle", "ray") and not _is_installed(file)
 
 
-@functools.cache
 def _is_installed(file: str) -> bool:
-    path = PurePath(file)
-    return path.is_relative_to(sysconfig.get_path("stdlib")) or bool({"site-packages", "dist-packages"} & {*path.parts})
+    return file.startswith(_STANDARD_LIBRARY) or "/site-packages/" in file or "/dist-packages/" in file

@@ -9,6 +9,7 @@ from collections.abc import Callable, Hashable, Mapping
 from typing import Any, NamedTuple
 
 from treadle import _native, _resuming
+from treadle._modules import manifests
 from treadle._objects.generator import ObjectRefGenerator
 from treadle._options import Options, groups, labels
 from treadle._runtime_env import preloading, task_environment
@@ -28,13 +29,15 @@ _LABEL_OPTIONS = frozenset({"label_selector", "fallback_strategy"})
 class Definition:
     """The function or class behind `@remote`.
 
-    Each copy of a definition is pickled at its first call in a session, which fixes the values of its globals.
+    Each copy of a definition is pickled at its first call in a session, which fixes the values of its globals. It is
+    pickled again after the driver has reloaded a module, since what it names may then be other code.
     """
 
     def __init__(self, target: Any) -> None:
         self.target = target
         self.id = os.urandom(16)
         self._pickled: tuple[bytes, _native.Function] | None = None
+        self._reloads = 0
         self._ancestor_id: bytes | None = None
         self._imports_libraries = False  # This is set when the definition is pickled.
         self.description: bytes | None = None  # So is this, in the driver of a named run.
@@ -42,7 +45,12 @@ class Definition:
         self._inherited_keywords: dict[str, Any] = {}
 
     def __getstate__(self) -> dict[str, Any]:
-        forgotten: dict[str, Any] = {"_pickled": None, "_imports_libraries": False, "_inherited_keywords": {}}
+        forgotten: dict[str, Any] = {
+            "_pickled": None,
+            "_reloads": 0,
+            "_imports_libraries": False,
+            "_inherited_keywords": {},
+        }
         return vars(self) | forgotten | {"_ancestor_id": self._id_in_recursion()}
 
     def pickled(self) -> tuple[bytes, _native.Function]:
@@ -50,9 +58,10 @@ class Definition:
 
         The id includes the pickle's digest, because copies whose globals differ must not share an id.
         """
-        if self._pickled is None:
-            lifecycle.ensure_connected()  # A named run gives its own ids to the classes in the pickle.
-            pickler = DefinitionPickler()
+        lifecycle.ensure_connected()  # A named run gives its own ids to the classes in the pickle.
+        reloads = manifests.reloads()
+        if self._pickled is None or self._reloads != reloads:
+            pickler, self._reloads = DefinitionPickler(), reloads
             function = _native.Function(self.target, pickler.dumps)
             self.description = _resuming.describe_value(self.target, function.captured)
             self._imports_libraries = preloading.imports_libraries(pickler.modules)

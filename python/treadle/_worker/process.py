@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, NoReturn
 
 from treadle import _native
+from treadle._modules import pinning
 from treadle._runtime_env import drift, task_environment, task_folder
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.job_setup import JobSetup
@@ -67,6 +68,7 @@ class _Worker:
 
     def dispatch(self, task: Task) -> Callable[..., object] | None:
         if self._host is not None:
+            pinning.follow(task.modules)
             return self._host.dispatch(task)
         self._label_output(task.name)
         try:
@@ -82,6 +84,7 @@ class _Worker:
         # This must come before the function is unpickled, which imports the libraries that read these settings.
         resource_variables.set_for(task)
         task_folder.enter(task.folder)
+        pinning.follow(task.modules)
         target: Callable[..., object] = task.function()
         task_folder.enter(task.folder)  # A module may change the folder as it is imported.
         if task.kind == "function":
@@ -120,7 +123,7 @@ class _Worker:
     def _set_up(self, environment: bytes) -> _ResourceVariables:
         task_environment.adopt(environment)
         setup = task_environment.setup_of_this_process()
-        setup.apply(self._code_cache)
+        pinning.start(setup, setup.apply(self._code_cache))
         drift.note_start()
         task_folder.note_start(self._code_cache)
         if setup.is_submitted:

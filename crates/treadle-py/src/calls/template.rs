@@ -26,6 +26,7 @@ use super::stream::Stream;
 use crate::convert::{self, parse_node_id};
 use crate::current_folder;
 use crate::hooks::Problem;
+use crate::own_modules;
 use crate::refs::{ObjectRef, lazy};
 use crate::session::{self, Session};
 use crate::sync::lock;
@@ -124,9 +125,33 @@ struct Prepared {
     check: Option<Py<PyAny>>,
     /// The number of positional arguments that `check` last accepted.
     accepted: AtomicUsize,
-    /// The folder that this process was in at the last call, and the template for calls from there.
-    last_used: Mutex<Option<(PathBuf, Arc<task::Template>)>>,
+    /// Returns the function's id and its pickle, which are new if the driver has reloaded a module.
+    pickled: Option<Py<PyAny>>,
+    last_used: Mutex<Option<(Surroundings, Current)>>,
     last_variant: Mutex<Option<Arc<task::Template>>>,
+}
+
+/// What a task takes from its submitter's process. A method takes no folder.
+#[derive(Debug)]
+struct Surroundings {
+    folder: Option<PathBuf>,
+    module_changes: u64,
+}
+
+/// What is submitted in certain surroundings.
+#[derive(Debug)]
+struct Current {
+    template: Arc<task::Template>,
+    function: Option<Py<Function>>,
+    /// Whether the driver has replaced any of its code, so that no description of the call says what it runs.
+    has_replaced_code: bool,
+}
+
+impl Current {
+    fn clone_ref(&self, py: Python<'_>) -> Self {
+        let function = self.function.as_ref().map(|it| it.clone_ref(py));
+        Self { template: Arc::clone(&self.template), function, has_replaced_code: self.has_replaced_code }
+    }
 }
 
 impl Prepared {
@@ -141,23 +166,36 @@ impl Prepared {
         Arc::clone(last.get_or_insert(template))
     }
 
-    /// A task or an actor starts in the folder that its submitter is in, unless that has been removed.
-    fn template_for_this_folder(&self, py: Python<'_>) -> PyResult<Arc<task::Template>> {
-        if self.template.kind == Kind::Method {
-            return Ok(Arc::clone(&self.template));
+    /// A task runs the code that its submitter has in its modules. A task or an actor also starts in the folder that its
+    /// submitter is in, unless that has been removed.
+    fn current(&self, py: Python<'_>) -> PyResult<Current> {
+        let module_changes = own_modules::changes();
+        if let Some((last, current)) = &*lock(&self.last_used)
+            && last.module_changes == module_changes
+            && last.folder.as_deref().is_none_or(current_folder::is)
+        {
+            return Ok(current.clone_ref(py));
         }
-        if let Some((_, template)) = lock(&self.last_used).as_ref().filter(|(it, _)| current_folder::is(it)) {
-            return Ok(Arc::clone(template));
+        let mut template = task::Template::clone(&self.template);
+        let folder = (template.kind != Kind::Method).then(current_folder::get);
+        let settings = folder.is_some().then(|| &template.environment.settings[..]);
+        let (settings, modules, has_replaced_code): (Vec<u8>, Vec<u8>, bool) =
+            hooks::call(py, "describe_modules", (settings,))?.extract()?;
+        (template.environment.settings, template.environment.modules) = (settings.into(), modules.into());
+        if let Some(folder) = &folder {
+            template.folder = hooks::call(py, "describe_folder", (folder.as_os_str(),))?.extract::<Vec<u8>>()?.into();
         }
-        let here = current_folder::get();
-        let folder: Vec<u8> = hooks::call(py, "describe_folder", (here.as_os_str(),))?.extract()?;
-        let mut template = Arc::clone(&self.template);
-        if !folder.is_empty() {
-            Arc::make_mut(&mut template).folder = folder.into();
+        let mut function = self.function.as_ref().map(|it| it.clone_ref(py));
+        if let Some(pickled) = self.pickled.as_ref().filter(|_| has_replaced_code) {
+            (template.function.0, function) = interpreter::call(pickled.bind(py), (), None)?.extract()?;
         }
+        let template = if template == *self.template { Arc::clone(&self.template) } else { Arc::new(template) };
+        let current = Current { template, function, has_replaced_code };
         // In a worker, a removed folder stands for that of whichever task is running.
-        *lock(&self.last_used) = (!here.as_os_str().is_empty()).then(|| (here, Arc::clone(&template)));
-        Ok(template)
+        let is_lasting = folder.as_ref().is_none_or(|it| !it.as_os_str().is_empty());
+        let used = is_lasting.then(|| (Surroundings { folder, module_changes }, current.clone_ref(py)));
+        let _dropped_once_unlocked = mem::replace(&mut *lock(&self.last_used), used);
+        Ok(current)
     }
 }
 
@@ -179,7 +217,7 @@ impl Template {
         concurrency_group = 0, details = b"".as_slice(), preload = b"".as_slice(), environment = b"".as_slice(),
         installs_packages = false, archives = Vec::new(),
         label_selector = Vec::new(), check = None, collects_items = false, resume = None,
-        bundle = None, may_be_captured = false,
+        bundle = None, may_be_captured = false, pickled = None,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keyword arguments")]
     fn new(
@@ -212,6 +250,7 @@ impl Template {
         resume: Option<(Option<[u8; 16]>, Option<bool>)>,
         bundle: Option<(String, Option<u32>, bool)>,
         may_be_captured: bool,
+        pickled: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
         let kind = match (kind, &function) {
             ("function", Some(_)) => Kind::Function,
@@ -269,7 +308,11 @@ impl Template {
             details: details.to_vec().into(),
             folder: Default::default(),
             preload: preload.to_vec().into(),
-            environment: task::Environment { settings: environment.to_vec().into(), installs_packages },
+            environment: task::Environment {
+                settings: environment.to_vec().into(),
+                installs_packages,
+                modules: Default::default(),
+            },
         });
         let (returns_nothing, accepted) = (num_returns == Some(0), AtomicUsize::new(usize::MAX));
         Ok(Self {
@@ -283,6 +326,7 @@ impl Template {
                 may_be_captured,
                 check,
                 accepted,
+                pickled,
                 last_used: Mutex::default(),
                 last_variant: Mutex::default(),
             }),
@@ -299,7 +343,13 @@ impl Template {
     /// Lets a worker see which refs a cached function holds. Only the templates of methods share what is prepared.
     fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
         visit.call(&self.actor)?;
-        visit.call(self.prepared.function.as_ref().filter(|_| Arc::strong_count(&self.prepared) == 1))
+        if Arc::strong_count(&self.prepared) > 1 {
+            return Ok(());
+        }
+        visit.call(&self.prepared.function)?;
+        visit.call(&self.prepared.pickled)?;
+        let last_used = self.prepared.last_used.try_lock();
+        visit.call(last_used.as_ref().ok().and_then(|it| it.as_ref()?.1.function.as_ref()))
     }
 
     #[pyo3(signature = (*args, **kwargs))]
@@ -398,17 +448,21 @@ impl Template {
         arguments: &mut Arguments,
         is_named: bool,
     ) -> PyResult<Submission> {
-        let mut template = self.prepared.template_for_this_folder(py)?;
+        let Current { mut template, function, has_replaced_code } = self.prepared.current(py)?;
         let mut nested = arguments.nested();
-        let call = self.prepared.fingerprint.zip(self.prepared.function.as_ref()).map(|(fingerprint, function)| {
+        let call = self.prepared.fingerprint.zip(function.as_ref()).map(|(fingerprint, function)| {
             Box::new(Call {
-                fingerprint: fingerprint
-                    .and_then(|it| arguments.fingerprint(it, &template.folder).ok_or(Verdict::Indescribable)),
+                fingerprint: fingerprint.and_then(|it| {
+                    arguments
+                        .fingerprint(it, &template.folder)
+                        .filter(|_| !has_replaced_code)
+                        .ok_or(Verdict::Indescribable)
+                }),
                 is_marked: self.prepared.is_marked,
                 nested_inputs: nested.len() + function.get().captured.len(),
             })
         });
-        let target = match (&self.prepared.function, &self.actor) {
+        let target = match (&function, &self.actor) {
             (Some(function), _) => {
                 let Function { code, captured, shared, .. } = function.get();
                 for reference in captured.iter().chain(&self.prepared.archives) {

@@ -247,8 +247,11 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
     }
     if ctx.features.environments && kind != Kind::Method {
         let settings = ctx.rng.of(["", "variables", "packages", "other packages"]);
-        template.environment =
-            Environment { settings: settings.into(), installs_packages: settings.contains("packages") };
+        template.environment = Environment {
+            settings: settings.into(),
+            installs_packages: settings.contains("packages"),
+            ..Environment::default()
+        };
     }
     Arc::new(template)
 }

@@ -25,6 +25,7 @@ from typing import Any
 
 import treadle
 from treadle import _native
+from treadle._modules import pinning
 from treadle._objects.callbacks import when_ready
 from treadle._objects.resumable import is_transient
 from treadle._runtime_env.drift import Drift
@@ -72,6 +73,7 @@ def _as_outcome(error: Exception) -> Exception:
 
 class PoolActor:
     def __init__(self, drift: Drift, catalog: Any) -> None:
+        pinning.stop_following()
         drift.apply()
         self._globals = Globals(catalog)
         self._globals.initialize()

@@ -51,7 +51,7 @@ fn needing_cpus(cpus: u64) -> Batch {
 }
 
 fn in_environment(settings: &'static str, installs_packages: bool) -> Batch {
-    let environment = Environment { settings: settings.into(), installs_packages };
+    let environment = Environment { settings: settings.into(), installs_packages, ..Environment::default() };
     batch(Template { environment, ..Template::clone(&needing_cpus(1).template) })
 }
 

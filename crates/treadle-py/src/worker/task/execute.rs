@@ -18,7 +18,8 @@ use super::{Task, ancestry, finish, running};
 use crate::cancellation::interruption;
 use crate::clock;
 use crate::convert::amounts;
-use crate::hooks::Problem;
+use crate::hooks::{self, Problem};
+use crate::own_modules;
 use crate::refs::ObjectRef;
 use crate::session::waiting::{Poll, SlotPolicy};
 use crate::sync::lock;
@@ -35,6 +36,9 @@ impl Task {
         ancestry::follow_threads(py, self)?;
         *lock(&self.started) = Some(clock::now());
         if self.template.kind == Kind::Function {
+            if own_modules::has_unpinned() {
+                hooks::call(py, "forget_edited_modules", ())?;
+            }
             functions::put_members_back(py, self.template.function)?;
         }
         let (Some(row), Some(inputs)) = (arguments::check(py, row), self.check_inputs(py, inputs)?) else {
@@ -159,6 +163,11 @@ impl Task {
     #[getter]
     fn environment(&self) -> &[u8] {
         &self.template.environment.settings
+    }
+
+    #[getter]
+    fn modules(&self) -> &[u8] {
+        &self.template.environment.modules
     }
 
     #[getter]

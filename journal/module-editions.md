@@ -1,0 +1,54 @@
+# A task carries digests of its driver's modules, and a reload begins a new edition
+
+## The problem
+
+A module was edited and reloaded, and one batch of eight tasks gave both 19 and 7. A worker kept the module that it had imported, and a
+new worker read the file as it was by then. An edit with no reload mixed them the other way, and a `working_dir` stayed old for good.
+b26e5de2 has that design.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Raise when a worker's file differs from the driver's. | A notebook saves files all day, and a running batch would fail at each save. Not built. |
+| Send every module by value. | Each pickle would hold whole modules, and a module's state would split between functions. Not built. |
+| Put the digests in the environment. | Each import in the driver would end all warm workers. Not built. |
+| Reload in each worker. | An older task or a rerun would need the reload undone. Chosen only for actors, which have no other process. |
+| **Digests beside the environment, and a number in it that only a change of code raises.** | Chosen. |
+
+## The choice
+
+The driver records the code object of each import in `SourceFileLoader.get_code`. A template carries 12 bytes for each module. A worker whose own
+file has that digest asks nobody, so a job with no edits depends on its driver no more than before. Any other worker fetches the code from the driver's memory.
+
+- **Code, not text.** A file that is rewritten within a second at the same size is reloaded from its old `.pyc`. Sending the text would give tasks what the driver lacks.
+- **History, not only the last version.** After `reload(rates)`, a helper that said `from rates import vat` still has the old function. A worker
+  runs the older versions that a module which names them saw, and shows them again while it imports that module.
+- **`%autoreload`.** IPython 9 patches functions and constants without importing anything, so the record alone would have kept tasks on the old code for good.
+  Its patcher is wrapped. Polling the files was the alternative, at a `stat` for each module and a timer on the path of every task.
+- **Modules from before Treadle's import** have left no code object. The file counts if it is older than the process, or if the module's functions and literal constants agree with it.
+
+## What is left to the file system
+
+A module that the driver never imports is not the driver's. Reading it ahead at each submission would be wrong for a module that an earlier task generates, since
+its reader is submitted before it is written. So a task has it as it is when the task starts, as a new Python process would, and a worker drops its copy when the file changes.
+
+What the driver assigns to a module's variables does not travel. With `config.RATE = 2` after the import, a child of plain `multiprocessing` with `spawn` has the file's value too.
+
+## The cost
+
+With 1,000 modules of 50 functions, on a machine loaded to three times its cores, the best of seven rounds in one run of each:
+
+| | b26e5de2 | Now |
+|---|---|---|
+| Importing them | 1.06 s | 1.10 s |
+| The submitting thread's time for a task | 2.8 µs | 3.0 µs |
+| A task's round trip | 524 µs | 535 µs |
+
+A reload costs new workers. A named run adopts nothing that is submitted after one.
+
+## Measuring it again
+
+```sh
+pytest tests/api/test_edited_modules.py tests/api/test_namesakes.py
+```

@@ -1,0 +1,203 @@
+"""Gives a worker's imports the code that its driver has, and has an actor follow the driver's reloads."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import os
+import sys
+import time
+import traceback
+from collections.abc import Mapping
+from importlib.machinery import SourceFileLoader
+from types import CodeType, ModuleType
+from typing import NamedTuple
+
+from treadle import _native
+from treadle._modules import loads, manifests, replay
+from treadle._modules.loads import Load
+from treadle._modules.manifests import Manifest, digest_of
+from treadle._runtime_env import variables
+from treadle._runtime_env.job_setup import CodePackage, JobSetup
+from treadle._serialization.own_modules import is_own
+from treadle.exceptions import RuntimeEnvSetupError
+
+# A worker with many unpinned modules works this many times as long as it has taken to look at their files.
+_WORK_FOR_LOOKS = 20
+
+
+class _Imported(NamedTuple):
+    module: ModuleType
+    file: str
+    code: CodeType | None  # `None` if the module was pinned.
+    length: int  # The module shows this much of the driver's log.
+
+
+_imported: dict[str, _Imported] = {}
+# The files of the modules that the driver lacks, each as it was when it was read.
+_unpinned: dict[str, tuple[str, object]] = {}
+_look_at = 0.0
+# The entries of the module path in which a module stands for the driver's of that name.
+_entries: set[str] = set()
+# This worker's copies of what was sent, each with the driver's folder, or with `None` if it is meant to differ.
+_copies: dict[str, str | None] = {}
+_followed = b""
+_is_following = True
+
+
+def start(setup: JobSetup, copies: Mapping[CodePackage, str]) -> None:
+    """Call this when a worker has applied its job's settings.
+
+    A wheel, a task's own `runtime_env` and a `PYTHONPATH` in `env_vars` each choose code for the workers.
+    """
+    of_job = {(it.source, it.digest) for it in JobSetup.of_this_job().code_packages if not it.source.endswith(".whl")}
+    for package, copy in copies.items():
+        top = package.source if package.is_working_dir else os.path.dirname(package.source)
+        is_drivers = (package.source, package.digest) in of_job and not package.is_meant_to_differ
+        _copies[f"{copy}/"] = f"{top}/" if is_drivers else None
+    named = variables.entries_of(variables.expanded(setup.env_entries).get("PYTHONPATH"))
+    chosen = tuple(copy for copy, top in _copies.items() if top is None)
+    _entries.update(it for it in {*sys.path} - {*map(os.path.abspath, named)} if not f"{it}/".startswith(chosen))
+    loads.choose_code = _choose_code
+
+
+def stop_following() -> None:
+    """Has this actor keep the modules that it was made with, as a forked process would."""
+    global _is_following
+    _is_following = False
+
+
+def follow(encoded: bytes) -> None:
+    """Takes the `modules` of a task that is about to start. A worker never goes back to an older manifest."""
+    global _followed
+    if encoded == _followed or not _is_following:
+        return
+    manifest, last = Manifest.decode(encoded), manifests.received
+    if manifest.job == _native.identity()["job_id"] and manifest.length >= last.length:
+        manifests.received = manifest
+        _native.note_module_change()
+        _catch_up(manifest)
+    _followed = encoded
+
+
+def _catch_up(manifest: Manifest) -> None:
+    """Reloads what the driver has. Only an actor meets another edition, but any worker may have had another file."""
+    behind = {}
+    for name, it in list(_imported.items()):
+        if it.length < manifest.length and name in sys.modules and (digest := manifest.digest_for(name)):
+            _unpinned.pop(name, None)
+            if manifest.has_reloads or (it.code is not None and digest_of(it.code) != digest):
+                behind[name] = it
+            else:
+                _imported[name] = it._replace(code=None, length=manifest.length)
+    if not behind:
+        return
+    log, places = _history(manifest)
+    for place, name in sorted((at, each) for each in behind for at in places[each]):
+        load, it = log[place], behind[name]
+        has_it = place < it.length or (place == places[name][0] and it.code is not None and it.code == load.code)
+        if not has_it and _stands_for(it.file, load):
+            replay.run(it.module, it.file, load, place, is_last=place == places[name][-1])
+            _imported[name] = it._replace(code=None, length=place + 1)
+    _imported.update({name: it._replace(code=None, length=manifest.length) for name, it in behind.items()})
+
+
+@functools.lru_cache(maxsize=1)
+def _history(manifest: Manifest) -> tuple[list[Load], dict[str, list[int]]]:
+    log = manifest.fetch_log()
+    return log, replay.needed_places(log) if manifest.has_reloads else {it.name: [at] for at, it in enumerate(log)}
+
+
+def _choose_code(module: ModuleType, loader: SourceFileLoader, is_reload: bool) -> CodeType | None:
+    """Implements `loads.choose_code`. A task that reloads a module asks for what is in the file."""
+    name, manifest = loader.name, manifests.received
+    if not is_own(name) or (is_reload and not _is_importing()):
+        return None
+    if _native.is_connected() and not _native.identity()["is_worker"]:  # A forked child has started a job of its own.
+        return None
+    if (digest := manifest.digest_for(name)) is None:
+        return _unpinned_code(module, loader)
+    _imported[name] = _Imported(module, loader.path, None, manifest.length)
+    if not manifest.has_reloads and (code := _own_code_if(digest, loader)):
+        return code
+    if not _native.is_connected() and not _history.cache_info().currsize:
+        return _code_for_a_child(digest, loader)
+    log, places = _history(manifest)
+    if not _stands_for(loader.path, last := log[places[name][-1]]):
+        return None
+    if manifest.has_reloads and is_reload:
+        replay.skip_to_the_present()
+    elif manifest.has_reloads:
+        replay.run_all(module, loader.path, log, places[name])
+    elif last.code is None:
+        raise replay.unknown_code(last)
+    else:
+        return manifests.in_file(last.code, loader.path)
+    return loads.NOTHING
+
+
+def _code_for_a_child(digest: bytes, loader: SourceFileLoader) -> CodeType:
+    """A process that a task has forked cannot ask the driver."""
+    if (code := _own_code_if(digest, loader)) is None:
+        raise RuntimeEnvSetupError(
+            f"{loader.path} has other code than the driver has in {loader.name}, and a task's child process cannot "
+            "fetch the driver's. Import the module in the task, before it starts the child."
+        )
+    return code
+
+
+def _is_importing() -> bool:
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    return any(it.f_code.co_name == "<module>" and it.f_globals.get("__name__") in _imported for it in frames)
+
+
+def _own_code_if(digest: bytes, loader: SourceFileLoader) -> CodeType | None:
+    """Returns the code of this machine's file, if that is what the driver has."""
+    with contextlib.suppress(OSError, SyntaxError, ValueError):  # The file may be in the middle of an edit.
+        code = same = loads.read_code(loader, loader.name)
+        if (level := manifests.received.optimize) != sys.flags.optimize:
+            same = compile(loader.get_data(loader.path), loader.path, "exec", dont_inherit=True, optimize=level)
+        if digest_of(same) == digest:
+            return code
+    return None
+
+
+def _stands_for(file: str, load: Load) -> bool:
+    """It does not if it was chosen for the workers, or if a task has put its folder on the path."""
+    depth = load.name.count(".") + 1 + (os.path.basename(file) == "__init__.py")
+    originals = (top + file.removeprefix(copy) for copy, top in _copies.items() if top and file.startswith(copy))
+    return file.rsplit("/", depth)[0] in _entries or load.file in (file, *originals)
+
+
+def _unpinned_code(module: ModuleType, loader: SourceFileLoader) -> CodeType | None:
+    version = _version_of(loader.path)
+    code = loads.read_code(loader, loader.name)
+    _imported[loader.name] = _Imported(module, loader.path, code, manifests.received.length)
+    if not loader.path.startswith(tuple(_copies)):
+        _unpinned[loader.name] = loader.path, version
+        _native.note_unpinned_module()
+    return code
+
+
+def _version_of(file: str) -> object:
+    try:
+        status = os.stat(file)
+    except OSError:
+        return None
+    return status.st_ino, status.st_size, status.st_ctime_ns
+
+
+def forget_edited_modules() -> None:
+    """Implements `Hooks.forget_edited_modules`. A module that the driver lacks must be the same as in a new worker."""
+    global _look_at
+    if time.monotonic() < _look_at:
+        return
+    began = time.thread_time()
+    if any(_version_of(file) not in (version, None) for file, version in list(_unpinned.values())):
+        while _unpinned:  # Any of them may have taken something from the one that was edited.
+            name, _ = _unpinned.popitem()
+            package, _, member = name.rpartition(".")
+            if loads.members_of(sys.modules.get(package)).get(member) is _imported.pop(name).module:
+                delattr(sys.modules[package], member)
+            sys.modules.pop(name, None)
+    _look_at = time.monotonic() + (time.thread_time() - began) * _WORK_FOR_LOOKS

@@ -1,0 +1,242 @@
+"""A task runs the code that its driver had in its own modules when the task was submitted."""
+
+import os
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+pytestmark = pytest.mark.treadle_only("In Ray a worker runs whichever text it has read")
+
+PRELUDE = """
+import importlib, os, sys, time
+from pathlib import Path
+sys.dont_write_bytecode = True
+
+def write(name, text):
+    Path(name.replace(".", "/") + ".py").write_text(text + "\\n")
+    importlib.invalidate_caches()
+
+def set_vat(vat):
+    write("rates", f"VAT = {vat}\\ndef vat(): return VAT")
+
+def start():
+    global treadle
+    import treadle
+    treadle.init(runtime_env={"working_dir": "."} if "sent" in sys.argv else None)
+
+def everywhere(function):
+    '''Returns what the workers that there are give, and what new ones on each node do.'''
+    old, new = treadle.remote(num_cpus=0.25)(function), treadle.remote(max_calls=1)(function)
+    refs = [old.remote() for _ in range(6)]
+    refs += [new.options(resources={node: 0.01}).remote() for node in "aabb"]
+    return set(treadle.get(refs))
+"""
+
+
+@pytest.fixture(params=["in place", "sent"])
+def run(request, shared_cluster, tmp_path):
+    def run(program):
+        variables = os.environ | {"TREADLE_ADDRESS": shared_cluster.address}
+        command = [sys.executable, "-c", PRELUDE + textwrap.dedent(program), request.param]
+        ended = subprocess.run(command, cwd=tmp_path, env=variables, capture_output=True, text=True, check=False)
+        assert ended.returncode == 0, ended.stdout + ended.stderr
+
+    return run
+
+
+def test_tasks_follow_each_reload(run):
+    run("""
+        set_vat(19); import rates; start()
+        called_before = treadle.remote(lambda: rates.vat()).remote
+        for vat in (19, 7, 19, 5):
+            set_vat(vat); importlib.reload(rates)
+            assert everywhere(lambda: rates.vat()) == {treadle.get(called_before())} == {vat}
+    """)
+
+
+@pytest.mark.parametrize("edit", ["set_vat(7)", "write('rates', 'def vat(')"], ids=["other", "unfinished"])
+@pytest.mark.parametrize("steps", ["{edit}; start()", "start(); {edit}", "start(); everywhere(vat); {edit}"])
+def test_an_edit_that_is_not_reloaded_changes_nothing(run, steps, edit):
+    run(f"""
+        import treadle
+        set_vat(19); import rates
+        def vat(): return __import__("rates").vat()
+        {steps.format(edit=edit)}
+        assert everywhere(vat) == {{19}}
+    """)
+
+
+def test_a_reload_that_reads_an_outdated_pyc_file_gives_tasks_that_code_too(run):
+    run("""
+        sys.dont_write_bytecode = False
+        set_vat(1); os.utime("rates.py", (9, 9)); import rates; start()
+        set_vat(2); os.utime("rates.py", (9, 9)); importlib.reload(rates)
+        assert everywhere(lambda: rates.vat()) == {rates.vat()} == {1}
+    """)
+
+
+def test_a_waiting_task_its_retry_and_its_subtasks_keep_the_code_of_their_submission(run):
+    run("""
+        set_vat(19); import rates; start()
+        go, crashed = Path("go").absolute(), Path("crashed").absolute()
+
+        @treadle.remote(num_cpus=0)
+        def gate():
+            while not go.exists():
+                time.sleep(0.01)
+
+        @treadle.remote
+        def parent(_):
+            if not crashed.exists():
+                crashed.touch()
+                os._exit(1)
+            return rates.vat(), treadle.get(treadle.remote(lambda: rates.vat()).remote())
+
+        early = parent.remote(gate.remote())
+        set_vat(7); importlib.reload(rates)
+        assert everywhere(lambda: rates.vat()) == {7}
+        go.touch()
+        assert treadle.get([early, parent.remote(None)]) == [(19, 19), (7, 7)]
+    """)
+
+
+@pytest.mark.parametrize("again", ["importlib.reload(rates)", "del sys.modules['rates']; import rates"])
+@pytest.mark.parametrize("first", ["rates", "helper"])
+def test_a_helper_keeps_what_it_took_until_it_is_reloaded_too(run, first, again):
+    run(f"""
+        write("rates", "VAT = 19\\ndef name(): return 'old'")
+        write("helper", "import rates\\nfrom rates import VAT, name\\ndef all(): return VAT, name(), rates.VAT")
+        import helper, rates; start()
+        def seen(): return __import__({first!r}) and (__import__("helper").all(), __import__("rates").VAT)
+        for vat in (7, 8):
+            write("rates", f"VAT = {{vat}}\\ndef name(): return 'new'"); {again}
+            assert everywhere(seen) == {{seen()}} and seen()[0][:2] == (19, "old")
+        importlib.reload(helper)
+        assert everywhere(seen) == {{seen()}} == {{((8, "new", 8), 8)}}
+    """)
+
+
+def test_a_function_that_the_script_took_before_a_reload_stays_as_it_is(run):
+    run("""
+        write("rates", "def vat(): return 19"); from rates import vat; start()
+        task = treadle.remote(lambda: vat())
+        assert treadle.get(task.remote()) == 19
+        write("rates", "def vat(): return 7"); importlib.reload(sys.modules["rates"])
+        assert treadle.get(task.remote()) == vat() == 19
+        from rates import vat
+        assert everywhere(lambda: vat()) == {7}
+    """)
+
+
+def test_a_module_inside_a_package_is_followed(run):
+    run("""
+        os.mkdir("shop"); write("shop.__init__", "from . import rates"); write("shop.rates", "VAT = 19")
+        import shop; start()
+        assert everywhere(lambda: shop.rates.VAT) == {19}
+        write("shop.rates", "VAT = 7"); importlib.reload(shop.rates)
+        assert everywhere(lambda: shop.rates.VAT) == {7}
+    """)
+
+
+def test_a_failed_reload_does_not_outlast_the_next(run):
+    run("""
+        import contextlib
+        set_vat(19); write("helper", "from rates import vat"); import helper, rates; start()
+        write("rates", "VAT = 1 / 0")
+        with contextlib.suppress(ZeroDivisionError): importlib.reload(rates)
+        importlib.reload(helper); set_vat(7); importlib.reload(rates)
+        assert everywhere(lambda: (helper.vat(), rates.vat())) == {(7, 7)}
+    """)
+
+
+@pytest.mark.parametrize("concurrency", [1, 2])
+def test_an_actor_keeps_its_state_and_follows_reloads_even_after_a_restart(run, concurrency):
+    run(f"""
+        set_vat(19); import rates; start()
+
+        @treadle.remote(max_restarts=1, max_task_retries=1, max_concurrency={concurrency})
+        class Till:
+            def __init__(self): self.first = rates.vat()
+            def vats(self): return self.first, rates.vat(), treadle.get(treadle.remote(lambda: rates.vat()).remote())
+
+        till = Till.remote()
+        assert treadle.get(till.vats.remote()) == (19, 19, 19)
+        set_vat(7)
+        assert treadle.get([till.vats.remote(), Till.remote().vats.remote()]) == [(19, 19, 19)] * 2
+        importlib.reload(rates)
+        assert treadle.get([till.vats.remote(), Till.remote().vats.remote()]) == [(19, 7, 7), (7, 7, 7)]
+        treadle.kill(till, no_restart=False)
+        assert treadle.get(till.vats.remote()) == (19, 7, 7)
+    """)
+
+
+def test_a_module_that_only_tasks_import_is_the_same_in_old_and_new_workers(run):
+    run("""
+        set_vat(19); start()
+        def vat(): return __import__("rates").vat()
+        assert everywhere(vat) == {19}
+        set_vat(7); time.sleep(0.1)
+        assert everywhere(vat) == {19 if "sent" in sys.argv else 7}
+        set_vat(5); import rates
+        assert everywhere(vat) == {5}
+    """)
+
+
+def test_an_import_or_a_reload_that_changes_nothing_keeps_the_workers(run):
+    run("""
+        set_vat(19); write("other", ""); import rates; start()
+        time.sleep(0.05)
+        pid = treadle.remote(resources={"a": 0.01})(lambda: rates and os.getpid())
+        before = treadle.get(pid.remote())
+        import other; importlib.reload(rates)
+        assert treadle.get(pid.remote()) == before
+    """)
+
+
+@pytest.mark.parametrize("edit", ["set_vat(7)", "write('rates', 'VAT = 19\\ndef vat(): return 7')"])
+def test_a_module_that_was_edited_before_treadle_was_imported_is_refused_until_it_is_reloaded(run, edit):
+    run(f"""
+        set_vat(19); import rates; {edit}; start()
+        try:
+            sys.exit(str(everywhere(lambda: rates.vat())))
+        except treadle.exceptions.RuntimeEnvSetupError as error:
+            assert "importlib.reload(rates)" in str(error)
+        importlib.reload(rates)
+        assert everywhere(lambda: rates.vat()) == {{7}}
+    """)
+
+
+def test_a_task_may_still_choose_other_code(run):
+    run("""
+        os.mkdir("eu"); write("eu.rates", "VAT = 21"); set_vat(19); import rates; start()
+        set_vat(7); importlib.reload(rates)
+        eu = os.path.abspath("eu")
+        vat = treadle.remote(max_calls=1)(lambda folder: sys.path.insert(0, folder) or __import__("rates").VAT)
+        assert treadle.get(vat.remote(eu)) == 21
+        assert treadle.get(vat.options(runtime_env={"working_dir": eu}).remote("none")) == 21
+    """)
+
+
+@pytest.mark.parametrize("extra", ["", "\\nlen('')"], ids=["patched", "reloaded"])
+@pytest.mark.parametrize("order", ["cell(autoreload); start()", "start(); cell(autoreload)"])
+def test_tasks_follow_ipythons_autoreload(run, order, extra):
+    run(f"""
+        from IPython import InteractiveShell
+        def cell(text): InteractiveShell.instance().run_cell(text).raise_error()
+        def edit(vat, extra):
+            text = "LOW = N\\ndef vat(): return N\\nclass Tax:\\n  def vat(self): return N"
+            write("rates", text.replace("N", str(vat)) + extra)
+            os.utime("rates.py", (time.time() + vat,) * 2)
+        os.environ["IPYTHONDIR"] = os.path.abspath("ipython")
+        edit(1, ""); write("helper", "from rates import Tax, vat\\nTAX = Tax()")
+        autoreload = "%load_ext autoreload\\n%autoreload 2"
+        {order}
+        import helper, rates
+        def seen(): return rates.LOW, rates.vat(), helper.vat(), helper.TAX.vat()
+        cell("pass")
+        for vat in (7, 19):
+            edit(vat, "{extra}" * vat); cell("pass")
+            assert everywhere(seen) == {{seen()}} == {{(vat,) * 4}}
+    """)
