@@ -6,6 +6,7 @@ nav:
   - Quick start: index.md
   - Working on a cluster: working.md
   - Code and values: values.md
+  - Queues: queue.md
   - Data frames: dataframes.md
   - Shuffling tables: shuffles.md
   - Placement groups: placement-groups.md

@@ -165,6 +165,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | Entry | Decision | What settled it |
 |---|---|---|
 | [zygote](zygote.md) | Workers are forked from a process that has one thread. | No rival was built. 835 actors start in a second, against Ray's 32. |
+| [changed-classes](changed-classes.md) | A task carries what its submitter has changed in a class, and an unfinished class raises. | No copy of a class brings back an old attribute. |
 | [module-editions](module-editions.md) | A task runs the code that its driver had loaded when it was submitted. | A batch after a reload gives one answer, where it gave two. |
 | [preloading](preloading.md) | A node imports pyarrow and pandas once. | A later job starts in 0.03 s, against 0.54 s. |
 | [package-environments](package-environments.md) | A worker with no slot installs a job's packages. | When the first task installed them, it held a CPU and could not be cancelled. |

@@ -40,6 +40,29 @@ what has become of this attempt, and may its task run again? That deleted the cl
 A reader that never ends would have filled the actor's memory, and killed the queue. So the log moves to the object store after a second, where
 it can spill. It grew until the task ended, which was a leak, so it now has [a budget](bugs/endless-queue-reader-filled-the-store.md). `max_retries=0` keeps nothing.
 
+## Readers that belong to no call
+
+An actor's older thread may read for a call or for itself, and nothing shows which. In b26e5de2 the call's retry missed those items in silence.
+
+| Option | Why not |
+|---|---|
+| Count the read as the running call's. | A background reader's items would be given out twice. |
+| Refuse such reads, or the retries of every call that ran beside one. | That fails programs which meet no fault, or whose calls never use the queue. |
+| Raise in the thread that reads during the retry. | The thread may die of it, and the call then waits for ever. |
+| **Note the calls that ran beside the read. If one is lost, fail its retry when the queue is read beside that.** | Chosen. |
+
+A call whose actor has an unrelated background reader can fail needlessly, but only after a crash.
+
+## A get during a shutdown
+
+A reader could not tell whether a dead queue had given its items to another, so it kept them only for its first 10 s. `shutdown` now closes the queue, and the actor
+stays until its last get is settled. Sending each get a verdict that outlives the actor would have cost a further call for every item.
+
+## A log that is cut
+
+A reader may never end, so no store can keep all that it has taken. Its items have each been delivered once, and its retry fails with a typed error before it reads any. The log gives way while
+half the room is left, since waiting for a full disk would fail other jobs' puts first.
+
 ## The cost
 
 Three runs of each in turn, on a machine that was loaded to twice its cores.

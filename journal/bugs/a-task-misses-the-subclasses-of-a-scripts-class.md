@@ -12,7 +12,7 @@ A class that travels by value is sent with its bases and members, and those do n
 
 ## The fix
 
-**Still open**, and none was tried. Sending every subclass would fail tasks for an unpicklable one that they never use. Sending them only if
+A copy now [raises for a subclass that it lacks](../changed-classes.md). Sending every subclass would fail tasks for an unpicklable one that they never use. Sending them only if
 the pickle's code names `__subclasses__` would miss a library that makes the call.
 
 ## The cost
@@ -21,4 +21,4 @@ None.
 
 ## The test
 
-`tests/known_issues/wrong/subclasses_of_a_scripts_class_depend_on_the_worker.py`.
+`tests/fixed_issues/subclasses_of_a_scripts_class_depend_on_the_worker.py`.

@@ -16,8 +16,8 @@ The pickler knows which classes it is in the middle of. Before the first instanc
 lead to no instance, and a reader to which the class is new sets those at once (`early_members.py`).
 
 Writing all the remaining members there was considered and not built: each method that uses the constant would nest one
-level deeper, and write the constant again. Still open is a hook that itself leads to an instance, or names a member
-that does. A function is pickled together with its globals, so it cannot go first.
+level deeper, and write the constant again. A hook that itself leads to an instance, or names a member
+that does, [now raises](../changed-classes.md). A function is pickled together with its globals, so it cannot go first.
 
 ## The cost
 

@@ -12,7 +12,7 @@ The reader derives each class again, which runs the hook on the copy of the list
 
 ## The fix
 
-What a hook or a metaclass changes in the objects that travelled with it is put back. Not running the hook was rejected, because it may register the class in a module that the reader has imported. An object that reduces itself, such as an `itertools.count`, is not put back.
+What a hook or a metaclass changes in the objects that travelled with it is put back. Not running the hook was rejected, because it may register the class in a module that the reader has imported. An object that reduces itself, such as an `itertools.count`, is not put back, so the hook is [now lent a copy](../changed-classes.md).
 
 An attempt to lend hooks and a pool's imports a copy of such an iterator (d4f19bd9) was undone. A black-box test of it found that an import's generator kept the copy, so one number was given out twice. By the code, a hook could keep it too.
 
@@ -24,6 +24,6 @@ Making a class with such a hook walks the objects that the hook leads to, once i
 
 ## The test
 
-`tests/serialization/test_generated_values.py`: `test_a_class_registers_itself_once`. The iterator has `tests/known_issues/wrong/hook_of_a_class_advances_an_iterator_twice.py`.
+`tests/serialization/test_generated_values.py`: `test_a_class_registers_itself_once`. The iterator has `tests/fixed_issues/hook_of_a_class_advances_an_iterator_twice.py`.
 
 In `tests/fixed_issues`: `arriving_class_rolls_back_a_threaded_actors_global.py`, `class_sent_to_an_actor_is_missing_from_its_registry.py`, `pool_splits_a_counter_that_a_generator_reads.py`.

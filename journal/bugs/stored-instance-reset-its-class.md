@@ -14,6 +14,8 @@ A worker takes the members of the last copy of a class that it reads, and the st
 
 The members that came with an executor's call prevail over later ones with other content. In a plain task the last copy still wins, as in Ray, because a remote function's own copy may be the older one.
 
+[A table of changes](../changed-classes.md) has since replaced this, for all tasks.
+
 ## The cost
 
 Such a class's members are pickled again in the worker, to compare them.

@@ -20,7 +20,7 @@ from treadle._objects.resumable import is_transient
 from treadle._options import TaskOptions
 from treadle._remote import remote
 from treadle._runtime_env.drift import Drift
-from treadle._serialization.pickling import Copied, Prevailing
+from treadle._serialization.pickling import Copied
 from treadle._session.cluster_info import cluster_resources
 from treadle._session.job_ending import uncaught_exception
 from treadle.exceptions import ObjectLostError, RayError, RayTaskError, TaskCancelledError
@@ -256,7 +256,7 @@ class Executor(concurrent.futures.Executor):
                 arguments: dict[Any, object] = dict(enumerate(args)) | kwargs
                 refs = {place: value for place, value in arguments.items() if isinstance(value, ObjectRef)}
                 # The function and its arguments are one pickle, so that what they share stays shared.
-                call = Copied(Prevailing((fn, arguments | dict.fromkeys(refs))))
+                call = Copied((fn, arguments | dict.fromkeys(refs)))
                 future.follow(task.remote(self._drift, call, list(refs), *refs.values()))
             except BaseException:
                 future.cancel()

@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, TypeVar
 
 from treadle import exceptions
 from treadle._modules import loads
-from treadle._modules.manifests import describe_modules
-from treadle._modules.pinning import forget_edited_modules
+from treadle._modules.manifests import describe_code
+from treadle._modules.pinning import prepare_task
 from treadle._objects import futures
 from treadle._objects.input_streams import iterate_asynchronously
 from treadle._objects.ref_list import ObjectRefList
@@ -36,8 +36,8 @@ if TYPE_CHECKING:
 __all__ = [
     "call_of_thread",
     "coroutine_task",
+    "describe_code",
     "describe_folder",
-    "describe_modules",
     "describe_value",
     "encode_error",
     "ensure_connected",
@@ -45,7 +45,6 @@ __all__ = [
     "failure_error",
     "follow_thread_pools",
     "follow_threads",
-    "forget_edited_modules",
     "iterate_asynchronously",
     "join_polars",
     "join_pyarrow",
@@ -57,6 +56,7 @@ __all__ = [
     "pickle_parts",
     "polars_reader",
     "polars_survives_arrow",
+    "prepare_task",
     "problem_error",
     "put_members_back",
     "ref_asyncio_future",

@@ -118,14 +118,15 @@ class Hooks(Protocol):
     def describe_folder(self, path: str, /) -> bytes:
         """Returns the `Task.folder` of what this process submits from `path`, which is "" if it has been removed."""
 
-    def describe_modules(self, environment: bytes | None, /) -> tuple[bytes, bytes, bool]:
-        """Returns the `Task.environment` and `Task.modules` of what is submitted now, and whether code was replaced.
+    def describe_code(self, environment: bytes | None, /) -> tuple[bytes, bytes, list[ObjectRef[Any]], bool]:
+        """Takes a template's environment, or `None` for a method.
 
-        It is given the template's environment, or `None` for a method.
+        Returns the `Task.environment` and `Task.modules` of what is submitted now, the refs that those name, and
+        whether any code or any member of a class has been replaced.
         """
 
-    def forget_edited_modules(self) -> None:
-        """Is called before each function's task, from `note_unpinned_module` on."""
+    def prepare_task(self, classes_of_function: dict[type, dict[str, Any]], /) -> None:
+        """Is called before each function's task, from `prepare_each_task` on."""
 
     def describe_value(self, value: object, refs: list[ObjectRef[Any]], /) -> bytes | None:
         """Returns 16 bytes that stand for an argument in each life of a named run, or `None` if nothing can."""
@@ -842,6 +843,12 @@ def ancestry() -> list[tuple[str, bytes, bytes, bool, bool]]:
     it is an actor's call or constructor.
     """
 
+def bystanders() -> list[tuple[str, bytes, bytes, bool, bool]]:
+    """Returns the attempts that this thread may work for: the calls that were running beside code of no call's."""
+
+def fail_call(task: str, error: BaseException) -> bool:
+    """Has a call end with this error, whatever it returns. Returns false unless the call is running here."""
+
 def this_process() -> bytes:
     """Returns the name of this process for `ask_about_attempts`."""
 
@@ -854,12 +861,15 @@ def ask_about_attempts(process: bytes, attempts: Sequence[bytes]) -> tuple[str, 
 def check_before_tasks(check: Callable[[], object] | None) -> None:
     """Has this worker call `check` just before each task's own code, until it is given another or `None`."""
 
-def note_module_change() -> None:
-    """Has each template call `Hooks.describe_modules` again before it next submits."""
+def note_code_change() -> None:
+    """Has each template call `Hooks.describe_code` again before it next submits."""
 
-def note_unpinned_module() -> None:
-    """Says that this worker has imported one of the program's modules which the driver has not."""
+def watch_class(kind: type) -> None:
+    """Counts it as such a change if any member of the class is from now on assigned or deleted."""
 
+def take_changed_classes() -> list[type]: ...
+def unwatch_classes() -> None: ...
+def prepare_each_task() -> None: ...
 def call_for_no_task(submit: Callable[[], Any]) -> Any:
     """Calls `submit`. What that submits is no task's child, and so is not cancelled with one."""
 

@@ -172,7 +172,8 @@ class DuplicateAttemptError(RayError):
     """A `Queue` was read for an attempt that has failed or been given up on. Its task's retry gets the items.
 
     The rerun of a task whose result was lost also gets this if it waits for more items than the task took. So does any
-    further attempt at a task that took more items than the queue can keep.
+    further attempt at a task that took more items than the queue can keep, or at a call whose items another thread of
+    its actor may have read.
     """
 
 

@@ -121,7 +121,7 @@ def test_a_result_that_needs_an_ended_actor_gives_a_final_error_once_all_its_cop
             assert raised.value.is_final
 
 
-@pytest.mark.parametrize("lost", [1, pytest.param(2, marks=still_open("the bytes of such a set depend on addresses"))])
+@pytest.mark.parametrize("lost", [1, 2])
 def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart(log, lost):
     class Token:
         pass
@@ -146,6 +146,12 @@ def test_a_result_that_holds_a_set_of_instances_which_nothing_tells_apart(log, l
             fleet.start(resources="work=1")
             eventually(lambda: len(treadle.nodes()) == 3)
             fleet.kill(*[doomed, home][:lost])
-            assert len(get_eventually(result)[0]) == 3000
+            try:
+                links = get_eventually(result)[0]
+            except ObjectLostError as error:
+                if lost == 2 and error.is_final:
+                    return
+                raise
+            assert len(links) == 3000
             # A rerun can have the same bytes by chance.
             assert log.lines()[-1] == log.lines()[0], "a rerun that has other bytes must not be accepted"

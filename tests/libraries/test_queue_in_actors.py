@@ -1,9 +1,11 @@
 """The retry of an actor's call or constructor is given the items that its lost attempt took from a `Queue`."""
 
 import asyncio
+import contextlib
 import os
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from queue import SimpleQueue
 
 import pytest
 
@@ -11,7 +13,8 @@ import treadle
 from support import eventually
 from support.fleets import connected_fleet
 from support.tasks import Keeper
-from treadle.util.queue import Queue
+from treadle.exceptions import DuplicateAttemptError
+from treadle.util.queue import Empty, Queue
 
 pytestmark = pytest.mark.treadle_only("In Ray a retry misses these items")
 
@@ -192,3 +195,61 @@ def test_a_retried_call_gets_the_items_that_it_took_on_another_thread(queue, log
     options = {"max_restarts": 1, "max_task_retries": 1, "max_concurrency": 1 if kind == "plain" else 2}
     actor = treadle.remote(**options)(Async if kind == "async" else Blocking).remote()
     assert [treadle.get(actor.run.remote(), timeout=60) for _ in range(2)] == [[0, 1], [2, 3]]
+
+
+class Helper(threading.Thread):
+    """A thread that is older than any call, and works for whoever asks."""
+
+    def __init__(self):
+        super().__init__(daemon=True)
+        self.work = SimpleQueue()
+        self.start()
+
+    def run(self):
+        while True:
+            function, future = self.work.get()
+            try:
+                future.set_result(function())
+            except Exception as error:
+                future.set_exception(error)
+
+    def do(self, function):
+        self.work.put((function, future := Future()))
+        return future.result()
+
+
+@pytest.mark.parametrize("first", ["a thread", "a thread's task"])
+@pytest.mark.parametrize("retry", ["a thread", "a thread's task", "the call", "a thread that finds too few", "a size"])
+def test_a_retry_fails_if_an_older_thread_may_have_read_for_its_lost_attempt(queue, log, first, retry):
+    ways = {
+        "a thread": lambda helper: helper.do(queue.get),
+        "a thread's task": lambda helper: helper.do(lambda: treadle.get(treadle.remote(lambda: queue.get()).remote())),
+        "the call": lambda _: queue.get(),
+        "a thread that finds too few": lambda helper: helper.do(lambda: take_all_or_none(queue)),
+        "a size": lambda helper: helper.do(queue.empty),
+    }
+
+    def read(helper):
+        found = ways[retry if log.lines() else first](helper)
+        return found if log.add() > 1 else os._exit(1)
+
+    actor = Runner.remote(Helper)
+    with pytest.raises(DuplicateAttemptError, match="Have the call read the queue itself"):
+        treadle.get(actor.run.remote(read), timeout=60)
+    assert treadle.get(actor.run.remote(ways["a thread"]), timeout=60) > 0
+    eventually(lambda: treadle.get(queue.actor.__ray_call__.remote(lambda it: not it._strays)))
+
+
+def take_all_or_none(queue):
+    with contextlib.suppress(Empty):
+        return queue.get_nowait_batch(8)
+
+
+def test_a_retry_after_an_exception_reads_on_through_an_older_thread(queue, log):
+    def read(helper):
+        item = helper.do(queue.get)
+        if log.add() == 1:
+            raise ConnectionError
+        return item
+
+    assert treadle.get(Runner.remote(Helper).run.remote(read), timeout=60) == 1

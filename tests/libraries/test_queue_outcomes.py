@@ -1,6 +1,7 @@
 """A call of a `Queue` that has raised has not happened, whatever becomes of its caller, unless its error says so."""
 
 import asyncio
+import copy
 import itertools
 import os
 import signal
@@ -123,12 +124,41 @@ def hold_in_a_get(caller, queue, gate):
 def test_a_get_that_has_its_item_returns_it_although_the_queue_has_ended(gate, options):
     queue, caller = Queue(), Keeper.remote()
     queue.put("last")
-    item, actor = hold_in_a_get(caller, queue, gate), queue.actor
+    # However long the get has taken, it cannot count on its age.
+    treadle.get(caller.call.remote(lambda _: setattr(_tickets, "_SURELY_KEPT_S", 0)))
+    item, other = hold_in_a_get(caller, queue, gate), copy.copy(queue)
     queue.shutdown(**options)
-    with pytest.raises(treadle.exceptions.ActorDiedError):
-        treadle.get(actor.wait_for_gets.remote(60))
+    for call in (
+        other.get,
+        other.qsize,
+        lambda: other.put(1),
+        lambda: treadle.get(other.actor.wait_for_gets.remote(60)),
+    ):
+        with pytest.raises(treadle.exceptions.ActorDiedError):
+            call()
     gate.open()
     assert treadle.get(item, timeout=60) == "last"
+    eventually(lambda: other.actor.__ray_ready__.remote().future().exception())
+
+
+def test_a_young_get_that_has_its_item_returns_it_although_the_queue_is_killed(gate):
+    queue, caller = Queue(), Keeper.remote()
+    queue.put("last")
+    item = hold_in_a_get(caller, queue, gate)
+    treadle.kill(queue.actor)
+    eventually(lambda: queue.actor.__ray_ready__.remote().future().exception())
+    gate.open()
+    assert treadle.get(item, timeout=60) == "last"
+
+
+def test_a_queue_that_was_shut_down_ends_when_its_last_reader_dies(gate):
+    queue, caller = Queue(), Keeper.remote()
+    queue.put("last")
+    item, actor = hold_in_a_get(caller, queue, gate), queue.actor
+    queue.shutdown(force=True)
+    treadle.kill(caller)
+    assert item.future().exception()
+    eventually(lambda: actor.__ray_ready__.remote().future().exception())
 
 
 def test_a_graceful_shutdown_lets_a_get_that_has_its_item_return(gate):

@@ -107,7 +107,7 @@ def test_a_quick_search_passes_over_bulk_and_takes_what_that_holds_to_be_in_reac
 
 
 @pytest.mark.parametrize("displaced_by", ["a function", "an argument"])
-def test_a_function_has_the_refs_that_its_class_had_when_it_was_sent(displaced_by):
+def test_a_task_has_the_refs_that_its_class_had_when_it_was_submitted(displaced_by, gate):
     old, new = treadle.put("old"), treadle.put("new")
 
     class Model:
@@ -119,6 +119,8 @@ def test_a_function_has_the_refs_that_its_class_had_when_it_was_sent(displaced_b
         return os.getpid(), treadle.get(Model.weights), Model.calls, new
 
     answers = [treadle.get(first.remote())]
+    held = treadle.remote(num_cpus=0)(lambda: gate.hold()).remote()
+    earlier = [first.remote(held) for _ in range(4)]
     Model.weights = new
     second = treadle.remote(lambda: treadle.get(Model.weights))
     for _ in range(4):
@@ -128,7 +130,10 @@ def test_a_function_has_the_refs_that_its_class_had_when_it_was_sent(displaced_b
             assert treadle.get(first.remote(Model()))[1] == "new"
         answers.append(treadle.get(first.remote()))
     workers = [worker for worker, *_ in answers]
-    assert [it[1:3] for it in answers] == [("old", workers[: n + 1].count(it)) for n, it in enumerate(workers)]
+    assert [it[2] for it in answers] == [workers[: n + 1].count(it) for n, it in enumerate(workers)]
+    assert [it[1] for it in answers] == ["old", *["new"] * 4]
+    gate.open()
+    assert [it[1] for it in treadle.get(earlier)] == ["old"] * 4
 
 
 @pytest.mark.parametrize("way", ["a handle", "a ref", "a remote function"])

@@ -3,6 +3,7 @@
 import gc
 import subprocess
 import sys
+import types
 
 import pytest
 
@@ -235,6 +236,34 @@ check = lambda: City("a").to(City("b")) == City("b").to(City("a")) == 3 and City
 """
         for name, slots in {"with dicts": "", "with slots": "__slots__ = 'roads', 'name'"}.items()
     },
+    "singleton": """
+class Only:
+    instance = None
+    def __new__(cls):
+        cls.instance = cls.instance or super().__new__(cls)
+        return cls.instance
+Only().rate = 2
+check = lambda: Only().rate == 2
+""",
+    "abstract base whose method uses a subclass's constant": """
+from abc import ABC, abstractmethod
+class Shape(ABC):
+    def __hash__(self): return 1
+    @abstractmethod
+    def unit(self): return UNITS, Square
+class Dot(Shape):
+    def unit(self): return UNITS
+UNITS = [Dot()]
+class Square(Shape):
+    def unit(self): return UNITS
+check = lambda: Shape and len(Square().unit()) == 1
+""",
+    "table around an instance that is no key": """
+class Key:
+    def __hash__(self): return len(TABLE)
+TABLE = {"key": Key()}
+check = lambda: hash(TABLE["key"]) == 1
+""",
     "registry of many classes": _registry(70, ""),
     "registry that an inherited hash reads": """
 class Hashed:
@@ -279,6 +308,67 @@ def test_an_instance_inside_its_class_is_built_with_its_methods(name, is_result)
     [pickled] = pickle_parts(script["check"], None, name if is_result else None)
     reader = subprocess.run([sys.executable, "-c", READER], input=pickled, capture_output=True, check=False)
     assert reader.returncode == 0, reader.stderr.decode()
+
+
+REFUSED = {
+    "hash that uses its own constants": """
+class Key:
+    def __hash__(self): return 1 if self else len(KEYS)
+    def __eq__(self, other): return True
+KEYS = set(); KEYS.add(Key())
+check = lambda: Key() in KEYS
+""",
+    "hook that catches every error": """
+class Key:
+    def __setstate__(self, state):
+        try: self.rate = getattr(self, "ra" + "te_of")()
+        except Exception: self.rate = 0
+    def rate_of(self): return 2 if ONE else 3
+ONE = Key(); ONE.rate = 2
+check = lambda: Key and ONE.rate == 2
+""",
+    "hook that reads another unfinished class": """
+class Base: rate = 1
+class Rates(Base): rate = 2
+class Key:
+    def __setstate__(self, state): self.rate = state["rates"].rate
+key = Key(); key.rates = Rates; Rates.key = key
+check = lambda: Rates.key.rate == 2
+""",
+    "hook that assigns to a property": """
+class Key:
+    def __setstate__(self, state): setattr(self, state["name"], 2)
+    rate = property(None, lambda self, rate: vars(self).update(twice=2 * rate) and ONE)
+ONE = Key(); ONE.name = "ra" + "te"
+check = lambda: Key and ONE.twice == 4
+""",
+    "hook that reads the table around its instance": """
+class Key:
+    def __setstate__(self, state): self.count = self.size()
+    def size(self): return len(TABLE)
+TABLE = {"key": Key()}; TABLE["key"].count = 1
+check = lambda: TABLE["key"].count == 1
+""",
+}
+
+
+@pytest.mark.parametrize("is_result", [False, True])
+@pytest.mark.parametrize("name", REFUSED)
+def test_a_hook_that_misses_a_member_is_refused_until_its_class_is_in_a_module(name, is_result, tmp_path, monkeypatch):
+    def read(function):
+        [pickled] = pickle_parts(function, None, name if is_result else None)
+        command = [sys.executable, "-c", READER]
+        return subprocess.run(command, input=pickled, capture_output=True, check=False, cwd=tmp_path).stderr.decode()
+
+    exec(REFUSED[name], script := {"__name__": "__main__"})
+    error = read(script["check"])
+    assert "SerializationError" in error and "in a module" in error
+    (tmp_path / "keys.py").write_text(REFUSED[name])
+    module = types.ModuleType("keys")
+    monkeypatch.setitem(sys.modules, "keys", module)
+    exec(REFUSED[name], vars(module))
+    exec("check = lambda: keys.Key", script := {"__name__": "__main__", "keys": module})
+    assert read(script["check"]) == ""
 
 
 def test_a_table_that_many_methods_use_is_looked_through_once(monkeypatch):

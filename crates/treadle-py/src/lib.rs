@@ -16,7 +16,7 @@
 //! | `refs` | `ObjectRef` |
 //! | `session` | The owner and its link to the node, shared by all of the process's threads |
 //! | `cancellation`, `clock`, `hooks` | Interrupting a task; time and alarms; calling back into Python |
-//! | `convert`, `current_folder`, `interpreter`, `own_modules`, `sync`, `threads` | Small helpers with no state of the session |
+//! | `convert`, `current_folder`, `interpreter`, `own_code`, `sync`, `threads` | Small helpers with no state of the session |
 
 mod calls;
 mod cancellation;
@@ -28,7 +28,7 @@ mod halt;
 mod heap;
 mod hooks;
 mod interpreter;
-mod own_modules;
+mod own_code;
 mod partitions;
 mod refs;
 mod session;
@@ -70,7 +70,7 @@ mod _native {
     #[pymodule_export]
     use crate::descriptors::note_own_descriptor;
     #[pymodule_export]
-    use crate::own_modules::{note_module_change, note_unpinned_module};
+    use crate::own_code::{note_code_change, prepare_each_task, take_changed_classes, unwatch_classes, watch_class};
     #[pymodule_export]
     use crate::partitions::{RowOrder, hash_partitions};
     #[pymodule_export]
@@ -98,7 +98,7 @@ mod _native {
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},
         serve::{report_failed_ending, serves_last_call},
-        task::ancestry::{ancestry, ask_about_attempts, this_process},
+        task::ancestry::{ancestry, ask_about_attempts, bystanders, fail_call, this_process},
         task::{
             Task, running::Submitter, running::call_for_no_task, running::check_before_tasks, running::current_task,
             running::own_task,

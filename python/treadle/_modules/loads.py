@@ -108,7 +108,7 @@ def _note(module: ModuleType, load: Load) -> None:
         if (log[place].file, log[place].code) != (load.file, load.code):
             _last_change = len(log)
         elif _last_change <= place:
-            return _native.note_module_change()
+            return _native.note_code_change()
     _places[load.name] = len(log)
     log.append(load)
-    _native.note_module_change()
+    _native.note_code_change()

@@ -10,12 +10,13 @@ import sys
 import threading
 import time
 from types import CodeType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from treadle import _native
 from treadle._modules import loads
 from treadle._modules.loads import Load
 from treadle._runtime_env.job_setup import JobSetup
+from treadle._serialization import class_updates
 
 _DIGEST_BYTES = 6
 # A file's times lag behind the clock by a tick of the kernel's.
@@ -136,11 +137,13 @@ def reloads() -> int:
     return publisher.reloads
 
 
-def describe_modules(environment: bytes | None) -> tuple[bytes, bytes, bool]:
-    """Implements `Hooks.describe_modules`."""
+def describe_code(environment: bytes | None) -> tuple[bytes, bytes, list[_native.ObjectRef[Any]], bool]:
+    """Implements `Hooks.describe_code`."""
     identity = _native.identity()
     manifest = received if identity["is_worker"] else _publisher(identity["job_id"]).update()
     if manifest.edition and environment is not None:
         setup = JobSetup.of_this_job().with_environment(environment)
         environment = setup._replace(edition=manifest.edition).encode_environment()
-    return environment or b"", manifest.encode(), reloads() > 0
+    classes, refs = class_updates.describe()
+    parts = manifest.encode(), classes
+    return environment or b"", marshal.dumps(parts) if any(parts) else b"", refs, reloads() > 0 or bool(classes)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import marshal
 import os
 import sys
 import time
@@ -11,7 +12,7 @@ import traceback
 from collections.abc import Mapping
 from importlib.machinery import SourceFileLoader
 from types import CodeType, ModuleType
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from treadle import _native
 from treadle._modules import loads, manifests, replay
@@ -19,6 +20,7 @@ from treadle._modules.loads import Load
 from treadle._modules.manifests import Manifest, digest_of
 from treadle._runtime_env import variables
 from treadle._runtime_env.job_setup import CodePackage, JobSetup
+from treadle._serialization import class_updates
 from treadle._serialization.own_modules import is_own
 from treadle.exceptions import RuntimeEnvSetupError
 
@@ -62,22 +64,32 @@ def start(setup: JobSetup, copies: Mapping[CodePackage, str]) -> None:
 
 
 def stop_following() -> None:
-    """Has this actor keep the modules that it was made with, as a forked process would."""
+    """Has this actor keep the modules and classes that it was made with, as a forked process would."""
     global _is_following
     _is_following = False
 
 
-def follow(encoded: bytes) -> None:
-    """Takes the `modules` of a task that is about to start. A worker never goes back to an older manifest."""
+def follow(task: _native.Task) -> None:
+    """Takes a task that is about to start. A worker never goes back to an older manifest."""
     global _followed
-    if encoded == _followed or not _is_following:
+    if not _is_following:
         return
-    manifest, last = Manifest.decode(encoded), manifests.received
-    if manifest.job == _native.identity()["job_id"] and manifest.length >= last.length:
-        manifests.received = manifest
-        _native.note_module_change()
-        _catch_up(manifest)
-    _followed = encoded
+    modules, classes = marshal.loads(task.modules) if task.modules else (b"", b"")
+    if modules != _followed:
+        manifest = Manifest.decode(modules)
+        if manifest.job == _native.identity()["job_id"] and manifest.length >= manifests.received.length:
+            manifests.received = manifest
+            _native.note_code_change()
+            _catch_up(manifest)
+        _followed = modules
+    class_updates.enter(classes, is_actor=task.kind != "function")
+
+
+def prepare_task(classes_of_function: dict[type, dict[str, Any]]) -> None:
+    """Implements `Hooks.prepare_task`."""
+    if _unpinned and time.monotonic() >= _look_at:
+        _forget_edited_modules()
+    class_updates.prepare(classes_of_function)
 
 
 def _catch_up(manifest: Manifest) -> None:
@@ -175,7 +187,7 @@ def _unpinned_code(module: ModuleType, loader: SourceFileLoader) -> CodeType | N
     _imported[loader.name] = _Imported(module, loader.path, code, manifests.received.length)
     if not loader.path.startswith(tuple(_copies)):
         _unpinned[loader.name] = loader.path, version
-        _native.note_unpinned_module()
+        _native.prepare_each_task()
     return code
 
 
@@ -187,11 +199,9 @@ def _version_of(file: str) -> object:
     return status.st_ino, status.st_size, status.st_ctime_ns
 
 
-def forget_edited_modules() -> None:
-    """Implements `Hooks.forget_edited_modules`. A module that the driver lacks must be the same as in a new worker."""
+def _forget_edited_modules() -> None:
+    """A module that the driver lacks must be the same as in a new worker."""
     global _look_at
-    if time.monotonic() < _look_at:
-        return
     began = time.thread_time()
     if any(_version_of(file) not in (version, None) for file, version in list(_unpinned.values())):
         while _unpinned:  # Any of them may have taken something from the one that was edited.

@@ -18,6 +18,10 @@ also lays out the buffers, writes the checksums and tracks the refs inside a val
 | `classes` | Adds what cloudpickle leaves out of a class that travels by value. |
 | `enums` | Does the same for an `Enum`, and makes its members as they were. |
 | `class_hooks` | Undoes what `__init_subclass__` or a metaclass does a second time. |
+| `class_copies`, `own_members` | Decide whose members a class has when a further copy of it is read. |
+| `class_changes`, `class_updates` | Note what a submitter has changed in a class, and have that prevail in its tasks. |
+| `early_members` | Gives a class its members before an instance that is inside it is built. |
+| `missing_members` | Raises for a member, a table or a subclass that has not arrived. |
 | `class_history` | Keeps a worker's history out of the classes in a result. |
 | `twins` | Writes a worker's copies of one of the script's objects as one. |
 | `type_hints` | Pickles annotations, type parameters and aliases, which Python may not have evaluated yet. |

@@ -4,6 +4,7 @@ Cloudpickle recognises a class that comes back, and assigns all the members of t
 use a stale copy of their globals, and its attributes would lose whatever has changed since the class was sent.
 
 A worker does take the members of the copy, because a task's arguments must not depend on which worker runs it.
+`class_updates` then corrects those that the task's submitter has changed since.
 """
 
 from __future__ import annotations
@@ -17,7 +18,9 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from treadle import _native
-from treadle._serialization import class_history, class_hooks, enums, own_members
+from treadle._serialization import class_history, class_hooks, class_updates, enums, missing_members, own_members
+from treadle._serialization.class_changes import STAMPS
+from treadle.exceptions import SerializationError
 
 # The classes that this process has made from pickles, whoever read those.
 _copies: weakref.WeakSet[type] = weakref.WeakSet()
@@ -50,6 +53,12 @@ def _make_unless_known(make: Callable[..., type], *arguments: Any) -> type:
         return known
     is_enum = make is not _make_class
     meta, bases = (extra or type(arguments[0][-1]), arguments[0]) if is_enum else (arguments[0], arguments[2])
+    # A subclass is given all its members later, so what its making misses in its bases does no harm.
+    with missing_members.without_places(it for base in bases for it in getattr(base, "__mro__", ())):
+        return _make_new(make, arguments, meta, bases)
+
+
+def _make_new(make: Callable[..., type], arguments: tuple[Any, ...], meta: type, bases: tuple[type, ...]) -> type:
     if not (hooked := class_hooks.with_hooks(meta, bases, _copies.__contains__)):
         return make(*arguments)
     ancestors = [it for base in bases for it in getattr(base, "__mro__", ()) if it in _descendants]
@@ -60,7 +69,7 @@ def _make_unless_known(make: Callable[..., type], *arguments: Any) -> type:
         except Exception:  # A hook may need the keywords of the class statement, or members that are yet to come.
             with class_hooks.passed_over(hooked):
                 made = make(*arguments)
-    if not is_enum:
+    if make is _make_class:
         _hooked.add(made)
     return made
 
@@ -80,6 +89,7 @@ def _is_own(kind: type) -> bool:
 @functools.wraps(_set_state := cloudpickle._class_setstate)
 def _set_state_unless_own(kind: type, state: Any) -> Any:
     """A library such as Ray Data unpickles what workers have written without Treadle's unpickler."""
+    missing_members.finish(kind)
     _unfilled.discard(kind)
     for holder, length in _lent.pop(kind, ()):
         while len(holder) > length:  # It may be a `deque`, which has no slices.
@@ -92,18 +102,23 @@ cloudpickle._class_setstate = _set_state_unless_own
 
 def _set_state_of_copy(kind: type, state: Any) -> Any:
     if not _is_own(kind):
-        own_members.set_aside(kind)
         members, extras = state
+        if missing_members.REFUSAL in extras:
+            raise SerializationError(extras[missing_members.REFUSAL])
+        own_members.set_aside(kind)
+        stamps = extras.get(STAMPS, {})
+        newer = class_updates.newer_members(kind, stamps)
         if kind in _hooked:
             _remove_strays(kind, members)
-        cloudpickle._class_setstate(kind, (class_history.without_outdated(kind, members), extras))
+        cloudpickle._class_setstate(kind, state)
+        class_updates.correct(kind, members, stamps, newer)
         _descendants.pop(kind, None)
         if class_hooks.DESCENDANTS in extras:
             _descendants[kind] = set(extras[class_hooks.DESCENDANTS].splitlines())
         if enums.GAINED in extras:
             enums.set_extras(kind, extras)
             members = members | {enums.GAINED: extras[enums.GAINED]}
-        class_history.note_copy(kind, members)
+        class_history.note_copy(kind, members | {STAMPS: stamps} if stamps else members)
     return kind
 
 
@@ -113,6 +128,11 @@ def fill_early(kind: type, state: tuple[dict[str, Any], dict[str, Any]]) -> None
         _set_state(kind, state)
         if enums.GAINED in state[1]:
             enums.set_extras(kind, state[1])
+
+
+def hold_places(kind: type, places: dict[str, bool]) -> None:
+    if kind in _unfilled:
+        missing_members.hold_places(kind, places)
 
 
 def lend_items(holder: list[Any], loan: tuple[type, list[Any]]) -> None:
@@ -125,7 +145,9 @@ def lend_items(holder: list[Any], loan: tuple[type, list[Any]]) -> None:
 
 def with_descendants(kind: type, reduced: Any) -> Any:
     """Only the driver that defined a class has all of its subclasses, and has them whatever tasks have run."""
-    return class_hooks.with_descendants(kind, reduced) if _is_own(kind) else reduced
+    return (
+        missing_members.with_subclasses(kind, class_hooks.with_descendants(kind, reduced)) if _is_own(kind) else reduced
+    )
 
 
 def make_enum(*arguments: Any) -> type:

@@ -12,7 +12,6 @@ function instead, if they have the same content.
 from __future__ import annotations
 
 import weakref
-from collections.abc import Callable
 from typing import Any
 
 from treadle._native import Task, current_task
@@ -25,9 +24,6 @@ class _Attempt:
     def __init__(self) -> None:
         # The members of each class that this attempt has read a copy of.
         self.copies: dict[type, Members] = {}
-        # Those of the copies that are the call's own, and what tells whether two members have the same content.
-        self.own: dict[type, Members] = {}
-        self.digest: Callable[[object], object] = id
         # The id that is written for each id that this process uses.
         self.ids: dict[str, str] = {}
         # The ids that an earlier attempt wrote, by the order in which it met them.
@@ -55,20 +51,6 @@ def take_copies() -> dict[type, Members]:
         return {}
     copies, running[1].copies = running[1].copies, {}
     return copies
-
-
-def prefer_copies(digest: Callable[[object], object]) -> None:
-    """Has the copies that the running task has read so far prevail over any that it reads later."""
-    if running := _running():
-        running[1].own, running[1].digest = running[1].copies.copy(), digest
-
-
-def without_outdated(kind: type, members: Members) -> Members:
-    """A member with the same content is taken, since it may share a sentinel with the instances that it came with."""
-    if (running := _running()) is None or (own := running[1].own.get(kind)) is None:
-        return members
-    digest = running[1].digest
-    return {name: it for name, it in members.items() if name in own and digest(it) == digest(own[name])}
 
 
 def members_as_read(kind: type) -> Members:

@@ -7,17 +7,25 @@ must run all the same, because it may also register the class in a module that t
 from __future__ import annotations
 
 import contextlib
+import copy
 import copyreg
+import pickle
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from types import CellType, FunctionType, ModuleType
+from types import BuiltinMethodType, CellType, FunctionType, MethodType, MethodWrapperType, ModuleType
 from typing import Any
 
 from cloudpickle import cloudpickle
 
 from treadle._serialization import attributes, contents
+from treadle.exceptions import SerializationError
 
 _LEAVES = frozenset({str, bytes, int, float, bool, type(None)})
+_GENERATORS = ("Random", "RandomState", "Generator", "BitGenerator", "SeedSequence")
+_METHODS = (MethodType, BuiltinMethodType, MethodWrapperType)
+# A holder, the functions that read and write its state, and that state.
+_Saved = tuple[Any, Any, Any, Any]
 DESCENDANTS = "the subclasses that a hook has seen"
 """The key of their names. What travels with the hook does not show a class that is defined later."""
 
@@ -25,13 +33,65 @@ DESCENDANTS = "the subclasses that a hook has seen"
 @contextlib.contextmanager
 def undone(roots: list[Any], is_copy: Callable[[type], bool]) -> Iterator[None]:
     """Puts back whatever travelled with these classes or values, if the block changes it."""
-    saved = _states_from(roots, is_copy)
+    saved, sources = _states_from(roots, is_copy)
+    # What has been drawn from cannot be put back, so the block is given copies.
+    stand_ins, positions = _copies_of(sources), list(map(_position_of, sources))
     try:
+        for holder, _, write, before in saved if stand_ins else ():
+            if _ids(lent := _with_stand_ins(before, stand_ins)) != _ids(before):
+                write(holder, lent)
         yield
     finally:
         for holder, read, write, before in saved:
             if _ids(read(holder)) != _ids(before):
                 write(holder, before)
+    if list(map(_position_of, sources)) != positions:
+        raise SerializationError(
+            f"A hook of {roots[0].__name__} has drawn from an iterator or a random generator again, as a subclass was "
+            "read. Keep that in a global or an attribute of its own, or define the class in a module."
+        )
+
+
+def _is_source(value: Any) -> bool:
+    """Whether this is an iterator, a random generator or a method of one, and has travelled by value."""
+    if type(value) in _METHODS:
+        return _is_source(value.__self__)
+    kind, hidden = type(value), (("random", "_inst"), ("numpy.random.mtrand", "_rand"))
+    is_generator = any(it.__name__ in _GENERATORS and "random" in str(it.__module__) for it in kind.__mro__)
+    if is_generator:
+        return all(value is not getattr(sys.modules.get(module), name, None) for module, name in hidden)
+    return hasattr(kind, "__next__") and kind.__module__ in ("builtins", "itertools")
+
+
+def _copies_of(sources: list[Any]) -> dict[int, object]:
+    copies: dict[int, object] = {}
+    for it in sources:
+        owner = it.__self__ if type(it) in _METHODS else it
+        with contextlib.suppress(TypeError, NotImplementedError):  # It has not travelled, or has no state.
+            if id(owner) not in copies:
+                copies[id(owner)] = copy.copy(owner) if hasattr(owner, "__next__") else copy.deepcopy(owner)
+            copies[id(it)] = getattr(copies[id(owner)], it.__name__) if owner is not it else copies[id(owner)]
+    return copies
+
+
+def _position_of(source: Any) -> object:
+    owner = source.__self__ if type(source) in _METHODS else source
+    with contextlib.suppress(TypeError, NotImplementedError):
+        if not hasattr(owner, "__next__"):
+            return pickle.dumps(owner)
+        _, arguments, *state = owner.__reduce__()
+        return repr([it for it in (*arguments, *state) if type(it) in (int, float, range)])
+    return None
+
+
+def _with_stand_ins(state: Any, stand_ins: dict[int, object]) -> Any:
+    def lent(value: object) -> object:
+        return stand_ins.get(id(value), value)
+
+    if type(state) is dict:
+        return {name: lent(it) for name, it in state.items()}
+    has_stand_in = [type(it) is tuple and not stand_ins.keys().isdisjoint(map(id, it)) for it in state]
+    return [tuple(map(lent, it)) if is_lent else lent(it) for it, is_lent in zip(state, has_stand_in, strict=True)]
 
 
 @contextlib.contextmanager
@@ -73,8 +133,10 @@ def _ids(state: Any) -> list[Any]:
     return [tuple(map(id, it)) if type(it) is tuple else id(it) for it in items]
 
 
-def _states_from(roots: list[Any], is_copy: Callable[[type], bool]) -> list[tuple[Any, Any, Any, Any]]:
-    saved: list[tuple[Any, Any, Any, Any]] = []
+def _states_from(roots: list[Any], is_copy: Callable[[type], bool]) -> tuple[list[_Saved], list[Any]]:
+    """Also returns the iterators and random generators."""
+    saved: list[_Saved] = []
+    sources: list[Any] = []
     seen: dict[int, object] = {}
     pending: list[Any] = list(roots)
 
@@ -98,6 +160,10 @@ def _states_from(roots: list[Any], is_copy: Callable[[type], bool]) -> list[tupl
         elif kind is CellType:
             with contextlib.suppress(ValueError):  # It is empty.
                 pending += save(it, lambda it: [it.cell_contents], lambda it, old: setattr(it, "cell_contents", *old))
+        elif _is_source(it):
+            sources.append(it)
+        elif kind is partial:
+            pending += [it.func, it.args, it.keywords]
         elif kind in (classmethod, staticmethod):
             pending.append(it.__func__)
         elif kind in (tuple, frozenset):
@@ -108,7 +174,7 @@ def _states_from(roots: list[Any], is_copy: Callable[[type], bool]) -> list[tupl
             pending += save(it, contents.items_of, contents.fill)
         elif _is_always_copied(kind):
             pending += [*save(it, attributes.of, attributes.assign).values(), kind]
-    return saved
+    return saved, sources
 
 
 def _named(names: Iterable[str], namespace: dict[str, Any]) -> dict[str, Any]:

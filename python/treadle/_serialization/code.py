@@ -223,6 +223,7 @@ def remove_history(reduced: Any) -> None:
             if "__globals__" not in slots:
                 members.pop("__module__", None)
             members.pop("__slotnames__", None)  # Python adds this when it first pickles or copies an instance.
+            members.pop("__subclasses__", None)  # A later copy may have brought this.
             if submodules := slots.get("_cloudpickle_submodules"):
                 needed = {module.__name__: module for module in submodules if not is_imported_on_use(module.__name__)}
                 submodules[:] = [needed[name] for name in sorted(needed)]

@@ -3,7 +3,7 @@
 Such a class is made empty, and filled once all its members have been read. A member may lead to an instance, as a
 method that uses `ORIGIN = Point(0, 0)` does, and that would be built and hashed without the class's own methods. So the
 first such instance is preceded by every member that does not need one, and by whatever they use that is still
-empty. No other pickle is changed.
+empty. A member that is left out raises if it is used. No other pickle is changed.
 """
 
 from __future__ import annotations
@@ -21,7 +21,7 @@ from typing import Any, cast
 
 from cloudpickle import cloudpickle
 
-from treadle._serialization import attributes, class_copies, instances
+from treadle._serialization import attributes, class_copies, instances, missing_members
 from treadle._serialization.sets import SCALARS
 
 _HOOKS = frozenset({"__hash__", "__new__", "__getattr__", "__setstate__", "__reduce__", "__reduce_ex__"})
@@ -40,6 +40,8 @@ class Unfinished(dict[int, Any]):
     def __init__(self) -> None:
         # The same for functions and the cells of closures, which are also made empty. Each comes with its setter.
         self.code: dict[int, tuple[Callable[..., object], Any]] = {}
+        # The classes whose missing members raise in the reader by now.
+        self.guarded: set[int] = set()
 
 
 class _Sent(tuple[Any, ...]):
@@ -84,17 +86,35 @@ def completed(obj: Any, reduced: Any, unfinished: Unfinished, memo: Callable[[],
     kind: Any = type(obj)
     if kind is FunctionType or kind is CellType or issubclass(kind, type):
         return _followed(obj, reduced, unfinished)
-    if not unfinished or not (empty := unfinished.keys() & map(id, kind.__mro__)) or not _has_hooks(kind):
+    if not unfinished:
+        return reduced
+    empty = unfinished.keys() & map(id, kind.__mro__)
+    if (not empty and (unfinished.keys() <= unfinished.guarded or _goes_by_name(kind))) or not _has_hooks(kind):
         return reduced
     if reduced is NotImplemented:
         reducer = copyreg.dispatch_table.get(kind)
         reduced = reducer(obj) if reducer else obj.__reduce_ex__(protocol)
     if not isinstance(reduced, tuple):
         return reduced
-    reduced = _past_unready_hooks(kind, reduced)
-    if all(type(unfinished[it]) is _Sent for it in empty):
+    reduced = _past_unready_hooks(kind, reduced) if empty else reduced
+    is_ready = all(type(unfinished[it]) is _Sent for it in empty)
+    if is_ready and unfinished.keys() <= unfinished.guarded:
         return reduced
-    return _Maker(reduced[0], _early_steps(kind, empty, unfinished, memo())), *reduced[1:]
+    steps = _guards(unfinished, written := memo())
+    return _Maker(reduced[0], steps if is_ready else steps + _early_steps(kind, empty, unfinished, written)), *reduced[
+        1:
+    ]
+
+
+def _guards(unfinished: Unfinished, memo: _Memo) -> list[_Step]:
+    """What follows only guesses which members a hook needs. With these steps, a wrong guess gives an error."""
+    classes = [cast("type", it) for _, it in sorted(memo[key] for key in unfinished if key in memo)]
+    unfinished.guarded.update(unfinished)
+    return [
+        _Step(class_copies.hold_places, it, missing_members.places_for(unfinished[id(it)][0]))
+        for it in classes
+        if not issubclass(it, type)
+    ]
 
 
 def _followed(obj: Any, reduced: Any, unfinished: Unfinished) -> Any:
@@ -105,6 +125,7 @@ def _followed(obj: Any, reduced: Any, unfinished: Unfinished) -> Any:
         notes, note = unfinished.code, (_fill_cell, reduced[2])
     elif reduced[-1] is cloudpickle._class_setstate:
         notes, note = unfinished, reduced[2]
+        unfinished.guarded.discard(id(obj))
     elif reduced[-1] is cloudpickle._function_setstate:
         notes, note = unfinished.code, (reduced[-1], reduced[2])
     else:

@@ -10,6 +10,8 @@ from __future__ import annotations
 import weakref
 from typing import Any
 
+from treadle._serialization import class_updates
+
 
 class _Copy(dict[str, Any]):
     """The members of a class, which only the function that they came with keeps alive."""
@@ -23,7 +25,7 @@ _in_place: weakref.WeakKeyDictionary[type, tuple[object, weakref.ref[_Copy]]] = 
 
 def adopt(kind: type, members: dict[str, Any], digest: object) -> dict[str, Any]:
     """Takes the members that a function has just been loaded with. Returns what `put_members_back` is to be given."""
-    copy = _Copy(members)
+    copy = _Copy(members | {class_updates.AS_SENT: members})
     copy.digest = digest
     _in_place[kind] = digest, weakref.ref(copy)
     return copy
@@ -44,6 +46,7 @@ def put_members_back(copies: dict[type, Any]) -> None:
                 if vars(kind)[name] is not copy[name]:
                     setattr(kind, name, copy[name])
             _in_place[kind] = copy.digest, weakref.ref(copy)
+            class_updates.note_swapped(kind)
 
 
 def _names_in(copy: _Copy, kind: type) -> list[str]:

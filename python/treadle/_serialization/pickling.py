@@ -26,6 +26,7 @@ import cloudpickle
 
 from treadle._native import ObjectRef, Task, current_task
 from treadle._serialization import (
+    class_changes,
     class_copies,
     class_history,
     classes,
@@ -36,6 +37,7 @@ from treadle._serialization import (
     file_views,
     folders,
     instances,
+    missing_members,
     sets,
     tables,
     type_hints,
@@ -230,6 +232,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             )
             reduced = class_copies.make_enum if make is enums.make_enum else make, *rest
         reduced = class_copies.with_descendants(definition, reduced)
+        reduced = missing_members.with_refusal(definition, reduced, self._written)
+        if not isinstance(self, _ResultPickler):
+            reduced = class_changes.with_stamps(definition, reduced)
         return code.with_slots(definition, classes.completed(definition, reduced, is_enum=is_enum))
 
 
@@ -255,21 +260,6 @@ class Copied:
 
     def __reduce__(self) -> tuple[Any, ...]:
         return loads, (dumps(self.value),)
-
-
-class Prevailing:
-    """Wraps a call so that its classes stay as it has them, though its task reads older copies in stored values."""
-
-    def __init__(self, value: object) -> None:
-        self.value = value
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _prevail, (self.value,)
-
-
-def _prevail(value: T) -> T:
-    class_history.prefer_copies(digest_of_members)
-    return value
 
 
 class ValuePickler(_Pickler):

@@ -23,6 +23,7 @@ from treadle._options.labels import check_node_labels
 from treadle._runtime_env import drift, submitted_env, task_folder, variables
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.task_environment import PackedRuntimeEnv
+from treadle._serialization import class_changes
 from treadle._session import job_ending
 from treadle.exceptions import ClusterUnreachableError, RayError, RaySystemError, UnsupportedError
 from treadle.job_config import JobConfig
@@ -392,6 +393,7 @@ def reset_at_shutdown(cache: SessionCache) -> None:
 
 def _reset_caches() -> None:
     _resuming.end_life()
+    class_changes.forget_all()
     while _caches:
         _caches.pop()._end_session()
 

@@ -13,7 +13,7 @@ from treadle._modules import pinning
 from treadle._runtime_env import drift, task_environment, task_folder
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.job_setup import JobSetup
-from treadle._serialization import errors
+from treadle._serialization import class_updates, errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
@@ -68,7 +68,7 @@ class _Worker:
 
     def dispatch(self, task: Task) -> Callable[..., object] | None:
         if self._host is not None:
-            pinning.follow(task.modules)
+            pinning.follow(task)
             return self._host.dispatch(task)
         self._label_output(task.name)
         try:
@@ -84,8 +84,9 @@ class _Worker:
         # This must come before the function is unpickled, which imports the libraries that read these settings.
         resource_variables.set_for(task)
         task_folder.enter(task.folder)
-        pinning.follow(task.modules)
-        target: Callable[..., object] = task.function()
+        pinning.follow(task)
+        with class_updates.loading_function():
+            target: Callable[..., object] = task.function()
         task_folder.enter(task.folder)  # A module may change the folder as it is imported.
         if task.kind == "function":
             return generators.adapted(target, details_of(task))

@@ -174,7 +174,7 @@ pub struct Environment {
     pub settings: Blob,
     /// Whether a node must have a worker install the environment's packages before it gives any task a slot.
     pub installs_packages: bool,
-    /// Which code the submitter had in its own modules, in terms that only Python reads. Tasks that differ here may share
+    /// Which code the submitter had in its own modules and classes, in terms that only Python reads. Tasks that differ here may share
     /// a worker, since code that replaces other code changes the settings too.
     pub modules: Blob,
 }

@@ -26,7 +26,7 @@ use super::stream::Stream;
 use crate::convert::{self, parse_node_id};
 use crate::current_folder;
 use crate::hooks::Problem;
-use crate::own_modules;
+use crate::own_code;
 use crate::refs::{ObjectRef, lazy};
 use crate::session::{self, Session};
 use crate::sync::lock;
@@ -135,7 +135,7 @@ struct Prepared {
 #[derive(Debug)]
 struct Surroundings {
     folder: Option<PathBuf>,
-    module_changes: u64,
+    code_changes: u64,
 }
 
 /// What is submitted in certain surroundings.
@@ -143,14 +143,17 @@ struct Surroundings {
 struct Current {
     template: Arc<task::Template>,
     function: Option<Py<Function>>,
-    /// Whether the driver has replaced any of its code, so that no description of the call says what it runs.
+    /// The stored members of the classes that have changed.
+    members: Vec<Py<ObjectRef>>,
+    /// Whether any code or member has been replaced, so that no description of the call says what it runs.
     has_replaced_code: bool,
 }
 
 impl Current {
     fn clone_ref(&self, py: Python<'_>) -> Self {
         let function = self.function.as_ref().map(|it| it.clone_ref(py));
-        Self { template: Arc::clone(&self.template), function, has_replaced_code: self.has_replaced_code }
+        let members = self.members.iter().map(|it| it.clone_ref(py)).collect();
+        Self { template: Arc::clone(&self.template), function, members, has_replaced_code: self.has_replaced_code }
     }
 }
 
@@ -169,9 +172,9 @@ impl Prepared {
     /// A task runs the code that its submitter has in its modules. A task or an actor also starts in the folder that its
     /// submitter is in, unless that has been removed.
     fn current(&self, py: Python<'_>) -> PyResult<Current> {
-        let module_changes = own_modules::changes();
+        let code_changes = own_code::changes(py);
         if let Some((last, current)) = &*lock(&self.last_used)
-            && last.module_changes == module_changes
+            && last.code_changes == code_changes
             && last.folder.as_deref().is_none_or(current_folder::is)
         {
             return Ok(current.clone_ref(py));
@@ -179,8 +182,8 @@ impl Prepared {
         let mut template = task::Template::clone(&self.template);
         let folder = (template.kind != Kind::Method).then(current_folder::get);
         let settings = folder.is_some().then(|| &template.environment.settings[..]);
-        let (settings, modules, has_replaced_code): (Vec<u8>, Vec<u8>, bool) =
-            hooks::call(py, "describe_modules", (settings,))?.extract()?;
+        let (settings, modules, members, has_replaced_code): (Vec<u8>, Vec<u8>, _, bool) =
+            hooks::call(py, "describe_code", (settings,))?.extract()?;
         (template.environment.settings, template.environment.modules) = (settings.into(), modules.into());
         if let Some(folder) = &folder {
             template.folder = hooks::call(py, "describe_folder", (folder.as_os_str(),))?.extract::<Vec<u8>>()?.into();
@@ -190,10 +193,10 @@ impl Prepared {
             (template.function.0, function) = interpreter::call(pickled.bind(py), (), None)?.extract()?;
         }
         let template = if template == *self.template { Arc::clone(&self.template) } else { Arc::new(template) };
-        let current = Current { template, function, has_replaced_code };
+        let current = Current { template, function, members, has_replaced_code };
         // In a worker, a removed folder stands for that of whichever task is running.
         let is_lasting = folder.as_ref().is_none_or(|it| !it.as_os_str().is_empty());
-        let used = is_lasting.then(|| (Surroundings { folder, module_changes }, current.clone_ref(py)));
+        let used = is_lasting.then(|| (Surroundings { folder, code_changes }, current.clone_ref(py)));
         let _dropped_once_unlocked = mem::replace(&mut *lock(&self.last_used), used);
         Ok(current)
     }
@@ -448,7 +451,7 @@ impl Template {
         arguments: &mut Arguments,
         is_named: bool,
     ) -> PyResult<Submission> {
-        let Current { mut template, function, has_replaced_code } = self.prepared.current(py)?;
+        let Current { mut template, function, members, has_replaced_code } = self.prepared.current(py)?;
         let mut nested = arguments.nested();
         let call = self.prepared.fingerprint.zip(function.as_ref()).map(|(fingerprint, function)| {
             Box::new(Call {
@@ -462,6 +465,11 @@ impl Template {
                 nested_inputs: nested.len() + function.get().captured.len(),
             })
         });
+        for member in members {
+            let member = ObjectRef::acquire(session, member.get().id()?)?;
+            nested.push(member.object().span());
+            arguments.keep_alive(member);
+        }
         let target = match (&function, &self.actor) {
             (Some(function), _) => {
                 let Function { code, captured, shared, .. } = function.get();

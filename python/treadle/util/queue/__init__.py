@@ -5,19 +5,24 @@ from __future__ import annotations
 import math
 import queue
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Awaitable, Iterable, Mapping
 from typing import Any
 
 import treadle
 from treadle import _native
 from treadle._objects.timed_reads import await_by
+from treadle.exceptions import GetTimeoutError, ObjectLostError, RayActorError
 from treadle.util.queue._actor import QUEUE_ACTOR
+from treadle.util.queue._ledgers import Ancestry
+from treadle.util.queue._strays import beside_calls
 from treadle.util.queue._tickets import PutTicket, Read, TakeTicket, read_blocking, run_blocking
 
 __all__ = ["Empty", "Full", "Queue"]
 
 # A worker whose program has ended stays until its calls have, so no call may wait for the queue without a limit.
 _LONGEST_POLL_S = 5.0
+# How long `shutdown` waits to hear whether a get is under way, even with no grace period.
+_LONGEST_CLOSE_S = 5.0
 
 
 class Empty(queue.Empty):
@@ -39,11 +44,8 @@ class Queue:
     unless a note on its error says otherwise. A task that runs twice puts its items twice, so give it `max_retries=0`
     if that matters.
 
-    If a task, an actor's call or its first construction crashes or is given up on, its retry is first given the items
-    that the lost attempt took, by itself or through the tasks and unnamed actors that it started. After an
-    exception, the retry reads on. The queue keeps those items in the object store while the task may run again. If they
-    take half the stores and a node is short of disk, it drops those of the task that took most, whose retry then gets
-    `DuplicateAttemptError`. It keeps nothing for a task or a call that has no retries.
+    A reader that is retried after a crash is given its lost attempt's items again, or fails with
+    `DuplicateAttemptError`. After an exception, the retry reads on. docs/queue.md has the limits.
     """
 
     def __init__(self, maxsize: int = 0, actor_options: Mapping[str, Any] | None = None) -> None:
@@ -57,7 +59,10 @@ class Queue:
         return self.qsize()
 
     def qsize(self) -> int:
-        return int(treadle.get(self.actor.qsize.remote(_native.ancestry())))
+        def read(bystanders: Ancestry) -> Awaitable[int]:
+            return read_blocking(self.actor.qsize.remote(_native.ancestry(), bystanders), math.inf)
+
+        return run_blocking(beside_calls(read))
 
     def empty(self) -> bool:
         return not self.qsize()
@@ -106,16 +111,26 @@ class Queue:
         return items
 
     def shutdown(self, force: bool = False, grace_period_s: float = 5) -> None:
-        """Ends the queue's actor. Unless `force` is true, calls in progress first get `grace_period_s` to finish."""
+        """Ends the queue. Unless `force` is true, calls in progress first get `grace_period_s` to finish.
+
+        A get that has been sent its items returns them, however long they take to arrive. The actor stays until then.
+        """
         if self.actor is None:
             return
+        end = time.monotonic() + (0 if force else grace_period_s)
         if not force:
-            end = time.monotonic() + grace_period_s
             gets = self.actor.wait_for_gets.remote(grace_period_s)
             gets.future()  # This reads any error, so none is printed.
             treadle.wait([gets], timeout=grace_period_s)
-            treadle.wait([self.actor.__ray_terminate__.remote()], timeout=max(0, end - time.monotonic()))
-        treadle.kill(self.actor)
+        closing = self.actor.close.remote()
+        try:
+            is_needed = treadle.get(closing, timeout=max(_LONGEST_CLOSE_S, end - time.monotonic()))
+        except (GetTimeoutError, ObjectLostError):
+            is_needed = not force  # It is slow or out of reach, and ends by itself once it hears.
+        except RayActorError:
+            is_needed = False
+        if not is_needed:
+            treadle.kill(self.actor)
         self.actor = None
 
     async def _put(self, item: Any, deadline: _Deadline, read: Read) -> None:
@@ -131,15 +146,20 @@ class Queue:
                     return True
 
     async def _take(self, count: int, deadline: _Deadline, read: Read) -> list[Any] | None:
-        reader = _native.ancestry()
-        while True:
-            async with TakeTicket(self.actor, read) as ticket:
+        actor = self.actor
+
+        async def take(bystanders: Ancestry) -> list[Any] | None:
+            async with TakeTicket(actor, read) as ticket:
                 timeout = max(0, deadline.of_patience - time.monotonic())
-                taking = self.actor.take.remote(ticket.name, _native.this_process(), count, reader, timeout)
+                taking = actor.take.remote(ticket.name, _native.this_process(), count, reader, timeout, bystanders)
                 items: list[Any] | None = await read(taking, deadline.of_patience)
-                if items is not None and await ticket.complete(deadline.of_patience):
-                    return items
-            has_items = self.actor.wait_for_items.remote(count, reader, deadline.time_left(), deadline.is_endless)
+                return items if items is not None and await ticket.complete(deadline.of_patience) else None
+
+        while True:
+            reader = _native.ancestry()
+            if (items := await beside_calls(take)) is not None:
+                return items
+            has_items = actor.wait_for_items.remote(count, reader, deadline.time_left(), deadline.is_endless)
             if not await read(has_items, deadline.of_patience) and deadline.has_passed():
                 return None
 

@@ -12,14 +12,15 @@ import os
 import time
 import weakref
 from collections import defaultdict
-from collections.abc import Callable, Coroutine, Iterable, Sequence
+from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 import treadle
 from treadle import _native
-from treadle.exceptions import DuplicateAttemptError, OutOfDiskError, RayError
-from treadle.util.queue._ledgers import Attempt, Fate, Items, Ledger, Log, Part, Prospect, Source
+from treadle.exceptions import ActorDiedError, DuplicateAttemptError, OutOfDiskError, RayError
+from treadle.util.queue._ledgers import Ancestry, Attempt, Fate, Items, Ledger, Log, Part, Prospect, Source
+from treadle.util.queue._strays import Strays
 
 if TYPE_CHECKING:
     from treadle._native_types import NodeReport
@@ -35,9 +36,6 @@ _LONGEST_PAUSE_S = 60.0
 _LONGEST_DOUBT_S = 3.0
 # What the record of an object takes, however small its value is.
 _RECORD_BYTES = 1024
-
-# The attempts on whose behalf a reader is running, as `_native.ancestry` gives them.
-Ancestry = Sequence[tuple[str, bytes, bytes, bool, bool]]
 
 
 @dataclass(slots=True)
@@ -82,6 +80,8 @@ class _QueueActor:
         self._void: set[bytes] = set()
         self._tasks: dict[str, _Task] = {}
         self._contested: set[str] = set()
+        self._strays = Strays()
+        self._is_closed = False
         # Whether items were forgotten because their task's owner had gone. The driver may yet run that task again.
         self._has_orphaned_items = False
         # These attempts need no ledger, since another attempt at their tasks makes a queue of its own.
@@ -91,7 +91,8 @@ class _QueueActor:
         self._changed = asyncio.Event()
         self._chores: dict[object, asyncio.Task[None]] = {}
 
-    async def qsize(self, reader: Ancestry = ()) -> int:
+    async def qsize(self, reader: Ancestry = (), bystanders: Ancestry = ()) -> int:
+        await self._refuse_if_missing_items(reader, bystanders)
         await self._catch_up(reader)
         return self._source_for(reader).available()
 
@@ -136,11 +137,32 @@ class _QueueActor:
         takes = self._taken.copy().items()
         await self._wait_until(lambda: all(it.may_have_returned for name, it in takes if name in self._taken), timeout)
 
+    def close(self) -> bool:
+        """Refuses all that is new. Returns whether any get is under way. The actor ends after the last.
+
+        Only the actor knows that it has not given a slow reader's items to another, so it must stay to say so.
+        """
+        self._is_closed = True
+        self._items.clear()
+        self._note_change()
+        self._start_chore("end", self._end_after_gets)
+        return bool(self._taken)
+
+    async def _end_after_gets(self) -> None:
+        while self._taken:
+            await self._changed.wait()
+        treadle.get_runtime_context().current_actor.__ray_terminate__.remote().future()
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise ActorDiedError("The queue has been shut down.")
+
     def stage(self, ticket: bytes, producer: bytes, item: Any) -> bool:
         return self.stage_batch(ticket, producer, [item])
 
     def stage_batch(self, ticket: bytes, producer: bytes, items: list[Any]) -> bool:
         """Takes room for the items, but shows them to no reader."""
+        self._check_open()
         if self._is_void(ticket) or not self._has_room_for(len(items)):
             return False
         self._staged[ticket] = _Put(items, producer)
@@ -173,9 +195,16 @@ class _QueueActor:
             self._void.add(ticket)
 
     async def take(
-        self, ticket: bytes, process: bytes, count: int, reader: Ancestry, timeout: float = math.inf
+        self,
+        ticket: bytes,
+        process: bytes,
+        count: int,
+        reader: Ancestry,
+        timeout: float = math.inf,
+        bystanders: Ancestry = (),
     ) -> list[Any] | None:
         async with self._turns.setdefault(tuple(reader), asyncio.Lock()):
+            await self._refuse_if_missing_items(reader, bystanders)
             await self._admit(reader)
             await self._recover_from_gone_readers(timeout, besides=process)
             # What is left of an attempt that has raised must take nothing, since the retry would not be given that.
@@ -186,12 +215,15 @@ class _QueueActor:
                 return None
             items = source.take(count)
             self._taken[ticket] = _Take(items, source, process)
+            self._strays.note(bystanders if items else ())
             self._start_chore("sweep", self._sweep)
             self._note_change()
             return items
 
     def confirm(self, ticket: bytes) -> None:
         self._taken.pop(ticket, None)
+        if self._is_closed:
+            self._note_change()
 
     def give_back(self, ticket: bytes) -> None:
         if take := self._taken.pop(ticket, None):
@@ -234,6 +266,7 @@ class _QueueActor:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 while not holds():
+                    self._check_open()
                     await self._changed.wait()
         return holds()
 
@@ -287,7 +320,17 @@ class _QueueActor:
         attempts = self._attempts_of(reader)
         await self._ask_about(task for task, it in attempts if _is_new(it) and len(it.ledger.attempts) > 1)
 
+    async def _refuse_if_missing_items(self, reader: Ancestry, bystanders: Ancestry) -> None:
+        for owner, attempts in self._strays.rivals_of([*reader, *bystanders]).items():
+            await self._ask_about_strays(owner, attempts)
+        self._strays.check(reader, bystanders)
+
+    async def _ask_about_strays(self, owner: bytes, attempts: list[tuple[str, bytes]]) -> None:
+        state, answers = await asyncio.to_thread(_native.ask_about_attempts, owner, [name for _, name in attempts])
+        self._strays.learn(attempts, [(Fate.COUNTED, Prospect.OVER)] * len(attempts) if state == "dead" else answers)
+
     def _source_for(self, reader: Ancestry) -> Source:
+        self._check_open()
         attempts = [attempt for _, attempt in self._attempts_of(reader)]
         if any(attempt.is_refused for attempt in attempts):
             raise DuplicateAttemptError(
@@ -332,7 +375,8 @@ class _QueueActor:
             take.was_asked_after |= take.process == process
         if state != "alive":
             self._give_up_on_puts(process, is_dead=state == "dead")
-            self._give_back_unreturned(lambda take: take.process == process)
+            # Nobody else can be given the items of a closed queue, so they stay their silent reader's.
+            self._give_back_unreturned(lambda take: take.process == process and not self._is_closed)
         if state == "dead":
             self._taken = {ticket: take for ticket, take in self._taken.items() if take.process != process}
         self._note_change()
@@ -356,7 +400,7 @@ class _QueueActor:
         self._release_published()
 
     async def _sweep(self) -> None:
-        while self._tasks or self._staged or self._set_aside or self._taken:
+        while self._tasks or self._staged or self._set_aside or self._taken or self._strays:
             await asyncio.sleep(_SWEEP_S)
             now = time.monotonic()
             for name in [name for name, task in self._tasks.items() if not task.ledger.is_needed]:
@@ -378,6 +422,8 @@ class _QueueActor:
                     questions.setdefault(take.process, [])
             for process, attempts in questions.items():
                 self._start_chore(process, self._ask, process, attempts)
+            for owner, strays in self._strays.by_owner().items():
+                self._start_chore(("strays", owner), self._ask_about_strays, owner, strays)
 
     def _keep_to_budget(self) -> None:
         for task in self._tasks.values():

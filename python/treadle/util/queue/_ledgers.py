@@ -14,11 +14,15 @@ from __future__ import annotations
 
 import bisect
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import StrEnum
 from typing import Any, Protocol
 
 import treadle
+
+# The attempts on whose behalf a reader is running, as `_native.ancestry` gives them.
+Ancestry = Sequence[tuple[str, bytes, bytes, bool, bool]]
 
 
 class Fate(StrEnum):

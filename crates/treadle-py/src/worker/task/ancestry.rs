@@ -7,7 +7,10 @@
 //! the tasks, calls and constructors that may run twice are listed. The list travels with a task's arguments.
 //!
 //! So does the fact that the code is a *last call*: that it works for a program that is ending.
+//!
+//! Code that belongs to none of an actor's calls may still work for any of them. Those that are running are its *bystanders*.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock};
@@ -40,6 +43,7 @@ pub(super) struct Ancestor {
     is_in_actor: bool,
     /// The gone worker's task that the driver is running again as one of its own.
     replaces: Option<RecordId>,
+    is_bystander: bool,
 }
 
 impl Ancestor {
@@ -50,8 +54,51 @@ impl Ancestor {
 
 /// The ancestors of the actor that this worker hosts. This is locked only while the GIL is held.
 static OF_ACTOR: Mutex<Vec<Ancestor>> = Mutex::new(Vec::new());
+/// The running calls that may be retried, or such a constructor. This too is locked only while the GIL is held.
+static RETRIABLE: Mutex<BTreeMap<RecordId, Retriable>> = Mutex::new(BTreeMap::new());
 /// Whether this worker's program has begun to wind down, or its actor's hook has begun.
 static IS_WINDING_DOWN: AtomicBool = AtomicBool::new(false);
+
+struct Retriable {
+    itself: Ancestor,
+    is_constructor: bool,
+    /// What it ends with, whatever it returns.
+    error: Option<Py<PyAny>>,
+}
+
+fn is_retriable_in_actor(task: &Task) -> bool {
+    task.template.kind != Kind::Function && task.template.retries > 0
+}
+
+pub(super) fn note_start(task: &Task) -> PyResult<()> {
+    if is_retriable_in_actor(task) {
+        let is_constructor = task.template.kind == Kind::Actor;
+        let retriable = Retriable { itself: as_ancestor(task)?, is_constructor, error: None };
+        let _dropped_once_unlocked = lock(&RETRIABLE).insert(task.record, retriable);
+    }
+    Ok(())
+}
+
+pub(super) fn note_end(task: &Task) {
+    let _dropped_once_unlocked = is_retriable_in_actor(task).then(|| lock(&RETRIABLE).remove(&task.record));
+}
+
+pub(super) fn check_not_failed(task: &Task) -> PyResult<()> {
+    if !is_retriable_in_actor(task) {
+        return Ok(());
+    }
+    Python::attach(|py| {
+        let error = lock(&RETRIABLE).get(&task.record).and_then(|it| Some(it.error.as_ref()?.clone_ref(py)));
+        error.map_or(Ok(()), |error| Err(PyErr::from_value(error.into_bound(py))))
+    })
+}
+
+#[pyfunction]
+pub fn fail_call(task: &str, error: &Bound<'_, PyAny>) -> bool {
+    let mut running = lock(&RETRIABLE);
+    let call = running.values_mut().find(|it| it.itself.task().to_string() == task);
+    call.map(|call| call.error.get_or_insert_with(|| error.clone().unbind())).is_some()
+}
 
 pub fn note_wind_down() {
     IS_WINDING_DOWN.store(true, Ordering::Relaxed);
@@ -92,26 +139,31 @@ fn ancestors_of(task: Option<&Task>) -> PyResult<Vec<Ancestor>> {
         let is_callers = |it: &Ancestor| it.is_in_actor && it.worker == task.record.owner;
         if ancestors.iter().any(is_callers) {
             ancestors.retain(|it| !is_callers(it));
-            ancestors.extend(of_caller.iter().copied().rfind(is_callers));
+            ancestors.extend(of_caller.iter().copied().rfind(|it| is_callers(it) && !it.is_bystander));
+            ancestors.extend(of_caller.iter().filter(|it| is_callers(it) && it.is_bystander));
         }
         ancestors.retain(|ancestor| of_caller.iter().all(|other| other == ancestor || other.task() != ancestor.task()));
     }
     if task.template.retries > 0 {
-        let is_in_actor = task.template.kind != Kind::Function;
-        if ancestors.len() == MOST_ANCESTORS {
+        if ancestors.len() >= MOST_ANCESTORS {
             ancestors.remove(MOST_ANCESTORS / 2);
         }
-        let attempt_id = AttemptId { record: task.record, attempt: task.attempt };
-        ancestors.push(Ancestor {
-            attempt_id,
-            worker: this_worker(task)?,
-            // The exceptions to retry are among the details, which only Python can read.
-            may_retry_errors: !is_in_actor && !task.template.details.is_empty(),
-            is_in_actor,
-            replaces: task.template.replaces.map(|replaced| replaced.record),
-        });
+        ancestors.push(as_ancestor(task)?);
     }
     Ok(ancestors)
+}
+
+fn as_ancestor(task: &Task) -> PyResult<Ancestor> {
+    let is_in_actor = task.template.kind != Kind::Function;
+    Ok(Ancestor {
+        attempt_id: AttemptId { record: task.record, attempt: task.attempt },
+        worker: this_worker(task)?,
+        // The exceptions to retry are among the details, which only Python can read.
+        may_retry_errors: !is_in_actor && !task.template.details.is_empty(),
+        is_in_actor,
+        replaces: task.template.replaces.map(|replaced| replaced.record),
+        is_bystander: false,
+    })
 }
 
 /// Must be called before the task's own code runs.
@@ -126,11 +178,17 @@ fn ancestors_of_thread(py: Python<'_>, current: Option<&Task>) -> PyResult<Vec<A
     if current.is_some_and(|task| task.template.kind == Kind::Function) {
         return ancestors_of(current);
     }
-    if let Some(call) = own_task(py)? {
-        return ancestors_of(Some(call.get()));
+    let own = own_task(py)?;
+    let own = own.as_ref().map(Py::get);
+    let mut ancestors = ancestors_of(own.or(current))?;
+    if own.is_none() {
+        ancestors.retain(|it| current.is_none_or(|call| it.attempt_id.record != call.record));
     }
-    let mut ancestors = ancestors_of(current)?;
-    ancestors.retain(|it| current.is_none_or(|call| it.attempt_id.record != call.record));
+    if own.is_none_or(|call| call.ended.load(Ordering::Relaxed)) {
+        // Every thread of a new process works for its constructor.
+        ancestors
+            .extend(lock(&RETRIABLE).values().map(|it| Ancestor { is_bystander: !it.is_constructor, ..it.itself }));
+    }
     Ok(ancestors)
 }
 
@@ -155,11 +213,21 @@ type Described = (String, Vec<u8>, Vec<u8>, bool, bool);
 
 #[pyfunction]
 pub fn ancestry(py: Python<'_>) -> PyResult<Vec<Described>> {
+    describe_ancestors(py, false)
+}
+
+#[pyfunction]
+pub fn bystanders(py: Python<'_>) -> PyResult<Vec<Described>> {
+    describe_ancestors(py, true)
+}
+
+fn describe_ancestors(py: Python<'_>, are_bystanders: bool) -> PyResult<Vec<Described>> {
     let describe = |it: Ancestor| {
         let (owner, name) = (wire::to_bytes(&it.attempt_id.record.owner), wire::to_bytes(&(it.attempt_id, it.worker)));
         (it.task().to_string(), owner, name, it.may_retry_errors, it.is_in_actor)
     };
-    Ok(ancestors_of_thread(py, current_task(py)?.as_ref().map(Py::get))?.into_iter().map(describe).collect())
+    let ancestors = ancestors_of_thread(py, current_task(py)?.as_ref().map(Py::get))?;
+    Ok(ancestors.into_iter().filter(|it| it.is_bystander == are_bystanders).map(describe).collect())
 }
 
 #[pyfunction]

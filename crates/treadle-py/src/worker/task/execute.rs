@@ -19,7 +19,7 @@ use crate::cancellation::interruption;
 use crate::clock;
 use crate::convert::amounts;
 use crate::hooks::{self, Problem};
-use crate::own_modules;
+use crate::own_code;
 use crate::refs::ObjectRef;
 use crate::session::waiting::{Poll, SlotPolicy};
 use crate::sync::lock;
@@ -36,10 +36,10 @@ impl Task {
         ancestry::follow_threads(py, self)?;
         *lock(&self.started) = Some(clock::now());
         if self.template.kind == Kind::Function {
-            if own_modules::has_unpinned() {
-                hooks::call(py, "forget_edited_modules", ())?;
-            }
             functions::put_members_back(py, self.template.function)?;
+            if own_code::must_prepare() {
+                hooks::call(py, "prepare_task", (self.classes_of_function(py),))?;
+            }
         }
         let (Some(row), Some(inputs)) = (arguments::check(py, row), self.check_inputs(py, inputs)?) else {
             finish::end(py, self, Ending::Unreadable)?;
@@ -48,6 +48,7 @@ impl Task {
         if let Some(encoded) = arguments::ancestry(&row) {
             ancestry::inherit(self, encoded);
         }
+        ancestry::note_start(self)?;
         lock(&self.rerun_notes).received = arguments::rerun_note(&row);
         let open_stream = |batch, rest| UnreadInputs::open_stream(slf, batch, rest);
         arguments::decode(py, &self.session, &row, inputs, self.template.streams_inputs_from, open_stream)

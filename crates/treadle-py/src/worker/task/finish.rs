@@ -14,7 +14,7 @@ use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::task::{Kind, Returns, Template};
 use treadle_core::protocol::wire::{self, Blob};
 
-use super::Task;
+use super::{Task, ancestry};
 use crate::interpreter::Cached;
 use crate::refs::YieldedItems;
 use crate::session::WakeKey;
@@ -65,6 +65,7 @@ pub fn with_value(task: &Bound<'_, Task>, value: Bound<'_, PyAny>) -> PyResult<(
 /// it returns afterwards is not a valid result. A plain function is interrupted instead, and if it catches the
 /// interruption, its result counts.
 fn check_result_counts(task: &Task) -> PyResult<()> {
+    ancestry::check_not_failed(task)?;
     let stops_itself = task.template.kind == Kind::Method || task.template.returns.yields_items();
     if stops_itself && task.cancellation.is_requested() {
         return Err(task.cancellation.raise_now());
@@ -97,6 +98,7 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     if task.ended.swap(true, Ordering::Relaxed) {
         return Ok(());
     }
+    ancestry::note_end(task);
     let now = clock::now();
     let took = lock(&task.started).map_or(Duration::ZERO, |started| now - started);
     // Printed lines must reach the driver before the task's result does. In a run of brief tasks, the output is drained

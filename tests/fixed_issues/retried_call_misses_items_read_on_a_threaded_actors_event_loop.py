@@ -1,7 +1,8 @@
+# also: --control
 """A threaded actor keeps an event loop on a thread, and a call reads a `Queue` there with `run_coroutine_threadsafe`. The actor
 crashes, and the call's retry misses those items, in silence. `--control` uses `asyncio.run`.
 
-docs/ray.md: the retry of an actor's call "is first given the items that the lost attempt took".
+docs/queue.md: a retried reader gets its items again, or fails.
 
 Cause: nothing tells that coroutine from one that reads for other calls too, whose items must not come back.
 """
@@ -40,7 +41,11 @@ class Reader:
 with Fleet() as fleet, tempfile.TemporaryDirectory() as name, treadle.init(fleet.start(1, cpus=2)[0].address):
     queue, reader = Queue(), Reader.remote()
     queue.put_nowait_batch(list(range(8)))
-    seen = treadle.get(reader.read.remote(queue, Path(name, "crashed")), timeout=60)
+    try:
+        seen = treadle.get(reader.read.remote(queue, Path(name, "crashed")), timeout=60)
+    except treadle.exceptions.DuplicateAttemptError:
+        print("BUG: the call failed although it read for itself" if CONTROL else "ok: the retry failed")
+        sys.exit(CONTROL)
     try:
         while True:
             seen.append(queue.get(timeout=4))

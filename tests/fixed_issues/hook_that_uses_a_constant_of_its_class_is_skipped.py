@@ -4,8 +4,7 @@ The same holds for `__hash__`, and if the method names a member that leads to an
 
 Promise: V1, "A class that defines its own pickling is obeyed" (docs/ray.md, "What a value keeps").
 
-Cause: a method is unpickled together with its globals, so python/treadle/_serialization/early_members.py cannot send
-it ahead of the instance.
+The hook cannot be sent ahead of the instance, so the task now raises (docs/values.md).
 """
 
 import sys
@@ -25,7 +24,9 @@ class Limit:
 
 DEFAULTS = [Limit(3)]
 with treadle.init(num_cpus=1, object_store_memory=256 << 20):
-    if not treadle.get(treadle.remote(lambda: Limit and DEFAULTS[0].is_restored).remote()):
-        print("BUG: the constant was built without __setstate__")
-        sys.exit(1)
-print("ok: the constant was built with __setstate__")
+    try:
+        is_right = treadle.get(treadle.remote(lambda: Limit and DEFAULTS[0].is_restored).remote())
+    except treadle.exceptions.SerializationError as error:
+        is_right = "in a module" in str(error)
+print("ok: the task was right, or was refused" if is_right else "BUG: the constant was built without __setstate__")
+sys.exit(not is_right)

@@ -1,6 +1,7 @@
-"""A container's `__setitem__` does not run in a reader, unlike with `pickle`, so what it tells a library is lost.
+# also: --control
+"""A container arrives with its contents, and its `__setitem__` does not run a second time (docs/values.md).
 
-Cause: the contents are restored through the builtin base. With `--control`, the class defines its own pickling.
+With `--control`, the class defines its own pickling, as that page advises, and the method does run in the reader.
 """
 
 import logging
@@ -18,9 +19,10 @@ class Levels(dict):
 if "--control" in sys.argv:
     Levels.__reduce__ = lambda self: (Levels, (), None, None, iter(self.items()))
 levels = Levels()
-wanted = levels[25] = "NOTICE"
+levels[25] = "NOTICE"
+wanted = {25: "NOTICE"}, "NOTICE" if "--control" in sys.argv else "Level 25"
 with treadle.init(num_cpus=1, object_store_memory=64 << 20):
-    found = treadle.get(treadle.remote(lambda _: logging.getLevelName(25)).remote(levels))
+    found = treadle.get(treadle.remote(lambda it: (dict(it), logging.getLevelName(25))).remote(levels))
 if found != wanted:
     print(f"BUG: got {found}, where the right answer is {wanted}")
     sys.exit(1)

@@ -1,3 +1,4 @@
+# also: --control
 """A plain actor's call has a thread of the constructor's read a `Queue` for it. The actor crashes, and the call's retry misses
 those items, in silence (L2). With `--control` the call reads them itself.
 
@@ -35,7 +36,11 @@ class Reader:
 with Fleet() as fleet, tempfile.TemporaryDirectory() as name, treadle.init(fleet.start(1, cpus=2)[0].address):
     queue, reader = Queue(), Reader.remote()
     queue.put_nowait_batch(list(range(8)))
-    seen = treadle.get(reader.read.remote(queue, Path(name, "crashed")), timeout=60)
+    try:
+        seen = treadle.get(reader.read.remote(queue, Path(name, "crashed")), timeout=60)
+    except treadle.exceptions.DuplicateAttemptError:
+        print("BUG: the call failed although it read for itself" if CONTROL else "ok: the retry failed")
+        sys.exit(CONTROL)
     try:
         while True:
             seen.append(queue.get(timeout=4))

@@ -1,3 +1,4 @@
+# also: --control
 """`Base.__subclasses__()` of a script's class is empty in a task, until its worker has read them for another task.
 
 Cause: a class is sent with its bases and members, which do not lead to its subclasses. With `--control` the task names them.
@@ -26,7 +27,10 @@ def is_valid(number):
 
 
 with treadle.init(num_cpus=1, object_store_memory=128 << 20):
-    first = treadle.get(is_valid.remote(-1))
+    try:
+        first = treadle.get(is_valid.remote(-1))
+    except treadle.exceptions.SerializationError as error:
+        first = bool(NAMED) or "Name the subclasses" not in str(error)
     treadle.get(treadle.remote(lambda: Positive().allows(1)).remote())
     later = treadle.get(is_valid.remote(-1))
 print(f"BUG: -1 is valid: {first}, and after another task: {later}" if first or later else "ok: the rule was applied")

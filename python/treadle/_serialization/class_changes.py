@@ -1,0 +1,228 @@
+"""Notes what this process has changed in a class since it first sent that class by value.
+
+Stored values and cached functions keep the copy that they were pickled with. So each task also carries a table of the
+members that its submitter has changed, and `class_updates` has those prevail. A change has a *stamp*, which the later
+copies of the class have too, so that a worker knows which copies lack it.
+
+The extension notices an assignment at the next submission. A change inside a member, or in the globals of a method,
+is noticed when the class is next pickled.
+"""
+
+from __future__ import annotations
+
+import enum
+import marshal
+import pickle
+import threading
+import time
+import weakref
+import zlib
+from types import FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType, SimpleNamespace
+from typing import Any, Literal, NamedTuple
+
+from cloudpickle import cloudpickle
+
+from treadle import _native
+from treadle._native import ObjectRef
+from treadle._serialization import attributes, own_modules
+from treadle._serialization.sets import SCALARS
+from treadle.exceptions import RayError, SerializationError
+
+STAMPS = "the stamps of the changed members"
+"""Their key beside the members of a copy."""
+_LONGEST_INLINE = 100
+_WRAPPERS = (classmethod, staticmethod)
+_HOOKS = ("__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs__", "__getnewargs_ex__")
+
+
+class Change(NamedTuple):
+    stamp: int
+    # A method whose globals have changed replaces only a stored value's, since a function's own shares its globals.
+    form: Literal["inline", "deleted", "stored", "globals"]
+    content: Any  # The member itself, or a ref to a dict that has it.
+
+
+Table = dict[str, dict[str, Change]]
+
+
+class _Watched:
+    def __init__(self, kind: type, before: _Watched | None = None) -> None:
+        """Looks only into the members that have been assigned since `before`."""
+        _native.watch_class(kind)
+        members = _members_of(kind)
+        self.addresses = {name: id(it) for name, it in members.items()}
+        # No other object can take their addresses. A closure is left out, since it would keep its class alive.
+        self.kept = [it for it in members.values() if not getattr(_function_in(it), "__closure__", None)]
+        known = {name: it for name, it in before.contents.items() if before.has(name, self)} if before else {}
+        data = {name: it for name, it in members.items() if _function_in(it) is None}
+        self.contents: dict[str, object] = {name: known.get(name) or _fingerprint(it) for name, it in data.items()}
+        self.globals: list[object] = before.globals if before else _globals_of(members)
+
+    def has(self, name: str, other: _Watched) -> bool:
+        return self.addresses[name] == other.addresses.get(name)
+
+
+_watched: weakref.WeakKeyDictionary[type, _Watched] = weakref.WeakKeyDictionary()
+# The stamp of each changed member that the class now has, whether this process or a task's submitter has changed it.
+stamps: weakref.WeakKeyDictionary[type, dict[str, int]] = weakref.WeakKeyDictionary()
+_changes: weakref.WeakKeyDictionary[type, dict[str, Change]] = weakref.WeakKeyDictionary()
+# The changes that have a stamp, and have yet to be stored. Each says whether it is only in a method's globals.
+_unstored: weakref.WeakKeyDictionary[type, dict[str, bool]] = weakref.WeakKeyDictionary()
+_lock = threading.RLock()
+_last_stamp = 0
+
+
+def with_stamps(kind: type, reduced: Any) -> Any:
+    """Takes the pickle of a class that travels by value, unless that is in a task's result."""
+    if len(reduced) < 3 or issubclass(kind, enum.Enum):
+        return reduced
+    _compare(kind, is_deep=True)
+    if not (own := {name: it for name, it in stamps.get(kind, {}).items() if it > 0}):
+        return reduced
+    make, arguments, (members, extras), *rest = reduced
+    return make, arguments, (members, extras | {STAMPS: own}), *rest
+
+
+def note_replaced(kind: type) -> None:
+    """Call this when the class has been given another process's members, which are no change of this one's."""
+    if kind in _watched or stamps.get(kind):
+        _watched[kind] = _Watched(kind)
+        if any([_changes.pop(kind, None), _unstored.pop(kind, None)]):
+            _native.note_code_change()
+
+
+def changed_here(kind: type) -> set[str]:
+    return {*_changes.get(kind, ()), *_unstored.get(kind, ())}
+
+
+def table() -> Table:
+    """Returns this process's own changes, by the ids of their classes."""
+    with _lock:
+        for kind in _native.take_changed_classes():
+            _compare(kind, is_deep=False)
+        while _unstored:
+            _store(*next(iter(_unstored.items())))
+        ids = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
+        return {ids[kind]: dict(changes) for kind, changes in _changes.items() if kind in ids}
+
+
+def forget_all() -> None:
+    """Call this when a job ends, and its copies with it."""
+    for notes in (_watched, stamps, _changes, _unstored):
+        notes.clear()
+    _native.unwatch_classes()
+
+
+def _compare(kind: type, *, is_deep: bool) -> None:
+    global _last_stamp
+    before = _watched.get(kind)
+    _watched[kind] = now = _Watched(kind, None if is_deep else before)
+    if before is None:
+        return
+    names = {name for name, _ in before.addresses.items() ^ now.addresses.items()}
+    names |= {name for name, _ in before.contents.items() ^ now.contents.items()}
+    changed = dict.fromkeys(sorted(names), False)
+    if before.globals != now.globals:  # All the methods go together, since they share their globals.
+        assigned = {name for name, it in _changes.get(kind, {}).items() if it.form != "globals"}
+        assigned |= {name for name, is_in_globals in _unstored.get(kind, {}).items() if not is_in_globals}
+        changed = {name: name not in assigned for name in now.addresses if name not in now.contents} | changed
+    if changed:
+        _last_stamp = max(_last_stamp + 1, time.time_ns())
+        stamps.setdefault(kind, {}).update(dict.fromkeys(changed, _last_stamp))
+        _unstored.setdefault(kind, {}).update(changed)
+        _native.note_code_change()
+
+
+def _store(kind: type, names: dict[str, bool]) -> None:
+    members, pending = dict(vars(kind)), dict(names)
+    own, changes = {name: stamps[kind][name] for name in pending}, _changes.setdefault(kind, {})
+    large = {name: members[name] for name in pending if name in members and not _is_small(members[name])}
+    refs = _put_together_or_apart(large)
+    for name, is_in_globals in pending.items():
+        if name in refs:
+            changes[name] = Change(own[name], "globals" if is_in_globals else "stored", refs[name])
+        elif name not in large:
+            changes[name] = Change(own[name], "inline" if name in members else "deleted", members.get(name))
+        if stamps[kind][name] == own[name]:
+            names.pop(name, None)
+    if not names:
+        _unstored.pop(kind, None)
+
+
+def _put_together_or_apart(members: dict[str, Any]) -> dict[str, ObjectRef[Any]]:
+    """Leaves out what cannot be pickled, such as a connection that the class opens in each process at its first use."""
+    try:
+        return dict.fromkeys(members, _native.put(members)) if members else {}
+    except Exception as error:  # Pickling runs the members' own code, which may raise anything.
+        if isinstance(error, RayError) and not isinstance(error, SerializationError):
+            raise
+    parts = [{name: it} for name, it in members.items()] if len(members) > 1 else []
+    return {name: ref for part in parts for name, ref in _put_together_or_apart(part).items()}
+
+
+def _is_small(member: Any) -> bool:
+    kind = type(member)
+    return kind in SCALARS and (kind not in (str, bytes) or len(member) <= _LONGEST_INLINE)
+
+
+def _members_of(kind: type) -> dict[str, Any]:
+    """Leaves out what Python and libraries keep there for themselves, and may fill in at any time."""
+    return {
+        name: it
+        for name, it in dict(vars(kind)).items()
+        if (_function_in(it) or not (name.startswith("__") or name == "_abc_impl"))
+        and type(it) not in (MemberDescriptorType, GetSetDescriptorType)
+    }
+
+
+def _function_in(member: Any) -> FunctionType | None:
+    inner = member.__func__ if type(member) in _WRAPPERS else member.fget if type(member) is property else member
+    return inner if type(inner) is FunctionType else None
+
+
+def _globals_of(members: dict[str, Any]) -> list[object]:
+    """Returns what stands for each global that the methods use, by themselves or through the script's functions."""
+    pending, seen, found = [it for it in map(_function_in, members.values()) if it], set(), list[object]()
+    for function in pending:
+        if function in seen or function.__globals__.get("__name__") != "__main__":
+            continue
+        seen.add(function)
+        values = list(map(function.__globals__.get, cloudpickle._extract_code_globals(function.__code__)))
+        pending += [it for it in values if type(it) is FunctionType]
+        found += map(_fingerprint, values)
+    return found
+
+
+class _Fingerprinter(pickle.Pickler):
+    """Looks into data as fast as `pickle`. It only names code and handles, and runs none of the program's hooks."""
+
+    def __init__(self) -> None:
+        self.checksum = 0
+        super().__init__(SimpleNamespace(write=self._add), 5, buffer_callback=lambda it: self._add(it.raw()))
+
+    def _add(self, data: Any) -> None:
+        self.checksum = zlib.crc32(data, self.checksum)
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if obj is int or obj is list:
+            return NotImplemented
+        if attributes.package_of(kind) == "treadle" or issubclass(kind, type | FunctionType | ModuleType):
+            return int, (id(obj),)
+        hooks = [str(it.__module__) for name in _HOOKS if type(it := getattr(kind, name, None)) is FunctionType]
+        if any(it == "__main__" or own_modules.is_own(it) for it in hooks):
+            return list, (), None, iter(attributes.of(obj).items())
+        return NotImplemented
+
+
+def _fingerprint(value: Any) -> object:
+    if type(value) in SCALARS:
+        return hash(value) if type(value) in (str, bytes) else marshal.dumps(value, 2)
+    if issubclass(type(value), type | FunctionType | ModuleType):
+        return id(value)
+    fingerprinter = _Fingerprinter()
+    try:
+        fingerprinter.dump(value)
+    except Exception:  # A library's reducer may raise anything.
+        return id(value)
+    return fingerprinter.checksum

@@ -1,0 +1,146 @@
+"""Gives a worker's classes the members that the running task's submitter had changed, whichever copies it reads."""
+
+from __future__ import annotations
+
+import contextlib
+import marshal
+from collections.abc import Iterator
+from typing import Any
+
+from cloudpickle import cloudpickle
+
+from treadle import _native
+from treadle._native import ObjectRef
+from treadle._serialization import class_changes
+from treadle._serialization.class_changes import STAMPS, Change, Table, stamps
+
+AS_SENT = "the members as they were sent"
+"""Their key in a function's copy of a class, if that also keeps what tasks have assigned."""
+_ABSENT: Any = object()
+# The stamps of a member that is as it was before any change, and of one that must be set again before it is used.
+_UNCHANGED, _UNKNOWN = 0, -1
+
+_table: Table = {}
+_encoded = b""
+_is_loading_function = False
+
+
+@contextlib.contextmanager
+def loading_function() -> Iterator[None]:
+    global _is_loading_function
+    _is_loading_function = True
+    try:
+        yield
+    finally:
+        _is_loading_function = False
+
+
+def describe() -> tuple[bytes, list[ObjectRef[Any]]]:
+    """Returns the table of what this process submits, and the refs that its tasks must keep alive."""
+    own = class_changes.table()
+    table = {key: _table.get(key, {}) | own.get(key, {}) for key in (*_table, *own)}
+    refs = [it.content for changes in table.values() for it in changes.values() if type(it.content) is ObjectRef]
+
+    def plain(change: Change) -> tuple[Any, ...]:
+        is_ref = type(change.content) is ObjectRef
+        return change.stamp, change.form, _native.name_of_ref(change.content) if is_ref else change.content
+
+    encoded = {key: {name: plain(it) for name, it in changes.items()} for key, changes in table.items() if changes}
+    return marshal.dumps(encoded) if encoded else b"", refs
+
+
+def enter(encoded: bytes, *, is_actor: bool) -> None:
+    """Takes the table of a task that is about to start. An actor's classes are its state, and never go back."""
+    global _table, _encoded
+    if encoded == _encoded:
+        return
+    table: Table = {key: dict(changes) for key, changes in _table.items()} if is_actor else {}
+    for key, changes in marshal.loads(encoded).items() if encoded else ():
+        for name, (stamp, form, content) in changes.items():
+            if name not in table.setdefault(key, {}) or stamp > table[key][name].stamp:
+                is_ref = form in ("stored", "globals")
+                table[key][name] = Change(stamp, form, _native.ref_named(content) if is_ref else content)
+    _table = table
+    _native.note_code_change()
+    _native.prepare_each_task()
+    if is_actor:
+        for key, changes in table.items():
+            if kind := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(key):
+                own = stamps.get(kind, {})
+                _apply(kind, {name: it for name, it in changes.items() if it.stamp > own.get(name, _UNCHANGED)}, {})
+    _encoded = encoded
+
+
+def prepare(copies: dict[type, dict[str, Any]]) -> None:
+    """Takes the copies that came with a function, just before one of its tasks."""
+    for kind, copy in copies.items():
+        changes = {name: it for name, it in _changes_of(kind).items() if it.form != "globals"}
+        if not changes and kind not in stamps:
+            continue
+        own, sent = stamps.setdefault(kind, {}), copy.get(AS_SENT, copy)
+        # What earlier tasks have assigned stays, as any global does.
+        for name in (own.keys() - class_changes.changed_here(kind)) | changes.keys():
+            sent_stamp = sent.get(STAMPS, {}).get(name, _UNCHANGED)
+            wanted = changes[name].stamp if name in changes else sent_stamp
+            if wanted == sent_stamp != own.get(name, _UNCHANGED):
+                _set(kind, name, sent.get(name, _ABSENT), wanted)
+                class_changes.note_replaced(kind)
+        _apply(kind, {name: it for name, it in changes.items() if it.stamp != own.get(name)}, {})
+
+
+def note_swapped(kind: type) -> None:
+    """Call this when a function's own copy has been put back, with whatever it had been given."""
+    if own := stamps.get(kind):
+        own.update(dict.fromkeys(own, _UNKNOWN))
+    class_changes.note_replaced(kind)
+
+
+def newer_members(kind: type, sent_stamps: dict[str, int]) -> dict[str, Any]:
+    """Returns what the class has now, of the members that a copy with these stamps has out of date."""
+    own, members = stamps.get(kind, {}), vars(kind)
+    outdated = (name for name, it in _changes_of(kind).items() if it.stamp != sent_stamps.get(name))
+    return {name: members.get(name, _ABSENT) for name in outdated if own.get(name) == _changes_of(kind)[name].stamp}
+
+
+def correct(kind: type, members: dict[str, Any], sent_stamps: dict[str, int], newer: dict[str, Any]) -> None:
+    """Call this when the class has been given a copy's members. `newer` is what `newer_members` had returned."""
+    if sent_stamps or kind in stamps:
+        own = stamps.setdefault(kind, {})
+        # A copy removes no member, not even one that was added for another task.
+        for name in {name for name, it in own.items() if it} - members.keys() - class_changes.changed_here(kind):
+            _set(kind, name, _ABSENT, _UNCHANGED)
+        own.update(dict.fromkeys(own, _UNCHANGED) | sent_stamps)
+        _native.prepare_each_task()
+    outdated = {name: it for name, it in _changes_of(kind).items() if it.stamp != sent_stamps.get(name)}
+    _apply(kind, outdated, newer, is_for_a_value=not _is_loading_function)
+    class_changes.note_replaced(kind)
+
+
+def _changes_of(kind: type) -> dict[str, Change]:
+    return _table.get(cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(kind), {}) if _table else {}
+
+
+def _apply(kind: type, changes: dict[str, Change], known: dict[str, Any], *, is_for_a_value: bool = False) -> None:
+    changes = {name: it for name, it in changes.items() if is_for_a_value or it.form != "globals"}
+    if not changes:
+        return
+    refs = {it.content for name, it in changes.items() if name not in known and type(it.content) is ObjectRef}
+    stored = {ref: _native.get(ref) for ref in refs}
+    for name, it in changes.items():
+        if name in known:
+            member = known[name]
+        else:
+            member = (
+                it.content if it.form == "inline" else _ABSENT if it.form == "deleted" else stored[it.content][name]
+            )
+        _set(kind, name, member, it.stamp)
+    class_changes.note_replaced(kind)
+
+
+def _set(kind: type, name: str, member: object, stamp: int) -> None:
+    if member is not _ABSENT:
+        setattr(kind, name, member)
+    else:
+        with contextlib.suppress(AttributeError):
+            delattr(kind, name)
+    stamps.setdefault(kind, {})[name] = stamp

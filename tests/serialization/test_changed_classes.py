@@ -1,0 +1,172 @@
+"""A task has a script's class as its submitter had it, whichever copies of it the worker reads."""
+
+import itertools
+import random
+import threading
+from abc import ABC
+
+import numpy as np
+import pytest
+
+import treadle
+from treadle.exceptions import SerializationError
+
+pytestmark = [pytest.mark.treadle_only("In Ray the last copy wins"), pytest.mark.usefixtures("one_worker")]
+
+
+@pytest.fixture
+def one_worker():
+    with treadle.init(num_cpus=1, object_store_memory=128 << 20):
+        yield
+
+
+def model():
+    class Model:
+        rate = 1
+        settings = {"rate": 1}  # noqa: RUF012
+
+        def predict(self):
+            return 1
+
+    return Model
+
+
+CHANGES = {
+    "number": (lambda kind: setattr(kind, "rate", 2), lambda it: it.rate),
+    "array": (lambda kind: setattr(kind, "rate", np.full(100_000, 2)), lambda it: int(np.max(it.rate))),
+    "instance": (lambda kind: setattr(kind, "rate", kind()), lambda it: 1 + isinstance(it.rate, type(it))),
+    "method": (lambda kind: setattr(kind, "predict", lambda _: 2), lambda it: it.predict()),
+    "new": (lambda kind: setattr(kind, "bonus", 2), lambda it: getattr(it, "bonus", 1)),
+    "deleted": (lambda kind: delattr(kind, "rate"), lambda it: getattr(it, "rate", 2)),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_tasks_from_before_and_after_an_assignment_each_have_their_own(change, gate):
+    kind, (assign, read) = model(), CHANGES[change]
+    older = treadle.put(kind())
+    result = treadle.remote(lambda: kind()).remote()
+    captured = treadle.remote(lambda *_: read(kind()))
+    given = treadle.remote(lambda it, *_: read(it))
+    getting = treadle.remote(lambda it, refs, *_: treadle.get(refs) and read(it))
+    nested = treadle.remote(lambda refs, *_: treadle.get(given.remote(refs[0])))
+
+    def submit(*after):
+        return [
+            captured.remote(*after),
+            captured.remote(older, *after),
+            given.remote(older, *after),
+            given.remote(result, *after),
+            getting.remote(kind(), [older], *after),
+            nested.remote([older], *after),
+        ]
+
+    assert treadle.get(submit()) == [1] * 6
+    before = submit(treadle.remote(num_cpus=0)(lambda: gate.hold()).remote())
+    assign(kind)
+    assert treadle.get(submit() + submit()) == [2] * 12
+    gate.open()
+    assert treadle.get(before) == [1] * 6
+    assert treadle.get(submit()) == [2] * 6
+
+
+def test_a_change_inside_an_attribute_prevails_once_the_class_has_been_sent_again():
+    kind = model()
+    older = treadle.put(kind())
+    for rate in (2, 3):
+        kind.settings["rate"] = rate
+        assert treadle.get(treadle.remote(lambda _: kind.settings["rate"]).remote(older)) == rate
+        assert treadle.get(treadle.remote(lambda it: it.settings["rate"]).remote(older)) == rate
+
+
+def test_an_older_copy_does_not_bring_back_the_globals_of_methods():
+    exec("RATE = 1\nclass Model:\n  def rate(self): return RATE", script := {"__name__": "__main__"})
+    older = treadle.put(script["Model"]())
+    script["RATE"] = 2
+    rate = treadle.remote(lambda it, refs: treadle.get(refs) and it.rate())
+    assert treadle.get(rate.remote(script["Model"](), [older])) == 2
+
+
+def test_a_tasks_assignment_prevails_in_its_subtasks():
+    kind = model()
+
+    @treadle.remote
+    def parent():
+        older = treadle.put(kind())
+        kind.rate = 5
+        return treadle.get(treadle.remote(lambda it: it.rate).remote(older))
+
+    treadle.put(kind)
+    kind.rate = 2
+    assert treadle.get(parent.remote()) == 5
+
+
+def test_an_actor_takes_each_assignment_once():
+    kind = model()
+
+    @treadle.remote
+    class Counter:
+        def add(self, *_):
+            kind.rate += 1
+            return kind.rate
+
+    counter, older = Counter.remote(), treadle.put(kind())
+    assert treadle.get(counter.add.remote()) == 2
+    kind.rate = 10
+    assert treadle.get([counter.add.remote(), counter.add.remote(older), counter.add.remote()]) == [11, 12, 13]
+
+
+def test_an_attribute_that_cannot_be_pickled_stays_as_it_was_sent():
+    kind = model()
+    read = treadle.remote(lambda: (kind.rate, kind.settings))
+    treadle.get(read.remote())
+    kind.rate, kind.settings = threading.Lock(), [2]
+    assert treadle.get(read.remote()) == (1, [2])
+
+
+@pytest.mark.parametrize("base", [object, ABC])
+def test_subclasses_are_all_there_and_in_order_or_are_refused(base):
+    rule = type(base)("Rule", (base,), {})
+    rules = [type(base)(name, (rule,), {}) for name in "BCA"]
+    names = treadle.remote(lambda _: isinstance(1, rule) or [it.__name__ for it in rule.__subclasses__()])
+    with pytest.raises(SerializationError, match=r"lacks A, B, .* Name the subclasses in a list"):
+        treadle.get(names.remote(rules[1]))
+    assert treadle.get(names.remote(rules[::-1])) == list("BCA")
+
+
+SOURCES = {
+    "count": (itertools.count, next),
+    "iterator": (lambda: iter([*range(9)]), next),
+    "method": (lambda: itertools.count().__next__, lambda it: it()),
+    "random": (lambda: random.Random(1), lambda it: it.random()),
+    "numpy": (lambda: np.random.default_rng(1), lambda it: it.random()),
+}
+
+
+@pytest.mark.parametrize("source", SOURCES)
+@pytest.mark.parametrize("place", ["attribute", "closure", "default"])
+def test_a_hook_does_not_draw_twice(source, place):
+    make, draw = SOURCES[source]
+    numbers = make()
+
+    class Base:
+        own = numbers
+
+        if place == "default":
+
+            def __init_subclass__(cls, drawn=numbers):
+                cls.number = draw(drawn)
+        else:
+
+            def __init_subclass__(cls):
+                cls.number = draw(cls.own if place == "attribute" else numbers)
+
+    class Child(Base):
+        pass
+
+    found = treadle.remote(lambda kind: draw(kind.own)).remote(Child)
+    if place == "default":
+        with pytest.raises(SerializationError, match="in a global or an attribute"):
+            treadle.get(found)
+    else:
+        assert treadle.get(found) == draw(numbers)
