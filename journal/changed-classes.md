@@ -19,7 +19,13 @@ At each submission the extension hashes the addresses in the dicts of the classe
 pickled, since looking at every submission would cost as much as the member is large. Numbers and short strings ride in the table, and other members are put. A class that never changes
 has no entry, and its pickle is as it was.
 
-COST
+The sending thread's time, on a machine loaded to several times its cores. Each is the best of several rounds in one run:
+
+| | b26e5de2 | Now |
+|---|---|---|
+| A plain task, after ten classes of twelve attributes have been sent | 2.8 µs | 4.5 µs |
+| The same, with an assignment before each task, in one round | 3 µs | 170 µs |
+| Pickling an instance of a script's frozen dataclass | 277 µs | 415 µs |
 
 A named run adopts nothing that is submitted with such a table.
 

@@ -52,7 +52,8 @@ with Fleet() as fleet:
         eventually(lambda: marker.exists() and marker.read_text())
         got = [treadle.get(reader.read.remote()) for _ in range(3)]
         os.kill(int(marker.read_text()), 9)
-        got.append(treadle.get(slow))
+        # The killed call's item cannot be given again, so its retry must fail.
+        assert isinstance(slow.future().exception(), treadle.exceptions.DuplicateAttemptError)
         time.sleep(3)  # Three of the queue's sweeps.
         got += [treadle.get(reader.read.remote()) for _ in range(4)]
 is_bug = len(set(got)) < len(got)

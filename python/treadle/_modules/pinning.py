@@ -67,6 +67,7 @@ def stop_following() -> None:
     """Has this actor keep the modules and classes that it was made with, as a forked process would."""
     global _is_following
     _is_following = False
+    class_updates.enter(b"", is_actor=False)
 
 
 def follow(task: _native.Task) -> None:
