@@ -82,3 +82,13 @@ def test_a_namesake_of_a_standard_module_is_refused_unless_a_task_sends_it(share
         treadle.get(third.remote())
     with treadle.init(shared_cluster.address):
         assert treadle.get(third.options(runtime_env=sent).remote()) == 0
+
+
+def test_a_function_that_was_called_before_the_driver_imported_a_compiled_namesake_is_refused(rate_after):
+    steps = (
+        "import py_compile; py_compile.compile('eu/rates.py', 'rates.pyc'); "
+        "init(runtime_env=dict(py_modules=['sent/rates.py'])); rate = remote(lambda: __import__('rates').rate()); "
+        "print(get(rate.remote())); import rates; print(type(rate.remote().future().exception()).__name__)"
+    )
+    first, second, _ = rate_after({"eu/rates.py": RATE, "sent/rates.py": "def rate(): return 1"}, steps).splitlines()
+    assert first == "1" and "RuntimeEnvSetupError" in second

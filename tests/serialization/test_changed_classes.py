@@ -1,5 +1,6 @@
 """A task has a script's class as its submitter had it, whichever copies of it the worker reads."""
 
+import enum
 import itertools
 import random
 import threading
@@ -99,6 +100,31 @@ def test_a_tasks_assignment_prevails_in_its_subtasks():
     treadle.put(kind)
     kind.rate = 2
     assert treadle.get(parent.remote()) == 5
+
+
+def test_an_older_member_of_an_enum_does_not_reset_its_class():
+    colour = enum.Enum("Colour", "RED")
+    colour.rate = 1
+    older = treadle.put(colour.RED)
+    colour.rate = 2
+    assert treadle.get(treadle.remote(lambda it: it.rate).remote(older)) == 2
+
+
+def test_a_driver_keeps_what_it_has_assigned_to_a_tasks_class():
+    older = treadle.remote(lambda: type("Made", (), {"rate": 1})()).remote()
+    kind, rate = type(treadle.get(older)), treadle.remote(lambda it: it.rate)
+    for assigned in (2, 3):
+        kind.rate = assigned
+        assert treadle.get(older).rate == treadle.get(rate.remote(older)) == assigned
+
+
+def test_a_change_inside_an_attribute_that_was_assigned_is_not_undone():
+    kind = model()
+    older, settings = treadle.put(kind()), treadle.remote(lambda it, *_: it.settings)
+    kind.settings = {}
+    assert treadle.get(settings.remote(older)) == {}
+    kind.settings["rate"] = 2
+    assert treadle.get([settings.remote(kind(), older), settings.remote(older)]) == [{"rate": 2}] * 2
 
 
 def test_an_actor_takes_each_assignment_once():

@@ -80,6 +80,13 @@ def _get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
     return code
 
 
+def note_compiled_namesakes() -> None:
+    """Their code cannot be sent, so tasks must not import the modules that were sent under their names."""
+    for name, file in namesakes.take_new():
+        if name not in _places and not file.endswith(".py"):
+            _note(sys.modules[name], Load(name, file, None, "import"))
+
+
 def _kind_of_reload() -> How:
     callers = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe()))
     return "reload and patch" if _RELOADER in callers else "reload"

@@ -9,6 +9,7 @@ import os
 import sys
 import threading
 import time
+from collections import Counter
 from types import CodeType
 from typing import Any, NamedTuple
 
@@ -86,15 +87,18 @@ class _Publisher:
         self._began: float | None = None
         self._parts: list[_native.ObjectRef[bytes]] = []
         self._digests: dict[str, bytes] = {}
+        self._reloaded: set[str] = set()
         self._lock = threading.RLock()
 
     def update(self) -> Manifest:
         with self._lock:
+            loads.note_compiled_namesakes()
             if new := loads.log[self.manifest.length :]:
                 self._publish(new)
             self._began = self._began or time.time() - _TICK_SECONDS
             present = [it for name, it in self._digests.items() if name in sys.modules]
-            return self.manifest._replace(digests=b"".join(present))
+            has_reloads = any(name in sys.modules for name in self._reloaded)
+            return self.manifest._replace(digests=b"".join(present), has_reloads=has_reloads)
 
     def _publish(self, new: list[Load]) -> None:
         old, parts = self.manifest, self._parts
@@ -103,10 +107,11 @@ class _Publisher:
         part = _native.put_in_memory(marshal.dumps(([*map(_native.name_of_ref, parts)], [*map(tuple, new)])))
         is_new_edition = is_reload or any(self._may_differ_in_workers(load.file) for load in new)
         self._parts, self._digests, self.reloads = [*parts, part], digests, self.reloads + is_reload
+        counts = Counter(load.name for load in loads.log[: old.length + len(new)])
+        self._reloaded = {name for name, count in counts.items() if count > 1}
         self.manifest = old._replace(
             length=old.length + len(new),
             edition=old.edition + is_new_edition,
-            has_reloads=old.length + len(new) > len(digests),
             last_part=_native.name_of_ref(part),
         )
 

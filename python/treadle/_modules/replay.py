@@ -6,11 +6,12 @@ So a worker also runs the older versions that such modules saw, and shows those 
 
 from __future__ import annotations
 
+import functools
 import importlib.util
 import math
 import sys
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from types import FunctionType, ModuleType
 from typing import Any
@@ -18,6 +19,7 @@ from typing import Any
 from treadle._modules.earlier_imports import codes_in
 from treadle._modules.loads import Load, members_of
 from treadle._modules.manifests import in_file
+from treadle._runtime_env import namesakes
 from treadle.exceptions import RuntimeEnvSetupError
 
 
@@ -36,41 +38,31 @@ _moment = math.inf
 
 def needed_places(log: Sequence[Load]) -> dict[str, list[int]]:
     """Returns the places of each module's last load, and of the earlier ones that some needed load may have used."""
-    names: dict[str, set[str]] = defaultdict(set)
+    naming: dict[str, set[str]] = defaultdict(set)
     for load in log:
         for code in codes_in(load.code) if load.code else ():
             texts = (*code.co_names, *(it for it in code.co_consts if type(it) is str))
-            names[load.name].update(part for text in texts for part in text.split("."))
-    reach = _reach_of(names)
+            for word in {part for text in texts for part in text.split(".")}:
+                naming[word].add(load.name)
+
+    @functools.cache
+    def users_of(name: str) -> set[str]:
+        """Returns the modules that name this one, directly or not."""
+        found, newest = set[str](), {name}
+        while newest := {user for it in newest for user in naming.get(it.rpartition(".")[2], ())} - found:
+            found |= newest
+        return found - {name}
+
     places: dict[str, list[int]] = {}
     for place, load in reversed(list(enumerate(log))):
         following = places[load.name][0] if load.name in places else None
-        if following is None or (log[following].how == "patch" and load.how != "patch"):
-            is_needed = True
-        else:
-            between = (name for name, its in places.items() if its[0] < following and name != load.name)
-            is_needed = any(load.name in reach(name) for name in between)
-        if is_needed:
+        if (
+            following is None
+            or (log[following].how == "patch" and load.how != "patch")
+            or any(places[it][0] < following for it in users_of(load.name) & places.keys())
+        ):
             places.setdefault(load.name, []).insert(0, place)
     return places
-
-
-def _reach_of(names: dict[str, set[str]]) -> Callable[[str], set[str]]:
-    """Returns a function that gives the modules which one names, directly or not."""
-    known: dict[str, set[str]] = {}
-
-    def reach(start: str) -> set[str]:
-        if start not in known:
-            found, pending = set[str](), [start]
-            while pending:
-                used = names[pending.pop()]
-                new = {it for it in names if it not in found and it.rpartition(".")[2] in used}
-                found |= new
-                pending += new
-            known[start] = found
-        return known[start]
-
-    return reach
 
 
 def run_all(module: ModuleType, file: str, log: Sequence[Load], places: list[int]) -> None:
@@ -118,6 +110,8 @@ def skip_to_the_present() -> None:
 
 
 def unknown_code(load: Load) -> RuntimeEnvSetupError:
+    if not load.file.endswith(".py"):
+        return namesakes.error_for(load.name, load.file)
     return RuntimeEnvSetupError(
         f"The driver imported {load.name} before it imported Treadle, and {load.file} no longer agrees with that "
         f"module. So tasks cannot be given its code. Call importlib.reload({load.name}) in the driver, or import "

@@ -15,6 +15,7 @@ from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec, PathFinder
 from types import ModuleType
 from typing import TYPE_CHECKING
 
+from treadle import _native
 from treadle.exceptions import RuntimeEnvSetupError
 
 if TYPE_CHECKING:
@@ -34,6 +35,33 @@ def note_sent(archives: Iterable[PackedArchive]) -> None:
     """A wheel chooses a library's version for the workers, as the field `pip` does."""
     global _sent, _checksums
     _sent, _checksums = {str(it.source): _modules_in(it) for it in archives if it.source.suffix != ".whl"}, {}
+    if _sent and _watcher not in sys.meta_path:
+        sys.meta_path.insert(0, _watcher)
+
+
+class _Watcher:
+    """Finds nothing, but hears of each import of a name that has been sent."""
+
+    has_news = False
+
+    def find_spec(self, name: str, _path: object = None, _target: object = None, /) -> None:
+        if is_sent(name):
+            self.has_news = True
+            _native.note_code_change()
+
+
+_watcher = _Watcher()
+
+
+def take_new() -> list[tuple[str, str]]:
+    """Returns the name and the file of each namesake, if there may be any since the last call."""
+    has_news, _watcher.has_news = _watcher.has_news, False
+    found = {it for source in _sent if has_news for it in find(source)}
+    return [(_name_at(path), file) for path, file in sorted(found) if file is not _UNKNOWN]
+
+
+def _name_at(path: str) -> str:
+    return path[:-3].removesuffix("/__init__").replace("/", ".")
 
 
 def _modules_in(packed: PackedArchive) -> dict[str, tuple[str, str, int]]:
@@ -42,10 +70,7 @@ def _modules_in(packed: PackedArchive) -> dict[str, tuple[str, str, int]]:
     with zipfile.ZipFile(io.BytesIO(packed.archive)) as opened:
         files = sorted((it.filename, it.CRC) for it in opened.infolist() if it.filename.endswith(".py"))
     top = str(packed.source) if packed.is_working_dir else os.path.dirname(str(packed.source))
-    modules = {
-        path[:-3].removesuffix("/__init__").replace("/", "."): (path, os.path.join(top, path), checksum)
-        for path, checksum in files
-    }
+    modules = {_name_at(path): (path, os.path.join(top, path), checksum) for path, checksum in files}
     return {name: module for name, module in modules.items() if name != "__main__"}  # The script travels by value.
 
 
@@ -110,9 +135,13 @@ class _Finder:
     def find_spec(self, name: str, path: Sequence[str] | None = None, _target: object = None, /) -> ModuleSpec | None:
         spec = PathFinder.find_spec(name, path)
         if spec and spec.origin and spec.origin in self._drivers_files:
-            raise RuntimeEnvSetupError(
-                f"The driver has imported {name} from {self._drivers_files[spec.origin]}, but the job's runtime_env "
-                "has sent another module of that name. Rename that, or have the driver import it. If they are meant to "
-                "differ, send it in the runtime_env of the task or the actor."
-            )
+            raise error_for(name, self._drivers_files[spec.origin])
         return spec
+
+
+def error_for(name: str, drivers_file: str) -> RuntimeEnvSetupError:
+    return RuntimeEnvSetupError(
+        f"The driver has imported {name} from {drivers_file}, but the job's runtime_env has sent another module of "
+        "that name. Rename that, or have the driver import it. If they are meant to differ, send it in the "
+        "runtime_env of the task or the actor."
+    )

@@ -10,6 +10,7 @@ is noticed when the class is next pickled.
 
 from __future__ import annotations
 
+import contextlib
 import enum
 import marshal
 import pickle
@@ -17,6 +18,7 @@ import threading
 import time
 import weakref
 import zlib
+from collections.abc import Iterator
 from types import FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType, SimpleNamespace
 from typing import Any, Literal, NamedTuple
 
@@ -46,20 +48,23 @@ Table = dict[str, dict[str, Change]]
 
 
 class _Watched:
-    def __init__(self, kind: type, before: _Watched | None = None) -> None:
-        """Looks only into the members that have been assigned since `before`."""
-        _native.watch_class(kind)
+    def __init__(self, kind: type) -> None:
+        # Each task may make a class of its own, and a submission cannot look at thousands.
+        if kind not in _of_tasks or kind in stamps:
+            _native.watch_class(kind)
         members = _members_of(kind)
         self.addresses = {name: id(it) for name, it in members.items()}
+        self.methods = {name for name, it in members.items() if _function_in(it)}
         # No other object can take their addresses. A closure is left out, since it would keep its class alive.
         self.kept = [it for it in members.values() if not getattr(_function_in(it), "__closure__", None)]
-        known = {name: it for name, it in before.contents.items() if before.has(name, self)} if before else {}
-        data = {name: it for name, it in members.items() if _function_in(it) is None}
-        self.contents: dict[str, object] = {name: known.get(name) or _fingerprint(it) for name, it in data.items()}
-        self.globals: list[object] = before.globals if before else _globals_of(members)
+        self.contents: dict[str, object] = {}
+        self.globals: list[object] | None = None
 
-    def has(self, name: str, other: _Watched) -> bool:
-        return self.addresses[name] == other.addresses.get(name)
+    def look_inside(self, kind: type) -> _Watched:
+        members = _members_of(kind)
+        self.contents = {name: _fingerprint(it) for name, it in members.items() if name not in self.methods}
+        self.globals = _globals_of(members)
+        return self
 
 
 _watched: weakref.WeakKeyDictionary[type, _Watched] = weakref.WeakKeyDictionary()
@@ -68,13 +73,15 @@ stamps: weakref.WeakKeyDictionary[type, dict[str, int]] = weakref.WeakKeyDiction
 _changes: weakref.WeakKeyDictionary[type, dict[str, Change]] = weakref.WeakKeyDictionary()
 # The changes that have a stamp, and have yet to be stored. Each says whether it is only in a method's globals.
 _unstored: weakref.WeakKeyDictionary[type, dict[str, bool]] = weakref.WeakKeyDictionary()
+# In a driver, the classes that tasks have made.
+_of_tasks: weakref.WeakSet[type] = weakref.WeakSet()
 _lock = threading.RLock()
 _last_stamp = 0
 
 
 def with_stamps(kind: type, reduced: Any) -> Any:
     """Takes the pickle of a class that travels by value, unless that is in a task's result."""
-    if len(reduced) < 3 or issubclass(kind, enum.Enum):
+    if len(reduced) < 3:
         return reduced
     _compare(kind, is_deep=True)
     if not (own := {name: it for name, it in stamps.get(kind, {}).items() if it > 0}):
@@ -86,9 +93,30 @@ def with_stamps(kind: type, reduced: Any) -> Any:
 def note_replaced(kind: type) -> None:
     """Call this when the class has been given another process's members, which are no change of this one's."""
     if kind in _watched or stamps.get(kind):
-        _watched[kind] = _Watched(kind)
+        _watched[kind] = _Watched(kind).look_inside(kind)
         if any([_changes.pop(kind, None), _unstored.pop(kind, None)]):
             _native.note_code_change()
+
+
+@contextlib.contextmanager
+def own_changes_kept(kind: type) -> Iterator[None]:
+    """Keeps what a driver has assigned to a class that a task has made, while that is given a copy's members."""
+    _of_tasks.add(kind)
+    if kind in _watched:
+        _compare(kind, is_deep=False)
+    members, names = dict(vars(kind)), _assigned(kind)
+    yield
+    for name in names:
+        if name in members:
+            setattr(kind, name, members[name])
+        elif name in vars(kind):
+            delattr(kind, name)
+    _watched[kind] = _Watched(kind)
+
+
+def _assigned(kind: type) -> set[str]:
+    stored = {name for name, it in _changes.get(kind, {}).items() if it.form != "globals"}
+    return stored | {name for name, is_in_globals in _unstored.get(kind, {}).items() if not is_in_globals}
 
 
 def changed_here(kind: type) -> set[str]:
@@ -116,16 +144,22 @@ def forget_all() -> None:
 def _compare(kind: type, *, is_deep: bool) -> None:
     global _last_stamp
     before = _watched.get(kind)
-    _watched[kind] = now = _Watched(kind, None if is_deep else before)
+    _watched[kind] = now = _Watched(kind).look_inside(kind) if is_deep else _Watched(kind)
     if before is None:
         return
     names = {name for name, _ in before.addresses.items() ^ now.addresses.items()}
-    names |= {name for name, _ in before.contents.items() ^ now.contents.items()}
+    if not is_deep:
+        now.contents, now.globals = (
+            {name: it for name, it in before.contents.items() if name not in names},
+            before.globals,
+        )
+    # A member that has not been looked into since it was assigned may have changed since it was stored.
+    known = dict.fromkeys(_assigned(kind)) | before.contents
+    names |= {name for name, it in now.contents.items() if known.get(name, it) != it}
     changed = dict.fromkeys(sorted(names), False)
-    if before.globals != now.globals:  # All the methods go together, since they share their globals.
-        assigned = {name for name, it in _changes.get(kind, {}).items() if it.form != "globals"}
-        assigned |= {name for name, is_in_globals in _unstored.get(kind, {}).items() if not is_in_globals}
-        changed = {name: name not in assigned for name in now.addresses if name not in now.contents} | changed
+    if before.globals not in (None, now.globals):  # All the methods go together, since they share their globals.
+        assigned = _assigned(kind)
+        changed = {name: name not in assigned for name in sorted(now.methods)} | changed
     if changed:
         _last_stamp = max(_last_stamp + 1, time.time_ns())
         stamps.setdefault(kind, {}).update(dict.fromkeys(changed, _last_stamp))
@@ -167,9 +201,12 @@ def _is_small(member: Any) -> bool:
 
 def _members_of(kind: type) -> dict[str, Any]:
     """Leaves out what Python and libraries keep there for themselves, and may fill in at any time."""
+    members = dict(vars(kind))
+    if issubclass(kind, enum.Enum):
+        members = {name: it for name, it in members.items() if name not in kind.__members__ and name[-1] != "_"}
     return {
         name: it
-        for name, it in dict(vars(kind)).items()
+        for name, it in members.items()
         if (_function_in(it) or not (name.startswith("__") or name == "_abc_impl"))
         and type(it) not in (MemberDescriptorType, GetSetDescriptorType)
     }

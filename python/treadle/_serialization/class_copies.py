@@ -18,7 +18,15 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from treadle import _native
-from treadle._serialization import class_history, class_hooks, class_updates, enums, missing_members, own_members
+from treadle._serialization import (
+    class_changes,
+    class_history,
+    class_hooks,
+    class_updates,
+    enums,
+    missing_members,
+    own_members,
+)
 from treadle._serialization.class_changes import STAMPS
 from treadle.exceptions import SerializationError
 
@@ -83,7 +91,11 @@ def _remove_strays(kind: type, members: dict[str, Any]) -> None:
 
 
 def _is_own(kind: type) -> bool:
-    return kind not in _copies and not (_native.is_connected() and _native.identity()["is_worker"])
+    return kind not in _copies and not _is_worker()
+
+
+def _is_worker() -> bool:
+    return _native.is_connected() and _native.identity()["is_worker"]
 
 
 @functools.wraps(_set_state := cloudpickle._class_setstate)
@@ -107,11 +119,10 @@ def _set_state_of_copy(kind: type, state: Any) -> Any:
             raise SerializationError(extras[missing_members.REFUSAL])
         own_members.set_aside(kind)
         stamps = extras.get(STAMPS, {})
-        newer = class_updates.newer_members(kind, stamps)
         if kind in _hooked:
             _remove_strays(kind, members)
-        cloudpickle._class_setstate(kind, state)
-        class_updates.correct(kind, members, stamps, newer)
+        with class_updates.corrected(kind, members, stamps) if _is_worker() else class_changes.own_changes_kept(kind):
+            cloudpickle._class_setstate(kind, state)
         _descendants.pop(kind, None)
         if class_hooks.DESCENDANTS in extras:
             _descendants[kind] = set(extras[class_hooks.DESCENDANTS].splitlines())

@@ -95,15 +95,13 @@ def note_swapped(kind: type) -> None:
     class_changes.note_replaced(kind)
 
 
-def newer_members(kind: type, sent_stamps: dict[str, int]) -> dict[str, Any]:
-    """Returns what the class has now, of the members that a copy with these stamps has out of date."""
-    own, members = stamps.get(kind, {}), vars(kind)
-    outdated = (name for name, it in _changes_of(kind).items() if it.stamp != sent_stamps.get(name))
-    return {name: members.get(name, _ABSENT) for name in outdated if own.get(name) == _changes_of(kind)[name].stamp}
-
-
-def correct(kind: type, members: dict[str, Any], sent_stamps: dict[str, int], newer: dict[str, Any]) -> None:
-    """Call this when the class has been given a copy's members. `newer` is what `newer_members` had returned."""
+@contextlib.contextmanager
+def corrected(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) -> Iterator[None]:
+    """The block gives the class a copy's members. This then replaces those that the copy has out of date."""
+    outdated = {name: it for name, it in _changes_of(kind).items() if it.stamp != sent_stamps.get(name)}
+    present = stamps.get(kind, {})
+    newer = {name: vars(kind).get(name, _ABSENT) for name, it in outdated.items() if present.get(name) == it.stamp}
+    yield
     if sent_stamps or kind in stamps:
         own = stamps.setdefault(kind, {})
         # A copy removes no member, not even one that was added for another task.
@@ -111,7 +109,6 @@ def correct(kind: type, members: dict[str, Any], sent_stamps: dict[str, int], ne
             _set(kind, name, _ABSENT, _UNCHANGED)
         own.update(dict.fromkeys(own, _UNCHANGED) | sent_stamps)
         _native.prepare_each_task()
-    outdated = {name: it for name, it in _changes_of(kind).items() if it.stamp != sent_stamps.get(name)}
     _apply(kind, outdated, newer, is_for_a_value=not _is_loading_function)
     class_changes.note_replaced(kind)
 

@@ -171,8 +171,10 @@ class _Subclasses:
         present: list[type] = type.__subclasses__(owner)
         places = {name: place for place, name in enumerate(self._names)}
         missing = places.keys() - {it.__name__ for it in present}
-        # `isinstance` asks an abstract class too, but only for the classes that are registered with its subclasses.
-        if missing and "__subclasses__" in sys._getframe(1).f_code.co_names:
+        # `isinstance` and `singledispatch` ask too, but only about a class that is here.
+        caller = sys._getframe(1)
+        is_pythons = str(caller.f_globals.get("__name__")).partition(".")[0] in sys.stdlib_module_names
+        if missing and "__subclasses__" in caller.f_code.co_names and not is_pythons:
             raise SerializationError(
                 f"{self._holder}.__subclasses__() lacks {', '.join(sorted(missing))}, which this process has not been "
                 "sent. Name the subclasses in a list that the task uses, or define them in a module."
