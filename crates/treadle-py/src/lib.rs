@@ -15,8 +15,8 @@
 //! | `values` | Encoding Python values as pieces, and decoding them |
 //! | `refs` | `ObjectRef` |
 //! | `session` | The owner and its link to the node, shared by all of the process's threads |
-//! | `cancellation`, `clock`, `hooks` | Interrupting a task; time and alarms; calling back into Python |
-//! | `convert`, `current_folder`, `interpreter`, `own_code`, `sync`, `threads` | Small helpers with no state of the session |
+//! | `cancellation`, `clock`, `hooks`, `own_code` | Interrupting a task; time and alarms; calling back into Python; noticing changed code |
+//! | `convert`, `current_folder`, `interpreter`, `sync`, `threads` | Small helpers with no state of the session |
 
 mod calls;
 mod cancellation;
