@@ -27,7 +27,9 @@ class Model:
         return len(self.weights)
 
 
-def test_a_spilled_object_that_is_larger_than_its_holders_free_memory_is_repaired():
+# With 57 weights the object would just fit, and leave the actor less than its margin.
+@pytest.mark.parametrize("weights", [57, 65])
+def test_a_spilled_object_that_is_larger_than_its_holders_free_memory_is_repaired(weights):
     value = random.Random(0).randbytes(MIB + 1) * 360
     with MemoryGroups() as groups, Fleet(object_store_memory="100MiB") as fleet:
         [first] = fleet.start()
@@ -40,12 +42,12 @@ def test_a_spilled_object_that_is_larger_than_its_holders_free_memory_is_repaire
             [spare] = fleet.start()
             eventually(lambda: len(treadle.nodes()) == 3 and not spare.metrics()["catching_up"])
             model = Model.remote()
-            for _ in range(65):
+            for _ in range(weights):
                 treadle.get(model.grow.remote())
             fleet.kill(first)
             eventually(lambda: spare.metrics()["store_spilled_bytes"] >= len(value), within_s=60)
             eventually(lambda: not small.metrics()["under_replicated_bytes"])
-            assert treadle.get(model.size.remote()) == 65
+            assert treadle.get(model.size.remote()) == weights
             fleet.kill(small)
             assert zlib.crc32(treadle.get(ref, timeout=60)) == zlib.crc32(value)
         assert not groups.kills_by_kernel()

@@ -20,6 +20,9 @@ use crate::protocol::time::Time;
 const MARGIN_BYTES: u64 = 32 << 20;
 /// The store spills while less than this is left, or less than a quarter of a small limit.
 const SPILL_BELOW_BYTES: u64 = 128 << 20;
+/// The node's own upkeep takes no more than this fraction of the memory at once, which is the workers' margin. Workers may
+/// have grown since the sample, and a load cannot be taken back, so a larger one could cost an actor its life.
+const UPKEEP_DIVISOR: u64 = 16;
 /// A node that has work is sampled more often than this. An older sample is too old to base a reservation on.
 const FRESH_FOR: Duration = Duration::from_secs(2);
 /// A request is refused when it has waited this long, unless the store is still spilling.
@@ -91,7 +94,12 @@ impl MemoryGauge {
 
     /// Returns whether the node's own upkeep may bring this many bytes into memory now. If not, the store makes room.
     pub fn has_room_for_upkeep(&mut self, now: Time, bytes: u64) -> bool {
-        bytes < RESERVE_FROM_BYTES || matches!(self.reserve(now, bytes, now), Room::Reserved(_))
+        bytes < RESERVE_FROM_BYTES
+            || !self.is_too_much_for_upkeep(bytes) && matches!(self.reserve(now, bytes, now), Room::Reserved(_))
+    }
+
+    fn is_too_much_for_upkeep(&self, bytes: u64) -> bool {
+        self.reading.as_ref().is_some_and(|it| bytes > it.limit / UPKEEP_DIVISOR)
     }
 
     pub fn reserve(&mut self, now: Time, bytes: u64, waiting_since: Time) -> Room {
@@ -123,9 +131,9 @@ impl MemoryGauge {
         self.reading.as_ref().map_or(0, |reading| reading.available)
     }
 
-    /// Whether the latest sample, however old, shows no room for this many bytes even once `spillable` have been freed.
+    /// Whether the latest sample, however old, shows no room for this much upkeep even once `spillable` have been freed.
     pub fn lacks(&self, bytes: u64, spillable: u64) -> bool {
-        self.available().saturating_add(spillable) < bytes + MARGIN_BYTES
+        self.is_too_much_for_upkeep(bytes) || self.available().saturating_add(spillable) < bytes + MARGIN_BYTES
     }
 
     pub fn is_nearly_full(&self) -> bool {
@@ -200,6 +208,13 @@ mod tests {
         assert!(matches!(gauge.reserve(later, 200 * MIB, Time(0)), Room::NotYet));
         gauge.set_store_spilling(false);
         assert!(matches!(gauge.reserve(later, 200 * MIB, Time(0)), Room::Refused));
+    }
+
+    #[test]
+    fn upkeep_takes_no_more_than_the_workers_margin_however_much_seems_free() {
+        let mut gauge = gauge_with(500 * MIB);
+        assert!(gauge.has_room_for_upkeep(Time(0), 32 * MIB) && !gauge.lacks(32 * MIB, 0));
+        assert!(!gauge.has_room_for_upkeep(Time(0), 33 * MIB) && gauge.lacks(33 * MIB, 0));
     }
 
     #[test]
