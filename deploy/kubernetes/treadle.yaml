@@ -38,7 +38,7 @@ spec:
       terminationGracePeriodSeconds: 31536000
       automountServiceAccountToken: false
       enableServiceLinks: false
-      securityContext: {runAsNonRoot: true, runAsUser: 1000, fsGroup: 1000}
+      securityContext: {runAsNonRoot: true, runAsUser: 1000, fsGroup: 1000, fsGroupChangePolicy: OnRootMismatch}
       # Two pods on one machine would look like two machines, and so might hold both copies of an object.
       affinity:
         podAntiAffinity:

@@ -8,6 +8,8 @@
 #
 #SBATCH --job-name=treadle
 #SBATCH --ntasks-per-node=1
+# This asks for all of each machine's memory. Give sbatch --mem to ask for less, and the stores shrink to match.
+#SBATCH --mem=0
 #SBATCH --no-kill
 set -euo pipefail
 

@@ -8,6 +8,7 @@
 #
 #SBATCH --nodes=1
 #SBATCH --cpus-per-task=2
+#SBATCH --mem-per-cpu=4G
 #SBATCH --output=%x.log
 # Slurm gives this much notice before the job's time limit, and the node has left by then.
 #SBATCH --signal=B:TERM@120

@@ -10,7 +10,7 @@ import pytest
 
 import treadle
 from support import GIB, KIB, MIB, eventually, metrics
-from support.needs import cannot_run
+from support.needs import need
 from support.processes import has_few_spare_stacks
 from support.tasks import echo, on
 from treadle.exceptions import ObjectStoreFullError, OutOfDiskError
@@ -62,6 +62,7 @@ def test_an_object_larger_than_the_store_still_works(cluster):
 
 
 @pytest.mark.timeout(300)
+@pytest.mark.disruptive
 def test_an_object_of_over_four_gibibytes_crosses_nodes(cluster):
     @treadle.remote
     def make():
@@ -139,10 +140,11 @@ class TestFromInside:
 
 
 @pytest.fixture
-def small_disk(home):
-    mount = subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m,mode=700", "none", home], capture_output=True)
-    if mount.returncode:
-        cannot_run("mounting a small file system needs root")
+def small_disk(home, tmp_path):
+    need(disk=True)
+    subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-O", "^has_journal", tmp_path / "image", "48m"], check=True)
+    subprocess.run(["mount", "-o", "loop", tmp_path / "image", home], check=True)
+    (home / "lost+found").rmdir()
     yield
     subprocess.run(["umount", "--lazy", home], check=True)
 

@@ -38,7 +38,7 @@ StateSaveLocation={folder}
 SlurmctldPidFile={folder}/controller.pid
 SlurmdSpoolDir={folder}/%n
 SlurmdPidFile={folder}/%n.pid
-NodeName=m[1-3] NodeHostname=localhost Port=[7001-7003] CPUs=2
+NodeName=m[1-3] NodeHostname=localhost Port=[7001-7003] CPUs=2 RealMemory=8192
 PartitionName=all Nodes=ALL Default=YES
 """
 # Slurm runs in its own network, host name and pid namespaces, so nobody can reach it, and nothing outlives the script.

@@ -70,6 +70,17 @@ pub fn room_for_unwritten_pages() -> u64 {
     limits(Path::new("/")).iter().map(room).fold(u64::MAX, u64::min)
 }
 
+/// Whether the files in this folder take memory, which the kernel cannot reclaim as it does its cache.
+pub fn is_in_memory(folder: &Path) -> bool {
+    const TMPFS_AND_RAMFS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+    rustix::fs::statfs(folder).is_ok_and(|it| TMPFS_AND_RAMFS.contains(&(it.f_type as u32)))
+}
+
+/// Returns how many more bytes such files may take. They leave half of every limit for everything else.
+pub fn room_for_files_in_memory() -> u64 {
+    limits(Path::new("/")).iter().map(|it| it.available.saturating_sub(it.size / 2)).fold(u64::MAX, u64::min)
+}
+
 /// Returns how many processes the kernel has killed for lack of memory in this process's control group, or else on the
 /// whole machine.
 pub fn kills_by_kernel() -> u64 {

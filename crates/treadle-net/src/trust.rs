@@ -71,7 +71,7 @@ fn name_writers(file: &Metadata) -> Option<String> {
     Some(format!("{owner}:{} {}", group.gid, group.name))
 }
 
-pub(crate) fn user_id() -> u32 {
+pub fn user_id() -> u32 {
     rustix::process::geteuid().as_raw()
 }
 

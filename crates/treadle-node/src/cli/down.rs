@@ -14,7 +14,7 @@ use treadle_node::processes::{self, Process};
 
 use super::cluster::{Directory, TIMEOUT_FOR_EACH_NODE, in_parallel};
 use super::folder::{self, Folder};
-use super::{Error, count_nodes, say, text};
+use super::{Error, count_nodes, say, spill_folder, text};
 
 const TIME_TO_LEAVE: Duration = Duration::from_secs(5);
 const TIME_TO_DIE: Duration = Duration::from_secs(30);
@@ -94,6 +94,7 @@ pub fn sweep(home: &Home, chosen: impl Fn(&Entry) -> bool, mut folders: Vec<Path
     clear(home, folders)?;
     // Dropping a claimed folder removes the node's files.
     stale.iter().flat_map(|entry| &entry.spill_folders).for_each(|path| drop(Folder::claim_spills(home, path)));
+    spill_folder::sweep();
     Ok(stale.iter().try_for_each(|entry| home.forget(entry))?)
 }
 

@@ -1,7 +1,9 @@
-//! Finds this machine's CPUs, GPUs and address, within the limits of any container that the process runs in.
+//! Finds this machine's CPUs, memory, GPUs and address, within the limits of any container that the process runs in.
 
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket};
+
+use treadle_net::memory_limits;
 
 const GPUS_FOLDER: &str = "/proc/driver/nvidia/gpus";
 
@@ -9,8 +11,29 @@ pub fn cpus() -> u32 {
     treadle_net::cores() as u32
 }
 
+/// By default Slurm does not enforce what it has allotted, and gives the rest of the machine to other jobs.
+pub fn memory() -> u64 {
+    let number = |name| std::env::var(name).ok()?.parse::<u64>().ok().filter(|&it| it > 0);
+    let for_cpus = || number("SLURM_MEM_PER_CPU")?.checked_mul(number("SLURM_CPUS_ON_NODE")?);
+    let allotted_mib = number("SLURM_MEM_PER_NODE").or_else(for_cpus).unwrap_or(u64::MAX);
+    memory_limits::tightest().min(allotted_mib.saturating_mul(1 << 20))
+}
+
+/// Returns the driver's description of each GPU that this process may open. A container sees those of its whole host.
+fn usable_gpus() -> Vec<String> {
+    let mut folders = Vec::from_iter(fs::read_dir(GPUS_FOLDER).into_iter().flatten().flatten().map(|it| it.path()));
+    folders.sort();
+    let opens = |minor: &str| fs::File::options().read(true).write(true).open(format!("/dev/nvidia{minor}")).is_ok();
+    let descriptions = folders.iter().filter_map(|folder| fs::read_to_string(folder.join("information")).ok());
+    descriptions.filter(|it| field(it, "Device Minor:").is_some_and(opens)).collect()
+}
+
+fn field<'d>(description: &'d str, name: &str) -> Option<&'d str> {
+    description.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
+}
+
 pub fn gpus() -> u32 {
-    let installed = fs::read_dir(GPUS_FOLDER).map_or(0, Iterator::count);
+    let installed = usable_gpus().len();
     std::env::var("CUDA_VISIBLE_DEVICES").map_or(installed, |list| count_visible(&list, installed)) as u32
 }
 
@@ -29,9 +52,7 @@ fn count_visible(list: &str, installed: usize) -> usize {
 
 /// Returns the model of one of the machine's NVIDIA GPUs, by the name that the option `accelerator_type` uses for it.
 pub fn gpu_model() -> Option<String> {
-    let folder = fs::read_dir(GPUS_FOLDER).ok()?.flatten().map(|entry| entry.path()).min()?;
-    let information = fs::read_to_string(folder.join("information")).ok()?;
-    model_of_product(information.lines().find_map(|line| line.strip_prefix("Model:"))?)
+    model_of_product(field(usable_gpus().first()?, "Model:")?)
 }
 
 /// The model is the words after the brand, up to the first that has a digit. The form factor and memory size follow it.

@@ -22,6 +22,7 @@ mod profile;
 mod runs;
 mod scale;
 mod search_paths;
+mod spill_folder;
 mod status;
 mod stop_signals;
 mod submit;

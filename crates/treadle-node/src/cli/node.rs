@@ -17,7 +17,7 @@ use super::folder::{self, Folder};
 use super::launcher_socket::LauncherSocket;
 use super::logging::{self, ForegroundOutput, Logging};
 use super::options::NodeOptions;
-use super::{Error, history_folder, say_meanwhile, search_paths};
+use super::{Error, history_folder, say_meanwhile, search_paths, spill_folder};
 
 #[derive(Debug, clap::Args)]
 pub struct Node {
@@ -86,7 +86,7 @@ impl Node {
         }
         let mut folder = Folder::create(&home, self.dir.first().map(PathBuf::as_path))?;
         let further = self.dir.iter().skip(1).filter_map(|path| Folder::for_spills(&home, path).transpose());
-        let further: Vec<Folder> = further.collect::<Result<_, _>>()?;
+        let mut further: Vec<Folder> = further.collect::<Result<_, _>>()?;
         let spill_folders = Vec::from_iter(further.iter().map(|it| it.path().to_owned()));
         if !self.dir.is_empty() {
             forget_predecessors(&home, folder.path())?;
@@ -105,6 +105,10 @@ impl Node {
         let key_file = key_folder.as_ref().unwrap_or(&folder).path().join(folder::KEY);
         let mut config = self.config(&home, folder.path(), key_file)?;
         config.spill.extend(spill_folders.iter().map(|it| it.join(folder::SPILL)));
+        if let Some(on_disk) = self.dir.is_empty().then(|| spill_folder::instead_of(folder.path())).flatten() {
+            config.spill = vec![on_disk.path().join(folder::SPILL)];
+            further.push(on_disk);
+        }
         let daemon = Daemon::start(config.clone())?;
         folder.note_node_started();
         let entry = Entry {

@@ -8,7 +8,6 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use treadle_core::protocol::labels::{ACCELERATOR_TYPE_LABEL, Labels, ZONE_LABEL, check_label};
 use treadle_core::protocol::resources::{CPU, GPU, MEMORY, Resources};
-use treadle_net::memory_limits;
 use treadle_net::{ClusterKey, discovery};
 
 use super::scale::{MACHINE_LABEL, MACHINE_VARIABLE};
@@ -121,7 +120,7 @@ impl NodeOptions {
         let named = self.resources.iter().flatten().map(|(name, &amount)| (name.as_str(), amount));
         let accelerator = self.gpu_model().map(|model| format!("accelerator_type:{model}"));
         let named = accelerator.iter().map(|name| (name.as_str(), 1.0)).chain(named);
-        let share_of_machine = memory_limits::tightest() / u64::from(self.nodes_on_machine);
+        let share_of_machine = machine::memory() / u64::from(self.nodes_on_machine);
         let memory = self.memory.unwrap_or_else(|| share_of_machine.saturating_sub(self.store_bytes()));
         Resources::from_amounts(named.chain([(CPU, cpus), (GPU, gpus), (MEMORY, memory as f64)]))
     }
@@ -211,7 +210,7 @@ fn byte_size(text: &str) -> Result<u64, String> {
 }
 
 fn default_store(nodes: u16) -> u64 {
-    (memory_limits::tightest() / 100 * STORE_PERCENT / u64::from(nodes)).max(SMALLEST_STORE.as_u64())
+    (machine::memory() / 100 * STORE_PERCENT / u64::from(nodes)).max(SMALLEST_STORE.as_u64())
 }
 
 pub fn amount(text: &str) -> Result<f64, String> {
@@ -235,9 +234,7 @@ pub fn amounts(text: &str) -> Result<Amounts, String> {
 
 fn memory_bytes(text: &str) -> Result<u64, String> {
     let bytes = match text.strip_suffix('%') {
-        Some(percent) => {
-            amount(percent).ok().map(|percent| (memory_limits::tightest() as f64 * percent / 100.0) as u64)
-        }
+        Some(percent) => amount(percent).ok().map(|percent| (machine::memory() as f64 * percent / 100.0) as u64),
         None => text.parse().ok().map(|size: ByteSize| size.as_u64()),
     };
     let bytes = bytes.filter(|&bytes| bytes >= SMALLEST_STORE.as_u64());
@@ -272,7 +269,7 @@ mod tests {
     fn a_store_is_a_size_or_a_share() {
         assert_eq!(memory_bytes("2GiB"), Ok(2 << 30));
         assert_eq!(memory_bytes("78643200"), Ok(75 << 20));
-        assert_eq!(memory_bytes("100%"), Ok(memory_limits::tightest()));
+        assert_eq!(memory_bytes("100%"), Ok(machine::memory()));
         assert!(memory_bytes("12").is_err() && memory_bytes("plenty").is_err());
     }
 }

@@ -71,7 +71,8 @@ pub fn write<'p>(
     }
     writer.pad_to(writer.offset + writer.queued.next_multiple_of(BLOCK_BYTES) as u64)?;
     writer.flush()?;
-    writer.write_back.finish(&writer.buffered)?;
+    // The direct descriptor is still open, so an error cannot go to its close instead.
+    writer.write_back.close(writer.buffered)?;
     Ok(writer.direct.is_some())
 }
 

@@ -119,7 +119,7 @@ fn write(path: &Path, extents: &[Extent], loader: &Loader) -> Result<(), IoError
         out.write_all(&bytes).and_then(|()| write_back.wrote(out.get_ref(), bytes.len())).map_err(failed_write)?;
         (loader.on_progress)();
     }
-    out.flush().and_then(|()| write_back.finish(out.get_ref())).map_err(failed_write)
+    out.into_inner().map_err(io::Error::from).and_then(|file| write_back.close(file)).map_err(failed_write)
 }
 
 /// Neighbours in a file are loaded together, and a replica that is too large for that is read a block at a time.

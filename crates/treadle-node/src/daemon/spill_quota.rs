@@ -13,12 +13,15 @@ use std::time::{Duration, Instant};
 
 use treadle_core::node::{FileId, IoError};
 use treadle_core::{Map, Set};
+use treadle_net::memory_limits;
 
 /// The reserve is this fraction of the disk, up to a size. A large disk that others have nearly filled is still usable.
 const RESERVE_ONE_IN: u64 = 10;
 const LARGEST_RESERVE_BYTES: u64 = 2 << 30;
 /// Nor is it more than this fraction of the most room that the node has seen, so a disk that was nearly full still takes spills.
 const ROOM_RESERVED_ONE_IN: u64 = 4;
+/// By default Kubernetes evicts a pod once less than 15% of its disk is free, or 10% if images have a disk of their own.
+const RESERVE_IN_A_POD_PERCENT: u64 = 16;
 /// The store gives up on a read soon after this, and reads wait for the answer.
 const ANSWERS_WITHIN: Duration = Duration::from_secs(2);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
@@ -34,6 +37,8 @@ struct SpillDisk {
     /// The device that had the folder when the node started.
     device: Option<u64>,
     most_free_bytes: AtomicU64,
+    is_in_memory: bool,
+    is_in_pod: bool,
     /// What is being written, which the file system may still count as free.
     unwritten: AtomicU64,
     reads: AtomicU8,
@@ -73,6 +78,8 @@ impl SpillQuota {
             folder: folder.clone(),
             device: space_of(folder).map(|space| space.device),
             most_free_bytes: space_of(folder).map_or(0, |space| space.free).into(),
+            is_in_memory: memory_limits::is_in_memory(folder),
+            is_in_pod: std::env::var_os("KUBERNETES_SERVICE_HOST").is_some(),
             unwritten: 0.into(),
             reads: (Reads::Work as u8).into(),
             overdue: Mutex::default(),
@@ -239,13 +246,21 @@ impl SpillDisk {
     /// Returns what is free beyond the reserve.
     fn room(&self, &Space { size, free, .. }: &Space) -> u64 {
         let most_free = self.most_free_bytes.fetch_max(free, Ordering::Relaxed).max(free);
-        free.saturating_sub((size / RESERVE_ONE_IN).min(LARGEST_RESERVE_BYTES).min(most_free / ROOM_RESERVED_ONE_IN))
+        let reserve = (size / RESERVE_ONE_IN).min(LARGEST_RESERVE_BYTES).min(most_free / ROOM_RESERVED_ONE_IN);
+        if self.is_in_memory {
+            free.saturating_sub(reserve).min(memory_limits::room_for_files_in_memory())
+        } else {
+            free.saturating_sub(if self.is_in_pod { size / 100 * RESERVE_IN_A_POD_PERCENT } else { reserve })
+        }
     }
 }
 
 fn space_of(folder: &Path) -> Option<Space> {
-    let disk = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0)?;
-    let device = folder.metadata().ok()?.dev();
+    let (disk, device) = (rustix::fs::statvfs(folder).ok()?, folder.metadata().ok()?.dev());
+    if disk.f_blocks == 0 {
+        // A ramfs, or a tmpfs with no size, is bounded only by the memory.
+        return memory_limits::is_in_memory(folder).then_some(Space { device, size: u64::MAX, free: u64::MAX });
+    }
     Some(Space { device, size: disk.f_blocks * disk.f_frsize, free: disk.f_bavail * disk.f_frsize })
 }
 

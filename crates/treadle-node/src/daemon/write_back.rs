@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, IntoRawFd};
 
 use treadle_net::memory_limits;
 
@@ -24,11 +24,18 @@ impl WriteBack {
 
     pub fn wrote(&mut self, file: &File, bytes: usize) -> io::Result<()> {
         self.unwritten_bytes += bytes as u64;
-        if self.unwritten_bytes >= STEP_BYTES { self.finish(file) } else { Ok(()) }
+        if self.unwritten_bytes >= STEP_BYTES { self.wait(file) } else { Ok(()) }
+    }
+
+    /// NFS may report a full disk or quota only as the file is closed, and dropping a [`File`] ignores that.
+    pub fn close(mut self, file: File) -> io::Result<()> {
+        self.wait(&file)?;
+        // SAFETY: the descriptor is open, and nothing else owns it.
+        if unsafe { libc::close(file.into_raw_fd()) } == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 
     /// Waits for the disk, unless there was room for the whole file. Unlike `fdatasync`, this waits for no other file's data.
-    pub fn finish(&mut self, file: &File) -> io::Result<()> {
+    fn wait(&mut self, file: &File) -> io::Result<()> {
         self.unwritten_bytes = 0;
         let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
         // SAFETY: the descriptor is open, and the call touches none of this process's memory.
