@@ -127,6 +127,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [store-memory](store-memory.md) | Buffers come from a pool of small pages. | Fresh huge pages fill at 0.45 GiB/s, against 2.7 GiB/s. |
 | [shared-memory-files](shared-memory-files.md) | Large values live in memory files, which are reused. | 4,040 MiB/s, against 2,380 MiB/s. |
 | [shared-memory-arena](shared-memory-arena.md) | Small values reach workers through reused shared memory. | The kernel takes 8.3 core-seconds of a job, against 21.3. |
+| [spill-folders](spill-folders.md) | A node spills to a disk, and files in memory count as memory. | On a tmpfs the kernel killed the node in five runs of five. |
 | [spilling](spilling.md) | A store spills from 80% full, and delays its acknowledgements. | No rival was built. 6 GiB passed through 2 GiB of stores in 9.6 s. |
 | [merged-runs](merged-runs.md) | Spilled stripes are merged by index, and read in bands. | A shuffle reads its data about once, in reads of hundreds of KiB. |
 | [spills-without-copies](spills-without-copies.md) | Backups go to the disk as they lie, and readers get slices of their bands. | The I/O threads use 43% less CPU. |
@@ -200,6 +201,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [strict-simulator](strict-simulator.md) | The simulator judges an error by what really happened. | The old core fails 618 of 5,000 seeds, and the new one 3. |
 | [strict-check](strict-check.md) | The black-box check allows only the promised exceptions. | One loose excuse had been used 468 times in a run that passed. |
 | [unlisted-excuses](unlisted-excuses.md) | Every excuse that the promises do not list is removed. | Six of them had hidden bugs. |
+| [lanes](lanes.md) | Each test has cores, memory and namespaces of its own, and CI's phases run in turn. | Four full runs in a row had failed side by side. |
 | [ci-side-by-side](ci-side-by-side.md) | CI's stages share the machine under one lock, and cost is checked by counts. | The Python tests passed with 28 at once, in 6.6 minutes. |
 
 ## The code

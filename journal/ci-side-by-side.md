@@ -1,5 +1,7 @@
 # Run CI's stages side by side, and check counts instead of times
 
+> [lanes.md](lanes.md) replaced the lock. The counts remain.
+
 ## The problem
 
 CI took 28 minutes, so nobody ran it between the steps of a redesign. And the pandas job had nearly doubled with every test green, because

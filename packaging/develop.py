@@ -1,8 +1,9 @@
 """Points the virtual environment that runs this at the checkout, without building anything: `make build` does that.
 
-The arguments name the extras to install. The default is `dev`.
+The packages have the versions in the file of `locks` that is named after the environment, if it has one.
 """
 
+import argparse
 import itertools
 import shlex
 import subprocess
@@ -15,10 +16,17 @@ ROOT = Path(__file__).resolve().parent.parent
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("extras", nargs="*", default=["dev"], help="the project's extras to install")
+    parser.add_argument("--also", nargs="*", default=[], help="further packages")
+    options = parser.parse_args()
+
     project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
-    extras = [project["optional-dependencies"][extra] for extra in sys.argv[1:] or ["dev"]]
-    requirements = itertools.chain(project["dependencies"], *extras)
-    subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", *requirements], check=True)
+    extras = [project["optional-dependencies"][extra] for extra in options.extras]
+    requirements = itertools.chain(project["dependencies"], *extras, options.also)
+    locks = ROOT.glob(f"packaging/locks/{Path(sys.prefix).name.lstrip('.')}.txt")
+    constraints = [f"--constraint={lock}" for lock in locks]
+    subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", *constraints, *requirements], check=True)
 
     Path(sysconfig.get_path("purelib"), "treadle.pth").write_text(f"{ROOT / 'python'}\n")
 

@@ -133,8 +133,18 @@ class Fleet:
             self._cleanup = stack.pop_all()
         return self
 
-    def __exit__(self, *exception: object) -> None:
+    def __exit__(self, failure: type[BaseException] | None, *details: object) -> None:
+        if failure and issubclass(failure, Exception):
+            self._print_logs()
         self._cleanup.close()
+
+    def _print_logs(self) -> None:
+        for disk in self._disks:
+            disk.resume()
+        for node in self.members:
+            with contextlib.suppress(OSError):
+                lines = (node.folder / "node.log").read_text(errors="replace").splitlines()
+                print(f"The log of {node} ends:", *lines[-30:], sep="\n")
 
     def start(self, count: int = 1, **options: Any) -> list[Member]:
         """Adds nodes, and returns once each of them lists the others."""

@@ -6,7 +6,7 @@ import pytest
 
 from support import reproducers
 
-pytestmark = reproducers.MARKS
+pytestmark = [*reproducers.MARKS, pytest.mark.fixed_issue]
 
 SCRIPTS = sorted(set(Path(__file__).parent.rglob("*.py")) - {Path(__file__)})
 

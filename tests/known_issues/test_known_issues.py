@@ -9,7 +9,7 @@ import pytest
 
 from support import OPEN_BUGS_MAY_PASS, reproducers
 
-pytestmark = reproducers.MARKS
+pytestmark = [*reproducers.MARKS, pytest.mark.known_issue]
 
 
 def cases():

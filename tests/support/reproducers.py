@@ -4,7 +4,7 @@ A script prints `BUG:` and exits with 1, or prints `ok:` and exits with 0. With 
 and passes. A run that ends in any other way has shown nothing. A script may begin with these lines:
 
     # also: FLAG          It is run a second time, with this flag.
-    # needs: REQUIREMENT  It is run with this release of a package.
+    # needs: REQUIREMENT  It is run with this package, which the Makefile installs in `.venv-needs`.
     # venv: FOLDER        It is run in this environment of the checkout, which the Makefile builds.
     # shows: sometimes    The bug depends on a race, so a run that passes is no surprise.
 
@@ -28,7 +28,6 @@ LIMIT_S = 420
 TESTS = Path(__file__).parents[1]
 MARKS = [
     pytest.mark.treadle_only("these are Treadle's bugs"),
-    pytest.mark.known_issue,
     pytest.mark.timeout(LIMIT_S + 300),
 ]
 
@@ -49,17 +48,16 @@ def cases_of(script: Path, *marks: pytest.MarkDecorator) -> Iterator[object]:
 def run(script: Path, flags: list[str]) -> None:
     need(networked=True)
     python = next((TESTS.parent / venv / "bin/python" for venv in declared(script, "venv")), Path(sys.executable))
+    packages = [TESTS.parent / ".venv-needs" / requirement for requirement in declared(script, "needs")]
+    assert all(map(Path.exists, packages)), "run `make --always-make .venv-needs/installed`"
     with (
         tempfile.TemporaryDirectory(dir="/tmp", ignore_cleanup_errors=True) as home,
-        tempfile.TemporaryDirectory() as packages,
         tempfile.TemporaryFile("w+", errors="replace") as output,
     ):
-        if requirements := declared(script, "needs"):
-            subprocess.run([python, "-m", "pip", "install", "-q", "--target", packages, *requirements], check=True)
         paths = {
             "TREADLE_HOME": home,
             "PATH": os.pathsep.join([str(python.parent), os.environ["PATH"]]),
-            "PYTHONPATH": os.pathsep.join(map(str, [packages, TESTS, TESTS.parent])),
+            "PYTHONPATH": os.pathsep.join(map(str, [*packages, TESTS, TESTS.parent])),
         }
         status = subprocess.call(
             [*ISOLATED, python, script, *flags],
