@@ -22,8 +22,7 @@ from treadle._serialization.tables import polars_reader, polars_survives_arrow
 from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.captured_refs import refs_inside, take_class_copies
-from treadle._worker.left_processes import left_processes, left_processes_beside_others
-from treadle._worker.left_threads import left_by_call, left_threads
+from treadle._worker.left_work import left_work, log_files
 from treadle._worker.process import encode_error
 from treadle._worker.thread_pools import call_of_thread, follow_thread_pools, follow_threads
 
@@ -48,10 +47,8 @@ __all__ = [
     "iterate_asynchronously",
     "join_polars",
     "join_pyarrow",
-    "left_by_call",
-    "left_processes",
-    "left_processes_beside_others",
-    "left_threads",
+    "left_work",
+    "log_files",
     "lost_error",
     "pickle_parts",
     "polars_reader",

@@ -20,6 +20,11 @@ def soft_limit(pid: int, resource: int) -> int:
     return int(limits[0])
 
 
+def exit_in_the_end_with(status: int) -> None:
+    """Replaces the status of a process that is exiting. Unlike `os._exit`, this lets it finish all its clean-up."""
+    _LIBRARY["__cxa_atexit"](_LIBRARY.exit, ctypes.c_void_p(status), None)
+
+
 def _checked(result: int) -> int:
     if result < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))

@@ -131,20 +131,18 @@ class Hooks(Protocol):
     def describe_value(self, value: object, refs: list[ObjectRef[Any]], /) -> bytes | None:
         """Returns 16 bytes that stand for an argument in each life of a named run, or `None` if nothing can."""
 
-    def left_processes(self, has_finished: bool, /) -> list[tuple[int, str]]:
-        """The ids and names of the processes that finished tasks have left.
+    def left_work(
+        self, has_descendants: bool, is_alone: bool, excuses: bool, may_wait: bool, /
+    ) -> tuple[str | None, bool, bool]:
+        """Names what is at work in this worker. Also says whether it has descendants, and whether it has anything that
+        could begin work by itself.
 
-        Those that are new belong to the task that has just finished, or was cut short.
+        `is_alone` says that no task is running but one that has just ended. With `excuses`, that was cut short, and
+        what is at work now never counts. With `may_wait`, a thread that is about to end is given a moment.
         """
 
-    def left_processes_beside_others(self, call: str, began: float, may_have_orphans: bool, /) -> list[tuple[int, str]]:
-        """The same, as a call finishes while others run. Only what that call may have started is added."""
-
-    def left_threads(self, has_finished: bool | None, /) -> list[tuple[int, str]]:
-        """The ids and names of the threads that finished functions have left. `None` means that no task has ended."""
-
-    def left_by_call(self, call: str, has_finished: bool, /) -> list[tuple[int, str]]:
-        """The same, as an actor's call ends. Only what that call has given to executors is added."""
+    def log_files(self) -> list[tuple[int, int]]:
+        """The device and the inode of each file that a handler of `logging` has open."""
 
     def follow_threads(self) -> None:
         """Makes threads know the call that they work for. This is called before each call that may be retried."""
@@ -179,10 +177,11 @@ def flush() -> None:
     With no session it does nothing.
     """
 
-def await_ended_actors() -> str | None:
-    """Waits while actors that have ended in good order wind down, and has workers report their unread errors.
+def await_endings(is_submitted: bool) -> tuple[str | None, str | None]:
+    """Waits while ended actors, and workers with anything left, end as programs do, and report their unread errors.
 
-    Returns what became of the job's first last call that did not succeed. With no session it does nothing.
+    Returns what became of the job's first last call that did not succeed, and the first output that was cut short.
+    With no session it does nothing.
     """
 
 def disconnect(
@@ -779,8 +778,10 @@ def serve(
     on_cancel: Callable[[str], object],
     install_packages: Callable[[bytes], bytes | None],
     run_hook: Callable[[], object],
-) -> None:
+) -> bool:
     """Runs a worker's main loop, on its main thread. When this returns, the worker should `disconnect` and exit.
+
+    It returns whether the reason is that the job is ending.
 
     `dispatch` is called with a task, and may do one of three things:
 
@@ -796,17 +797,11 @@ def serve(
     that environment's packages. It returns `None`, or an error that is encoded as `encode_error` would encode it.
     """
 
-def note_submitted_job() -> None:
-    """Has this worker look for what is left running after every task, however brief."""
-
 def watch_mapped_files(copies: str) -> None:
     """Shows the node, ahead of each result, the files in this folder that were written through mappings."""
 
-def note_work_of_call() -> None:
-    """Says that this worker's actor uses an executor, so that `Hooks.left_by_call` is asked from now on."""
-
-def announce_left_threads() -> None:
-    """Tells the node which of the threads that this worker's tasks had left are still running."""
+def declare_last_debts() -> None:
+    """Tells the driver what this worker's program has left at its end."""
 
 def announce_hook() -> None:
     """Says that this worker's actor has a `__ray_shutdown__`."""

@@ -327,6 +327,10 @@ class JobStoppedError(RaySystemError):
     """Someone ended this job with `treadle stop`."""
 
 
+class OutputCutShortError(RayError):
+    """`shutdown` had to kill an actor with no handle left, which was still writing a file."""
+
+
 class RuntimeEnvSetupError(RayError):
     """A `runtime_env` could not be packed, its packages could not be installed, or a worker could not apply it."""
 

@@ -1,4 +1,4 @@
-"""A submitted job fails if a process that a finished task has left is killed, whenever and by whomever."""
+"""A submitted job fails if work that a finished task has left is killed, whenever and by whomever."""
 
 import pytest
 
@@ -131,20 +131,17 @@ treadle.get(far(start).remote())
     check(program, 75)
 
 
-def test_a_pool_is_judged_again_only_when_it_has_started_a_process(check):
+def test_a_pool_excuses_only_its_own_processes(check):
     program = """
 class Scorer:
     def __init__(self):
-        self.pool, self.opened = multiprocessing.get_context("fork").Pool(2), []
-        sys.addaudithook(lambda event, details: event == "open" and self.opened.append(str(details[0])))
+        self.pool = multiprocessing.get_context("fork").Pool(2)
     def run(self, script):
         self.pool.apply(os.system, [script])
-        return sum(path.endswith(f"/{it.pid}/maps") for path in self.opened for it in self.pool._pool)
 actor = far(Scorer).remote()
-counts = [treadle.get(actor.run.remote("true")) for _ in range(10)]
-if 0 < counts[0] == counts[-1]:
-    treadle.get(actor.run.remote("sleep 600 &"))
-    crash()
+treadle.get([actor.run.remote("true") for _ in range(10)])
+treadle.get(actor.run.remote("sleep 600 &"))
+crash()
 """
     check(program, 75)
 
@@ -270,9 +267,10 @@ close = lambda: run(lambda it: (it.server.kill(), it.server.wait()))
 
 @pytest.mark.parametrize("ending", ["crash()", "pass"])
 @pytest.mark.parametrize("hook", ["terminate", "wait"])
-def test_an_exit_hook_excuses_no_process(hook, ending, check):
+def test_an_exit_hook_excuses_a_process_only_by_ending_it(hook, ending, check):
     start = f"lambda: bool(atexit.register(subprocess.Popen(['sleep', '600']).{hook}))"
-    check(f"import atexit; treadle.get(far({start}).remote()); {ending}", 75)
+    status = 0 if (hook, ending) == ("terminate", "pass") else 75
+    check(f"import atexit; treadle.get(far({start}).remote()); {ending}", status)
 
 
 def test_the_file_of_a_left_thread_counts_once_that_has_ended(tmp_path):
@@ -323,9 +321,10 @@ GIVE = "it = make(False); treadle.get(it.give.remote())"
 def test_work_that_an_actors_call_leaves_in_an_executor_counts_until_it_is_done(kind, host, check):
     program = HANDING_ON + SHIPPER.format(kind=kind, **HOSTS[host])
     check(program + GIVE, 75)
-    check(program + "it = make(True); treadle.get(it.__ray_ready__.remote())", 75)
+    check(program + "it = make(True); treadle.get(it.__ray_ready__.remote()); treadle.kill(it)", 75)
     other_call = "" if host == "plain" else "treadle.get(it.__ray_ready__.remote())"
-    check(program + f"it = make(False); ref = it.serve.remote(True); wait_for('began'); {other_call}", 0)
+    serve = f"it = make(False); ref = it.serve.remote(True); wait_for('began'); {other_call}"
+    check(program + serve, 75 if other_call else 0)
     check(program + f"{GIVE}; touch('go'); treadle.get(it.finish.remote()); os.remove(f'{{folder}}/go')", 0)
     check(program + f"{GIVE}; crash()", 75)
 
@@ -345,32 +344,87 @@ del it
     check(HANDING_ON + program, 0)
 
 
-def test_an_actor_may_poll_through_an_executor(check):
-    program = """
+@pytest.mark.parametrize(("poll", "status"), [("lambda: time.sleep(0.2)", 0), ("forever", 75)])
+def test_an_actor_may_poll_through_an_executor_if_python_could_exit(poll, status, check):
+    program = f"""
 import asyncio, contextlib
+async def poll():
+    while True:
+        await asyncio.to_thread({poll})
 class Poller:
     async def start(self):
-        self.task = asyncio.create_task(asyncio.to_thread(forever))
-        threading.Thread(target=lambda: asyncio.run(asyncio.to_thread(forever)), daemon=True).start()
+        self.task = asyncio.create_task(poll())
+        threading.Thread(target=lambda: asyncio.run(poll()), daemon=True).start()
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(asyncio.to_thread(forever), 0.3)
+            await asyncio.wait_for(poll(), 0.3)
 it = far(Poller).remote()
 treadle.get(it.start.remote())
 """
-    check(HANDING_ON + program, 0)
+    check(HANDING_ON + program, status)
 
 
-@pytest.mark.parametrize("method", ["fork", "spawn"])
-def test_a_daemon_child_counts_unless_it_can_be_given_work(method, check):
-    program = f"""
-def start(kind, work):
-    context = multiprocessing.get_context("{method}")
-    sys.shared = getattr(context, kind)()
-    context.Process(**work(sys.shared), daemon=True).start()
-run = lambda *arguments: treadle.get(far(start).remote(*arguments))
-upload = lambda _: dict(target=time.sleep, args=[600])
+@pytest.mark.parametrize("ending", ["crash()", "treadle.kill(it)", "pass"])
+def test_work_that_other_calls_wait_for_does_not_count(ending, check):
+    program = """
+import asyncio
+class Client:
+    async def run(self, work):
+        await asyncio.to_thread(work)
+it = far(Client).remote()
+ref = it.run.remote(lambda: (touch("began"), forever()))
+wait_for("began")
+treadle.get([it.run.remote(int) for _ in range(50)])
 """
-    check(program + "run('Queue', lambda it: dict(target=it.get))", 0)
-    check(program + "run('SimpleQueue', lambda it: dict(target=it.get))", 0)
-    check(program + "run('Event', upload)", 75)
-    check(program + "run('Lock', upload); crash()", 75)
+    check(HANDING_ON + program + ending, 0)
+
+
+@pytest.mark.parametrize(("is_daemon", "status"), [(True, 0), (False, 75)])
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_child_counts_unless_it_is_a_daemon(method, is_daemon, status, check):
+    program = f"""
+def start(is_daemon):
+    context = multiprocessing.get_context("{method}")
+    sys.shared = context.Queue()
+    context.Process(target=sys.shared.get, daemon=is_daemon).start()
+run = lambda is_daemon: treadle.get(far(start).remote(is_daemon))
+"""
+    check(program + f"run({is_daemon}); crash()", status)
+
+
+def test_a_process_that_an_actors_thread_starts_between_calls_counts(check):
+    program = """
+class Uploader:
+    def start(self):
+        upload = lambda: (wait_for("go"), subprocess.Popen(["sleep", "600"]), touch("began"), forever())
+        threading.Thread(target=upload).start()
+it = far(Uploader).remote()
+treadle.get(it.start.remote())
+touch("go")
+wait_for("began")
+time.sleep(5)  # Nothing shows that the worker has looked.
+crash()
+"""
+    check(HANDING_ON + program, 75)
+
+
+@pytest.mark.parametrize("ending", ["os._exit(0)", "os.kill(os.getpid(), 9)"])
+@pytest.mark.parametrize("cluster", ["its own", "another"])
+def test_work_counts_although_its_driver_never_shuts_down(cluster, ending, tmp_path):
+    program = f"treadle.init(far_address); treadle.get(far({UPLOADS['thread']}).remote()); {ending}"
+    with Fleet() as fleet:
+        [node] = fleet.start(resources="far=1")
+        address = node.address if cluster == "its own" else "local"
+        program = program.replace("far_address", "far_address, resources={'far': 1}") if address == "local" else program
+        command = ["sh", "-c", '"$@"; true', "-", "python", "-c", PRELUDE + program, tmp_path, 0, address]
+        done = attempt("submit", "--address", node.address, "--", *command)
+    assert done.returncode == 75 and "--kill-leftovers" in done.stderr, done
+
+
+def test_work_counts_if_a_node_of_another_cluster_crashes(tmp_path):
+    program = f"treadle.init(far_address); treadle.get(far({UPLOADS['child']}).remote()); crash()"
+    with Fleet() as own, Fleet() as other:
+        [home], [near], [far] = own.start(), other.start(), other.start(resources="far=1")
+        variables = [f"{name}={value}" for name, value in other.remote_environment().items() if "KEY" in name]
+        command = ["env", *variables, "python", "-c", PRELUDE + program, tmp_path, far.pid, near.address]
+        done = attempt("submit", "--address", home.address, "--", *command)
+    assert done.returncode == 75 and "--kill-leftovers" in done.stderr, done

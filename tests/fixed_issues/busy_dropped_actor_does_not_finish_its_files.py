@@ -2,7 +2,7 @@
 """A writer with no hook has confirmed a row of a gzip file, and is dropped in an endless call. The job succeeds, and the file has no
 ending. With `--gil` the file is plain, and the call holds the GIL, so the row is lost. With `--control` there is no such call.
 
-Cause: `flush_files` needs the GIL, and closes nothing, since the call may still write.
+Cause: a flush beside the call needs the GIL, and closes nothing, since the call may still write.
 """
 
 import ctypes, gzip, os, sys, time, treadle

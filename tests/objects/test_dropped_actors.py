@@ -1,13 +1,12 @@
-"""An actor whose last handle is dropped just before its job or its group ends still finishes its files."""
+"""An actor whose last handle is dropped just before its job or its group ends finishes its files, or fails the job."""
 
 import bz2
 import ctypes
 import gzip
 import io
-import itertools
+import logging
 import lzma
 import os
-import sys
 import tarfile
 import time
 import zipfile
@@ -15,7 +14,9 @@ import zipfile
 import pytest
 
 import treadle
-from support import MIB, OPEN_BUGS_MAY_PASS, eventually
+from support import MIB, eventually
+from support.processes import driver
+from treadle.exceptions import OutputCutShortError
 from treadle.util import placement_group, remove_placement_group
 from treadle.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 
@@ -116,8 +117,39 @@ def test_the_end_of_the_job_waits_for_an_actor_without_handles(end_job, tmp_path
 
 def test_an_endless_call_does_not_keep_the_job_and_its_actor_is_named(shared_cluster, tmp_path, capfd):
     with treadle.init(shared_cluster.address):
-        writer_of(Plain, tmp_path / "rows").write.remote(1000)
+        keeper_of(list).call.remote(lambda: time.sleep(1000))
     assert "had no handle left, but was still busy with a call" in capfd.readouterr().err
+
+
+def test_shutdown_raises_for_an_output_that_it_has_cut_short(shared_cluster, tmp_path):
+    with pytest.raises(OutputCutShortError, match=str(tmp_path / "rows")), treadle.init(shared_cluster.address):
+        writer_of(Plain, tmp_path / "rows").write.remote(1000)
+    assert not treadle.is_initialized()
+
+
+@pytest.mark.parametrize(("advice", "status"), [("pass", 75), ("treadle.kill(writer)", 0)])
+def test_a_driver_that_exits_fails_for_such_an_output_and_finishes_its_own(shared_cluster, tmp_path, advice, status):
+    program = f"""
+        import time
+
+        @treadle.remote
+        class Writer:
+            def write(self):
+                with open({str(tmp_path / "rows")!r}, "w"):
+                    time.sleep(1000)
+
+        own = open({str(tmp_path / "own")!r}, "w")
+        own.write("row")
+        treadle.init({shared_cluster.address!r})
+        writer = Writer.remote()
+        treadle.get(writer.__ray_ready__.remote())
+        writer.write.remote()
+        {advice}
+        del writer
+    """
+    with driver(program) as started:
+        assert started.process.wait() == status
+    assert (tmp_path / "own").read_text() == "row"
 
 
 @both_kinds
@@ -162,10 +194,8 @@ def test_a_hook_that_a_removal_cuts_off_fails_the_job_if_a_borrower_had_dropped_
 
 
 @pytest.mark.parametrize("is_borrowed", [False, True])
-@pytest.mark.parametrize(
-    "is_removed", [False, pytest.param(True, marks=pytest.mark.xfail(reason="a known issue", strict=False))]
-)
-def test_an_endless_call_does_not_cost_a_dropped_actor_its_confirmed_rows(end_job, tmp_path, is_removed, is_borrowed):
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_an_endless_call_beside_confirmed_rows_fails_the_job(end_job, tmp_path, is_removed, is_borrowed):
     group = placement_group([{"CPU": 1}])
 
     def make():
@@ -174,8 +204,8 @@ def test_an_endless_call_does_not_cost_a_dropped_actor_its_confirmed_rows(end_jo
     busy(treadle.get(in_a_task(make, num_cpus=0)) if is_borrowed else make(), tmp_path / "started")
     if is_removed:
         remove_placement_group(group)
-    assert not end_job()
-    assert (tmp_path / "rows").read_text() == "row\n" * ROWS
+    assert str(tmp_path / "rows") in end_job()
+    assert not (tmp_path / "rows").read_text()
 
 
 @treadle.remote(num_cpus=0)
@@ -216,7 +246,6 @@ def test_a_file_that_is_left_without_its_ending_fails_the_job(end_job, tmp_path,
     assert str(tmp_path / "rows") in end_job()
 
 
-@pytest.mark.xfail(reason="a known issue", strict=False)
 def test_a_file_that_a_removal_leaves_without_its_ending_fails_the_job(end_job, tmp_path):
     inside = {"scheduling_strategy": PlacementGroupSchedulingStrategy(group := placement_group([{"CPU": 1}]))}
     busy(keeper_of(lambda: WRITERS_OF_ENDINGS["gzip"](tmp_path / "rows"), **inside), tmp_path / "started")
@@ -245,29 +274,24 @@ def test_a_call_that_writes_snapshots_fails_the_job_only_if_it_writes_them_in_pl
     assert not is_renamed or gzip.decompress(rows.read_bytes()) == b"row"
 
 
-def test_the_flush_runs_no_python_code_for_each_object_of_a_large_heap(end_job):
-    """Such code would take so long that the job failed."""
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_log_does_not_fail_the_job(end_job, tmp_path, is_removed):
+    def serve():
+        logging.basicConfig(filename=tmp_path / "log", format="%(message)s")
+        logging.warning("serving")
+        (tmp_path / "started").touch()
+        time.sleep(1000)
 
-    def count_steps():
-        from treadle._worker import wind_down
-
-        _heap, steps = [[] for _ in range(1_000_000)], itertools.count()
-
-        def trace(*_):
-            next(steps)
-            return trace
-
-        sys.settrace(trace)
-        try:
-            wind_down.flush_files()
-        finally:
-            sys.settrace(None)
-        return next(steps)
-
-    assert treadle.get(keeper_of(list).call.remote(count_steps)) < 100_000
+    inside = {"scheduling_strategy": PlacementGroupSchedulingStrategy(group := placement_group([{"CPU": 1}]))}
+    keeper_of(list, **inside).call.remote(serve)
+    eventually((tmp_path / "started").exists)
+    if is_removed:
+        remove_placement_group(group)
+    assert not end_job()
+    assert (tmp_path / "log").read_text() == "serving\n"
 
 
-def test_a_blocked_pipe_does_not_keep_the_files_from_being_flushed(end_job, tmp_path):
+def test_a_blocked_pipe_does_not_hide_an_output(end_job, tmp_path):
     def block():
         with open(os.pipe()[1], "wb") as pipe, open(tmp_path / "rows", "w") as file:
             file.write("row")
@@ -276,8 +300,7 @@ def test_a_blocked_pipe_does_not_keep_the_files_from_being_flushed(end_job, tmp_
 
     keeper_of(list).call.remote(block)
     eventually((tmp_path / "started").exists)
-    assert not end_job()
-    assert (tmp_path / "rows").read_text() == "row"
+    assert str(tmp_path / "rows") in end_job()
 
 
 def test_files_that_are_closed_only_read_or_in_memory_do_not_fail_the_job(end_job, tmp_path):
@@ -292,17 +315,11 @@ def test_files_that_are_closed_only_read_or_in_memory_do_not_fail_the_job(end_jo
     assert not end_job()
 
 
-@pytest.mark.xfail(reason="a known issue", strict=not OPEN_BUGS_MAY_PASS)
-def test_a_writer_of_another_library_is_closed_or_fails_the_job(end_job, tmp_path):
-    class Batch:
-        def close(self):
-            (tmp_path / "rows").touch()
-
-        def __del__(self):
-            self.close()
-
-    busy(keeper_of(Batch), tmp_path / "started")
-    assert end_job() or (tmp_path / "rows").exists()
+def test_a_file_that_native_code_is_writing_fails_the_job(end_job, tmp_path):
+    """HDF5 is such a writer. No Python object stands for its file."""
+    rows = tmp_path / "rows"
+    busy(keeper_of(lambda: ctypes.CDLL(None).fopen(bytes(rows), b"w+")), tmp_path / "started")
+    assert str(rows) in end_job()
 
 
 @pytest.mark.parametrize("mode", ["r", "w"])

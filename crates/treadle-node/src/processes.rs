@@ -6,7 +6,6 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use procfs::process::StatFlags;
 use rustix::process::{Pid, Signal, kill_process};
 
 const POLL: Duration = Duration::from_millis(2);
@@ -56,13 +55,6 @@ impl Process {
     pub fn is_running(self) -> bool {
         Self::running(self.pid) == Some(self)
     }
-}
-
-/// Whether a process is gone, is exiting, or has a SIGKILL waiting.
-pub fn is_dying(pid: u32) -> bool {
-    let ending = (StatFlags::PF_EXITING | StatFlags::PF_SIGNALED).bits();
-    let stat = procfs::process::Process::new(pid as i32).and_then(|process| process.stat());
-    stat.ok().is_none_or(|stat| stat.flags & ending != 0 || stat.signal & (1 << (libc::SIGKILL - 1)) != 0)
 }
 
 /// Blanks the arguments that follow `word` in this process's command line, which every user of the machine can read.

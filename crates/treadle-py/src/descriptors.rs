@@ -2,8 +2,6 @@
 
 use std::fs;
 use std::os::fd::RawFd;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 use std::sync::Mutex;
 
 use pyo3::prelude::*;
@@ -17,25 +15,19 @@ pub fn note_own_descriptor(descriptor: RawFd) {
     lock(&OWN).push(descriptor);
 }
 
-/// Lists the links in `/proc` of all the descriptors but Treadle's own files. A link's mode is that in which its target was opened.
-fn of_program() -> std::io::Result<Vec<PathBuf>> {
-    let (own, mut links) = (lock(&OWN).clone(), Vec::new());
-    for entry in fs::read_dir("/proc/self/fd")? {
-        let entry = entry?;
-        if !entry.file_name().to_string_lossy().parse().is_ok_and(|it| own.contains(&it)) {
-            links.push(entry.path());
-        }
-    }
-    Ok(links)
+/// Lists all the descriptors but those of Treadle's own files.
+pub fn of_program() -> std::io::Result<Vec<RawFd>> {
+    let own = lock(&OWN).clone();
+    let all = fs::read_dir("/proc/self/fd")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    Ok(all.filter(|it| !own.contains(it)).collect())
 }
 
-/// Names a file that the program has open for writing, and that will outlast it. This needs no GIL.
-pub fn any_file_being_written() -> Option<PathBuf> {
-    let is_written = |link: &PathBuf| {
-        fs::symlink_metadata(link).is_ok_and(|it| !it.permissions().readonly())
-            && fs::metadata(link).is_ok_and(|it| it.is_file() && it.nlink() > 0)
-    };
-    let mut files = of_program().ok()?.into_iter().filter(is_written).filter_map(|link| fs::read_link(link).ok());
-    // Shared memory is mapped, and has no buffer.
-    files.find(|it| it.parent() != Some("/dev/shm".as_ref()))
+/// The number that the next descriptor would get. It shows most openings and closings for a fraction of a listing's cost.
+pub fn lowest_free() -> RawFd {
+    // SAFETY: this duplicates a descriptor, and closes only the duplicate.
+    unsafe {
+        let duplicate = libc::fcntl(libc::STDERR_FILENO, libc::F_DUPFD_CLOEXEC, 0);
+        libc::close(duplicate);
+        duplicate
+    }
 }

@@ -28,6 +28,7 @@ mod halt;
 mod heap;
 mod hooks;
 mod interpreter;
+mod outputs;
 mod own_code;
 mod partitions;
 mod refs;
@@ -43,7 +44,7 @@ use pyo3::prelude::*;
 mod _native {
     #[pymodule_export]
     use crate::calls::{
-        actors::{actor_names, await_ended_actors, find_actor, kill_actor, mark_actor},
+        actors::{actor_names, await_endings, find_actor, kill_actor, mark_actor},
         cluster::{census, check_label, membership, reports},
         completion_queue::CompletionQueue,
         copies::{copy_within, seal_copy, unpacked_time, written_file},
@@ -93,7 +94,7 @@ mod _native {
     };
     #[pymodule_export]
     use crate::worker::{
-        left_work::{announce_left_threads, note_submitted_job, note_work_of_call},
+        debts::declare_last_debts,
         mapped_files::watch_mapped_files,
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},

@@ -30,11 +30,12 @@ def format_error(error: BaseException) -> str:
     return _encodable("".join(traceback.format_exception(error)))
 
 
-def fail_if_submitted(reason: str) -> None:
-    """Has the job's node fail the job, whatever status the program exits with."""
+def fail_if_submitted(reason: str) -> bool:
+    """Has the job's node fail the job, whatever status the program exits with. Returns whether there is such a node."""
     if path := os.environ.get("TREADLE_JOB_FAILURES"):
         with open(path, "a", encoding="utf-8") as file:
             print(f"error: {reason}", file=file)
+    return bool(path)
 
 
 def is_in_exit_handler() -> bool:

@@ -25,7 +25,7 @@ from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.task_environment import PackedRuntimeEnv
 from treadle._serialization import class_changes
 from treadle._session import job_ending
-from treadle.exceptions import ClusterUnreachableError, RayError, RaySystemError, UnsupportedError
+from treadle.exceptions import ClusterUnreachableError, OutputCutShortError, RayError, RaySystemError, UnsupportedError
 from treadle.job_config import JobConfig
 
 if TYPE_CHECKING:
@@ -38,6 +38,7 @@ _PROGRAM = os.path.join(os.path.dirname(os.path.abspath(_native.__file__)), "bin
 _LOGGING = {"configure_logging", "logging_format", "logging_level"}
 _WIND_DOWN_SECONDS = 25
 _READ_SECONDS = 2
+_STATUS_OF_LOST_WORK = 75
 _UNSUPPORTED = {
     "_node_ip_address",
     "_system_config",
@@ -65,6 +66,7 @@ class _Driver:
         self.embedded: Node | None = None
         self.output_printer: OutputPrinter | None = None
         self.exiting = False
+        self.failure_at_exit: str | None = None
         self.awaited: set[_native.ObjectRef[Any]] = set()
         self.readers: set[object] = set()
         # Whether the thread that holds the lock is in the middle of starting or ending a job.
@@ -334,7 +336,8 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
 
     `init` may be called again afterwards. Inside a task or an actor, this does nothing. It always waits for the
     node that it stops, whatever `wait_for_processes` says. It first waits for the actors that have just ended
-    to finish their files, until 25 s pass in which no further one begins to end.
+    to finish their files, until 25 s pass in which no further one begins to end, and for what tasks have left running.
+    It raises `OutputCutShortError` if a dropped actor had to be killed while it was writing a file.
     """
     with _driver.lock, _driver.changing():
         if _native.is_connected() and _native.identity()["is_worker"]:
@@ -344,10 +347,23 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
             if awaited := [*_driver.awaited.copy()]:
                 with contextlib.suppress(RayError):  # An actor that is out of reach is passed over.
                     _native.wait(awaited, len(awaited), _WIND_DOWN_SECONDS)
-            if failure := _native.await_ended_actors():
-                job_ending.fail_if_submitted(f"a last call may be lost. {failure.splitlines()[0]}")
+            failure, lost_output = _native.await_endings("TREADLE_SUBMISSION" in os.environ)
+            if failure and not job_ending.fail_if_submitted(f"a last call may be lost. {failure.splitlines()[0]}"):
+                _fail_for(lost_output)
         finally:
             _end_job()
+
+
+def _fail_for(lost_output: str | None) -> None:
+    """A program that is failing already keeps its own error."""
+    is_exiting = _driver.exiting or job_ending.is_in_exit_handler()
+    if lost_output is not None and not any(job_ending.describe(is_exiting)):
+        if not is_exiting:
+            raise OutputCutShortError(lost_output)
+        from treadle import _libc
+
+        _driver.failure_at_exit = lost_output
+        _libc.exit_in_the_end_with(_STATUS_OF_LOST_WORK)
 
 
 def await_at_shutdown(ref: _native.ObjectRef[Any]) -> Callable[[], None]:
@@ -377,6 +393,8 @@ def _await_reads() -> None:
 def _end_job() -> None:
     is_exiting = _driver.exiting or job_ending.is_in_exit_handler()
     error, exit_status = job_ending.describe(is_exiting)
+    if _driver.failure_at_exit is not None:
+        error, exit_status = _driver.failure_at_exit, _STATUS_OF_LOST_WORK
     _native.disconnect(error, exit_status, is_exiting, _program_for_last_report())
     _reset_caches()
     output_printer, _driver.output_printer = _driver.output_printer, None

@@ -12,11 +12,9 @@ for each task, and on which thread.
 | `generators` | Wraps generator functions for `num_returns="dynamic"` and for backpressure. |
 | `lacks` | Tells which exceptions are due to the state of the machines. |
 | `captured_refs` | Finds the refs that only the worker's cached functions can reach. |
-| `left_processes` | Lists the processes that finished tasks have left running. |
-| `left_threads` | Lists the threads, and the work in executors, that finished tasks have left. |
+| `left_work` | Says which threads, executors and processes are at work besides the tasks. |
 | `waking` | Holds a function that wakes from a pause until it is known whether its attempt still counts. |
 | `wind_down` | Ends a worker's program as Python would: its threads, its `atexit` functions and its open files. |
-| `unfinished_files` | Finds the compressed files that a call which is cut short leaves without their endings. |
 | `zeroed_arrays` | Keeps what earlier tasks left in memory out of new NumPy arrays. |
 | `thread_pools` | Which task a thread pool's work belongs to. |
 | `output_pipes` | The pipes that capture a worker's standard output and standard error. |

@@ -17,6 +17,7 @@ from treadle._session import current, job_ending
 from treadle._submission.actor_interface import BUILT_IN, is_method
 from treadle._submission.templates import CallDetails, details_of
 from treadle._worker import generators
+from treadle._worker.left_work import ACTORS_THREAD
 from treadle.exceptions import ActorDiedError
 
 if TYPE_CHECKING:
@@ -124,7 +125,7 @@ class _ThreadPool:
     def submit(self, task: Task, method: Callable[..., object]) -> None:
         """Raises if a thread is needed and cannot be started. The call then fails, so it must not be queued."""
         if self._unstarted and not self._idle.acquire(blocking=False):
-            threading.Thread(target=self._run_calls, name="treadle-actor", daemon=True).start()
+            threading.Thread(target=self._run_calls, name=ACTORS_THREAD, daemon=True).start()
             self._unstarted -= 1
         self._calls.put((task, method))
 

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any
 from treadle._session import current
 from treadle._worker.actor_host import ActorHost, crash_worker
 from treadle._worker.generators import wait_for_room
+from treadle._worker.left_work import ACTORS_THREAD
 
 if TYPE_CHECKING:
     from treadle._native import Task
@@ -29,7 +30,7 @@ class AsyncHost(ActorHost):
         self._loops = [asyncio.new_event_loop() for _ in range(groups)]
         self._calls: dict[str, asyncio.Task[None]] = {}
         for loop in self._loops:
-            threading.Thread(target=_run_loop, args=[loop], name="treadle-actor", daemon=True).start()
+            threading.Thread(target=_run_loop, args=[loop], name=ACTORS_THREAD, daemon=True).start()
 
     def construct(self, /, *args: Any, **kwargs: Any) -> None:
         asynchronous = inspect.iscoroutinefunction(self._class.__init__)

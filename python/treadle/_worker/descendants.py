@@ -12,7 +12,6 @@ import contextlib
 import os
 import resource
 import signal
-import threading
 import time
 from collections.abc import Container, Iterator
 from pathlib import Path
@@ -25,7 +24,6 @@ _MOST_LISTINGS = 100
 _PF_EXITING = 4
 _LONGEST_EXEC_SECONDS = 1
 _HELPERS = (b"resource_tracker import main", b"forkserver import main")
-_SPAWNED = (b"--multiprocessing-fork", b"popen_loky_posix")
 
 
 def mark_this_worker(number: int) -> None:
@@ -67,42 +65,35 @@ def left_running(workers: Container[int], zygote: int) -> Iterator[tuple[int, in
         if not news:
             return
         seen.update(news)
-        yield from (child for child in news if not _is_idle_helper(child[0]))
+        yield from (child for child in news if not is_helper(child[0]) or children_of(child[0]))
 
 
-def of_this_worker() -> list[int]:
-    """Lists the calling worker's children, and its orphans, which the zygote has adopted."""
-    pids = [pid for pid in _own_children() if not _is_idle_helper(pid)]
-    return pids + [pid for pid, _ in left_running({_own_number()}, os.getppid()) if pid != os.getpid()]
+def of_this_worker() -> dict[int, int | None]:
+    """Gives the calling worker's children, each with its parent thread, and its orphans, which the zygote has."""
+    worker, own_number = os.getpid(), resource.getrlimit(_RLIMIT_LOCKS)[0] % _MOST_WORKERS
+    found: dict[int, int | None] = {}
+    # One that exits meanwhile leaves its children to the zygote, so the lists are read until they have no news.
+    for _ in range(_MOST_LISTINGS):
+        threads = map(int, os.listdir("/proc/self/task"))
+        listed: dict[int, int | None] = {pid: thread for thread in threads for pid in _children(worker, thread)}
+        running = {pid: thread for pid, thread in listed.items() if is_running(pid)}
+        orphans = [pid for pid, number in _marked_children(os.getppid()) if number == own_number and pid != worker]
+        news = [pid for pid in orphans if pid not in found]
+        found |= running | dict.fromkeys(news)
+        if all(map(is_running, news)):
+            break
+    return found
 
 
-def family_of_this_worker() -> dict[int, list[int]]:
-    """Gives the children of the calling worker, with its orphans, and of each descendant. It judges none."""
-    worker = os.getpid()
-    family = {worker: _own_children() + orphans_of_this_worker()}
-    unread = list(family[worker])
-    while unread:
-        if (pid := unread.pop()) not in family:
-            family[pid] = _children(pid, pid)
-            unread += family[pid]
-    return family
+def children_of(pid: int) -> list[int]:
+    return _children(pid, pid)
 
 
-def orphans_of_this_worker() -> list[int]:
-    worker, own_number = os.getpid(), _own_number()
-    return [pid for pid, number in _marked_children(os.getppid()) if number == own_number and pid != worker]
-
-
-def children_of_this_thread() -> list[int]:
-    return _children(os.getpid(), threading.get_native_id())
-
-
-def _own_number() -> int:
-    return resource.getrlimit(_RLIMIT_LOCKS)[0] % _MOST_WORKERS
-
-
-def _own_children() -> list[int]:
-    return [pid for thread in os.listdir("/proc/self/task") for pid in _children(os.getpid(), int(thread))]
+def is_running(pid: int) -> bool:
+    try:
+        return not _is_exiting(pid)
+    except OSError as error:
+        return isinstance(error, PermissionError)
 
 
 def _children(pid: int, thread: int) -> list[int]:
@@ -111,33 +102,6 @@ def _children(pid: int, thread: int) -> list[int]:
             return list(map(int, file.read().split()))
     except OSError:
         return []
-
-
-def has_children(pid: int) -> bool:
-    try:
-        return bool(Path(f"/proc/{pid}/task/{pid}/children").read_bytes())
-    except OSError:
-        return False
-
-
-def may_have_a_pool(pid: int) -> bool:
-    """Whether this process has the semaphores that a pool's queues need. One that is exiting no longer shows that."""
-    try:
-        # An exit cuts the listing short with no error, so it is whole only if the process has its memory after it.
-        return b"/dev/shm/sem." in _read_from_memory(pid, "maps") or not _read_from_memory(pid, "maps")
-    except OSError as error:
-        return not isinstance(error, PermissionError)
-
-
-def is_in_a_pool(pid: int) -> bool:
-    """Judges a process whose worker `may_have_a_pool`. A pool outlives the tasks that use it, as joblib's does."""
-    try:
-        command, children = _read_from_memory(pid, "cmdline"), Path(f"/proc/{pid}/task/{pid}/children").read_bytes()
-    except OSError:  # It has exited by itself, since its pipe has closed.
-        return True
-    # One that was not forked has no semaphores while it starts.
-    belongs = any(start in command for start in (*_HELPERS, *_SPAWNED)) or may_have_a_pool(pid)
-    return belongs and all(is_in_a_pool(int(child)) for child in children.split())
 
 
 def _marked_children(zygote: int) -> Iterator[tuple[int, int]]:
@@ -150,25 +114,27 @@ def _marked_children(zygote: int) -> Iterator[tuple[int, int]]:
                     yield pid, number
 
 
-def _is_idle_helper(pid: int) -> bool:
+def is_helper(pid: int) -> bool:
     """`multiprocessing` keeps helpers for its process's life. No task can wait for them, and they hold no work."""
     try:
-        command, children = _read_from_memory(pid, "cmdline"), Path(f"/proc/{pid}/task/{pid}/children").read_bytes()
+        command = _command_of(pid)
     except OSError:
         return False
-    # A helper may be exiting already, since its pipe has closed. A process that is exiting has no command line.
-    return not children and (not command or any(start in command for start in _HELPERS))
+    # A helper may be exiting already, since its pipe has closed.
+    return not command or any(start in command for start in _HELPERS)
 
 
-def _read_from_memory(pid: int, name: str) -> bytes:
-    """Reads `cmdline` or `maps`. The result is empty only if the process is exiting, and not during `exec`."""
+def _command_of(pid: int) -> bytes:
+    """The result is empty only if the process is exiting, and not during `exec`."""
     deadline = time.monotonic() + _LONGEST_EXEC_SECONDS
-    while not (contents := Path(f"/proc/{pid}", name).read_bytes()):
-        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
-        is_exiting, threads = int(fields[6]) & _PF_EXITING, int(fields[17])
-        if is_exiting and threads <= 1:  # A program can go on without its main thread.
-            break
+    while not (command := Path(f"/proc/{pid}/cmdline").read_bytes()) and not _is_exiting(pid):
         if time.monotonic() > deadline:
             return b"unknown"
         time.sleep(0.001)
-    return contents
+    return command
+
+
+def _is_exiting(pid: int) -> bool:
+    with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+        fields = file.read().rpartition(b")")[2].split()
+    return bool(int(fields[6]) & _PF_EXITING) and int(fields[17]) <= 1  # A program can go on without its main thread.

@@ -17,7 +17,7 @@ from treadle._serialization import class_updates, errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of
-from treadle._worker import generators, left_processes, left_threads, waking, zeroed_arrays
+from treadle._worker import generators, waking, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, is_a_taken_name, may_be_a_reruns_lack
 from treadle._worker.wind_down import wind_down
@@ -101,8 +101,6 @@ class _Worker:
             f"{target.__module__}.{target.__name__}",
             details.is_async,
         )
-        if task_environment.setup_of_this_process().is_submitted:
-            left_threads.follow_work_of_calls()
         self._host = _host_for(details, target)
         _native.set_concurrency(details.concurrency)
         if hasattr(target, "__ray_shutdown__"):
@@ -127,10 +125,8 @@ class _Worker:
         pinning.start(setup, setup.apply(self._code_cache))
         drift.note_start()
         task_folder.note_start(self._code_cache)
-        if setup.is_submitted:
-            _native.note_submitted_job()
-            if setup.code_packages:
-                _native.watch_mapped_files(os.path.realpath(self._code_cache.path))
+        if setup.is_submitted and setup.code_packages:
+            _native.watch_mapped_files(os.path.realpath(self._code_cache.path))
         if setup.as_ray:
             install_as_ray()
         self._resource_variables = _ResourceVariables(setup, self._node_gpus)
@@ -167,7 +163,6 @@ def _host_for(details: ActorDetails, cls: Callable[..., object]) -> ActorHost:
     if details.is_async:
         from treadle._worker.async_actor_host import AsyncHost
 
-        left_processes.follow_children_of_async_calls()
         return AsyncHost(cls, len(details.concurrency))
     return ActorHost(cls) if details.concurrency == (1,) else ThreadedHost(cls, details.concurrency)
 
@@ -218,9 +213,8 @@ def main(
     worker = _Worker(code_cache, output)
     waking.hold_functions_that_wake()
     try:
-        _native.serve(worker.dispatch, worker.cancel, worker.install_packages, worker.run_hook)
-        wind_down(worker.close)
-        _native.announce_left_threads()  # The worker may exit before the node has seen them end.
+        is_job_ending = _native.serve(worker.dispatch, worker.cancel, worker.install_packages, worker.run_hook)
+        wind_down(None if is_job_ending and current.actor is not None else worker.close)
     finally:
         _flush_output()
     _native.hand_over()

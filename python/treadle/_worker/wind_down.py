@@ -3,12 +3,9 @@
 from __future__ import annotations
 
 import atexit
-import collections
 import contextlib
 import gc
 import io
-import os
-import stat
 import sys
 import threading
 import time
@@ -19,11 +16,12 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from treadle import _native
-from treadle._worker import unfinished_files
+from treadle._worker import left_work
 
 # A worker that has not wound down after 25 s is halted, so the threads get less, and the later steps still run.
 _WAIT_FOR_THREADS_SECONDS = 20
-_WAIT_BESIDE_CALLS_SECONDS = 4
+# A process that outlives its program by this long is killed with the worker.
+_WAIT_FOR_PROCESSES_SECONDS = 2
 _IO_BASE = io.IOBase.__mro__[1]
 # These bound the search for the file that a writer writes to.
 _MOST_LINKS = 3
@@ -32,43 +30,72 @@ _MOST_MEMBERS = 64
 _finalized: list[Any] = []
 
 
-def wind_down(close_actor: Callable[[], None]) -> None:
-    """Closes the actor, waits for threads, runs the `atexit` functions and finishes the open files.
+def wind_down(close_actor: Callable[[], None] | None) -> None:
+    """Closes the actor, waits for threads, runs the `atexit` functions, finishes the open files, and says what is left.
 
+    An actor that is still in use is not closed, and its threads are not waited for, since nothing has told them to end.
     A step that fails does not keep the others from running.
     """
     # The collector may close the layers of a file in an order that drops what is buffered, so the files are held here.
     files = _writable_files()
-    steps = close_actor, gc.collect, lambda: _flush(files), join_threads, atexit._run_exitfuncs, _finish_files
-    for step in steps:
+    steps: list[Callable[[], object]] = [lambda: run_for_limited_time(finish_pools)]
+    if close_actor is not None:
+        steps = [close_actor, gc.collect, lambda: _flush(files), _end_main_thread, join_threads]
+    for step in *steps, atexit._run_exitfuncs, _finish_files, _await_processes, _native.declare_last_debts:
         try:
             step()
         except BaseException:
             traceback.print_exc()
 
 
-def _other_threads() -> list[threading.Thread]:
-    return [thread for thread in threading.enumerate() if not thread.daemon and thread is not threading.main_thread()]
+def _end_main_thread() -> None:
+    """Does what `threading._shutdown` does first. A thread may run for as long as the main one is alive."""
+    main: Any = threading.main_thread()
+    if sys.version_info < (3, 13):
+        main._tstate_lock.release()
+        main._stop()
+    else:
+        (main._handle if sys.version_info < (3, 14) else main._os_thread_handle)._set_done()
 
 
 def _pool_exits() -> list[Callable[[], object]]:
-    """Returns the functions with which the standard library's pools finish their work."""
-    return list(getattr(threading, "_threading_atexits", ()))
+    """Returns the functions with which pools finish their work, in the order in which Python calls them."""
+    return list(getattr(threading, "_threading_atexits", ()))[::-1]
 
 
 def finish_pools() -> None:
-    for finish in reversed(_pool_exits()):
+    for finish in _pool_exits():
         finish()
 
 
+def _is_of_executors(finish: Callable[[], object]) -> bool:
+    module = getattr(getattr(finish, "func", finish), "__module__", None)
+    cells = [getattr(it.cell_contents, "__module__", None) for it in getattr(finish, "__closure__", None) or ()]
+    return not {module, *cells}.isdisjoint([left_work.THREAD_POOLS, *left_work.PROCESS_POOLS])
+
+
 def join_threads() -> None:
-    def join() -> None:
-        finish_pools()  # A pool that a daemon thread has started has only daemon threads.
-        while threads := _other_threads():
+    """Unlike in Python, the executors take work until the other threads have ended. Those would otherwise fail."""
+
+    def join_others() -> None:
+        while threads := left_work.working_threads():
             threads[0].join()
 
-    if _pool_exits() or _other_threads():
+    def join() -> None:
+        early = [finish for finish in _pool_exits() if not _is_of_executors(finish)]
+        for finish in *early, join_others:
+            finish()
+        for finish in *(it for it in _pool_exits() if it not in early), join_others:
+            finish()
+
+    if _pool_exits() or left_work.working_threads():
         run_for_limited_time(join)
+
+
+def _await_processes() -> None:
+    deadline = time.monotonic() + _WAIT_FOR_PROCESSES_SECONDS
+    while left_work.has_working_processes() and time.monotonic() < deadline:
+        time.sleep(0.01)
 
 
 def run_for_limited_time(step: Callable[[], object]) -> None:
@@ -77,19 +104,13 @@ def run_for_limited_time(step: Callable[[], object]) -> None:
     thread.join(_WAIT_FOR_THREADS_SECONDS)
 
 
-def _instances_of(*kinds: type) -> list[Any]:
-    """Runs no Python code for each object, since the heap may be large and a running call shares the GIL."""
-    everything = gc.get_objects()
-    return list(compress(everything, map(issubclass, map(type, everything), repeat(kinds))))
-
-
-def _writable_files(candidates: list[Any] | None = None) -> list[Any]:
-    files = []
-    for candidate in _instances_of(_IO_BASE) if candidates is None else candidates:
-        if issubclass(type(candidate), _IO_BASE) and candidate is not sys.stdout and candidate is not sys.stderr:
-            with contextlib.suppress(Exception):
-                if not candidate.closed and candidate.writable():
-                    files.append(candidate)
+def _writable_files() -> list[Any]:
+    """Runs no Python code for each object, since the heap may be large."""
+    everything, files = gc.get_objects(), []
+    for file in compress(everything, map(issubclass, map(type, everything), repeat(_IO_BASE))):
+        with contextlib.suppress(Exception):
+            if file is not sys.stdout and file is not sys.stderr and not file.closed and file.writable():
+                files.append(file)
     return files
 
 
@@ -97,44 +118,6 @@ def _flush(files: list[Any]) -> None:
     for file in files:
         with contextlib.suppress(Exception):
             file.flush()
-
-
-def flush_files() -> None:
-    """Runs beside calls that are about to be cut short. They may yet write, so it closes nothing."""
-    # The other writers of endings are files, and their classes are abstract ones, which are slow to test for.
-    found = _instances_of(_IO_BASE, *(it for it in unfinished_files.classes() if not issubclass(it, _IO_BASE)))
-    unfinished = unfinished_files.among(found)
-    files, held_back, streams = [], [], collections.defaultdict[int, list[Any]](list)
-    for file in _writable_files(found):
-        if (descriptor := _descriptor_of_stream(file)) is not None:
-            streams[descriptor].append(file)
-        elif any(it.is_written_by(file) for it in unfinished):
-            held_back.append(file)  # The call may yet finish it, and a flush from this thread could damage it.
-        else:
-            files.append(file)
-    _flush(files)
-    # A stream that nobody reads blocks for ever, so each has a thread of its own.
-    threads = [threading.Thread(target=_flush, args=[layers], daemon=True) for layers in streams.values()]
-    for thread in threads:
-        thread.start()
-    _native.flush_c_streams()
-    deadline = time.monotonic() + _WAIT_BESIDE_CALLS_SECONDS
-    if (path := unfinished_files.first_that_stays(unfinished, deadline)) is not None:
-        _native.report_failed_ending(
-            f"had no handle left, and was cut short in a call before it had closed {path}. That file has no "
-            "ending. Wait for the call, or end the actor with kill()."
-        )
-    _flush(held_back)
-    for thread in threads:
-        thread.join(deadline - time.monotonic())
-
-
-def _descriptor_of_stream(file: Any) -> int | None:
-    """Returns the descriptor of the pipe, socket or device that a file writes to, if it does."""
-    with contextlib.suppress(Exception):
-        if not stat.S_ISREG(os.fstat(descriptor := int(file.fileno())).st_mode):
-            return descriptor
-    return None
 
 
 def _finish_files() -> None:

@@ -1,6 +1,6 @@
 """The process that workers are forked from: `python -P -m treadle._worker.zygote SOCKET KEY_FILE NODE_ID`.
 
-The node writes `fork N` and `kill N` to the zygote's standard input, and reads `killed N PID:START,... NAMES`,
+The node writes `fork N` and `kill N` to the zygote's standard input, and reads `killed N NAMES`,
 `exit N REASON` and `stopped N` from the zygote's descriptor 3. The zygote never starts a
 thread, so a child never inherits a lock that is held. A node may have several zygotes, which differ in the libraries
 that they have imported (see `_runtime_env.preloading`).
@@ -23,7 +23,7 @@ import traceback
 from collections.abc import Iterator
 from typing import NamedTuple, NoReturn
 
-from treadle._process_names import name_processes, start_of_process
+from treadle._process_names import name_processes
 from treadle._runtime_env import preloading
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._session.lifecycle import install_as_ray
@@ -43,7 +43,6 @@ _PRELOADED = ("treadle._hooks", "dataclasses", "hashlib", "math", "random", "str
 class _Child(NamedTuple):
     number: int
     pipes: OutputPipes
-    may_have_a_pool: bool = True
 
 
 class Zygote:
@@ -118,8 +117,6 @@ class Zygote:
     def _kill(self, number: int) -> None:
         for pid, child in self._children.items():
             if child.number == number:
-                if descendants.has_children(pid):  # The mappings of a worker that is stuck on a disk may be locked.
-                    self._children[pid] = child._replace(may_have_a_pool=descendants.may_have_a_pool(pid))
                 os.kill(pid, signal.SIGKILL)
 
     def _reap(self) -> None:
@@ -174,21 +171,13 @@ class Zygote:
             os._exit(status)
 
 
-def _start_in_us(pid: int) -> str:
-    try:
-        return str(int(start_of_process(pid) * 1e6))
-    except OSError:  # Another user's process may be hidden.
-        return "0"
-
-
 def _end_leftovers(ended_workers: dict[int, _Child]) -> None:
     """Kills these workers' process groups, and names to the node all that they have left running."""
-    may_have_a_pool = {child.number: child.may_have_a_pool for child in ended_workers.values()}
-    left: dict[int, dict[int, str]] = {}
-    for pid, number in descendants.left_running(may_have_a_pool, os.getpid()) if ended_workers else ():
-        is_in_a_pool = may_have_a_pool[number] and descendants.is_in_a_pool(pid)
-        left.setdefault(number, {})[pid] = f"{pid}:{'' if is_in_a_pool else _start_in_us(pid)}"
-    reports = [f"killed {number} {','.join(its.values())} {name_processes([*its])}\n" for number, its in left.items()]
+    numbers = {child.number for child in ended_workers.values()}
+    left: dict[int, list[int]] = {}
+    for pid, number in descendants.left_running(numbers, os.getpid()) if ended_workers else ():
+        left.setdefault(number, []).append(pid)
+    reports = [f"killed {number} {name_processes(pids)}\n" for number, pids in left.items()]
     for pid in ended_workers:
         descendants.kill_group(pid)
     for report in reports:

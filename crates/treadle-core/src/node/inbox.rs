@@ -246,7 +246,7 @@ impl Node {
             OwnerToNode::WorkerTainted => executor.on_worker_tainted(ctx, owner),
             OwnerToNode::WorkerOccupied => executor.on_worker_occupied(ctx, owner),
             OwnerToNode::WorkerOwnsRecords => executor.on_worker_owns_records(owner),
-            OwnerToNode::LeftRunning(_) => {}
+            OwnerToNode::WorkerHasLeftWork(has_any) => executor.on_worker_has_left_work(owner, has_any),
             OwnerToNode::WorkerYieldsGpus => executor.on_worker_yields_gpus(owner),
             OwnerToNode::WorkerHasDependents(has_any) => executor.on_worker_has_dependents(owner, has_any),
             OwnerToNode::OfferPut { attempt_id, bytes } => {

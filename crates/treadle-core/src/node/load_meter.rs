@@ -59,7 +59,8 @@ impl LoadMeter {
             has_residents: has_driver
                 || executor.has_actors()
                 || executor.bundles().next().is_some()
-                || executor.has_worker_with_dependents(),
+                || executor.has_worker_with_dependents()
+                || executor.has_worker_with_left_work(),
         }
     }
 }

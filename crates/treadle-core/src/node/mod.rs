@@ -71,7 +71,7 @@ use self::schedule::Ticker;
 use self::sharing::Sharing;
 use self::store::Store;
 use self::subscriptions::Subscriptions;
-use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId, RecordId};
+use crate::protocol::ids::{AttemptId, JobId, NodeId, RecordId};
 use crate::protocol::job::JobStats;
 use crate::protocol::member::{Isolation, Member, MemberState, MemberStatus};
 use crate::protocol::report::NodeReport;
@@ -241,11 +241,6 @@ impl Node {
     /// Returns the submitted command that started the job's driver, if one did.
     pub fn command_of(&self, job: JobId) -> Option<JobId> {
         self.executor.submitted_jobs().find(|&(its_job, _)| its_job == job).map(|(_, command)| command)
-    }
-
-    /// Whether at this time, by the shell's clock, the worker had an attempt that has not run to its own end.
-    pub fn had_unfinished_task(&self, worker: OwnerId, at: Time) -> bool {
-        self.executor.had_unfinished_task(worker, at)
     }
 
     pub fn jobs_with_replicas(&self) -> Vec<JobId> {

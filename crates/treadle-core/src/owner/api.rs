@@ -27,8 +27,8 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, Re
 use crate::protocol::job::{DriverReport, JobEnding};
 use crate::protocol::member::Member;
 use crate::protocol::message::{
-    ChildPolicy, ErrorItem, ExplainTarget, Explanation, Inheritance, InputCursor, LeftRunning, ListingOf, NamedActor,
-    OwnerToNode, OwnerToOwner, PrintedLines,
+    ChildPolicy, ErrorItem, ExplainTarget, Explanation, Inheritance, InputCursor, ListingOf, NamedActor, OwnerToNode,
+    OwnerToOwner, PrintedLines,
 };
 use crate::protocol::metrics::{Measurement, Series};
 use crate::protocol::piece;
@@ -547,11 +547,6 @@ impl Owner {
     /// so the node is told now, and lets this worker hand over before it kills it to stop the running task.
     pub fn announce_records(&mut self) {
         self.worker.announce_first_record(&mut self.ctx);
-    }
-
-    /// Call this before `finish`, so that the node knows of it before anybody has the result.
-    pub fn announce_left_running(&mut self, left: LeftRunning) {
-        self.ctx.send_to_own_node(OwnerToNode::LeftRunning(Box::new(left)));
     }
 
     /// The running function leaves a thread behind, which may put or submit at any time. Call this before `finish`.

@@ -1,11 +1,12 @@
-//! Connects the components that take part in an actor's ending, and in the reports of errors that nobody has read.
+//! Connects the components that take part in the ending of an actor or a worker, and in the reports of errors that nobody has read.
 
 use super::Owner;
-use super::actors::FamilyGoal;
+use super::actors::{Conclusion, FamilyGoal};
 use super::objects::Unread;
 use super::tasks::Task;
-use crate::protocol::ids::RecordId;
-use crate::protocol::message::{EndingNews, OwnerToOwner};
+use super::types::{Answer, Step};
+use crate::protocol::ids::{OwnerId, RecordId};
+use crate::protocol::message::{Debts, EndingNews, OwnerToOwner};
 use crate::protocol::task::Kind;
 
 /// These calls are made by the program of a worker that hosts an actor.
@@ -31,9 +32,9 @@ impl Owner {
         self.worker.last_calls_mut().on_hook_returned();
     }
 
-    /// Answers `Effect::FlushFiles`.
-    pub fn flush_ended(&mut self, is_complete: bool) {
-        self.worker.on_flush_ended(&mut self.ctx, is_complete);
+    /// Answers `Effect::CutShort`.
+    pub fn cut_short(&mut self, output: Option<String>) {
+        self.worker.on_cut_short(&mut self.ctx, output);
     }
 
     /// `what` completes a sentence that begins with the actor's name.
@@ -46,6 +47,39 @@ impl Owner {
         if self.worker.is_retiring_at_once() {
             self.actors.keep_family(&mut self.ctx, &mut self.objects);
         }
+    }
+}
+
+/// These calls are made by the program of any worker.
+impl Owner {
+    /// What the driver was last told.
+    pub fn debts(&self) -> Option<&Debts> {
+        self.worker.debtor().told()
+    }
+
+    /// From the first such call on, the driver asks this worker to end its program before the job ends.
+    pub fn declare_debts(&mut self, left_work: Option<String>, output: Option<String>) {
+        let debts = Debts { left_work, output, actor: self.worker.last_calls().actor() };
+        self.worker.debtor_mut().declare(&mut self.ctx, debts);
+    }
+
+    pub fn are_debts_heard(&self) -> bool {
+        self.worker.debtor().is_heard()
+    }
+
+    /// Returns whether the job is ending, and the program must end now. [`Self::program_over`] or
+    /// [`Self::decline_exit`] must then follow.
+    pub fn start_exit(&mut self) -> bool {
+        self.worker.debtor_mut().start_exit()
+    }
+
+    pub fn decline_exit(&mut self) {
+        self.worker.debtor_mut().decline_exit(&mut self.ctx);
+    }
+
+    /// The program's last declaration is final.
+    pub fn program_over(&mut self) {
+        self.worker.debtor_mut().on_program_over(&mut self.ctx);
     }
 }
 
@@ -69,11 +103,28 @@ impl Owner {
         self.actors.endings().awaits_last_reports(&self.ctx, time_for_calls)
     }
 
-    /// Says what became of the first last call that failed, came too late or is about to be cut short, if any did.
-    pub fn conclude_endings(&mut self) -> Option<String> {
-        let failure = self.actors.endings_mut().conclude(&mut self.ctx);
+    /// Asks the workers of actors, or else the others, to end their programs. Returns whether there are any.
+    pub fn ask_for_exits(&mut self, of_actors: bool) -> bool {
+        self.actors.endings_mut().ask_for_exits(&mut self.ctx, of_actors)
+    }
+
+    /// Call this after `ask_for_exits`, and again after each poll until it returns false.
+    pub fn await_exits(&mut self) -> bool {
+        self.actors.endings_mut().await_exits(&mut self.ctx)
+    }
+
+    pub fn cut_actors_short(&mut self) {
+        self.actors.endings_mut().cut_short(&mut self.ctx);
+    }
+
+    pub fn is_cutting_actors_short(&self) -> bool {
+        self.actors.endings().is_cutting_short(&self.ctx)
+    }
+
+    pub fn conclude_endings(&mut self, is_submitted: bool) -> Conclusion {
+        let conclusion = self.actors.endings_mut().conclude(&mut self.ctx, &self.objects, is_submitted);
         self.print_failed_endings();
-        failure
+        conclusion
     }
 }
 
@@ -83,10 +134,14 @@ impl Owner {
         self.actors.announce_removal(&mut self.ctx, &self.tasks, group, held);
     }
 
-    /// Call this before a group is removed, and again while it returns true. It runs the hooks of this process's actors that may
-    /// call an actor of the group.
-    pub fn advance_hooks_in(&mut self, group: RecordId) -> bool {
-        self.actors.advance_hooks_in(&mut self.ctx, &self.objects, &self.tasks, group)
+    /// Call this before a group is removed, and again while the answer says that hooks are due. It runs the hooks of `creator`'s
+    /// actors that may call an actor of the group.
+    pub fn advance_hooks_in(&mut self, creator: OwnerId, group: RecordId) -> Step {
+        if creator != self.ctx.id() {
+            return Step::Pending(self.ctx.ask_process(creator, |it| OwnerToOwner::AdvanceHooksIn(it, group)));
+        }
+        let are_due = self.actors.advance_hooks_in(&mut self.ctx, &self.objects, &self.tasks, group);
+        Step::Done(Answer::HooksInGroup(are_due, self.actors.endings().creators_of_hooks_in(group)))
     }
 
     pub(super) fn print_failed_endings(&mut self) {

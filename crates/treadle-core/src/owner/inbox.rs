@@ -434,7 +434,17 @@ impl Owner {
             TurnTaken => actors.on_turn_taken(from),
             TurnBegun => actors.wind_down_mut().count_turn_of(from),
             Ending(news) => actors.endings_mut().on_news(ctx, from, news),
-            FlushFiles { has_ended } => worker.flush_files(ctx, has_ended),
+            EndProgram => worker.on_asked_to_end_program(ctx),
+            CutShort { has_ended } => worker.on_asked_to_cut_short(ctx, has_ended),
+            DebtsHeard => worker.debtor_mut().on_heard(),
+            HasOutput(actor) => actors.list_from_now_on(ctx, actor),
+            AdvanceHooksIn(operation, group) => {
+                let are_due = actors.advance_hooks_in(ctx, objects, tasks, group);
+                ctx.send_to_owner(from, HooksInGroup(operation, are_due, actors.endings().creators_of_hooks_in(group)));
+            }
+            HooksInGroup(operation, are_due, creators) => {
+                ctx.answer(operation, Answer::HooksInGroup(are_due, creators))
+            }
             HeldAtRemoval(group, held) => actors.on_held_at_removal(ctx, tasks, group, &held),
             PrintUnreadErrors => self.report_unread_errors(Unread::All),
             MayMakeLastCalls { actor, has_hook } => actors.expect_last_calls(ctx, actor, has_hook),

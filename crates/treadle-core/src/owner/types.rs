@@ -1,6 +1,7 @@
 //! The values that go into an owner and come out of it. Every component may use these types.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,7 @@ use super::outage::Outage;
 use crate::protocol::failure::{Failure, Interruption, Loss};
 use crate::protocol::frame::Frame;
 use crate::protocol::groups::GroupView;
-use crate::protocol::ids::{Attempt, NodeId, ObjectId, OperationId, RecordId, Span};
+use crate::protocol::ids::{Attempt, JobId, NodeId, ObjectId, OperationId, OwnerId, RecordId, Span};
 use crate::protocol::member::{Isolation, Member, MemberState};
 use crate::protocol::message::{Explanation, HistoryPage, LineageEntry, Listing, NamedActor, Sources};
 use crate::protocol::piece::IdHash;
@@ -41,8 +42,11 @@ pub enum Effect {
     Stopped,
     /// This worker will get no more tasks. Clean up as a program does when it ends, and then call `wound_down`.
     WindDown,
-    /// The actor's running calls are about to be cut short. Flush the program's files beside them, and then call `flush_ended`.
-    FlushFiles,
+    /// The actor's running calls are about to be killed. Give them this long to close their files, stop them, and then call
+    /// `cut_short` with one that is still open.
+    CutShort(Duration),
+    /// Tell the node of this driver's submitted command what would fail the job if it ended now, before any later frame is sent.
+    LeftWork(JobId, Option<String>),
     /// Stop all user code in this worker where it is, for good. The owner must go on being polled.
     Halt,
     /// No process needs this worker any more. Call `leave`, send the remaining frames, and exit.
@@ -222,6 +226,9 @@ pub enum Answer {
     Listing(Listing),
     /// Whether an actor of this job is winding down on the node that was asked.
     WindingDown(bool),
+    /// Whether the process that was asked has hooks in the group whose turns have yet to end. The driver also lists the other
+    /// processes that have created actors with hooks there.
+    HooksInGroup(bool, Vec<OwnerId>),
     /// The actor lives, but is ending with its creator.
     ActorIsEnding,
     /// Whether an actor lives.

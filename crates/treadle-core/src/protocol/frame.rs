@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::job::DriverReport;
 use crate::protocol::member::{Health, Isolation};
-use crate::protocol::message::{LeftRunning, Message, OwnerToNode};
+use crate::protocol::message::{Message, OwnerToNode};
 use crate::protocol::portion::Portion;
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
@@ -243,19 +243,9 @@ pub struct PeerHealth {
 }
 
 impl Frame {
-    /// Whether a worker says here how an attempt has ended, or what it has yielded.
+    /// Whether a worker says here how an attempt has ended, what it has yielded, or that the work which it left has ended.
     pub fn reports_an_attempt(&self) -> bool {
-        self.requests().any(|request| matches!(request, OwnerToNode::AttemptEnded(_)))
-    }
-
-    pub fn reports_a_halt(&self) -> bool {
-        self.requests().any(|request| matches!(request, OwnerToNode::ProgramStopped { is_halted: true, .. }))
-    }
-
-    pub fn left_running(&self) -> Option<&LeftRunning> {
-        self.requests()
-            .filter_map(|it| if let OwnerToNode::LeftRunning(left) = it { Some(&**left) } else { None })
-            .last()
+        self.requests().any(|it| matches!(it, OwnerToNode::AttemptEnded(_) | OwnerToNode::WorkerHasLeftWork(false)))
     }
 
     fn requests(&self) -> impl Iterator<Item = &OwnerToNode> {

@@ -367,8 +367,17 @@ const _: () = assert!(fit_within(&[WIND_DOWN_LIMIT, TICK, TICK], PROMISED_LIMIT)
 /// How long after an actor's orderly end its running calls are halted, if it has also been killed. Programs kill an actor
 /// right after its end is reported, in case it is stuck, and a halt at that moment would lose its clean-up.
 pub const KILLED_CALLS_LIMIT: Duration = Duration::from_secs(5);
-/// How long an actor has to flush its files beside calls that are about to be cut short, if it has any on disk.
-pub const FLUSH_LIMIT: Duration = Duration::from_secs(10);
+/// How long a dropped actor's call has, at the end of its job, to close the files that it is writing.
+pub const CLOSE_OUTPUTS_WITHIN: Duration = Duration::from_secs(4);
+/// How long a call that is being cut short has to let go of the GIL.
+pub const GIL_RELEASED_WITHIN: Duration = Duration::from_secs(1);
+const _: () = assert!(fit_within(&[WIND_DOWN_LIMIT, GIL_RELEASED_WITHIN, TICK, TICK], PROMISED_LIMIT));
+/// How long a result waits for the driver to hear what its worker would take with it in a crash.
+pub const DEBTS_HEARD_WITHIN: Duration = Duration::from_secs(5);
+/// How often a worker checks whether what its tasks have left has ended.
+pub const LOOK_AT_DEBTS_EVERY: Duration = Duration::from_millis(200);
+/// How often a worker checks whether its idle threads and processes have begun any work.
+pub const LOOK_FOR_DEBTS_EVERY: Duration = Duration::from_secs(1);
 /// How long after an actor's orderly end its process is waited for, by its creator's end and by its job's, and how long a
 /// turn to run a hook is. That covers its
 /// running calls and its clean-up. The process itself stays for as long as its own tasks and calls take.

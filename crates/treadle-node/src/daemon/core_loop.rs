@@ -120,10 +120,6 @@ impl CoreLoop {
         self.context.departure.send_replace(departure);
         drop(idle_wait); // This closes the inbox, which releases the tasks that wait for room in it.
         let leftovers = &self.context.jobs.leftovers;
-        for worker in leftovers.workers() {
-            leftovers.forget_ended_work_of(worker);
-            leftovers.doom_work_of(worker);
-        }
         // A peer that does not get its goodbye in time learns of the departure from its failure detector.
         let goodbyes = timeout(TIME_FOR_GOODBYES, async { tokio::join!(self.peers.close(), self.owners.close()) });
         let callers = timeout(TIME_FOR_DRAIN_CALLERS, self.context.departure.closed());
@@ -131,7 +127,7 @@ impl CoreLoop {
             tokio::join!(goodbyes, callers, self.zygotes.stop(), jobs::leave(&self.context, self.node.membership()));
         // With the inbox closed, the ends of the last workers are not heard of.
         for worker in leftovers.workers() {
-            leftovers.on_worker_ended(worker, |at| self.node.had_unfinished_task(worker, at));
+            leftovers.on_worker_ended(worker);
         }
         jobs::leave_losses(&self.context, self.node.membership()).await;
         if self.node.was_declared_dead() {
@@ -217,7 +213,7 @@ impl CoreLoop {
                 if owner.is_driver() {
                     self.context.jobs.update(|recorder| recorder.on_driver_exited(JobId { driver: *owner }));
                 } else {
-                    self.context.jobs.leftovers.on_worker_ended(*owner, |at| self.node.had_unfinished_task(*owner, at));
+                    self.context.jobs.leftovers.on_worker_ended(*owner);
                 }
             }
             self.node.handle(now, event);
@@ -237,7 +233,7 @@ impl CoreLoop {
             Request::StopJob(job) => (Reply::Accepted, Some(Event::StopJob(job))),
             Request::Drain(timeout) => (Reply::Accepted, Some(Event::DrainWithin(timeout))),
             Request::DrainIfSpare { may_be_busy } => {
-                let load = self.report().load;
+                let load = self.node.report().load;
                 let must_stay = load.has_residents || !self.context.jobs.running_commands().is_empty();
                 let is_spare = !must_stay && (may_be_busy || load.tasks == 0);
                 (Reply::Accepted, is_spare.then_some(Event::DrainWithin(Duration::from_secs(u32::MAX.into()))))
@@ -252,16 +248,9 @@ impl CoreLoop {
         event
     }
 
-    /// A node is not spare while it runs what finished tasks have left, of which the core knows nothing.
-    fn report(&self) -> NodeReport {
-        let mut report = self.node.report();
-        report.load.has_residents |= self.context.jobs.leftovers.has_running_work();
-        report
-    }
-
     fn node_status(&self, now: Time) -> NodeStatus {
         NodeStatus {
-            report: self.report(),
+            report: self.node.report(),
             job_stats: self.context.jobs.name_silent_jobs(self.node.job_stats()),
             jobs_with_replicas: self.node.jobs_with_replicas(),
             lives: self.context.jobs.running_lives(),
@@ -286,10 +275,7 @@ impl CoreLoop {
                 self.owners.expect(worker);
                 self.zygotes.fork(worker, preload);
             }
-            Effect::KillWorker(worker) => {
-                self.context.jobs.leftovers.forget_ended_work_of(worker);
-                self.zygotes.kill(worker)
-            }
+            Effect::KillWorker(worker) => self.zygotes.kill(worker),
             Effect::Io { id, job } => self.io_pool.start(id, job, self.node.unused_store_bytes()),
             Effect::Delete(file) => self.io_pool.delete(file),
             Effect::Job { job, event } => {

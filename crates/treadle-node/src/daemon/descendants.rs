@@ -6,8 +6,6 @@ use std::{fs, ptr};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use treadle_core::Set;
 
-use crate::processes::Process;
-
 /// A worker's number is added to its zygote's mark, and fills these bits.
 const NUMBER_BITS: u32 = 32;
 /// This is the highest bit that is set in a mark.
@@ -55,31 +53,6 @@ impl Mark {
     pub fn of(pid: u32) -> Option<Self> {
         limit_with_mark(pid).map(|limit| Self(limit.rlim_cur))
     }
-}
-
-/// Returns those of a worker's descendants that its zygote has adopted, with their names.
-///
-/// One that exits meanwhile leaves its own children to the zygote, so the list is read until it has no news.
-pub fn orphans_of(worker: u32) -> Vec<(Process, String)> {
-    const MOST_LISTINGS: usize = 100;
-    let stat = |pid: u32| procfs::process::Process::new(pid as i32).and_then(|it| it.stat()).ok();
-    let (Some(zygote), Some(mark)) = (stat(worker).map(|it| it.ppid), Mark::of(worker)) else { return Vec::new() };
-    let (mut seen, mut orphans) = (Set::from_iter([worker]), Vec::new());
-    for _ in 0..MOST_LISTINGS {
-        let children = fs::read_to_string(format!("/proc/{zygote}/task/{zygote}/children")).unwrap_or_default();
-        let news = Vec::from_iter(children.split(' ').filter_map(|it| it.parse().ok()).filter(|&pid| seen.insert(pid)));
-        if news.is_empty() {
-            break;
-        }
-        let named = |pid| Some((Process::running(pid)?, format!("{:?} (pid {pid})", stat(pid)?.comm)));
-        orphans.extend(news.into_iter().filter(|&pid| Mark::of(pid) == Some(mark)).filter_map(named));
-    }
-    orphans
-}
-
-/// A worker lowers its hard limit to its mark before it kills its own descendants.
-pub fn is_halted(worker: u32) -> bool {
-    limit_with_mark(worker).is_some_and(|limit| limit.rlim_max == limit.rlim_cur)
 }
 
 fn limit_with_mark(pid: u32) -> Option<libc::rlimit> {

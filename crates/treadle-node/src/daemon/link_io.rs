@@ -71,7 +71,6 @@ pub struct LinkIo {
     sample: Option<Event>,
     /// Only the link of a submitted job's worker has this. The worker's results wait for it.
     custodian: Option<Arc<Custodian>>,
-    leftovers: Option<Leftovers>,
     /// The error that stopped sending. The frames that the other side had already sent are still read.
     send_failure: Option<Error>,
     ending: Option<Result<(), Error>>,
@@ -91,7 +90,6 @@ impl LinkIo {
             sampler,
             sample,
             custodian: None,
-            leftovers: None,
             send_failure,
             ending,
             rounds: 0,
@@ -103,7 +101,7 @@ impl LinkIo {
     }
 
     pub fn of_worker(self, worker: OwnerId, leftovers: &Leftovers) -> Self {
-        Self { custodian: leftovers.custodian_of_worker(worker), leftovers: Some(leftovers.clone()), ..self }
+        Self { custodian: leftovers.custodian_of_worker(worker), ..self }
     }
 
     pub fn queue(&mut self, frame: &Frame) {
@@ -125,11 +123,6 @@ impl LinkIo {
     /// lost if this future is cancelled.
     pub async fn run(&mut self, mut outgoing: Option<&mut Outgoing>) -> Result<(), Error> {
         loop {
-            if let (Some(leftovers), Endpoint::Owner(worker)) = (&self.leftovers, self.endpoint) {
-                for frame in &self.received {
-                    leftovers.on_frame(worker, frame).await;
-                }
-            }
             if let Some(custodian) = &self.custodian
                 && self.received.iter().any(Frame::reports_an_attempt)
             {

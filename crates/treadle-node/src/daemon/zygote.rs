@@ -23,13 +23,12 @@ use tokio::time::{sleep, timeout};
 use treadle_core::Set;
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::{NodeId, OwnerId};
-use treadle_core::protocol::time::Time;
 use treadle_core::protocol::wire::Blob;
 
 use super::Config;
 use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
-use super::jobs::{Killed, Leftovers};
+use super::jobs::Leftovers;
 
 const REPORTS: RawFd = 3;
 const PRELOAD_VARIABLE: &str = "TREADLE_PRELOAD";
@@ -140,9 +139,6 @@ impl Supervisor {
                     self.relay(&mut child, &mut reports, first).await;
                     let status = end(child).await;
                     if !status.as_ref().is_ok_and(ExitStatus::success) {
-                        for &number in &self.workers {
-                            self.leftovers.doom_work_of(OwnerId { home: self.node, number });
-                        }
                         let _ = spawn_blocking(move || mark.kill_all()).await;
                     }
                     // A zygote that is no longer wanted still says what it has killed.
@@ -219,14 +215,7 @@ impl Supervisor {
         let (verb, worker) = (words.next()?, OwnerId { home: self.node, number: words.next()?.parse().ok()? });
         match verb {
             "stopped" => self.inbox.send(Event::WorkerStopped(worker)).await,
-            "killed" => {
-                let (processes, names) = words.next()?.split_once(' ')?;
-                let parse = |(pid, start): (&str, &str)| Some((pid.parse().ok()?, start.parse().ok().map(Time)));
-                let processes = processes.split(',').filter_map(|it| parse(it.split_once(':')?)).collect();
-                self.leftovers
-                    .on_processes_killed(worker, Killed { processes, names: names.to_owned() }, &self.inbox)
-                    .await
-            }
+            "killed" => self.leftovers.on_processes_killed(worker, words.next()?, &self.inbox).await,
             "exit" => self.report(worker.number, words.next()?).await,
             _ => return None,
         }

@@ -120,12 +120,12 @@ pub fn kill_actor(actor: &ObjectRef, restart: bool) -> PyResult<()> {
     Ok(())
 }
 
-/// Waits while actors that have ended in good order wind down, because the job's end would kill them before they had
-/// finished their files. A node, or the creator of a living actor, that does not answer is waited for until it is given up on.
-/// Returns what became of the job's first last call that did not succeed.
+/// Waits while the actors that have ended in good order, and the workers that have anything left, end as programs do. The job's end
+/// would kill them. A node, or the creator of a living actor, that does not answer is waited for until it is given up on.
+/// Returns the job's first failure of an ending, and the first output that it has lost.
 #[pyfunction]
-pub fn await_ended_actors(py: Python<'_>) -> PyResult<Option<String>> {
-    let Some(session) = session::connect::existing() else { return Ok(None) };
+pub fn await_endings(py: Python<'_>, is_submitted: bool) -> PyResult<(Option<String>, Option<String>)> {
+    let Some(session) = session::connect::existing() else { return Ok((None, None)) };
     _ = session.apply_drops();
     session.flush();
     let deadline = clock::now() + WIND_DOWN_LIMIT;
@@ -134,19 +134,39 @@ pub fn await_ended_actors(py: Python<'_>) -> PyResult<Option<String>> {
         py.check_signals()?;
     }
     session.flush();
-    let is_out_of_time = ask_while_any_winds_down(py, &session, false)?;
+    let mut is_out_of_time = ask_while_any_winds_down(py, &session, false)?;
+    // What a function has left may call an actor, or have its last handle. So the actors that are still in use end last.
+    if end_programs(py, &session, false)? && !is_out_of_time {
+        is_out_of_time = ask_while_any_winds_down(py, &session, false)?;
+    }
     if is_out_of_time {
         ask_while_any_winds_down(py, &session, true)?;
     }
     _ = session.with(Owner::ask_for_last_reports);
-    session.flush();
     let deadline = clock::now() + WIND_DOWN_LIMIT;
-    while clock::now() < deadline && session.with(|owner| owner.awaits_last_reports(!is_out_of_time)).unwrap_or(false) {
+    wait_while(py, &session, |owner| clock::now() < deadline && owner.awaits_last_reports(!is_out_of_time))?;
+    end_programs(py, &session, false)?;
+    end_programs(py, &session, true)?;
+    _ = session.with(Owner::cut_actors_short);
+    wait_while(py, &session, |owner| owner.is_cutting_actors_short())?;
+    let conclusion = session.with(|owner| owner.conclude_endings(is_submitted)).unwrap_or_default();
+    session.flush();
+    Ok((conclusion.failure, conclusion.lost_output))
+}
+
+/// Returns whether there were any to end.
+fn end_programs(py: Python<'_>, session: &Session, of_actors: bool) -> PyResult<bool> {
+    let are_any = session.with(|owner| owner.ask_for_exits(of_actors)).unwrap_or(false);
+    wait_while(py, session, Owner::await_exits)?;
+    Ok(are_any)
+}
+
+fn wait_while(py: Python<'_>, session: &Session, must_wait: impl Fn(&mut Owner) -> bool) -> PyResult<()> {
+    while session.with(&must_wait).unwrap_or(false) {
+        session.flush();
         pause(py, ASK_ABOUT_ENDINGS_EVERY)?;
     }
-    let failure = session.with(Owner::conclude_endings).ok().flatten();
-    session.flush();
-    Ok(failure)
+    Ok(())
 }
 
 fn pause(py: Python<'_>, time: Duration) -> PyResult<()> {

@@ -1,13 +1,13 @@
 //! Creates, awaits, describes and removes placement groups. Python knows a group by its id in hex.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::Duration;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use treadle_core::owner::Answer;
+use treadle_core::owner::{Answer, Owner};
 use treadle_core::protocol::failure::{Loss, lost};
 use treadle_core::protocol::groups::{Bundle, GroupQuestion, GroupShape, GroupStrategy, GroupView};
 use treadle_core::protocol::ids::RecordId;
@@ -18,6 +18,7 @@ use crate::clock;
 use crate::convert::{Alternatives, amounts, label_selector, parse_group_id, parse_node_id, resources};
 use crate::refs::ObjectRef;
 use crate::session;
+use crate::session::waiting::SlotPolicy;
 use crate::values::encode::Encoded;
 use crate::values::pack;
 use crate::worker::current_group;
@@ -89,11 +90,27 @@ pub fn remove_group(py: Python<'_>, group: &str, handles: Vec<Bound<'_, ObjectRe
     ask(py, GroupQuestion::Remove(group)).map(drop)
 }
 
-/// A hook's turn waits for its actor's calls, so this waits no longer than a removal would for those.
+/// Only an actor's creator gives it its turn, and the driver knows the creators. A turn waits for the actor's calls, so this waits no
+/// longer than a removal would for those.
 fn await_hooks_in(py: Python<'_>, session: &session::Session, group: RecordId) -> PyResult<()> {
     let deadline = clock::now() + KILLED_CALLS_LIMIT;
+    let (own, driver) = session.with(|owner| (owner.id(), owner.job().map_or(owner.id(), |job| job.id.driver)))?;
+    let mut creators = BTreeSet::from([own, driver]);
     session.flush();
-    while clock::now() < deadline && session.with(|owner| owner.advance_hooks_in(group))? {
+    while clock::now() < deadline {
+        let mut must_ask_again = false;
+        for creator in creators.clone() {
+            let ask = |owner: &mut Owner| owner.advance_hooks_in(creator, group);
+            if let Some(Answer::HooksInGroup(are_due, others)) =
+                session.ask_until(py, deadline, ask, |_| SlotPolicy::Keep)?
+            {
+                must_ask_again |= are_due || others.iter().any(|it| !creators.contains(it));
+                creators.extend(others);
+            }
+        }
+        if !must_ask_again {
+            break;
+        }
         session.flush();
         py.detach(|| thread::sleep(CHECK_HOOKS_EVERY));
         py.check_signals()?;

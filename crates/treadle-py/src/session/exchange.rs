@@ -13,8 +13,9 @@ use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::FORGET_AFTER;
 use treadle_net::Hello;
 use treadle_net::framing::Received;
+use treadle_net::loss_notices;
 
-use super::{Session, WakeKey, flushing};
+use super::{Session, WakeKey, cutting_short};
 use crate::{clock, halt, interpreter};
 
 /// A call that comes within this time of the last packet or the last call is part of a burst, and shares a packet.
@@ -116,7 +117,8 @@ impl Session {
                         self.drop_queue.alarm.ring_by(now);
                     }
                 }
-                Effect::FlushFiles => flushing::begin(),
+                Effect::CutShort(patience) => cutting_short::begin(patience),
+                Effect::LeftWork(job, work) => _ = loss_notices::state_left_work(job, work.as_deref()),
                 Effect::CollectGarbage => interpreter::collect_garbage_in_background(),
                 Effect::LineageCut(_) | Effect::TaskTaken { .. } => {}
                 Effect::Halt => halt::halt(),

@@ -26,7 +26,7 @@ pub struct State {
     /// Whether the owner has told this worker's program to end.
     pub should_wind_down: bool,
     /// Whether this worker's Python threads have been stopped, so that none of them can end the process.
-    pub(super) is_halted: bool,
+    pub is_halted: bool,
     /// Whether the owner has told this worker to exit.
     pub should_exit: bool,
 }
@@ -64,7 +64,8 @@ impl State {
             | Effect::Reattach(..)
             | Effect::Stopped
             | Effect::CollectGarbage
-            | Effect::FlushFiles
+            | Effect::CutShort(_)
+            | Effect::LeftWork(..)
             | Effect::LineageCut(_)
             | Effect::TaskTaken { .. } => {
                 return None;

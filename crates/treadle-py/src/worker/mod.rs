@@ -11,8 +11,8 @@ pub mod zeroed_arrays;
 
 mod children;
 pub mod current_group;
+pub mod debts;
 mod functions;
-pub mod left_work;
 pub mod mapped_files;
 mod peak_memory;
 mod priority;

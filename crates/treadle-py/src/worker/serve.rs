@@ -5,8 +5,8 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{mem, thread};
 
 use pyo3::prelude::*;
 use treadle_core::Map;
@@ -16,9 +16,9 @@ use treadle_core::protocol::task::{Kind, Template};
 use treadle_core::protocol::timing::{NODE_KEEPS_FREED_PAGES_FOR, TICK};
 use treadle_core::protocol::wire::Blob;
 
-use super::functions;
 use super::task::{Task, ancestry, finish, running};
 use super::title::ProcessTitle;
+use super::{debts, functions};
 use crate::cancellation::Cancellation;
 use crate::clock;
 use crate::current_folder;
@@ -31,6 +31,7 @@ enum Next {
     ReportCancellation(RecordId),
     InstallPackages(Blob),
     RunHook,
+    EndWithJob,
     WindDown,
 }
 
@@ -42,6 +43,9 @@ fn next(state: &mut State) -> Poll<Next> {
     }
     if state.owner.start_hook() {
         return Poll::Ready(Next::RunHook);
+    }
+    if !state.should_wind_down && state.owner.start_exit() {
+        return Poll::Ready(Next::EndWithJob);
     }
     let State { owner, concurrency, .. } = state;
     let next_task = || owner.next_task_where(clock::now(), |task| concurrency.has_room_for(task));
@@ -104,11 +108,13 @@ pub fn serve<'py>(
     on_cancel: &Bound<'py, PyAny>,
     install_packages: &Bound<'py, PyAny>,
     run_hook: &Bound<'py, PyAny>,
-) -> PyResult<()> {
+) -> PyResult<bool> {
     let py = dispatch.py();
     let session = session::connect::current(py)?;
     running::listen_for_interrupts(py)?;
     heap::set_up();
+    debts::note_start(py);
+    let mut is_actor = false;
     let mut dispatch_cache = DispatchCache::default();
     // SAFETY: a process runs its main loop only once.
     let mut title = unsafe { ProcessTitle::take_over() };
@@ -134,6 +140,7 @@ pub fn serve<'py>(
                     dispatch_cache.park_refs(py);
                 }
                 super::current_group::enter(&assignment.template);
+                is_actor |= assignment.template.kind == Kind::Actor;
                 heap::prepare_for(&assignment.template);
                 title.show_running(&assignment.template);
                 let task = Bound::new(py, Task::new(&session, assignment, cancellation))?;
@@ -157,11 +164,20 @@ pub fn serve<'py>(
                 session.with(Owner::hook_returned)?;
                 session.flush();
             }
+            // An actor that is still in use is killed with its job, unless that would lose its work.
+            Some(Next::EndWithJob) if is_actor && !debts::look_between_tasks(py, &session).unwrap_or(true) => {
+                session.with(Owner::decline_exit)?;
+                session.flush();
+            }
+            Some(Next::EndWithJob) => {
+                functions::unpark_all(&session)?;
+                return Ok(true);
+            }
             None if trim_at < park_at => heap::trim(),
             None => dispatch_cache.park_refs(py),
             Some(Next::WindDown) => {
                 functions::unpark_all(&session)?;
-                return begin_last_calls(&session);
+                return begin_last_calls(&session).map(|()| false);
             }
         }
     }
@@ -181,10 +197,13 @@ pub fn hand_over(py: Python<'_>) -> PyResult<()> {
     let session = session::connect::current(py)?;
     session.apply_drops()?;
     session.flush();
-    session.with(Owner::wound_down)?;
-    session.flush();
     let mut pause = Duration::from_micros(100);
     while !session.state()?.should_exit {
+        // A program that has ended for its job may be told to wind down later.
+        if mem::take(&mut session.state()?.should_wind_down) {
+            session.with(Owner::wound_down)?;
+            session.flush();
+        }
         thread::sleep(pause);
         pause = (pause * 2).min(TICK);
     }

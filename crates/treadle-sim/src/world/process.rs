@@ -239,8 +239,8 @@ impl World {
                 self.oracle.active_until(until);
                 python.install_packages(settings, until);
             }
-            Effect::Warn(_) | Effect::Stopped | Effect::CollectGarbage => {}
-            Effect::FlushFiles => owner.flush_ended(true),
+            Effect::Warn(_) | Effect::LeftWork(..) | Effect::Stopped | Effect::CollectGarbage => {}
+            Effect::CutShort(_) => owner.cut_short(None),
             Effect::LineageCut(tasks) => {
                 self.observe();
                 let store_budget = self.plan.small_memory.is_none().then_some(self.plan.store_bytes / 2);

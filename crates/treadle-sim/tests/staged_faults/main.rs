@@ -6,6 +6,7 @@
 mod cluster;
 mod damaged_replicas;
 mod deadlines;
+mod debts;
 mod departures;
 mod dying_workers;
 mod groups;

@@ -222,15 +222,6 @@ impl Executor {
 
     /// Removes an attempt from all of the executor's tables, without telling its owner.
     fn remove_task(&mut self, ctx: &mut Context, attempt_id: AttemptId) -> Option<Box<Task>> {
-        let task = self.remove_finished_task(ctx, attempt_id)?;
-        if let TaskState::Sent(worker) = task.state {
-            self.workers.note_cut_short(worker, task.sent_at..ctx.real_now());
-        }
-        Some(task)
-    }
-
-    /// The same for a task that has run to its own end.
-    fn remove_finished_task(&mut self, ctx: &mut Context, attempt_id: AttemptId) -> Option<Box<Task>> {
         let task = self.tasks.remove(attempt_id)?;
         if matches!(task.inputs, Inputs::Coming) {
             self.events.push_back(ExecutorEvent::InputsNotNeeded(attempt_id));
@@ -442,13 +433,6 @@ impl Executor {
         !self.jobs.is_empty()
     }
 
-    pub fn had_unfinished_task(&self, id: OwnerId, at: Time) -> bool {
-        let Some(worker) = self.workers.get(id) else { return false };
-        let mut unfinished = worker.sent.iter().chain(worker.killed_to_stop.as_ref().map(|(attempt_id, _)| attempt_id));
-        unfinished.any(|&attempt_id| self.tasks.get(attempt_id).is_none_or(|task| task.sent_at < at))
-            || worker.cut_short.iter().any(|period| period.contains(&at))
-    }
-
     pub fn submitted_jobs(&self) -> impl Iterator<Item = (JobId, JobId)> {
         self.jobs.submitted()
     }
@@ -525,6 +509,10 @@ impl Executor {
 
     pub fn has_worker_with_dependents(&self) -> bool {
         self.workers.iter().any(|(_, worker)| worker.has_live_dependents())
+    }
+
+    pub fn has_worker_with_left_work(&self) -> bool {
+        self.workers.iter().any(|(_, worker)| worker.has_left_work)
     }
 
     pub fn available_resources(&self) -> Resources {

@@ -121,8 +121,7 @@ impl Executor {
             ) => {}
         }
         self.workers.count_call(ctx, worker, &self.tasks[attempt_id].batch.template);
-        let remove = if self.tasks[attempt_id].is_cancelled { Self::remove_task } else { Self::remove_finished_task };
-        let task = remove(self, ctx, attempt_id).expect("the task was just seen");
+        let task = self.remove_task(ctx, attempt_id).expect("the task was just seen");
         ctx.counters.tasks_finished += 1;
         task.complete_usage(&mut report.usage);
         self.jobs.count_if_failed(ctx, &task, &report.result);
@@ -260,6 +259,10 @@ impl Executor {
 
     pub fn on_worker_has_estate(&mut self, worker: OwnerId, has_any: bool) {
         self.workers.set_has_estate(worker, has_any);
+    }
+
+    pub fn on_worker_has_left_work(&mut self, worker: OwnerId, has_any: bool) {
+        self.workers.set_has_left_work(worker, has_any);
     }
 
     pub fn on_worker_has_dependents(&mut self, worker: OwnerId, has_any: bool) {

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::mem;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -78,8 +77,8 @@ pub(super) struct Worker {
     pub tenure: Option<Tenure>,
     /// The task for whose sake the worker is being killed, and the failure that the task's owner will be told.
     pub killed_to_stop: Option<(AttemptId, Failure)>,
-    /// When the worker had the latest tasks that it did not run to their own ends.
-    pub cut_short: Vec<Range<Time>>,
+    /// The worker's finished tasks have left threads or processes at work.
+    pub has_left_work: bool,
     pub idle_since: Time,
     /// When the removal of a group ended the worker's actor.
     group_removed_at: Option<Time>,
@@ -182,7 +181,7 @@ impl Worker {
             sent: Set::default(),
             tenure: None,
             killed_to_stop: None,
-            cut_short: Vec::new(),
+            has_left_work: false,
             idle_since: now,
             group_removed_at: None,
             has_ended_a_task: false,
@@ -553,12 +552,8 @@ impl WorkerPool {
         self.known(id).group_removed_at = Some(now);
     }
 
-    pub fn note_cut_short(&mut self, id: OwnerId, period: Range<Time>) {
-        const MOST_KEPT: usize = 256;
-        if let Some(worker) = self.workers.get_mut(&id) {
-            worker.cut_short.insert(0, period);
-            worker.cut_short.truncate(MOST_KEPT);
-        }
+    pub fn set_has_left_work(&mut self, id: OwnerId, has_any: bool) {
+        self.workers.entry(id).and_modify(|worker| worker.has_left_work = has_any);
     }
 
     pub fn yield_gpus(&mut self, id: OwnerId) {

@@ -1,14 +1,15 @@
 //! What a driver knows of its job's last calls, and of the errors that its workers have not read. The end of the job would
 //! otherwise destroy both in silence.
 
+use super::debts::Account;
 use super::hooks::Hooks;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
-use crate::protocol::ids::OwnerId;
+use crate::protocol::ids::{OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{EndingNews, ListedActor, OwnerToOwner, actor_name};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{FLUSH_LIMIT, KILLED_CALLS_LIMIT};
+use crate::protocol::timing::{CLOSE_OUTPUTS_WITHIN, KILLED_CALLS_LIMIT};
 use crate::{Map, Set};
 
 #[derive(Debug, Default)]
@@ -21,12 +22,22 @@ pub struct Endings {
     awaited: Set<OwnerId>,
     /// Those of the awaited workers whose hooks had yet to begin.
     owed: Set<OwnerId>,
-    /// The actors without handles that have yet to say whether their files are flushed, and when they were asked.
-    flushing: Set<OwnerId>,
+    account: Account,
+    /// The actors without handles that have yet to say what they have open, and when they were asked.
+    being_cut_short: Set<OwnerId>,
     asked_at: Time,
-    flushed: Set<OwnerId>,
+    first_lost_output: Option<String>,
     unprinted_failures: Vec<String>,
     first_failure: Option<String>,
+}
+
+/// What a job has lost by the way in which its actors ended, for people.
+#[derive(Debug, Default)]
+pub struct Conclusion {
+    /// The first failure of any kind.
+    pub failure: Option<String>,
+    /// The first file that an actor was writing when it was cut short.
+    pub lost_output: Option<String>,
 }
 
 fn name_of(listed: &ListedActor) -> String {
@@ -34,7 +45,7 @@ fn name_of(listed: &ListedActor) -> String {
 }
 
 impl Endings {
-    pub fn on_news(&mut self, ctx: &Context, worker: OwnerId, news: EndingNews) {
+    pub fn on_news(&mut self, ctx: &mut Context, worker: OwnerId, news: EndingNews) {
         match news {
             EndingNews::Listed(worker, listed) => self.hooks.list(ctx, worker, *listed),
             EndingNews::Excused(worker) => self.hooks.excuse(worker),
@@ -43,10 +54,10 @@ impl Endings {
                 self.hooks.on_begun(worker, actor);
                 self.under_way.insert(worker, actor_name(&class, actor));
             }
-            EndingNews::FlushEnded { is_complete } => {
-                self.flushing.remove(&worker);
-                self.flushed.extend(is_complete.then_some(worker));
-            }
+            EndingNews::Owes(debts) => self.account.on_debts(ctx, worker, *debts),
+            EndingNews::Busy => self.account.on_busy(worker),
+            EndingNews::ProgramOver => self.account.on_program_over(worker),
+            EndingNews::CutShort => _ = self.being_cut_short.remove(&worker),
             EndingNews::Over => _ = self.under_way.remove(&worker),
             EndingNews::Failed(actor, what) => {
                 if worker != actor.owner {
@@ -64,10 +75,28 @@ impl Endings {
         self.unprinted_failures.push(what);
     }
 
+    /// The actor has ended in good order, and will not exit as a program.
+    fn lose_output_of(&mut self, worker: OwnerId, actor: &str) {
+        if let Some(path) = self.account.take_output_of(worker) {
+            let what = format!(
+                "{actor} had no handle left, and was cut short while it had {path} open for writing, so that file may be \
+                 incomplete. Wait for a call that closes it. If it does not matter, end the actor with kill()."
+            );
+            self.first_lost_output.get_or_insert_with(|| what.clone());
+            self.add_failure(what);
+        }
+    }
+
     /// Returns the failures that have yet to be shown.
     pub fn review(&mut self, ctx: &Context) -> Vec<String> {
         self.with_unread_errors.retain(|&worker| !ctx.is_dead(worker));
-        let mut dead = Vec::from_iter(self.hooks.take_dead(ctx).iter().map(name_of));
+        let mut dead = Vec::new();
+        for (worker, listed) in self.hooks.take_dead(ctx) {
+            match listed.has_hook {
+                true => dead.push(name_of(&listed)),
+                false => self.lose_output_of(worker, &name_of(&listed)),
+            }
+        }
         dead.extend(self.under_way.extract_if(|&worker, _| ctx.is_dead(worker)).map(|(_, actor)| actor));
         for actor in dead {
             self.add_failure(format!("{actor} died before its __ray_shutdown__ and its last calls had finished."));
@@ -75,9 +104,15 @@ impl Endings {
         std::mem::take(&mut self.unprinted_failures)
     }
 
+    /// The workers that have created actors with hooks in this group.
+    pub fn creators_of_hooks_in(&self, group: RecordId) -> Vec<OwnerId> {
+        self.hooks.creators_in(group).into_iter().filter(|it| !it.is_driver()).collect()
+    }
+
     pub fn needs_ticks(&self) -> bool {
         !self.under_way.is_empty()
-            || !self.flushing.is_empty()
+            || !self.being_cut_short.is_empty()
+            || self.account.awaited().next().is_some()
             || !self.unprinted_failures.is_empty()
             || self.hooks.ended().next().is_some()
     }
@@ -86,8 +121,9 @@ impl Endings {
         self.under_way
             .keys()
             .chain(&self.awaited)
-            .chain(&self.flushing)
+            .chain(&self.being_cut_short)
             .copied()
+            .chain(self.account.awaited())
             .chain(self.hooks.ended())
             .chain(self.hooks.running_creators())
     }
@@ -97,22 +133,33 @@ impl Endings {
         self.awaited = self.under_way.keys().chain(&self.with_unread_errors).copied().collect();
         self.owed = self.hooks.owed(ctx, objects).collect();
         self.awaited.extend(&self.owed);
+    }
+
+    pub fn ask_for_exits(&mut self, ctx: &mut Context, of_actors: bool) -> bool {
+        self.account.ask_for_exits(ctx, of_actors)
+    }
+
+    pub fn await_exits(&mut self, ctx: &mut Context) -> bool {
+        self.account.await_exits(ctx)
+    }
+
+    /// Stops the actors without handles that have not exited, and has them say what they have open.
+    pub fn cut_short(&mut self, ctx: &mut Context) {
         let only_called = self.hooks.only_called().map(|(worker, _)| (worker, false));
         for (worker, has_ended) in only_called.chain(self.hooks.ended().map(|worker| (worker, true))) {
-            self.flushing.insert(worker);
-            ctx.send_to_owner(worker, OwnerToOwner::FlushFiles { has_ended });
+            self.being_cut_short.insert(worker);
+            ctx.send_to_owner(worker, OwnerToOwner::CutShort { has_ended });
         }
         self.asked_at = ctx.now();
     }
 
+    pub fn is_cutting_short(&self, ctx: &Context) -> bool {
+        self.being_cut_short.iter().any(|&it| ctx.health(it) < Health::GivenUp)
+            && ctx.now() - self.asked_at < CLOSE_OUTPUTS_WITHIN + KILLED_CALLS_LIMIT
+    }
+
     /// Last calls are waited for only if there is `time_for_calls`.
     pub fn awaits_last_reports(&self, ctx: &Context, time_for_calls: bool) -> bool {
-        // A worker that cannot flush says so when its own time is up.
-        if self.flushing.iter().any(|&it| ctx.health(it) < Health::GivenUp)
-            && ctx.now() - self.asked_at < FLUSH_LIMIT + KILLED_CALLS_LIMIT
-        {
-            return true;
-        }
         self.awaited.iter().any(|worker| match ctx.health(*worker) {
             Health::Healthy if self.with_unread_errors.contains(worker) => true,
             Health::Healthy | Health::Suspect => {
@@ -123,8 +170,9 @@ impl Endings {
         })
     }
 
-    /// The job is ending now. Returns the first failure of a last call in all of its life.
-    pub fn conclude(&mut self, ctx: &mut Context) -> Option<String> {
+    /// The job is ending now.
+    pub fn conclude(&mut self, ctx: &mut Context, objects: &Objects, is_submitted: bool) -> Conclusion {
+        let unwanted = Vec::from_iter(self.hooks.unwanted(ctx, objects).map(|(worker, it)| (worker, name_of(it))));
         for worker in std::mem::take(&mut self.owed) {
             if let Some(listed) = self.hooks.take_if_not_begun(worker) {
                 self.add_failure(format!(
@@ -134,13 +182,16 @@ impl Endings {
                 ));
             }
         }
-        if let Some((worker, listed)) = self.hooks.only_called().min_by_key(|(it, _)| self.flushed.contains(it)) {
+        if let Some((_, listed)) = self.hooks.only_called().next() {
             ctx.warn(format!(
-                "{} had no handle left, but was still busy with a call when the job ended. It is killed, and its files are {}. \
-                 Have the driver wait for the call, or end the actor with kill().",
-                name_of(listed),
-                if self.flushed.contains(&worker) { "flushed but not closed" } else { "not flushed" }
+                "{} had no handle left, but was still busy with a call when the job ended. It is killed. Have the driver wait \
+                 for the call, or end the actor with kill().",
+                name_of(listed)
             ));
+        }
+        // A submitted command's node says this itself, if it matters.
+        if let Some(work) = self.account.describe_left_work(ctx).filter(|_| !is_submitted) {
+            ctx.warn(work);
         }
         let is_cut_short = |worker: &OwnerId, _: &mut _| self.awaited.contains(worker) && !ctx.is_dead(*worker);
         for (_, actor) in Vec::from_iter(self.under_way.extract_if(is_cut_short)) {
@@ -149,7 +200,8 @@ impl Endings {
                  wait for such long work."
             ));
         }
+        unwanted.into_iter().for_each(|(worker, actor)| self.lose_output_of(worker, &actor));
         self.unprinted_failures = self.review(ctx);
-        self.first_failure.clone()
+        Conclusion { failure: self.first_failure.clone(), lost_output: self.first_lost_output.clone() }
     }
 }

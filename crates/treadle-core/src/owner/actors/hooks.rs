@@ -3,6 +3,8 @@
 //! An actor that is paused, cut off or killed cannot say that its `__ray_shutdown__` is due. So its creator lists it when it is
 //! constructed, and says when it ends. From then on the hook counts as lost until the actor itself says otherwise.
 
+use std::collections::BTreeSet;
+
 use super::Actors;
 use crate::Map;
 use crate::owner::objects::Objects;
@@ -11,7 +13,8 @@ use crate::protocol::ids::{AttemptId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{EndingNews, ListedActor, OwnerToOwner, Standing};
 
-/// The listed actors, by their workers. One without a hook is listed for the sake of its own actors, or of its unfinished calls.
+/// The listed actors, by their workers. One without a hook is listed for the sake of its own actors, its unfinished calls or
+/// its output.
 #[derive(Debug, Default)]
 pub(super) struct Hooks(Map<OwnerId, ListedActor>);
 
@@ -26,10 +29,10 @@ impl Hooks {
 
     /// The actor now answers for its hook itself. Its word may overtake its creator's, so it stays listed until it has exited.
     pub fn on_begun(&mut self, worker: OwnerId, actor: RecordId) {
-        let (class, standing) = (String::new(), Standing::Ended);
+        let (class, standing) = (self.0.remove(&worker).map(|it| it.class).unwrap_or_default(), Standing::Ended);
         self.0.insert(
             worker,
-            ListedActor { actor, class, has_hook: false, standing, made_by: None, works_for: Vec::new() },
+            ListedActor { actor, class, has_hook: false, standing, group: None, made_by: None, works_for: Vec::new() },
         );
     }
 
@@ -50,11 +53,11 @@ impl Hooks {
         }
     }
 
-    /// Forgets the dead, and returns those of them whose hooks were due.
-    pub fn take_dead(&mut self, ctx: &Context) -> Vec<ListedActor> {
+    /// Forgets the dead, and returns those of them that had ended in good order.
+    pub fn take_dead(&mut self, ctx: &Context) -> Vec<(OwnerId, ListedActor)> {
         let mut lost = Vec::new();
         while let Some(worker) = { self.ended().find(|&worker| ctx.is_dead(worker)) } {
-            lost.extend(self.0.remove(&worker).filter(|it| it.has_hook));
+            lost.extend(self.0.remove_entry(&worker));
             self.0.values_mut().filter(|it| it.actor.owner == worker).for_each(|it| it.standing = Standing::Ended);
         }
         // An actor that has died by itself stays, since its creator may have ended it first.
@@ -74,6 +77,11 @@ impl Hooks {
 
     /// The workers whose hooks are due, or would be but for an unfinished call or a silent creator.
     pub fn owed(&self, ctx: &Context, objects: &Objects) -> impl Iterator<Item = OwnerId> {
+        self.unwanted(ctx, objects).filter(|(_, it)| it.has_hook).map(|(worker, _)| worker)
+    }
+
+    /// The actors that have ended, or would have but for an unfinished call or a silent creator.
+    pub fn unwanted(&self, ctx: &Context, objects: &Objects) -> impl Iterator<Item = (OwnerId, &ListedActor)> {
         let creator_of = |it: &ListedActor| self.0.get(&it.actor.owner);
         let is_unwanted = move |it: &ListedActor| {
             let is_held_here = objects.get(it.actor).is_some_and(|record| record.refs().contains(0));
@@ -89,7 +97,7 @@ impl Hooks {
             }
         };
         let is_owed = move |it| std::iter::successors(Some(it), |&it| creator_of(it)).any(is_unwanted);
-        self.0.iter().filter(move |(_, it)| it.has_hook && is_owed(*it)).map(|(&worker, _)| worker)
+        self.0.iter().filter(move |(_, it)| is_owed(*it)).map(|(&worker, it)| (worker, it))
     }
 
     /// Whether an owed hook has yet to begin, and is not held up by a creator that has been given up on.
@@ -97,6 +105,10 @@ impl Hooks {
         let is_held_up =
             |it: &ListedActor| it.standing != Standing::Ended && ctx.health(it.actor.owner) >= Health::GivenUp;
         self.0.get(&worker).is_some_and(|it| it.has_hook && !is_held_up(it))
+    }
+
+    pub fn creators_in(&self, group: RecordId) -> BTreeSet<OwnerId> {
+        self.0.values().filter(|it| it.has_hook && it.group == Some(group)).map(|it| it.actor.owner).collect()
     }
 
     pub fn take_if_not_begun(&mut self, worker: OwnerId) -> Option<ListedActor> {
@@ -118,7 +130,10 @@ impl Actors {
         let Some(actor) = self.all.get_mut(&id) else { return };
         let is_left = id.serial < self.first_serial_of_running_task;
         let standing = if is_left { standing.max(Standing::LeftByItsTask) } else { standing };
-        let matters = actor.may_make_last_calls || actor.listed.is_some() || standing == Standing::OnlyCalled;
+        let matters = actor.may_make_last_calls
+            || actor.must_be_listed
+            || actor.listed.is_some()
+            || standing == Standing::OnlyCalled;
         if let (Some(worker), Some((_, epoch))) = (actor.process, actor.instance.or(actor.exiting))
             && matters
             && actor.killed != Some(epoch)
@@ -126,9 +141,24 @@ impl Actors {
         {
             actor.listed = Some(standing);
             let (class, has_hook, made_by) = (actor.class.clone(), actor.has_hook, actor.made_by);
-            let listed =
-                ListedActor { actor: id, class, has_hook, standing, made_by, works_for: actor.works_for.clone() };
+            let listed = ListedActor {
+                actor: id,
+                class,
+                has_hook,
+                standing,
+                group: actor.group,
+                made_by,
+                works_for: actor.works_for.clone(),
+            };
             ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::Listed(worker, listed.into())));
+        }
+    }
+
+    pub fn list_from_now_on(&mut self, ctx: &mut Context, id: RecordId) {
+        let Some(actor) = self.all.get_mut(&id) else { return };
+        // After a removal, the actor is listed as ended only if it had been dropped.
+        if !std::mem::replace(&mut actor.must_be_listed, true) {
+            self.list_with_driver(ctx, id, if self.is_alive(id) { Standing::Living } else { Standing::Ended });
         }
     }
 

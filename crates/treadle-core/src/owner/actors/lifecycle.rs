@@ -51,6 +51,8 @@ impl Actors {
                 is_kept: false,
                 may_make_last_calls: false,
                 has_hook: false,
+                must_be_listed: false,
+                group: None,
                 is_killed_with_its_group: false,
                 class: String::new(),
                 listed: None,
@@ -110,6 +112,7 @@ impl Actors {
         actor.instance = Some((node, epoch));
         actor.class =
             tasks.get(id).map(|it| it.template.name.trim_end_matches(".__init__").to_owned()).unwrap_or_default();
+        actor.group = tasks.get(id).and_then(|it| it.template.resources.group());
         self.wind_down.on_actor_constructed(ctx, node);
         let early_end = actor.early_end.take().filter(|end| end.epoch == epoch);
         self.list_with_driver(ctx, id, Standing::Living);

@@ -14,11 +14,13 @@
 //! node's lease is renewed, and `isolation` whether a silence may be this process's own fault. `loans` finds the
 //! actors that should lend their CPUs. `names` is the driver's registry of names, together with every process's
 //! requests to it. `end_order` ends an actor's own actors in turn, and `wind_down` lets a driver wait for the actors that have
-//! yet to finish their files, or that `only_called` finds. `endings` and `hooks` are the driver's account of last calls.
+//! yet to finish their files, or that `only_called` finds. `endings` and `hooks` are the driver's account of last calls,
+//! and `debts` of what would be lost with each worker.
 //! `cycles` finds the actors that only halted workers and their actors need. `removals` decides whether an actor whose group
 //! is removed owes its hook.
 
 mod cycles;
+mod debts;
 mod end_order;
 mod endings;
 mod hooks;
@@ -36,6 +38,7 @@ mod wind_down;
 use self::cycles::CycleSearch;
 use self::end_order::Family;
 pub use self::end_order::FamilyGoal;
+pub use self::endings::Conclusion;
 use self::endings::Endings;
 use self::isolation::Isolation;
 use self::leases::Leases;
@@ -106,6 +109,9 @@ struct Actor {
     /// Whether the actor has a `__ray_shutdown__`, or actors of its own.
     may_make_last_calls: bool,
     has_hook: bool,
+    /// The actor may have an output, so the driver must hear how it ends.
+    must_be_listed: bool,
+    group: Option<RecordId>,
     /// Whoever removed the actor's group had its handle at that moment.
     is_killed_with_its_group: bool,
     /// The name of the actor's class, once it has been constructed.

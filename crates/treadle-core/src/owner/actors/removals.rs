@@ -54,6 +54,8 @@ impl Actors {
     }
 
     pub(super) fn on_group_removed(&mut self, ctx: &mut Context, objects: &Objects, tasks: &Tasks, id: RecordId) {
+        // A call that the removal cuts short may have an output that nobody has heard of yet.
+        self.list_from_now_on(ctx, id);
         let of_calls_at_most = objects.other_holders_of(id).count() + refs_of_own_calls(tasks, id);
         let awaited = Set::from_iter(objects.other_holders_of(id).filter(|&holder| !ctx.is_dead(holder)));
         if self.all[&id].is_killed_with_its_group {

@@ -5,6 +5,7 @@
 
 use std::mem;
 
+use super::debtor::tell_driver;
 use crate::owner::session::Context;
 use crate::owner::types::Effect;
 use crate::protocol::ids::RecordId;
@@ -44,6 +45,10 @@ enum Turn {
 impl LastCalls {
     pub(super) fn on_constructor_started(&mut self, actor: RecordId, name: &str) {
         self.actor = Some((actor, name.trim_end_matches(".__init__").to_owned()));
+    }
+
+    pub fn actor(&self) -> Option<RecordId> {
+        self.actor.as_ref().map(|&(actor, _)| actor)
     }
 
     pub fn announce(&mut self, ctx: &mut Context, is_for_hook: bool) {
@@ -129,8 +134,4 @@ impl LastCalls {
             tell_driver(ctx, EndingNews::Failed(*actor, format!("{} {what}", actor_name(class, *actor))));
         }
     }
-}
-
-fn tell_driver(ctx: &mut Context, news: EndingNews) {
-    ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(news));
 }

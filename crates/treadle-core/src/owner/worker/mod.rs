@@ -12,6 +12,7 @@
 //! exit goes in `retirement`, one about its actor's `__ray_shutdown__` in `last_calls`, and one about when a generator may go on in `unread_items`
 //! (for its reader) or `item_window` (for its node).
 
+mod debtor;
 mod descendants;
 mod item_window;
 mod last_calls;
@@ -25,6 +26,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::debtor::Debtor;
 use self::descendants::Descendants;
 use self::item_window::ItemWindow;
 use self::last_calls::LastCalls;
@@ -41,14 +43,14 @@ use crate::protocol::frame::Frame;
 use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
-    AttemptReport, AttemptResult, Batch, Caveats, ChildPolicy, EndingNews, ErrorItem, Execution, NestedRefs,
-    OutputBody, OwnerToNode, OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
+    AttemptReport, AttemptResult, Batch, Caveats, ChildPolicy, Debts, ErrorItem, Execution, NestedRefs, OutputBody,
+    OwnerToNode, OwnerToOwner, ReadMiss, RetirePolicy, TaskOutput,
 };
 use crate::protocol::piece::received_len;
 use crate::protocol::profile::Usage;
 use crate::protocol::task::{Creator, Function, Kind, Template};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{LOSS_DEADLINE, SUSPECT_AFTER, TICK};
+use crate::protocol::timing::{CLOSE_OUTPUTS_WITHIN, LOSS_DEADLINE, SUSPECT_AFTER, TICK};
 use crate::protocol::wire::Blobs;
 use crate::{Map, Set};
 
@@ -97,8 +99,7 @@ pub struct Worker {
     last_started_at: Time,
     last_calls: LastCalls,
     retirement: Retirement,
-    /// The driver waits to hear that the actor's files are flushed.
-    is_flush_awaited: bool,
+    debtor: Debtor,
     /// Only unacknowledged messages have kept this worker from exiting.
     awaits_acknowledgements: bool,
     /// The peers to which the driver has been asked to pass on this worker's kills and cancellations.
@@ -409,21 +410,38 @@ impl Worker {
         self.retirement.note_kill();
     }
 
-    pub fn flush_files(&mut self, ctx: &mut Context, has_ended: bool) {
-        self.is_flush_awaited = true;
-        // A program that winds down flushes its files itself, and another thread would be in its way.
+    pub fn debtor(&self) -> &Debtor {
+        &self.debtor
+    }
+
+    pub fn debtor_mut(&mut self) -> &mut Debtor {
+        &mut self.debtor
+    }
+
+    pub fn on_asked_to_end_program(&mut self, ctx: &mut Context) {
+        self.debtor.on_asked_to_exit(ctx, !self.running.is_empty(), self.retirement.has_program_stopped());
+        ctx.emit(Effect::TaskArrived);
+    }
+
+    pub fn on_asked_to_cut_short(&mut self, ctx: &mut Context, has_ended: bool) {
+        self.debtor.await_cut();
         let winds_down = self.retirement.is_winding_down() || (has_ended && self.running.is_empty());
-        if winds_down || self.has_program_stopped() {
-            self.on_flush_ended(ctx, true);
-        } else {
-            ctx.emit(Effect::FlushFiles);
+        let has_output = self.debtor.told().is_some_and(|it| it.output.is_some());
+        // A program that winds down finishes its files itself, and answers then.
+        if self.debtor.is_program_over() || self.has_program_stopped() || (winds_down && !has_output) {
+            self.debtor.answer_cut(ctx);
+        } else if !winds_down {
+            ctx.emit(Effect::CutShort(CLOSE_OUTPUTS_WITHIN));
         }
     }
 
-    pub fn on_flush_ended(&mut self, ctx: &mut Context, is_complete: bool) {
-        if std::mem::take(&mut self.is_flush_awaited) {
-            ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(EndingNews::FlushEnded { is_complete }));
+    pub fn on_cut_short(&mut self, ctx: &mut Context, output: Option<String>) {
+        if output.is_some() || self.debtor.told().is_some() {
+            let left_work = self.debtor.told().and_then(|it| it.left_work.clone());
+            self.debtor.declare(ctx, Debts { left_work, output, actor: self.last_calls.actor() });
         }
+        self.debtor.answer_cut(ctx);
+        self.retirement.on_cut_short();
     }
 
     pub fn on_wound_down(&mut self, ctx: &Context) {

@@ -3,12 +3,14 @@
 //! A worker ends in two steps. First its program ends: it winds down by itself, or is halted if it takes too long. Then
 //! the worker waits for the tasks that it submitted, and hands its records over. Only the first step has a time limit.
 
+use std::time::Duration;
+
 use crate::owner::session::Context;
 use crate::owner::types::Effect;
 use crate::protocol::ids::AttemptId;
 use crate::protocol::message::{OwnerToNode, RetirePolicy};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{KILLED_CALLS_LIMIT, SUSPECT_AFTER, TICK, WIND_DOWN_LIMIT};
+use crate::protocol::timing::{GIL_RELEASED_WITHIN, KILLED_CALLS_LIMIT, SUSPECT_AFTER, TICK, WIND_DOWN_LIMIT};
 
 /// A worker only ever moves to a later stage, or to a more urgent policy.
 #[derive(Debug, Default)]
@@ -26,6 +28,8 @@ enum Stage {
     Running,
     /// The actor has ended, and some of its calls are still running.
     FinishingCalls(Time),
+    /// Those calls have had their time. The program is halted once it has said what it has open, or at this time.
+    CuttingShort(Time),
     WindingDown(Time),
     /// The program ended at this time. The node is told only if the worker stays for longer than a moment.
     WoundDown(Time),
@@ -74,6 +78,21 @@ impl Retirement {
         }
     }
 
+    pub fn on_cut_short(&mut self) {
+        if matches!(self.stage, Stage::CuttingShort(_)) {
+            self.stage = Stage::CuttingShort(Time::default());
+        }
+    }
+
+    fn cut_short(&mut self, ctx: &mut Context) {
+        if self.policy == Some(RetirePolicy::WhenIdle) {
+            self.stage = Stage::CuttingShort(ctx.now() + GIL_RELEASED_WITHIN + TICK);
+            ctx.emit(Effect::CutShort(Duration::ZERO));
+        } else {
+            self.halt(ctx);
+        }
+    }
+
     pub fn halt(&mut self, ctx: &mut Context) {
         if !self.has_program_stopped() {
             ctx.emit(Effect::Halt);
@@ -100,8 +119,10 @@ impl Retirement {
             }
             Stage::Running if is_urgent => self.stage = Stage::FinishingCalls(now),
             // Nothing is flushed first, since the buffers could overwrite the file of a successor that has begun meanwhile.
-            Stage::FinishingCalls(since) if self.is_killed && now - since >= KILLED_CALLS_LIMIT => self.halt(ctx),
-            Stage::FinishingCalls(since) | Stage::WindingDown(since) if now - since >= limit => self.halt(ctx),
+            Stage::FinishingCalls(since) if self.is_killed && now - since >= KILLED_CALLS_LIMIT => self.cut_short(ctx),
+            Stage::FinishingCalls(since) if now - since >= limit => self.cut_short(ctx),
+            Stage::CuttingShort(until) if now >= until => self.halt(ctx),
+            Stage::WindingDown(since) if now - since >= limit => self.halt(ctx),
             Stage::WoundDown(at) if now - at >= TICK => self.report_stop(ctx, false),
             _ => {}
         }

@@ -28,10 +28,11 @@ pub use self::observability::{
     ExplainTarget, Explanation, HistoryPage, Listed, Listing, ListingOf, PastRun, PendingReason, PrintedLines,
 };
 pub use self::owners::{
-    ActorQuestion, EndingNews, IdleProcess, ListedActor, NamedActor, OwnerToOwner, RecordBlock, Standing, actor_name,
+    ActorQuestion, Debts, EndingNews, IdleProcess, ListedActor, NamedActor, OwnerToOwner, RecordBlock, Standing,
+    actor_name,
 };
 pub use self::pieces::{InputCursor, InputPieces, StreamId};
-pub use self::requests::{LeftRunning, OwnerToNode};
+pub use self::requests::OwnerToNode;
 pub use self::runs::IdRuns;
 pub use self::sharing::{DataDemand, Demand, NodeSet};
 pub use self::sources::{InputIndices, Sources};

@@ -205,13 +205,25 @@ pub enum OwnerToOwner {
     Ending(EndingNews),
     /// From a driver that is about to end the job to a worker that has unread errors.
     PrintUnreadErrors,
+    /// From a driver that is about to end the job to a worker that has sent it `EndingNews::Owes`. Answered by
+    /// `EndingNews::ProgramOver` or `EndingNews::Busy`.
+    EndProgram,
     /// From a driver that is about to end the job to an actor that has no handle left, and may be in a call. Answered by
-    /// `EndingNews::FlushEnded`.
-    FlushFiles {
+    /// `EndingNews::CutShort`.
+    CutShort {
         has_ended: bool,
     },
+    /// Answers `EndingNews::Owes`.
+    DebtsHeard,
+    /// From the driver to an actor's creator: says that the actor has an output, so that its end must be reported.
+    HasOutput(RecordId),
     /// From a process that is about to remove a group, ahead of its later releases: lists the receiver's actors whose handles it has.
     HeldAtRemoval(RecordId, Vec<RecordId>),
+    /// From a process that is about to remove this group to the creator of some of its actors, or to the driver: has the hooks that may
+    /// call a sibling take their turns. Answered by `HooksInGroup`.
+    AdvanceHooksIn(OperationId, RecordId),
+    /// Answers `AdvanceHooksIn`, as `Answer::HooksInGroup` does.
+    HooksInGroup(OperationId, bool, Vec<OwnerId>),
     /// From any process to the job's driver: asks for the names of the job's actors. Answered by `ActorNames`.
     ListActorNames(OperationId),
     /// Answers `ListActorNames`.
@@ -301,9 +313,24 @@ pub enum EndingNews {
     /// Says, for people, how a last call of this actor has failed. It comes from the actor or from its creator.
     Failed(RecordId, String),
     HasUnreadErrors(bool),
-    FlushEnded {
-        is_complete: bool,
-    },
+    /// Replaces what the worker has said before. Answered by `OwnerToOwner::DebtsHeard`.
+    Owes(Box<Debts>),
+    /// The worker is in a task, so its program cannot end now.
+    Busy,
+    /// The worker's program has ended, or has no need to. Its last `Owes` is final.
+    ProgramOver,
+    /// The actor has said what it has open, in an `Owes`, and runs no more Python code.
+    CutShort,
+}
+
+/// What would be lost if a worker were killed now, in words for people.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Debts {
+    /// The threads, the executors' work and the processes that its finished tasks have left.
+    pub left_work: Option<String>,
+    /// A file that its actor has open for writing.
+    pub output: Option<String>,
+    pub actor: Option<RecordId>,
 }
 
 /// An actor of which the end of the job may have to give an account.
@@ -314,6 +341,7 @@ pub struct ListedActor {
     /// Whether the actor has a `__ray_shutdown__` that has yet to begin.
     pub has_hook: bool,
     pub standing: Standing,
+    pub group: Option<RecordId>,
     /// The attempt that created the actor, if that was a function's.
     pub made_by: Option<AttemptId>,
     /// The attempts above that one, and the instances of the actors above this one.

@@ -223,14 +223,6 @@ pub enum OwnerToNode {
     /// stays only to hand over what it owns.
     /// `last_started` is the fingerprint of the last attempt that it began.
     ProgramStopped { is_halted: bool, last_started: Option<u64> },
-    /// From a worker, ahead of a result. It replaces the last one, and only the node's shell reads it.
-    LeftRunning(Box<LeftRunning>),
-}
-
-/// What a worker's finished tasks have left running, by the kernel's ids, and with names for people.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LeftRunning {
-    pub worker: u32,
-    pub processes: Vec<(u32, String)>,
-    pub threads: Vec<(u32, String)>,
+    /// From a worker, ahead of a result: says whether its finished tasks have left threads or processes at work.
+    WorkerHasLeftWork(bool),
 }

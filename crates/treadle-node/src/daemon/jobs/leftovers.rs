@@ -15,18 +15,15 @@ use std::{fmt, fs};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use treadle_core::Map;
 use treadle_core::job_history::choose_replicas;
 use treadle_core::node::Event;
-use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
-use treadle_core::protocol::time::Time;
 use treadle_net::loss_notices::{self, LOSS_PREFIX};
 
 use super::copy_search::{find_written, names_of_copies};
-use super::left_work::{Killed, LeftWork};
 use super::receipts::Custodian;
 use super::{Config, Context, JobReply, JobRequest, LONGEST_WAIT_FOR_DISK, TIME_FOR_LAST_PUSH, routed};
 use crate::daemon::admin::{self, Request};
@@ -35,7 +32,6 @@ use crate::daemon::inbox::Inbox;
 /// The subfolder of a node's folder in which workers unpack the code that drivers send. It is emptied without asking, so it
 /// has a name that no user would choose.
 pub const CODE: &str = "treadle-code";
-const LOOK_AT_LEFT_WORK_EVERY: Duration = Duration::from_millis(200);
 const MOST_KEPT: usize = 1024;
 const MOST_KEPT_OF_A_KIND: usize = 8;
 
@@ -57,10 +53,6 @@ pub enum Lost {
     /// The copies could not be searched.
     Unknown,
     Processes(String),
-    /// Those processes again, if they were no pool, and their tasks had all returned. Nothing does their work again.
-    Work(String),
-    /// Such work that was still running at its node's last word.
-    Running(String),
     /// Nothing is lost, but the files in this folder are not where the driver would look for them.
     Elsewhere(String),
 }
@@ -94,11 +86,6 @@ impl fmt::Display for Loss {
                 f,
                 "The node at {address} could not search the job's copy of its folder, so files that tasks wrote there may be lost."
             ),
-            Lost::Work(names) | Lost::Running(names) => write!(
-                f,
-                "What finished tasks had left running at {address} was killed, so its work may be cut short: {names}. Have the \
-                 task wait for such a process."
-            ),
             Lost::Elsewhere(folder) => write!(
                 f,
                 "The node at {address} could not use your folder, so the files that tasks wrote by relative paths are in \
@@ -121,9 +108,6 @@ pub struct Leftovers {
 #[derive(Debug, Default)]
 struct State {
     job_of_worker: Map<OwnerId, JobId>,
-    /// What was killed with the workers whose last frames have yet to be read.
-    killed_with: Map<OwnerId, Killed>,
-    left_by: Map<OwnerId, LeftWork>,
     /// The jobs that have had a worker here, and whose copies have not yet been removed.
     jobs: Map<JobId, Stage>,
     /// Those of them that are part of a submitted job have one of these.
@@ -168,27 +152,10 @@ impl Leftovers {
         self.state.borrow().custodians.get(&job).cloned()
     }
 
-    /// The processes of a task that was cut short are no loss, since that task fails, is run again or was given up.
-    pub fn on_worker_ended(&self, worker: OwnerId, was_cut_short: impl Fn(Time) -> bool) {
-        let (mut job, mut killed) = (None, None);
-        self.state
-            .send_modify(|it| (job, killed) = (it.job_of_worker.get(&worker).copied(), it.killed_with.remove(&worker)));
+    pub fn on_worker_ended(&self, worker: OwnerId) {
+        let mut job = None;
+        self.state.send_modify(|it| job = it.job_of_worker.remove(&worker));
         let Some(job) = job else { return };
-        let has_announced = self.state.borrow().left_by.contains_key(&worker);
-        let lost = self
-            .state
-            .borrow()
-            .left_by
-            .get(&worker)
-            .unwrap_or(&LeftWork::default())
-            .lost(killed.unwrap_or_default(), was_cut_short);
-        if let Some(work) = lost {
-            self.pass_on(self.loss(job, Lost::Work(work)));
-        }
-        self.state.send_modify(|it| _ = (it.job_of_worker.remove(&worker), it.left_by.remove(&worker)));
-        if let Some(custodian) = self.custodian_of(job).filter(|_| has_announced) {
-            tokio::spawn(async move { custodian.send(false).await });
-        }
         self.advance(job, |stage| match stage {
             Stage::Running { workers } => Stage::Running { workers: workers.saturating_sub(1) },
             Stage::Ended { workers } => Stage::Ended { workers: workers.saturating_sub(1) },
@@ -203,70 +170,13 @@ impl Leftovers {
         );
     }
 
-    /// Returns once a worker's frame may be passed on. It may be called again with the same frame.
-    pub async fn on_frame(&self, worker: OwnerId, frame: &Frame) {
-        if let Some(left) = frame.left_running().filter(|_| self.state.borrow().job_of_worker.contains_key(&worker)) {
-            self.state.send_modify(|state| {
-                if !state.left_by.contains_key(&worker) {
-                    tokio::spawn(self.clone().follow_work_of(worker));
-                }
-                state.left_by.entry(worker).or_default().replace(left);
-            });
-            self.send_statement_for(worker).await;
-        }
-        if frame.reports_a_halt() {
-            self.doom_work_of(worker);
-        }
-    }
-
-    async fn send_statement_for(&self, worker: OwnerId) {
-        if let Some(custodian) = self.custodian_of_worker(worker) {
-            // Work that has ended may have written files, and no result need follow it.
-            custodian.clear_result().await;
-            custodian.send(false).await;
-        }
-    }
-
-    async fn follow_work_of(self, worker: OwnerId) -> Option<()> {
-        let names = || self.state.borrow().left_by.get(&worker).map(LeftWork::running);
-        loop {
-            sleep(LOOK_AT_LEFT_WORK_EVERY).await;
-            let before = names()?;
-            self.forget_ended_work_of(worker);
-            if names()? != before {
-                self.send_statement_for(worker).await;
-            }
-        }
-    }
-
-    /// Call this just before the worker is killed.
-    pub fn forget_ended_work_of(&self, worker: OwnerId) {
-        self.state.send_modify(|state| _ = state.left_by.get_mut(&worker).map(LeftWork::forget_ended));
-    }
-
-    pub fn doom_work_of(&self, worker: OwnerId) {
-        self.state.send_modify(|state| _ = state.left_by.get_mut(&worker).map(|it| it.is_doomed = true));
-    }
-
-    pub fn has_running_work(&self) -> bool {
-        self.state.borrow().left_by.values().any(|it| it.running().is_some())
-    }
-
-    pub(super) fn running_work(&self, job: JobId) -> Option<Lost> {
-        let state = self.state.borrow();
-        let mut of_job = state.left_by.iter().filter(|(worker, _)| state.job_of_worker.get(worker) == Some(&job));
-        of_job.find_map(|(_, work)| work.running()).map(Lost::Running)
-    }
-
     pub fn workers(&self) -> Vec<OwnerId> {
         self.state.borrow().job_of_worker.keys().copied().collect()
     }
 
-    pub async fn on_processes_killed(&self, worker: OwnerId, killed: Killed, inbox: &Inbox) {
+    pub async fn on_processes_killed(&self, worker: OwnerId, names: &str, inbox: &Inbox) {
         let Some(job) = self.state.borrow().job_of_worker.get(&worker).copied() else { return };
-        let what = Lost::Processes(killed.names.clone());
-        self.state.send_modify(|state| _ = state.killed_with.insert(worker, killed));
-        let loss = self.record(job, what).await;
+        let loss = self.record(job, Lost::Processes(names.to_owned())).await;
         if !self.is_embedded {
             inbox.send(Event::WarnDriver(job, loss.to_string())).await;
         }
@@ -316,7 +226,7 @@ impl Leftovers {
         self.keep(loss.clone());
         if let Some(custodian) = self.custodian_of(loss.job) {
             tokio::spawn(async move { custodian.send(false).await });
-        } else if self.is_embedded && matches!(loss.what, Lost::Files(_) | Lost::Work(_)) {
+        } else if self.is_embedded && matches!(loss.what, Lost::Files(_)) {
             loss_notices::pass_on(&loss.as_notice());
         }
     }
@@ -405,15 +315,11 @@ pub async fn losses_for_driver(
     }
     let answers = ask_for_losses(context, job, patience).await;
     let losses = BTreeSet::from_iter(answers.into_values().flat_map(|(losses, _)| losses));
-    let line = |loss: &Loss| match (&loss.what, command) {
-        (Lost::Work(_), None) => None,
-        (_, None) => Some(loss.to_string()),
-        (_, Some(_)) => Some(loss.as_notice()),
-    };
+    let line = |loss: &Loss| if command.is_some() { loss.as_notice() } else { loss.to_string() };
     // Only the first few lines are sent, so those that fail no job go last.
     let (minor, major): (Vec<_>, Vec<_>) =
         losses.iter().partition(|it| matches!(it.what, Lost::Processes(_) | Lost::Elsewhere(_)));
-    major.into_iter().chain(minor).filter_map(line).collect()
+    major.into_iter().chain(minor).map(line).collect()
 }
 
 /// Call this when the node has left, and its workers are gone. Its log goes with it, so the losses of the jobs that go on are

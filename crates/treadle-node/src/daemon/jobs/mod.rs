@@ -13,7 +13,6 @@ mod copy_search;
 mod database;
 mod empty_files;
 mod id_facts;
-mod left_work;
 mod leftovers;
 mod lives;
 mod once;
@@ -50,7 +49,6 @@ use treadle_net::courier::TIME_TO_COPY;
 
 pub use self::census::Subject;
 use self::census::{Intents, Sighting};
-pub(super) use self::left_work::Killed;
 pub use self::leftovers::CODE;
 pub(super) use self::leftovers::{Leftovers, leave_losses};
 use self::leftovers::{Loss, losses_for_driver};

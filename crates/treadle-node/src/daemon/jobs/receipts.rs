@@ -2,7 +2,7 @@
 //!
 //! A node that crashes says nothing. So a node tells the command's node of a written file *before* it passes on the result of any
 //! task that may have written it, and takes that back once the file is gone. The last word of a node that is lost then stands. A
-//! node on which the job wrote nothing has nothing to answer for. The same goes for what a finished task has left running.
+//! node on which the job wrote nothing has nothing to answer for.
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -130,7 +130,6 @@ impl Custodian {
         let at_risk = lock(&self.at_risk);
         let mut losses = leftovers.recorded(&[job]);
         losses.extend(at_risk.clone().filter(|_| !is_final).map(|what| leftovers.loss(job, what)));
-        losses.extend(leftovers.running_work(job).map(|what| leftovers.loss(job, what)));
         Statement { command, job, node: self.context.member.id, made_at: treadle_net::now(), losses, is_final }
     }
 
@@ -179,9 +178,7 @@ impl Receipts {
             if Instant::now() >= deadline || !all.values().any(is_awaited) {
                 let mut losses = BTreeSet::from_iter(answers.values().flat_map(|(losses, _)| losses).cloned());
                 for statement in all.values() {
-                    let stands = |it: &&Loss| {
-                        !matches!(it.what, Lost::AtRisk(_) | Lost::Running(_)) || !is_cleared(statement.node)
-                    };
+                    let stands = |it: &&Loss| !matches!(it.what, Lost::AtRisk(_)) || !is_cleared(statement.node);
                     losses.extend(statement.losses.iter().filter(stands).cloned());
                 }
                 return losses;

@@ -18,7 +18,7 @@ use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::{JobEnding, JobOrigin};
 use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::time::Time;
-use treadle_net::loss_notices::LOSS_PREFIX;
+use treadle_net::loss_notices::{LEFT_WORK_PREFIX, LOSS_PREFIX};
 
 use super::census::Subject;
 use super::leftovers::{Loss, Lost};
@@ -276,7 +276,14 @@ impl Launch {
         jobs.submitted.handles().insert(job, handle.clone());
         jobs.update(|recorder| recorder.on_command_started(now_ms(), record));
         let Submission { discard_files, kill_leftovers, .. } = *submission;
-        let supervisor = Supervisor { context: context.clone(), job, handle, discard_files, kill_leftovers };
+        let supervisor = Supervisor {
+            context: context.clone(),
+            job,
+            handle,
+            discard_files,
+            kill_leftovers,
+            left_work: Default::default(),
+        };
         supervisor.report_running_count().await;
         Ok(Self { submission, life, supervisor, runner })
     }
@@ -328,6 +335,8 @@ struct Supervisor {
     handle: Handle,
     discard_files: bool,
     kill_leftovers: bool,
+    /// The last word of each of the command's drivers on what its tasks have left running, by the driver's job.
+    left_work: watch::Sender<Map<String, String>>,
 }
 
 impl Supervisor {
@@ -421,6 +430,8 @@ impl Supervisor {
         while let Some(notice) = notices.next().await {
             if let Some(loss) = notice.strip_prefix(LOSS_PREFIX).and_then(|it| serde_json::from_str(it).ok()) {
                 self.notice_loss(&loss);
+            } else if let Some((job, work)) = notice.strip_prefix(LEFT_WORK_PREFIX).and_then(|it| it.split_once(' ')) {
+                self.left_work.send_modify(|all| _ = all.insert(job.to_owned(), work.to_owned()));
             } else if notice == runner::STOPPED {
                 self.handle.interrupt(Interruption::Stopped);
             } else if !notice.is_empty() {
@@ -431,15 +442,15 @@ impl Supervisor {
     }
 
     async fn notice_losses_of_workers(&self) {
+        if let Some(work) = self.left_work.borrow().values().find(|it| !it.is_empty() && !self.kill_leftovers) {
+            self.add_notice(format!("{ERROR_PREFIX}{work} If it may be killed, submit with --kill-leftovers."));
+        }
         self.handle.receipts.settle(&self.context, self.job).await.iter().for_each(|loss| self.notice_loss(loss));
     }
 
     fn notice_loss(&self, loss: &Loss) {
         let (is_accepted, advice) = match loss.what {
             Lost::Processes(_) | Lost::Elsewhere(_) => return self.add_notice(loss.to_string()),
-            Lost::Work(_) | Lost::Running(_) => {
-                (self.kill_leftovers, "If it may be killed, submit with --kill-leftovers.")
-            }
             Lost::Files(_) | Lost::AtRisk(_) | Lost::Unknown => {
                 (self.discard_files, "If they are not needed, submit with --discard-files.")
             }

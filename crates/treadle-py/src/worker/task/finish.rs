@@ -23,7 +23,7 @@ use crate::values::encode::{Encoded, EncodingCache};
 use crate::values::partitioned::Partitioned;
 use crate::values::{arguments, pack};
 use crate::worker::output::drain_output;
-use crate::worker::{left_work, mapped_files, priority};
+use crate::worker::{debts, mapped_files, priority};
 use crate::{clock, hooks, threads};
 
 /// The pickled exception, whether the task should be retried, the non-final loss that caused it, if one did, and whether
@@ -103,24 +103,24 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     let took = lock(&task.started).map_or(Duration::ZERO, |started| now - started);
     // Printed lines must reach the driver before the task's result does. In a run of brief tasks, the output is drained
     // only before the last one's result, because draining costs a system call.
-    if !task.session.with(|owner| owner.next_task_is_brief())? {
+    let ends_a_run = !task.session.with(|owner| owner.next_task_is_brief())?;
+    if ends_a_run {
         drain_output(py);
     }
-    let has_other_threads = task.template.kind == Kind::Function && has_other_threads(py);
+    let has_other_threads = task.template.kind == Kind::Function && debts::has_other_threads(py);
     if has_other_threads {
         super::running::note_leftover_threads(py, task.record);
         task.session.with(Owner::announce_leftover_thread)?;
     }
-    let has_finished = matches!(ending, Ending::Returned(_) | Ending::Raised { .. });
-    let ended = left_work::EndedTask {
-        task: task.record,
-        began: lock(&task.started).unwrap_or(now),
+    let ended = debts::EndedTask {
         took,
-        has_finished,
+        has_finished: !matches!(ending, Ending::Cancelled | Ending::Blocked { .. }),
+        is_actors: task.template.kind != Kind::Function,
         has_threads: has_other_threads,
+        ends_a_run,
     };
-    // A task may leave no descriptor free, and its result must not fail for that. The zygote still sees its processes.
-    _ = left_work::on_task_ended(py, &task.session, ended);
+    // A task may leave no descriptor free, and its result must not fail for that.
+    _ = debts::on_task_ended(py, &task.session, ended);
     mapped_files::show_writes(py);
     task.session.apply_drops()?;
     let new_peak = crate::worker::peak_memory::new_peak(took);
@@ -142,11 +142,6 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
         task.session.flush();
     }
     Ok(())
-}
-
-fn has_other_threads(py: Python<'_>) -> bool {
-    static COUNT: Cached<Py<PyAny>> = Cached::new();
-    COUNT.import(py, "_thread", "_count").and_then(|count| count.call0()?.is_truthy()).unwrap_or(true)
 }
 
 fn encode_returns(task: &Task, record: RecordId, value: Bound<'_, PyAny>) -> PyResult<Values> {

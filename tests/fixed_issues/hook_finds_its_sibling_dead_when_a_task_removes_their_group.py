@@ -1,7 +1,9 @@
+# also: --made-by-task
 """A producer's hook hands its buffer to a writer in the same group. The driver has created both, and a task removes the group.
 Both end at once, so the hook gets `ActorDiedError`, its rows are lost, and the submitted job fails. With `--control` the driver removes it.
 
-Cause: only an actor's creator gives turns (`advance_hooks_in`), and it is not asked before another process's removal.
+Cause: only an actor's creator gives turns (`advance_hooks_in`), and it was not asked before another process's removal.
+With `--made-by-task` a task has created both, and the driver removes the group.
 """
 
 import subprocess, sys, traceback
@@ -33,10 +35,12 @@ class Producer:
 treadle.init()
 group = placement_group([{"CPU": 2}])
 inside = {"scheduling_strategy": PlacementGroupSchedulingStrategy(group)}
-writer = Writer.options(**inside).remote()
-producer = Producer.options(**inside).remote(writer)
+def make():
+    writer = Writer.options(**inside).remote()
+    return writer, Producer.options(**inside).remote(writer)
+writer, producer = treadle.get(treadle.remote(num_cpus=0)(make).remote()) if "--made-by-task" in sys.argv else make()
 treadle.get(producer.flush.remote())
-if "--control" in sys.argv:
+if sys.argv[1:]:
     remove_placement_group(group)
 else:
     treadle.get(treadle.remote(lambda: remove_placement_group(group)).options(num_cpus=0).remote())

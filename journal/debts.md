@@ -1,0 +1,50 @@
+# A worker ends as a Python program, and the driver keeps its last word
+
+## The problem
+
+A job's end killed its workers, so Treadle had to guess which of their threads and children were idle, and flushed a busy actor's files from
+another thread. b26e5de2 has that design. It patched `Thread.start`, `Future.cancel`, `Popen.__init__` and the work items of the executors, searched the
+heap for pipes and for seven kinds of compressed file, and read `/proc/PID/maps` for semaphores. The node followed each listed thread and
+process by its id, and the zygote judged them again by their start times. Ten lines of the known issues were silent losses that these guesses
+missed, and three were correct jobs that they failed.
+
+## The choice
+
+**A worker that has anything left ends as a Python program before its job does, and then says what is still there.** Python ends its own pools, so
+nothing need be guessed about them. For crashes, each worker tells the driver its *debts* ahead of its result: left work, and a file that its actor has open for
+writing. The last word stands, so nobody needs to know how a worker has gone. The driver passes left work on to its command's node through the pipe for notices, which also
+covers a driver that is killed, and one on another cluster.
+
+**An actor exits as a program, between calls, or is killed and runs nothing.** Before it is killed, a thread takes the GIL for good and asks the kernel for
+files that are open for writing.
+
+| Option | Why not |
+|---|---|
+| Hold each result until its threads have ended | A module's pool would hang it, or cost a new worker for each task. |
+| Have nodes wind workers down after the job's end | A left thread could no longer submit or get, and what it printed would be lost. |
+| Keep the node's account beside the driver's | The driver needs one anyway, for an actor on a silent node. The node's cannot reach a command on another cluster. |
+| Have every actor that is still in use exit as a program | Its stale buffer would overwrite a retry's file, where b26e5de2 killed it. Only one with left work exits. |
+| Let a dropped actor exit if its unfinished call only waits for an input | The same late flush. It is killed, and its output fails the job. |
+| Fail the job for any dropped actor on a silent node | The loss of a machine would fail nearly every job with a pool of actors. |
+| Call `threading._shutdown` | It has no time limit, and it closes the executors first, so a left thread that uses one fails, and the job succeeds. |
+| Count an actor's executors only between calls | Work that one call leaves beside an endless one would be killed unseen. Work that nobody waits for counts there too. |
+
+## What it costs
+
+COSTS
+
+- Left work that never ends delays `shutdown` by 20 s for a thread or an executor, and by 2 s for a process.
+- An actor's endless work in an executor fails its job. Python would never exit.
+- While a function runs, a debt can be paid only if nothing at all is at work. So a crash can be blamed on an earlier task's thread that had ended.
+
+## What is left, and why
+
+- **A `multiprocessing` child with `daemon=True` is ended with its work undone, and the job succeeds.** Python 3.11 does the same with the same
+  function: status 0, and no upload. `tests/fixed_issues/daemon_child_ends_as_in_python.py` compares the two.
+- **A crash just after a daemon or an actor's thread has started a process is not reported.** Such a thread may be killed at any time. No result
+  depends on it, so no observer outside can tell that crash from one a moment earlier, in which the process was never started.
+
+## The tests
+
+`tests/objects/test_exits_with_the_job.py`, `tests/objects/test_dropped_actors.py`, `tests/faults/test_receipts_for_processes.py`, and the unit tests in
+`owner/actors/debts.rs`.

@@ -1,0 +1,127 @@
+"""As its job ends, a worker ends as a Python program does, so ordinary programs finish their work and succeed."""
+
+import pytest
+
+from support import ON_RAY
+from support.command import attempt
+
+pytestmark = pytest.mark.treadle_only("Ray kills its workers with their job")
+
+if not ON_RAY:
+    from faultkit import Fleet
+
+PRELUDE = """
+import asyncio, atexit, concurrent.futures as futures, logging, logging.handlers, multiprocessing
+import os, queue, subprocess, sys, threading, time, treadle
+path = sys.argv[1]
+def write():
+    with open(path, "w") as file:
+        file.write("done")
+def write_late():
+    time.sleep(1)
+    write()
+"""
+# Each is the body of a function, which leads to the writing of the file.
+OF_ANY_WORKER = {
+    "thread pool": "sys.kept = futures.ThreadPoolExecutor(1); sys.kept.submit(time.sleep, 1); sys.kept.submit(write)",
+    "process pool": """
+sys.kept = futures.ProcessPoolExecutor(1)
+sys.kept.submit(os.system, f"sleep 1; printf done > {path}")""",
+    "child": "multiprocessing.get_context('fork').Process(target=write_late).start()",
+    "subprocess": "subprocess.Popen(f'sleep 0.2; printf done > {path}', shell=True)",
+    "ended at exit": "it = subprocess.Popen(['sleep', '600']); atexit.register(lambda: (it.kill(), write()))",
+    "manager": "sys.kept = multiprocessing.Manager(); sys.kept.dict(a=1); write()",
+    "joblib": "import joblib; joblib.Parallel(2)(joblib.delayed(abs)(it) for it in range(9)); write()",
+    "scikit-learn": """
+from sklearn import datasets, ensemble, model_selection
+forest = ensemble.RandomForestClassifier(5, n_jobs=2)
+model_selection.cross_val_score(forest, *datasets.load_iris(return_X_y=True), n_jobs=2)
+write()""",
+}
+OF_A_FUNCTION = {
+    "thread": "threading.Thread(target=write_late).start()",
+    "after the main thread": "threading.Thread(target=lambda: (threading.main_thread().join(), write())).start()",
+    "thread that uses a pool": "threading.Timer(1, lambda: futures.ThreadPoolExecutor().submit(write_late)).start()",
+    "thread that runs a task": "threading.Timer(1, lambda: treadle.get(treadle.remote(write).remote())).start()",
+    "exit handler": "atexit.register(write)",
+    "open file": "sys.kept = open(path, 'w'); sys.kept.write('done')",
+    "logging": """
+target = logging.FileHandler(path, delay=True)
+target.terminator = ""
+listener = logging.handlers.QueueListener(records := queue.Queue(), logging.handlers.MemoryHandler(9, target=target))
+listener.start()
+atexit.register(listener.stop)
+logging.getLogger().addHandler(logging.handlers.QueueHandler(records))
+logging.warning("done")""",
+}
+
+
+@pytest.fixture
+def submit(tmp_path):
+    def submit(program):
+        with Fleet(cpus=2) as fleet:
+            [node] = fleet.start()
+            done = attempt("submit", "--address", node.address, "python", "-c", PRELUDE + program, tmp_path / "out")
+        assert done.returncode == 0, done
+        return tmp_path / "out"
+
+    return submit
+
+
+def function(body):
+    return "def work(*_):\n" + "".join(f"    {line}\n" for line in body.splitlines())
+
+
+@pytest.mark.parametrize("name", OF_ANY_WORKER | OF_A_FUNCTION)
+def test_what_a_function_has_left_is_finished(name, submit):
+    program = function((OF_ANY_WORKER | OF_A_FUNCTION)[name]) + "treadle.get(treadle.remote(work).remote())"
+    assert submit(program).read_text() == "done"
+
+
+@pytest.mark.parametrize("ending", ["pass", "del actor"])
+@pytest.mark.parametrize("name", OF_ANY_WORKER)
+def test_what_an_actor_has_left_is_finished(name, ending, submit):
+    use = "actor = treadle.remote(type('Actor', (), {'work': work})).remote(); treadle.get(actor.work.remote())"
+    assert submit(f"{function(OF_ANY_WORKER[name])}{use}; {ending}").read_text() == "done"
+
+
+def test_a_parquet_writer_that_a_function_has_kept_is_closed(submit):
+    import pyarrow.parquet
+
+    body = """
+import pyarrow.parquet
+table = pyarrow.table({"number": [1, 2]})
+sys.kept = pyarrow.parquet.ParquetWriter(path, table.schema)
+sys.kept.write_table(table)"""
+    assert (
+        pyarrow.parquet.read_table(submit(function(body) + "treadle.get(treadle.remote(work).remote())")).num_rows == 2
+    )
+
+
+def test_a_left_thread_may_call_an_actor_that_is_still_in_use(submit):
+    program = """
+@treadle.remote(num_cpus=0)
+class Writer:
+    def give(self):
+        self.pool = futures.ThreadPoolExecutor()
+        self.pool.submit(write_late)
+writer = Writer.remote()
+treadle.get(treadle.remote(lambda it: threading.Timer(1, lambda: treadle.get(it.give.remote())).start()).remote(writer))
+"""
+    assert submit(program).read_text() == "done"
+
+
+def test_an_actor_that_is_still_in_use_and_has_left_no_work_runs_nothing(submit):
+    """Its buffer could overwrite what a retry has written."""
+    program = """
+@treadle.remote
+class Writer:
+    def begin(self):
+        self.file = open(path, "w")
+        self.file.write("stale")
+        threading.Thread(target=time.sleep, args=[600]).start()
+writer = Writer.remote()
+treadle.get(writer.begin.remote())
+write()
+"""
+    assert submit(program).read_text() == "done"
