@@ -11,7 +11,6 @@ import os
 import sys
 import threading
 import time
-import traceback
 import weakref
 from collections.abc import Iterator
 from types import FrameType
@@ -51,7 +50,8 @@ def left_work(has_descendants: bool, is_alone: bool, excuses: bool, may_wait: bo
         for thread in threads:
             vars(thread)[_IS_EXCUSED] = True
         _excused_futures.update(future for future, _ in futures if future is not None)
-        _excused_processes.update(map(_identity, processes))
+        if roots:
+            _excuse_processes()
         threads, futures, processes = [], [], []
     _has_left_futures = bool(futures) and (_has_left_futures or is_alone)
     names = [f"the thread {thread.name!a}" for thread in threads] + [name for _, name in futures]
@@ -103,9 +103,10 @@ def _pool_threads() -> Iterator[tuple[FrameType | None, Any]]:
         frames, run = sys._current_frames(), module._WorkItem.run.__code__
         del frames[threading.get_ident()]  # This frame would be in a cycle, with all that the task's frames hold.
         for thread in threads:
-            if top := frames.get(thread.ident):
-                running = (frame for frame, _ in traceback.walk_stack(top) if frame.f_code is run)
-                yield next(running, None), module._threads_queues[thread]
+            if frame := frames.get(thread.ident):
+                while frame is not None and frame.f_code is not run:
+                    frame = frame.f_back
+                yield frame, module._threads_queues[thread]
 
 
 def _unfinished_futures(unawaited_only: bool) -> Iterator[tuple[Any, str]]:
@@ -142,6 +143,15 @@ def _working_processes(roots: dict[int, int | None], is_beside_calls: bool) -> l
             working.append(pid)
     _counted_processes = set(working)
     return sorted(working)
+
+
+def _excuse_processes() -> None:
+    """A shell that is just being killed leaves its children as orphans, at a moment that may fall within a listing."""
+    for _ in range(2):
+        unseen = _working_processes(descendants.of_this_worker(), is_beside_calls=False)
+        while unseen:
+            _excused_processes.add(_identity(pid := unseen.pop()))
+            unseen += descendants.children_of(pid)
 
 
 def _processes_that_python_ends() -> set[int]:
