@@ -65,22 +65,23 @@ def left_running(workers: Container[int], zygote: int) -> Iterator[tuple[int, in
         if not news:
             return
         seen.update(news)
-        yield from (child for child in news if not is_helper(child[0]) or children_of(child[0]))
+        yield from (child for child in news if not _is_idle(child[0]))
 
 
 def of_this_worker() -> dict[int, int | None]:
     """Gives the calling worker's children, each with its parent thread, and its orphans, which the zygote has."""
     worker, own_number = os.getpid(), resource.getrlimit(_RLIMIT_LOCKS)[0] % _MOST_WORKERS
-    found: dict[int, int | None] = {}
-    # One that exits meanwhile leaves its children to the zygote, so the lists are read until they have no news.
+    threads = map(int, os.listdir("/proc/self/task"))
+    children = {pid: thread for thread in threads for pid in _children(worker, thread)}
+    found: dict[int, int | None] = {pid: thread for pid, thread in children.items() if is_running(pid)}
+    seen = {worker}
+    # One that has ended has left its children to the zygote, so that list is read last, and again after such an end.
     for _ in range(_MOST_LISTINGS):
-        threads = map(int, os.listdir("/proc/self/task"))
-        listed: dict[int, int | None] = {pid: thread for thread in threads for pid in _children(worker, thread)}
-        running = {pid: thread for pid, thread in listed.items() if is_running(pid)}
-        orphans = [pid for pid, number in _marked_children(os.getppid()) if number == own_number and pid != worker]
-        news = [pid for pid in orphans if pid not in found]
-        found |= running | dict.fromkeys(news)
-        if all(map(is_running, news)):
+        news = [pid for pid, number in _marked_children(os.getppid()) if number == own_number and pid not in seen]
+        seen.update(news)
+        running = list(filter(is_running, news))
+        found |= dict.fromkeys(running)
+        if running == news:
             break
     return found
 
@@ -90,10 +91,12 @@ def children_of(pid: int) -> list[int]:
 
 
 def is_running(pid: int) -> bool:
+    """One that is exiting still counts, since it has yet to leave its children to the zygote."""
     try:
-        return not _is_exiting(pid)
+        fields = _stat_of(pid)
     except OSError as error:
         return isinstance(error, PermissionError)
+    return fields[0] not in b"ZX" or int(fields[17]) > 1  # A program can go on without its main thread.
 
 
 def _children(pid: int, thread: int) -> list[int]:
@@ -120,8 +123,14 @@ def is_helper(pid: int) -> bool:
         command = _command_of(pid)
     except OSError:
         return False
-    # A helper may be exiting already, since its pipe has closed.
-    return not command or any(start in command for start in _HELPERS)
+    return any(start in command for start in _HELPERS)
+
+
+def _is_idle(pid: int) -> bool:
+    """A helper may be exiting already, since its pipe has closed."""
+    with contextlib.suppress(OSError):
+        return (is_helper(pid) or _is_exiting(pid)) and not children_of(pid)
+    return False
 
 
 def _command_of(pid: int) -> bytes:
@@ -135,6 +144,11 @@ def _command_of(pid: int) -> bytes:
 
 
 def _is_exiting(pid: int) -> bool:
+    fields = _stat_of(pid)
+    return bool(int(fields[6]) & _PF_EXITING) and int(fields[17]) <= 1
+
+
+def _stat_of(pid: int) -> list[bytes]:
+    """Returns the fields that follow the name."""
     with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
-        fields = file.read().rpartition(b")")[2].split()
-    return bool(int(fields[6]) & _PF_EXITING) and int(fields[17]) <= 1  # A program can go on without its main thread.
+        return file.read().rpartition(b")")[2].split()

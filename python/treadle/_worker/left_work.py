@@ -138,8 +138,8 @@ def _working_processes(roots: dict[int, int | None], is_beside_calls: bool) -> l
     while unjudged:
         pid = unjudged.pop()
         if pid in kept or descendants.is_helper(pid):
-            unjudged += descendants.children_of(pid)
-        elif descendants.is_running(pid) and not (_excused_processes and _identity(pid) in _excused_processes):
+            unjudged += filter(descendants.is_running, descendants.children_of(pid))
+        elif not (_excused_processes and _identity(pid) in _excused_processes):
             working.append(pid)
     _counted_processes = set(working)
     return sorted(working)
