@@ -12,6 +12,8 @@ One thread flushed every file in turn, and waited for ever for the lock of the p
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 Files on disk go first. Each pipe, socket or device then has a thread of its own, and 4 s.
 
 ## The cost
@@ -20,4 +22,4 @@ None. What a reader has not taken by then is lost, as it was.
 
 ## The test
 
-`test_a_blocked_pipe_does_not_keep_the_files_from_being_flushed`, in `tests/objects/test_dropped_actors.py`. The first script, `tests/known_issues/loss/one_blocked_pipe_keeps_a_dropped_actors_files_unflushed.py`, removes the actor's group, and so still shows [that bug](removal-cut-a-dropped-actor-short-unflushed.md).
+`test_a_blocked_pipe_does_not_keep_the_files_from_being_flushed`, in `tests/objects/test_dropped_actors.py`. The first script, `tests/fixed_issues/one_blocked_pipe_keeps_a_dropped_actors_files_unflushed.py`, removes the actor's group, and so still shows [that bug](removal-cut-a-dropped-actor-short-unflushed.md).

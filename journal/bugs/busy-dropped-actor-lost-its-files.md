@@ -12,6 +12,8 @@ Only the main thread flushed the files, after the last call had returned.
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 Another thread flushes them before the call is cut short. The driver asks for that as the job ends. To fail the job instead would refuse the many programs that leave an endless call behind and have no files.
 
 ## The cost

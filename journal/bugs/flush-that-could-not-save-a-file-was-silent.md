@@ -12,6 +12,8 @@ A flush beside a running call needs the GIL, and closes nothing. Nobody was told
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 The worker reports a failed ending, and names the file. It does so if a writer of a known format is still open on a file on disk. It also does if the flush has not ended after 10 s while `/proc` shows a file that is open for writing, which it can see without the GIL.
 
 To close the writers was rejected. A file that the call has half written would get a valid ending, and the call's next write would raise and run its handlers.

@@ -12,6 +12,8 @@ A worker that was asked to flush took "no call is running" for "the program is w
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 It leaves the flush to the program only if that really is winding down.
 
 ## The cost

@@ -12,6 +12,8 @@ The zygote read a worker's mappings, to see whether it had a pool, while that wo
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 A listing without a semaphore is believed only if the process still has its memory afterwards.
 
 ## The cost

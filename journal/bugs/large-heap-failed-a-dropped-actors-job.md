@@ -12,6 +12,8 @@ The flush walked the heap twice in Python, once with tests against abstract clas
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 It walks the heap once, with no Python code for each object and no abstract class.
 
 ## The cost

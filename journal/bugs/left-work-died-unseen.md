@@ -14,6 +14,8 @@ A worker that a drain halts kills its descendants itself, and a leaving node nev
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 A worker lists what is left as each task ends. Its node tells the command's node before the result leaves, and is not spare meanwhile.
 It takes that back only if the work ends while the worker is neither halted nor dying.
 

@@ -13,6 +13,8 @@ Any new pid on the machine made the worker judge all its children again. A cance
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 A worker judges its processes only when their family tree has changed. It joins a cancelled timer before it lists its threads.
 
 ## The cost

@@ -12,6 +12,8 @@ Its worker halted it after 5 s. An earlier fix flushed before every such halt, a
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 None: it is open. In a second attempt the creator told the worker that its actor had been dropped, and only such a worker flushed before its halt. That was undone too, since [it overwrote a retry's file](removals-flush-overwrote-a-retrys-file.md). To flush at the removal itself could damage a compressed file that the call would have finished in time.
 
 ## The cost

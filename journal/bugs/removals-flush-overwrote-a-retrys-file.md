@@ -12,6 +12,8 @@ The writer's handle had gone out of scope, so it counted as dropped, and was flu
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 That flush is undone, with its message `WasDropped`. Two repairs were weighed, and neither was built:
 
 - To pass over a file whose size is beyond the descriptor's offset misses a retry that has yet to flush, or that has written less.
@@ -25,4 +27,4 @@ The flush at a job's end can overwrite a retry's file in the same way, and alway
 
 ## The test
 
-`tests/fixed_issues/removed_groups_hung_writer_overwrites_its_retrys_file.py`. The open case is `tests/known_issues/loss/flush_at_a_jobs_end_overwrites_a_retrys_file.py`.
+`tests/fixed_issues/removed_groups_hung_writer_overwrites_its_retrys_file.py`. The open case is `tests/fixed_issues/flush_at_a_jobs_end_overwrites_a_retrys_file.py`.

@@ -12,6 +12,8 @@ Every open writer of a compressed file counted as a loss.
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 The call has 4 s to close such a file and to rename or delete it. Meanwhile that file is not flushed, since a flush from another thread could damage it.
 
 To pass over the writers that only a running frame refers to was rejected. An endless call that drains confirmed rows into a local writer looks the same, and would lose them in silence.

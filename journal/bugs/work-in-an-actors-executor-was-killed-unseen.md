@@ -12,6 +12,8 @@ Executors were judged with the threads, and an actor's threads are meant to end 
 
 ## The fix
 
+[A later design](../debts.md) has replaced this fix.
+
 A submitted job's actor follows each executor's module from its import, and notes which call gives each piece of work. What is unfinished when that call finishes counts.
 
 **Still open:** work that a thread or a coroutine gives which outlives the call, and work that was cancelled too late. Both are how actors poll, as with

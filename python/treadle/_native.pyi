@@ -177,7 +177,7 @@ def flush() -> None:
     With no session it does nothing.
     """
 
-def await_endings(is_submitted: bool) -> tuple[str | None, str | None]:
+def await_endings() -> tuple[str | None, str | None]:
     """Waits while ended actors, and workers with anything left, end as programs do, and report their unread errors.
 
     Returns what became of the job's first last call that did not succeed, and the first output that was cut short.

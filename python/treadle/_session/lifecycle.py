@@ -347,7 +347,7 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
             if awaited := [*_driver.awaited.copy()]:
                 with contextlib.suppress(RayError):  # An actor that is out of reach is passed over.
                     _native.wait(awaited, len(awaited), _WIND_DOWN_SECONDS)
-            failure, lost_output = _native.await_endings("TREADLE_SUBMISSION" in os.environ)
+            failure, lost_output = _native.await_endings()
             if failure and not job_ending.fail_if_submitted(f"a last call may be lost. {failure.splitlines()[0]}"):
                 _fail_for(lost_output)
         finally:

@@ -41,7 +41,7 @@ def wind_down(close_actor: Callable[[], None] | None) -> None:
     steps: list[Callable[[], object]] = [lambda: run_for_limited_time(finish_pools)]
     if close_actor is not None:
         steps = [close_actor, gc.collect, lambda: _flush(files), _end_main_thread, join_threads]
-    for step in *steps, atexit._run_exitfuncs, _finish_files, _await_processes, _native.declare_last_debts:
+    for step in *steps, atexit._run_exitfuncs, _finish_files, _say_what_is_left:
         try:
             step()
         except BaseException:
@@ -92,10 +92,17 @@ def join_threads() -> None:
         run_for_limited_time(join)
 
 
-def _await_processes() -> None:
+def _say_what_is_left() -> None:
+    """Warns only of threads, since the zygote names the processes as it kills them."""
     deadline = time.monotonic() + _WAIT_FOR_PROCESSES_SECONDS
-    while left_work.has_working_processes() and time.monotonic() < deadline:
-        time.sleep(0.01)
+    try:
+        while left_work.has_working_processes() and time.monotonic() < deadline:
+            time.sleep(0.01)
+        if work := left_work.left_work(has_descendants=False, is_alone=True, excuses=False, may_wait=False)[0]:
+            print(f"This worker is ending, and cuts short {work}. Have the task wait for it.", file=sys.stderr)
+            _native.drain_output()
+    finally:
+        _native.declare_last_debts()
 
 
 def run_for_limited_time(step: Callable[[], object]) -> None:

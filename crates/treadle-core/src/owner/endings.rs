@@ -121,8 +121,8 @@ impl Owner {
         self.actors.endings().is_cutting_short(&self.ctx)
     }
 
-    pub fn conclude_endings(&mut self, is_submitted: bool) -> Conclusion {
-        let conclusion = self.actors.endings_mut().conclude(&mut self.ctx, &self.objects, is_submitted);
+    pub fn conclude_endings(&mut self) -> Conclusion {
+        let conclusion = self.actors.endings_mut().conclude(&mut self.ctx, &self.objects);
         self.print_failed_endings();
         conclusion
     }

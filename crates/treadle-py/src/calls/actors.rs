@@ -124,7 +124,7 @@ pub fn kill_actor(actor: &ObjectRef, restart: bool) -> PyResult<()> {
 /// would kill them. A node, or the creator of a living actor, that does not answer is waited for until it is given up on.
 /// Returns the job's first failure of an ending, and the first output that it has lost.
 #[pyfunction]
-pub fn await_endings(py: Python<'_>, is_submitted: bool) -> PyResult<(Option<String>, Option<String>)> {
+pub fn await_endings(py: Python<'_>) -> PyResult<(Option<String>, Option<String>)> {
     let Some(session) = session::connect::existing() else { return Ok((None, None)) };
     _ = session.apply_drops();
     session.flush();
@@ -149,7 +149,7 @@ pub fn await_endings(py: Python<'_>, is_submitted: bool) -> PyResult<(Option<Str
     end_programs(py, &session, true)?;
     _ = session.with(Owner::cut_actors_short);
     wait_while(py, &session, |owner| owner.is_cutting_actors_short())?;
-    let conclusion = session.with(|owner| owner.conclude_endings(is_submitted)).unwrap_or_default();
+    let conclusion = session.with(Owner::conclude_endings).unwrap_or_default();
     session.flush();
     Ok((conclusion.failure, conclusion.lost_output))
 }

@@ -54,7 +54,7 @@ impl Account {
         self.debts.iter().find_map(|(&worker, debts)| Some((worker, debts.left_work.clone()?)))
     }
 
-    pub fn describe_left_work(&self, ctx: &Context) -> Option<String> {
+    fn describe_left_work(&self, ctx: &Context) -> Option<String> {
         self.stated.as_ref().map(|(worker, work)| describe(ctx, *worker, work))
     }
 

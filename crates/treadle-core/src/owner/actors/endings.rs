@@ -171,7 +171,7 @@ impl Endings {
     }
 
     /// The job is ending now.
-    pub fn conclude(&mut self, ctx: &mut Context, objects: &Objects, is_submitted: bool) -> Conclusion {
+    pub fn conclude(&mut self, ctx: &mut Context, objects: &Objects) -> Conclusion {
         let unwanted = Vec::from_iter(self.hooks.unwanted(ctx, objects).map(|(worker, it)| (worker, name_of(it))));
         for worker in std::mem::take(&mut self.owed) {
             if let Some(listed) = self.hooks.take_if_not_begun(worker) {
@@ -188,10 +188,6 @@ impl Endings {
                  for the call, or end the actor with kill().",
                 name_of(listed)
             ));
-        }
-        // A submitted command's node says this itself, if it matters.
-        if let Some(work) = self.account.describe_left_work(ctx).filter(|_| !is_submitted) {
-            ctx.warn(work);
         }
         let is_cut_short = |worker: &OwnerId, _: &mut _| self.awaited.contains(worker) && !ctx.is_dead(*worker);
         for (_, actor) in Vec::from_iter(self.under_way.extract_if(is_cut_short)) {
