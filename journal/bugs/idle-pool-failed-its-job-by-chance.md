@@ -22,4 +22,4 @@ A second read of the mappings of a process that has no pool.
 
 ## The test
 
-`tests/fixed_issues/worker_that_exits_as_it_is_read_seems_to_have_no_pool.py`.
+The script that staged this moment is in b26e5de2. It went with the code that it tested.
