@@ -31,8 +31,6 @@ files that are open for writing.
 
 ## What it costs
 
-COSTS
-
 - Left work that never ends delays `shutdown` by 20 s for a thread or an executor, and by 2 s for a process.
 - An actor's endless work in an executor fails its job. Python would never exit.
 - While a function runs, a debt can be paid only if nothing at all is at work. So a crash can be blamed on an earlier task's thread that had ended.
