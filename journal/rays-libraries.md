@@ -79,7 +79,7 @@ million objects, so only it gains much from our core. The others spend their tim
 | A scheduling step ends at the first new output, and not after 0.1 s | Reading the loop | `groupby` 13.9 to 9.1, `join` 14.8 to 10.7. `sort` read 38.0, which is worse. |
 | The zygote imports Data | 12 of the workers' 53 s in `sort` | The first read 3.7 to 2.1, and an actor pool 2.6 to 0.8 |
 | Reducers' shared arguments are put once | 8 of the loop's 16 s in `groupby` went on submitting | With the next row, `groupby` 9.1 to 6.3 |
-| A node's last map is divided among its CPUs | Maps were 28 of `sort`'s 42 s, on one core | `sort` 38 to 16 |
+| A node's last map is divided among its CPUs ([since removed](unlike-blocks.md)) | Maps were 28 of `sort`'s 42 s, on one core | `sort` 38 to 16 |
 
 The last three were made together. An attempt to remove each change by itself met a load of 300: `groupby` took 6.9 to 7.9 s
 and `sort` 17.5 to 21.1 s whichever was missing, and two runs did not end in 90 s. It confirmed only the zygote's gain, so repeat it.

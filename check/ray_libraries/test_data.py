@@ -11,6 +11,7 @@ from typing import Any, cast
 import numpy as np
 import pandas as pd
 import psutil
+import pyarrow as pa
 import pytest
 import ray
 import ray.data
@@ -27,6 +28,7 @@ from support.tasks import Keeper, after
 from treadle._output.folder import hidden_path_in
 from treadle._output.staging import Batch
 from treadle.cluster_utils import Cluster
+from treadle.exceptions import UnsupportedError
 
 ROWS, MIB = 40_000, 1 << 20
 
@@ -212,8 +214,38 @@ def test_what_a_killed_write_had_staged_is_not_read(kind: str, tmp_path: Path) -
     assert len(getattr(ray.data, f"read_{kind}")(str(tmp_path)).take_all()) == 10
 
 
+@pytest.mark.short
 @pytest.mark.usefixtures("job")
-def test_a_shuffle_whose_maps_are_divided_keeps_every_row() -> None:
+@pytest.mark.parametrize("is_on_disk", [False, True])
+def test_keys_that_would_part_are_refused_until_they_are_cast(
+    is_on_disk: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def counts(rows: Any) -> list[tuple[int, int]]:
+        return sorted((it["key"], it["count()"]) for it in rows.groupby("key", num_partitions=5).count().take_all())
+
+    context = ray.data.DataContext.get_current()
+    monkeypatch.setattr(context, "shuffle_input_batch_bytes", 0)  # Each block has a map, as on a node of its own.
+    monkeypatch.setattr(context, "use_disk_based_hash_shuffle", is_on_disk)
+    rows = ray.data.from_arrow([pa.table({"key": [1, 2, 3]}), pa.table({"key": [1.0, 2.0, 3.0]})])
+    with pytest.raises(UnsupportedError, match="'key' is double or int64"):
+        counts(rows)
+    schema = pa.schema({"key": pa.float64()})
+    assert counts(rows.map_batches(lambda table: table.cast(schema), batch_format="pyarrow")) == [
+        (1, 2),
+        (2, 2),
+        (3, 2),
+    ]
+
+
+@pytest.mark.usefixtures("job")
+def test_a_large_shuffle_takes_a_column_that_some_blocks_lack_the_values_of() -> None:
+    keys = np.arange(3 * MIB) % 3
+    blocks = [pa.table({"key": keys, "note": it}) for it in (keys, keys, pa.nulls(len(keys)), pa.nulls(len(keys)))]
+    assert ray.data.from_arrow(blocks).repartition(4, keys=["key"]).materialize().count() == 4 * len(keys)
+
+
+@pytest.mark.usefixtures("job")
+def test_a_large_sort_keeps_every_row() -> None:
     rows = ray.data.range(16 * MIB, override_num_blocks=32).sort("id", descending=True)
     ids = np.concatenate([batch["id"] for batch in rows.iter_batches(batch_size=None)])
     assert np.array_equal(ids[::-1], np.arange(16 * MIB))

@@ -5,7 +5,8 @@
 | `retries` | Makes a task's second attempt yield the same bytes as its first. |
 | `listing`, `seeds` | Do the same for the listing of files, and for what is random. |
 | `scheduling` | Tells Data's scheduling loop of freed blocks and of finished tasks. |
-| `shuffles` | Divides large maps, and sends the reducers' shared arguments once. |
+| `shuffles` | Sends the reducers' shared arguments once. |
+| `key_types` | Refuses a shuffle whose keys' types would part equal keys. |
 | `disk_shuffle` | Keeps that shuffle's files from other users and from the network. |
 | `local_paths` | Refuses `local://` for a driver that has no node on its machine. |
 | `conversions` | Converts to and from Dask's frames. |
@@ -18,6 +19,7 @@ from treadle._as_ray.adapter import Adapter
 from treadle._as_ray.data import (
     conversions,
     disk_shuffle,
+    key_types,
     listing,
     local_paths,
     retries,
@@ -33,6 +35,7 @@ ADAPTER = Adapter(
         {"ray.data": core.prepare_for_library},
         conversions.PATCHES,
         disk_shuffle.PATCHES,
+        key_types.PATCHES,
         listing.PATCHES,
         local_paths.PATCHES,
         retries.PATCHES,

@@ -1,4 +1,4 @@
-"""Removes two serial costs from Data's shuffles, which `groupby`, `join` and `sort` use."""
+"""Sends the arguments that a shuffle's reducers share once, and not with each of them."""
 
 from __future__ import annotations
 
@@ -9,37 +9,8 @@ from typing import Any
 
 import treadle
 
-# Data merges up to 1 GiB of a node's blocks into one map, because each piece is dear on Ray. That leaves the node's
-# other CPUs idle. A map is not divided below this size, or into more pieces than the driver handles in about a second.
-_LEAST_MAP_BYTES = 16 << 20
-_MOST_PIECES = 16_384
 # The arguments that all of one shuffle's reducers share.
 _SHARED_ARGUMENTS = ("reduce_fn", "map_transformer", "data_context")
-
-
-def _patch_maps(module: Any) -> None:
-    submit = module.ShuffleMapOp._submit_shuffle_map_task
-
-    def submit_divided(
-        shuffle: Any, blocks: Any, bundles: list[Any], estimated_bytes: int = 0, target_node_id: str | None = None
-    ) -> None:
-        """Divides the last batch of each node, which the reducers all wait for, among that node's CPUs."""
-        cpus = {node["NodeID"]: int(node["Resources"].get("CPU", 0)) for node in treadle.nodes() if node["Alive"]}
-        count = min(
-            cpus.get(target_node_id or "", 1) if shuffle._inputs_complete else 1,
-            len(bundles),
-            estimated_bytes // _LEAST_MAP_BYTES,
-            _MOST_PIECES // (shuffle._num_partitions * max(1, len(cpus))),
-        )
-        if count < 2:
-            submit(shuffle, blocks, bundles, estimated_bytes, target_node_id)
-            return
-        for number in range(count):
-            share = bundles[number * len(bundles) // count : (number + 1) * len(bundles) // count]
-            its_blocks = [block for bundle in share for block in bundle.block_refs]
-            submit(shuffle, its_blocks, share, sum(bundle.size_bytes() for bundle in share), target_node_id)
-
-    module.ShuffleMapOp._submit_shuffle_map_task = submit_divided
 
 
 class _ReduceTask(threading.local):
@@ -67,5 +38,4 @@ def _patch_reducers(module: Any) -> None:
     module._shuffle_reduce_task = _ReduceTask(module._shuffle_reduce_task)
 
 
-_OPERATORS = "ray.data._internal.execution.operators.shuffle_operators"
-PATCHES = {f"{_OPERATORS}.shuffle_map_operator": _patch_maps, f"{_OPERATORS}.shuffle_reduce_operator": _patch_reducers}
+PATCHES = {"ray.data._internal.execution.operators.shuffle_operators.shuffle_reduce_operator": _patch_reducers}
