@@ -14,7 +14,7 @@ One actor had the whole job's claims on such generators, and its owner was the f
 
 A graph that ends with an `ObjectLostError` starts a new era, whose generators have a new actor. Older generators keep the old one.
 Moving them would forget their claims, so that a pause could let two tasks repeat each other's draws. An actor of the driver's
-would cost every Dask job a process. Neither was built.
+would cost every Dask job a process. Neither was built then. [The driver now owns the actor](../draws-that-cannot-be-checked.md).
 
 ## The cost
 

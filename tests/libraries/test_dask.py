@@ -49,7 +49,7 @@ def unordered(frame):
 
 
 def tasks_run():
-    return sum(event["ph"] == "X" for event in treadle.timeline())
+    return sum(event["ph"] == "X" and "_Claims" not in event["name"] for event in treadle.timeline())
 
 
 def test_get_takes_a_plain_graph_and_nested_keys(job):

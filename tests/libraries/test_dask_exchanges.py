@@ -121,16 +121,20 @@ def test_an_array_with_irregular_chunks_is_rechunked_as_by_dasks_own_scheduler(j
         ]
 
 
+def tasks_run():
+    return sum(event["ph"] == "X" and "_Claims" not in event["name"] for event in treadle.timeline())
+
+
 def test_a_rechunk_is_one_task_for_each_old_chunk_and_each_new_one(job):
     with enable_dask_on_treadle():
         (da.ones((1200, 1200), chunks=(60, -1)).rechunk((-1, 40)) + 1).persist()
-    eventually(lambda: sum(event["ph"] == "X" for event in treadle.timeline()) == 20 + 30)
+    eventually(lambda: tasks_run() == 20 + 30)
 
 
 def test_a_chunk_that_a_rechunk_leaves_whole_stays_in_its_task(job):
     with enable_dask_on_treadle():
         array = (da.arange(100, chunks=10).rechunk(((10,) * 9 + (4, 6),)) + 1).persist()
-        eventually(lambda: sum(event["ph"] == "X" for event in treadle.timeline()) == 10 + 2)
+        eventually(lambda: tasks_run() == 10 + 2)
         assert array.compute().tolist() == list(range(1, 101))
 
 

@@ -1,6 +1,8 @@
 """An object that Dask's own scheduler would share between tasks acts as one object, or the graph is refused."""
 
+import os
 import random
+import signal
 
 import dask
 import dask.array as da
@@ -10,6 +12,7 @@ import pytest
 from dask.utils import SerializableLock
 
 import treadle
+from support import eventually
 from treadle._dask import generators
 from treadle.exceptions import UnsupportedError
 from treadle.util.dask import enable_dask_on_treadle
@@ -111,9 +114,47 @@ def test_a_seed_sequence_remembers_the_children_that_a_task_has_spawned():
 
 @pytest.mark.parametrize("make", [da.random.default_rng, da.random.RandomState])
 def test_dasks_own_random_arrays_keep_their_numbers_and_need_no_claims(make, monkeypatch):
-    monkeypatch.delattr(generators, "_claims_of")
+    monkeypatch.delattr(generators.Watch, "_reduce")
     for array in (make(0).normal(size=8, chunks=2), make(0).choice(1000, size=8, chunks=2)):
         assert array.compute().tolist() == array.compute().tolist() == array.compute(scheduler="sync").tolist()
+
+
+@pytest.mark.parametrize("base", [np.random.PCG64, random.Random])
+def test_a_generator_of_the_programs_own_class_is_checked(base):
+    class Own(base):
+        pass
+
+    def make():
+        return Own(0) if base is random.Random else np.random.Generator(Own(0))
+
+    shared, expected = make(), make()
+    draw = dask.delayed(lambda generator: generator.random())
+    assert [draw(shared).compute() for _ in range(2)] == [expected.random() for _ in range(2)]
+    for generator in (shared, dask.delayed(make)()):
+        with pytest.raises(UnsupportedError, match="same numbers"):
+            dask.compute(draw(generator), draw(generator))
+
+
+def test_a_draw_is_checked_after_the_worker_of_the_last_one_has_ended():
+    made = dask.delayed(np.random.default_rng)(0).persist()
+    draw = dask.delayed(lambda generator: (generator.random(), os.getpid()))
+    os.kill(draw(made).compute()[1], signal.SIGKILL)
+    with pytest.raises(UnsupportedError, match="same numbers"):
+        draw(made).compute()
+
+
+@pytest.mark.parametrize("is_sent", [True, False])
+def test_a_draw_is_refused_if_the_claims_are_lost_and_computing_again_works(is_sent):
+    def lose_claims(era, _after):
+        claims = treadle.get_actor(era, "treadle")
+        treadle.kill(claims, no_restart=False)
+        eventually(lambda: not treadle.get(claims.remembers.remote()))
+
+    generator = np.random.default_rng(0) if is_sent else dask.delayed(np.random.default_rng)(0)
+    draw = dask.delayed(lambda generator, _after: generator.random())
+    with pytest.raises(UnsupportedError, match="Compute again"):
+        draw(generator, dask.delayed(lose_claims)(generators.Watch().era, draw(generator, None))).compute()
+    assert draw(generator, None).compute() == np.random.default_rng(0).random()
 
 
 def test_a_lock_excludes_the_tasks_of_other_workers(gate, tmp_path):
@@ -142,12 +183,12 @@ def test_a_lock_excludes_the_tasks_of_other_workers(gate, tmp_path):
 
 def test_a_draw_counts_although_its_task_has_ended_before_the_driver_goes_on():
     @treadle.remote(max_calls=1)
-    def draw(generator):
-        with generators.checking_draws(0):
+    def draw(generator, era):
+        with generators.checking_draws(0, era):
             return generator.random()
 
     shared, twin, watch = random.Random(0), random.Random(0), generators.Watch()
     with watch.sending():
-        drawn = treadle.get(draw.remote(shared))
+        drawn = treadle.get(draw.remote(shared, watch.era))
     watch.advance_originals()
     assert [drawn, shared.random()] == [twin.random(), twin.random()]

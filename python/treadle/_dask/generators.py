@@ -6,22 +6,38 @@ A task that seeds its copy before it draws repeats nobody's numbers, and is neve
 from an unseeded copy after that, since it would miss the seed.
 
 NumPy's `Generator` has no state of its own, so its bit generator is watched. So is a `SeedSequence`, for `spawn`.
+
+A draw that cannot be checked is refused. Whoever runs the graph owns the actor, since it cannot know which results hold
+generators. A restarted actor has forgotten its claims, so it grants none, and the next graph replaces it.
 """
 
 from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 import pickle
 import random
+import threading
 import uuid
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 import treadle
 from treadle import _native
-from treadle._serialization.code import generator_watcher
-from treadle.exceptions import ActorDiedError, ObjectLostError, UnsupportedError
+from treadle._serialization.code import generator_watcher, is_foreign_generator
+from treadle._serialization.imports import loads
+from treadle._serialization.pickling import dumps
+from treadle.exceptions import ActorDiedError, GetTimeoutError, RayError, UnsupportedError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+
+_NAMESPACE = "treadle"
+# A graph waits this long to hear whether the actor still has its claims. Most graphs never draw, so it then goes on.
+_ASKING_SECONDS = 0.25
+_CANNOT_BE_CHECKED = (
+    "Treadle cannot tell which tasks have drawn from a random generator, since the process that kept that record has "
+    "ended. Compute again. If the generator is in a persisted or a resumed result, make it anew."
+)
 
 
 class _Origin(NamedTuple):
@@ -30,8 +46,10 @@ class _Origin(NamedTuple):
     maker: str
     """The graph whose driver has the original, or the task that returned it."""
     number: int
-    era: str | None = None
-    """For a task's result, this says which of the job's actors has the claims on it."""
+    job: str
+    era: str
+    """The name of the job's actor that has the claims on it."""
+    is_result: bool = False
 
 
 # In a worker, these are the copies that it has unpickled for its next task.
@@ -42,21 +60,46 @@ _unseeded: dict[int, bytes] = {}
 _assigned: set[int] = set()
 # These are the ids of the bit generators whose states it has not read, and so cannot be putting back.
 _unread: set[int] = set()
-# The driver cannot know that a result holds a generator, so the workers keep the job's actors for those.
-_lasting_claims: dict[str, Any] = {}
+
+
+class _Eras:
+    """Keeps the actor for this process's graphs. Tasks carry its name, which so is the same in each life of a run."""
+
+    def __init__(self) -> None:
+        self._lock, self._job = threading.Lock(), ""
+        self._numbers = itertools.count()
+        self._present: tuple[str, Any] = "", None
+
+    def present(self) -> tuple[str, Any]:
+        context = treadle.get_runtime_context()
+        with self._lock:
+            if self._job != (job := context.get_job_id()) or not _remembers(self._present[1]):
+                owner = context.get_worker_id() if _native.identity()["is_worker"] else "driver"
+                name = f"draws-{owner}-{next(self._numbers)}"
+                here = NodeAffinitySchedulingStrategy(context.get_node_id(), soft=True)
+                named = _CLAIMS.options(name=name, namespace=_NAMESPACE, scheduling_strategy=here)
+                self._job, self._present = job, (name, named.remote())
+            return self._present
+
+
+def _remembers(claims: Any) -> bool:
+    try:
+        return bool(treadle.get(claims.remembers.remote(), timeout=_ASKING_SECONDS))
+    except (GetTimeoutError, RayError) as error:
+        return not isinstance(error, ActorDiedError)
+
+
+_eras = _Eras()
 
 
 class Watch:
     """The driver's side, for one graph."""
 
-    _next_era = ""
-
     def __init__(self) -> None:
-        self.era = Watch._next_era
-        self._graph = uuid.uuid4().hex
+        self.era, self._claims = _eras.present()
+        self._graph, self._job = uuid.uuid4().hex, treadle.get_runtime_context().get_job_id()
         # They are kept, so that no other takes their ids.
         self._sent: dict[int, Any] = {}
-        self._claims: Any = None
 
     @contextlib.contextmanager
     def sending(self, constants: Iterable[Any] = ()) -> Iterator[None]:
@@ -76,31 +119,29 @@ class Watch:
         finally:
             generator_watcher.reset(token)
 
-    @contextlib.contextmanager
-    def running(self) -> Iterator[None]:
-        """Starts a new era after a loss, since the worker that owns this era's actor may never answer again.
-
-        Older generators stay with their actor, because no other knows who has drawn from them.
-        """
-        try:
-            yield
-        except ObjectLostError:
-            Watch._next_era = self._graph
-            raise
-
     def advance_originals(self) -> None:
-        for original, pickled in treadle.get(self._claims.copies.remote()).items() if self._sent else ():
+        if not self._sent:
+            return
+        if (copies := treadle.get(self._claims.copies.remote(self._graph))) is None:
+            raise UnsupportedError(_CANNOT_BE_CHECKED)
+        self._claims.drop_copies.remote(self._graph)
+        for original, pickled in copies.items():
             ours, theirs = self._sent[original], pickle.loads(pickled)
             if _is_bit_generator(ours):  # It must keep its own `SeedSequence`.
-                ours.state = theirs.state
+                ours.state = theirs if is_foreign_generator(type(ours)) else theirs.state
             else:
-                ours.__setstate__(theirs.__reduce__()[2])
+                ours.__setstate__(theirs if is_foreign_generator(type(ours)) else theirs.__reduce__()[2])
 
     def _reduce(self, generator: Any) -> tuple[Any, ...]:
-        if self._claims is None:  # If a task were to create the actor, it would end with that task's handle.
-            self._claims = _claims_of(self._graph)
         self._sent[id(generator)] = generator
-        return _marked(generator, _Origin(self._graph, id(generator)))
+        return _marked(generator, _Origin(self._graph, id(generator), self._job, self.era))
+
+
+def _state_of(generator: Any) -> bytes:
+    """A class that is not Python's or NumPy's own may be the script's, which plain `pickle` cannot name."""
+    if not is_foreign_generator(type(generator)):
+        return pickle.dumps(generator)
+    return pickle.dumps(generator.state if _is_bit_generator(generator) else generator.__reduce__()[2])
 
 
 def _is_bit_generator(generator: Any) -> bool:
@@ -110,6 +151,12 @@ def _is_bit_generator(generator: Any) -> bool:
 def _marked(generator: Any, origin: _Origin) -> tuple[Any, ...]:
     if hasattr(generator, "bit_generator"):
         return type(generator), (generator.bit_generator,)
+    if is_foreign_generator(type(generator)):
+        token = generator_watcher.set(None)
+        try:
+            return _arrive, (origin, loads, (dumps(generator),))
+        finally:
+            generator_watcher.reset(token)
     make, arguments, *state = getattr(generator, "plain_reduction", generator.__reduce__)()
     return _arrive, (origin, make, arguments), *state
 
@@ -118,11 +165,11 @@ def _arrive(origin: _Origin, make: Any, arguments: tuple[Any, ...]) -> Any:
     generator = make(*arguments)
     if _native.current_task() is not None:
         if isinstance(generator, random.Random):
-            for method in (random.Random.seed, random.Random.setstate):
+            for method in (type(generator).seed, type(generator).setstate):
                 setattr(generator, method.__name__, functools.partial(_noting(method), generator))
         elif hasattr(generator, "set_state"):
             generator = _noting_kind(generator.__class__)(generator._bit_generator)
-        elif _is_bit_generator(generator):
+        elif _is_bit_generator(generator) and not is_foreign_generator(type(generator)):
             generator = _noting_bit_kind(generator.__class__)(0)
         _arrived.append((origin, generator))
     return generator
@@ -131,11 +178,11 @@ def _arrive(origin: _Origin, make: Any, arguments: tuple[Any, ...]) -> Any:
 def _noting(seed: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(seed)
     def seed_and_note(generator: Any, /, *arguments: Any, **options: Any) -> None:
-        is_unused = (first := _unseeded.get(id(generator))) and first == pickle.dumps(generator)
+        is_unused = (first := _unseeded.get(id(generator))) and first == _state_of(generator)
         seed(generator, *arguments, **options)
         if is_unused:
             _assigned.add(id(generator))
-        if is_unused and ("seed" in seed.__name__ or first != pickle.dumps(generator)):
+        if is_unused and ("seed" in seed.__name__ or first != _state_of(generator)):
             _unseeded.pop(id(generator), None)
 
     return seed_and_note
@@ -183,10 +230,10 @@ def _reduce_copy(copy: Any) -> Any:
 
 
 @contextlib.contextmanager
-def checking_draws(stage: int, era: str = "") -> Iterator[None]:
+def checking_draws(stage: int, era: str) -> Iterator[None]:
     """`stage` is the same for each attempt at one task."""
     generator_watcher.set(None)
-    before = [(origin, copy, pickle.dumps(copy)) for origin, copy in _arrived]
+    before = [(origin, copy, _state_of(copy)) for origin, copy in _arrived]
     _arrived.clear()
     _unseeded.clear()
     _assigned.clear()
@@ -198,7 +245,7 @@ def checking_draws(stage: int, era: str = "") -> Iterator[None]:
     for origin, copy, state in before:
         # A task may have put back the state that its copy already had, and then it is neither.
         is_seeded, is_unseeded = id(copy) not in _unseeded, id(copy) not in _assigned
-        if (after := pickle.dumps(copy)) == state:
+        if (after := _state_of(copy)) == state:
             unused[id(copy)] = origin, copy
         elif not _claim(origin, None if is_seeded else stage, is_unseeded, after):
             raise UnsupportedError(
@@ -211,57 +258,63 @@ def checking_draws(stage: int, era: str = "") -> Iterator[None]:
 
 def _watch_result(known: dict[int, tuple[_Origin, Any]], era: str) -> None:
     """Marks the generators that the running task returns. A copy that it only passes on is still of its original."""
-    task = treadle.get_runtime_context().get_task_id()
+    context = treadle.get_runtime_context()
+    task = context.get_task_id()
 
     def reduce(generator: Any) -> tuple[Any, ...] | None:
         if task is None or treadle.get_runtime_context().get_task_id() != task:
             return None
-        origin, _ = known.setdefault(id(generator), (_Origin(task, len(known), era), generator))
+        origin, _ = known.setdefault(
+            id(generator), (_Origin(task, len(known), context.get_job_id(), era, is_result=True), generator)
+        )
         return _marked(generator, origin)
 
     generator_watcher.set(reduce)  # The result is pickled after the task's function has returned.
 
 
 def _claim(origin: _Origin, stage: int | None, is_unseeded: bool, state: bytes) -> bool:
-    if origin.era is None:
-        return bool(treadle.get(_claims_of(origin.maker).claim.remote(origin, stage, is_unseeded, state)))
-    context = treadle.get_runtime_context()
+    context, is_granted = treadle.get_runtime_context(), None
     # A persisted result outlasts its graph, and another graph has the same stages.
-    name, task = f"{context.get_job_id()}{origin.era}", None if stage is None else context.get_task_id()
-    with contextlib.suppress(ActorDiedError):  # It ends with the worker that has created it.
-        return bool(treadle.get(_lasting_claims_of(name).claim.remote(origin, task, is_unseeded)))
-    _lasting_claims.pop(name, None)
-    return bool(treadle.get(_lasting_claims_of(name).claim.remote(origin, task, is_unseeded)))
+    drawer = context.get_task_id() if origin.is_result and stage is not None else stage
+    if origin.job == context.get_job_id():
+        with contextlib.suppress(ValueError, ActorDiedError):  # The actor has been replaced, or has lost its owner.
+            claims = treadle.get_actor(origin.era, _NAMESPACE)
+            is_granted = treadle.get(claims.claim.remote(origin, drawer, is_unseeded, state))
+    if is_granted is None:
+        raise UnsupportedError(_CANNOT_BE_CHECKED)
+    return bool(is_granted)
 
 
 class _Claims:
+    """Answers `None` for what it has forgotten."""
+
     def __init__(self) -> None:
+        self._remembers = not treadle.get_runtime_context().was_current_actor_reconstructed
         self._first: dict[_Origin, int | str] = {}
         self._seeded: set[_Origin] = set()
-        self._copies: dict[int, bytes] = {}
+        self._copies: dict[str, dict[int, bytes]] = {}
 
-    def claim(self, origin: _Origin, stage: int | str | None, is_unseeded: bool, copy: bytes | None = None) -> bool:
+    def remembers(self) -> bool:
+        return self._remembers
+
+    def claim(self, origin: _Origin, stage: int | str | None, is_unseeded: bool, copy: bytes) -> bool | None:
         """A task that has seeded its copy gives no stage."""
-        if copy is not None:
-            self._copies[origin.number] = copy
+        if not self._remembers:
+            return None
+        if not origin.is_result:
+            self._copies.setdefault(origin.maker, {})[origin.number] = copy
         if stage is None:
             self._seeded.add(origin)
         elif is_unseeded and origin in self._seeded and origin not in self._first:
             return False
         return stage is None or self._first.setdefault(origin, stage) == stage
 
-    def copies(self) -> dict[int, bytes]:
-        return self._copies
+    def copies(self, graph: str) -> dict[int, bytes] | None:
+        return self._copies.get(graph, {}) if self._remembers else None
+
+    def drop_copies(self, graph: str) -> None:
+        self._copies.pop(graph, None)
 
 
-_CLAIMS: Any = treadle.remote(num_cpus=0, max_restarts=-1, max_task_retries=-1, scheduling_strategy="DEFAULT")(_Claims)
-
-
-def _claims_of(graph: str) -> Any:
-    return _CLAIMS.options(name=f"draws-{graph}", namespace="treadle", get_if_exists=True).remote()
-
-
-def _lasting_claims_of(name: str) -> Any:
-    if name not in _lasting_claims:
-        _lasting_claims[name] = _claims_of(name)
-    return _lasting_claims[name]
+# It may be restarted so that it never holds up a drain.
+_CLAIMS: Any = treadle.remote(num_cpus=0, max_restarts=-1, max_task_retries=-1)(_Claims)

@@ -95,10 +95,6 @@ class _Submitter:
         if self._progress:
             data = {step.key for step in self._steps if isinstance(step, Stage) and _is_data(step)}
             self._progress.begin({step.key: _sources_of(step) for step in self._steps}, data)
-        with self._watch.running():
-            return self._run_steps()
-
-    def _run_steps(self) -> dict[Key, ObjectRef[Any]]:
         for step in self._steps:
             if isinstance(step, Stage):
                 self._admit(step)

@@ -96,8 +96,17 @@ def reduce_random_state(generator: object) -> Any:
 def reduce_watched_generator(generator: object) -> Any:
     """Lets whoever is sending the value reduce any generator but a hidden one. Returns None if nobody asks to."""
     watcher, kind = generator_watcher.get(), type(generator)
-    is_generator = kind.__name__ in GENERATOR_MODULES.get(kind.__module__, ())
-    return watcher(generator) if watcher and is_generator and not reduce_random_state(generator) else None
+    is_generator = watcher and (
+        kind.__name__ in GENERATOR_MODULES.get(kind.__module__, ()) or is_foreign_generator(kind)
+    )
+    return watcher(generator) if is_generator and not reduce_random_state(generator) else None
+
+
+def is_foreign_generator(kind: type) -> bool:
+    """Whether this is a program's or another library's kind of `Random`, or of NumPy's `BitGenerator`."""
+    bases = (("random", "Random"), ("numpy.random.bit_generator", "BitGenerator"))
+    is_generator = any(issubclass(kind, getattr(sys.modules.get(module), name, ())) for module, name in bases)
+    return is_generator and kind.__module__ not in GENERATOR_MODULES
 
 
 def warn_if_seeded(generator: Any) -> None:

@@ -63,9 +63,9 @@ _OWN_REDUCERS: dict[type, Callable[[Any], Any]] = {
 }
 # Each of these takes any object whose class is in that module, and returns None for those that need nothing special.
 _REDUCERS_BY_MODULE = {"dataclasses": classes.reduce_marker, **dict.fromkeys(type_hints.MODULES, type_hints.reduce)}
-_REDUCERS_BY_MODULE |= folders.REDUCERS | dict.fromkeys(code.GENERATOR_MODULES, code.reduce_watched_generator)
+_REDUCERS_BY_MODULE |= folders.REDUCERS
 # What is done for one of these says nothing of the next one of its class.
-_SPECIAL_MODULES = {*_REDUCERS_BY_MODULE, code.NUMPY_RANDOM}
+_SPECIAL_MODULES = {*_REDUCERS_BY_MODULE, *code.GENERATOR_MODULES}
 _SPECIAL_KINDS = (type, FunctionType, MethodType, BuiltinMethodType)
 
 # The registered serializers, as reducers. The extension looks here before it encodes an array or a table by itself.
@@ -183,6 +183,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if kind is CodeType:
             return code.reduce_code(obj)
         if (kind is MethodType or kind is BuiltinMethodType) and (reduced := code.reduce_random_function(obj)):
+            return reduced
+        if kind not in serializers and (reduced := code.reduce_watched_generator(obj)):
             return reduced
         module = str(kind.__module__)
         if (own := _REDUCERS_BY_MODULE.get(module)) and kind not in serializers and (reduced := own(obj)):
