@@ -9,6 +9,7 @@ nav:
   - Queues: queue.md
   - Data frames: dataframes.md
   - Shuffling tables: shuffles.md
+  - Pool: pool.md
   - Placement groups: placement-groups.md
   - Running a cluster: cluster.md
   - Spot machines: spot-machines.md

@@ -186,6 +186,9 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [workers-allocator](workers-allocator.md) | Small C++ objects come from mimalloc. | An Arrow job's workers take a tenth less time. |
 | [pool-snapshot](pool-snapshot.md) | A pool takes a snapshot of its script, and the driver judges what has changed since. | A `map` that uses a global of 200 MB takes 0.1 to 0.2 s, against 2 s. |
 | [queue-ledgers](queue-ledgers.md) | A queue stages its puts, and all attempts at a task read one log. | No put is compared with another, and no attempt is claimed or refused. |
+| [pool-compares-modules](pool-compares-modules.md) | A pool imports the program's modules afresh, and raises if they differ. | The mirror gave answers that neither `fork` nor `spawn` gives. |
+| [draws-that-cannot-be-checked](draws-that-cannot-be-checked.md) | Whoever runs a Dask graph owns the record of draws, and a lost record refuses. | The workers' record came back empty, and let draws repeat. |
+| [unlike-blocks](unlike-blocks.md) | Ray Data's maps are left whole, and keys whose types would part a group are refused. | Divided maps turned three groups into six. |
 | [pool-on-actors](pool-on-actors.md) | `multiprocessing.Pool` runs on actors that share one queue. | Tasks cost an eighth as much for each chunk, but cannot keep a pool's promises about its processes. |
 | [writers](writers.md) | Workers stage the libraries' output, and tasks commit it in a way that is safe to repeat. | Daft's write went from 15 s to 3.6, about Ray's time. |
 | [rays-libraries](rays-libraries.md) | Ray's libraries are loaded from its wheel, and run on our core. | Ray Data runs unchanged, and survives the loss of a node. |

@@ -1,5 +1,7 @@
 # A pool takes a snapshot of its script
 
+What this says of imported modules and of views is outdated by [pool-compares-modules](pool-compares-modules.md).
+
 ## The problem
 
 Each chunk carried its function and a copy of that function's globals. A process merged those into its own by hashing both, and a walk of

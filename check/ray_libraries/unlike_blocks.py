@@ -152,7 +152,7 @@ def start_own(library: str) -> None:
     if library == "ray_data":
         import ray
 
-        os.environ["RAY_kill_idle_workers_interval_ms"] = "0"  # Each new worker spends seconds importing Data.
+        os.environ.update(RAY_kill_idle_workers_interval_ms="0")  # Each new worker spends seconds importing Data.
         ray.init(num_cpus=2, include_dashboard=False, _node_ip_address="127.0.0.1", object_store_memory=500 << 20)
     elif library == "dask":
         import dask

@@ -22,7 +22,7 @@ The base of such a view is sent with it.
 
 ## The test
 
-`tests/libraries/test_generated_pools.py`: `test_a_process_has_the_state_that_a_fork_would`.
+`tests/libraries/test_generated_pools.py`: `test_a_process_has_the_script_as_a_fork_would`. Modules are [now compared](../pool-compares-modules.md), and not copied.
 
 In `tests/known_issues`: `pool_copies_a_view_of_objects.py`.
 

@@ -20,4 +20,4 @@ Entries are sent with the snapshot. `cache_info()` counts each as a miss, and la
 
 ## The test
 
-`tests/libraries/test_generated_pools.py`: `test_a_process_has_the_state_that_a_fork_would`.
+`tests/libraries/test_generated_pools.py`: `test_a_process_has_the_script_as_a_fork_would`. Modules are [now compared](../pool-compares-modules.md), and not copied.

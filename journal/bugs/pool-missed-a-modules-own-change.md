@@ -37,6 +37,6 @@ A flag such as `READY`, which says that an installed library has been set up, st
 
 ## The test
 
-`tests/libraries/test_generated_pools.py`: `test_a_process_has_the_state_that_a_fork_would`.
+`tests/libraries/test_generated_pools.py`: `test_a_process_has_the_script_as_a_fork_would`. Modules are [now compared](../pool-compares-modules.md), and not copied.
 
 In `tests/fixed_issues`: `pool_splits_a_modules_object_in_two.py`, `pool_breaks_a_modules_lazy_connection.py`, `pool_registers_a_modules_plugins_twice.py`, `pool_gives_a_module_the_drivers_hashes_and_addresses.py`, `pool_breaks_a_module_of_sqlalchemy_models.py`, `pool_skips_a_modules_run_once_set_up.py`.

@@ -20,4 +20,4 @@ None.
 
 ## The test
 
-`tests/libraries/test_generated_pools.py`: the program "the class of what cannot be sent".
+`tests/libraries/test_generated_pools.py`: the case "the class of a global that cannot be sent". [Any use now raises](../pool-compares-modules.md).

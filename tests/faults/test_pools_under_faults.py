@@ -76,7 +76,7 @@ def test_a_pools_calls_outlast_a_pause_of_their_node(tmp_path):
 
     with connected_fleet(2) as fleet:
         node, there = on_a_new_node(fleet)
-        with Pool(2, ray_remote_args=there) as pool:
+        with Pool(2, ray_remote_args=there, fresh_imports=["faultkit"]) as pool:
             asks = [pool.map_async(when_allowed, [1, 2], 1).get, pool.imap(when_allowed, [3]).next]
             node.freeze()
             assert_each_meets_a_transient_error(asks)
@@ -88,7 +88,7 @@ def test_a_pools_calls_outlast_a_pause_of_their_node(tmp_path):
 def test_a_pool_replaces_a_process_that_ended_while_it_was_idle():
     with connected_fleet(2) as fleet:
         node, there = on_a_new_node(fleet)
-        with Pool(1, ray_remote_args=there) as pool:
+        with Pool(1, ray_remote_args=there, fresh_imports=["faultkit"]) as pool:
             actor = pool.apply(lambda: treadle.get_runtime_context().current_actor)
             node.drain()
             eventually(lambda: not node.is_running())

@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 import treadle
-from treadle.util.multiprocessing import Pool
+from support.pools import advised_pool as Pool
 
 folder = tempfile.TemporaryDirectory()
 Path(folder.name, "models.py").write_text("""

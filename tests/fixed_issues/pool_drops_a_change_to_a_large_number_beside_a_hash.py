@@ -23,8 +23,9 @@ def work(): return SETTINGS['since_ms']
         "main": """
 if TRIGGER: import lib
 else: import plain as lib
-lib.SETTINGS['since_ms'] = 1800000000000
-with Pool(1) as pool: print(pool.apply(lib.work))
+def configure(): lib.SETTINGS['since_ms'] = 1800000000000
+configure()
+with Pool(1, configure) as pool: print(pool.apply(lib.work))
 """,
     },
 }
@@ -36,7 +37,7 @@ if sys.argv[1] == "standard":
     Pool = multiprocessing.get_context("fork").Pool
 else:
     import treadle
-    from treadle.util.multiprocessing import Pool
+    from support.pools import advised_pool as Pool
     treadle.init(num_cpus=1, object_store_memory=64 << 20)
 """
 with tempfile.TemporaryDirectory() as folder:

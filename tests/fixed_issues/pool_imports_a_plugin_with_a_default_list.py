@@ -2,8 +2,6 @@
 process the plug-in has only the default region, with no error. With `--control` it may register twice.
 
 Cause: a failed import was tried again with every container that had grown set back to its default, and not only the registry.
-
-The plug-in's own error passes here. It is the known issue `pool_fails_a_plugin_that_refuses_to_register_twice`.
 """
 
 import subprocess
@@ -62,8 +60,8 @@ with tempfile.TemporaryDirectory() as folder:
 if wanted.returncode:
     print(f"the set-up failed: {wanted.stderr}")
     sys.exit(2)
-if not found.stdout and found.stderr.strip().endswith("ValueError: x"):
-    print("ok: got the plug-in's error, and no wrong answer")
+if "UnsupportedError" in found.stderr and "base.REGIONS" in found.stderr and not found.stdout:
+    print("ok: the pool named the variable that differs")
     sys.exit(0)
 if found.stdout != wanted.stdout:
     got = (found.stdout or found.stderr).strip().splitlines()[-1]

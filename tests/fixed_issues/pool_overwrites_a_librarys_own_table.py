@@ -35,7 +35,7 @@ if sys.argv[1] == "standard":
     Pool = multiprocessing.get_context("fork").Pool
 else:
     import treadle
-    from treadle.util.multiprocessing import Pool
+    from support.pools import advised_pool as Pool
     treadle.init(num_cpus=1, object_store_memory=64 << 20)
 """
 with tempfile.TemporaryDirectory() as folder:

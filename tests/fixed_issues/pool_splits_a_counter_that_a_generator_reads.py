@@ -40,6 +40,7 @@ if sys.argv[1] == "standard":
 else:
     import treadle
     from treadle.util.multiprocessing import Pool
+    if not TRIGGER: from support.pools import advised_pool as Pool
     treadle.init(num_cpus=1, object_store_memory=64 << 20)
 """
 with tempfile.TemporaryDirectory() as folder:
@@ -52,6 +53,14 @@ with tempfile.TemporaryDirectory() as folder:
 if wanted.returncode:
     print(f"the set-up failed: {wanted.stderr}")
     sys.exit(2)
+if (
+    "UnsupportedError" in found.stderr
+    and "base.IDS" in found.stderr
+    and not found.stdout
+    and "--control" not in sys.argv
+):
+    print("ok: the pool named the variable that differs")
+    sys.exit(0)
 if found.stdout != wanted.stdout:
     got = (found.stdout or found.stderr).strip().splitlines()[-1]
     print(f"BUG: got {got}, where the standard pool gives {wanted.stdout.strip()}")

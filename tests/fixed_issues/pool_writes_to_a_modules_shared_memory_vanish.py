@@ -34,9 +34,10 @@ from treadle.util.multiprocessing import Pool  # noqa: E402
 if CONTROL:
     exec(MODULE)
     helpers = sys.modules["__main__"]
-with treadle.init(num_cpus=1, object_store_memory=64 << 20), Pool(1) as pool:
+with treadle.init(num_cpus=1, object_store_memory=64 << 20):
     try:
-        pool.map(helpers.work, range(3))
+        with Pool(1) as pool:
+            pool.map(helpers.work, range(3))
     except (treadle.exceptions.UnsupportedError, treadle.exceptions.SerializationError):
         print("ok: the pool refused")
         sys.exit(0)

@@ -1,4 +1,4 @@
-"""Generated programs print the same with Treadle's `Pool` as with the standard one, or get a typed error."""
+"""Generated programs print the same with Treadle's `Pool` as with a fork, or get a typed error."""
 
 import random
 import subprocess
@@ -10,8 +10,8 @@ pytestmark = pytest.mark.treadle_only("in Ray each function has globals of its o
 
 PREAMBLE = """
 import multiprocessing, sys
-if sys.argv[1] == "fork":
-    Pool = multiprocessing.get_context("fork").Pool
+if sys.argv[1] in ("fork", "spawn"):
+    Pool = multiprocessing.get_context(sys.argv[1]).Pool
 else:
     import treadle
     from treadle.util.multiprocessing import Pool
@@ -70,29 +70,25 @@ PLACES = {
 }
 
 
-def generated(seed, home):
-    """Returns a script and a module. Each place is set at random before `Pool()`, in the initializer, and after."""
-    chance, library = random.Random(f"{seed} {home}"), [IMPORTS]
-    script = [PREAMBLE, IMPORTS, "import library" if home == "module" else ""]
+def generated(seed):
+    """Returns a script. Each place is set at random before `Pool()`, in the initializer, and after."""
+    chance, script = random.Random(f"{seed} script"), [PREAMBLE, IMPORTS]
     times = {"before": [], "initializer": [], "after": []}
     # No process can make a script's connection again, so that raises.
-    places = {name: it for name, it in PLACES.items() if home != "script" or "connection" not in name}
-    for number, (name, (definition, read, change)) in enumerate(places.items()):
-        definition, read, change = (it.replace("$", f"V{number}") for it in (definition, read, change))
-        own = f"{definition}\ndef get{number}(): return {read}\ndef set{number}(new):\n global V{number}\n {change}"
-        (script if home == "script" else library).append(own.replace("@", ""))
-        if home != "script":
-            start = "import library; " if home == "local import" else ""
-            is_by_script = chance.random() < 0.5 or name == "wrapped"
-            change = change.replace("@", "library.") if is_by_script else f"library.set{number}(new)"
-            script.append(f"def get{number}(): {start}return library.get{number}()")
-            script.append(f"def set{number}(new): {start}{change}")
+    places = {name: it for name, it in PLACES.items() if "connection" not in name}
+    for number, place in enumerate(places.values()):
+        script.append(code_of(number, place))
         for time, likelihood in (("before", 0.8), ("initializer", 0.4), ("after", 0.5)):
             if chance.random() < likelihood:
                 times[time].append(f"set{number}({chance.randrange(2, 99)})")
     script += [*times["before"], f"def start(): {'; '.join(times['initializer'])}", "pool = Pool(1, start)"]
     script += [*times["after"], *(f"print({name!r}, pool.apply(get{at}))" for at, name in enumerate(places))]
-    return "\n".join([*script, "pool.terminate()"]), "\n".join(library)
+    return "\n".join([*script, "pool.terminate()"])
+
+
+def code_of(number, place):
+    definition, read, change = (it.replace("$", f"V{number}").replace("@", "") for it in place)
+    return f"{definition}\ndef get{number}(): return {read}\ndef set{number}(new):\n global V{number}\n {change}"
 
 
 def lines_of(folder, pool, script, library=""):
@@ -104,22 +100,64 @@ def lines_of(folder, pool, script, library=""):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("home", ["script", "module", "local import"])
-def test_a_process_has_the_state_that_a_fork_would(shared_cluster, tmp_path, home, seed):
-    expected = lines_of(tmp_path, "fork", *generated(seed, home))
-    assert len(expected) >= len(PLACES) - 2
-    assert lines_of(tmp_path, shared_cluster.address, *generated(seed, home)) == expected
+def test_a_process_has_the_script_as_a_fork_would(shared_cluster, tmp_path, seed):
+    expected = lines_of(tmp_path, "fork", generated(seed))
+    assert len(expected) == len(PLACES) - 2
+    assert lines_of(tmp_path, shared_cluster.address, generated(seed)) == expected
+
+
+# Each case runs in a child of its own, with the module as its import has left it.
+CASES = """
+import os, library
+from treadle.exceptions import UnsupportedError
+def start(name, value):
+    if value: getattr(library, name)(value)
+for number, before, initial in {cases}:
+    if os.fork():
+        assert os.wait()[1] == 0
+        continue
+    exec({preamble!r})
+    start(f"set{{number}}", before)
+    try:
+        with Pool(1, start, (f"set{{number}}", initial)) as pool:
+            start(f"set{{number}}", 99)
+            print(pool.apply(getattr(library, f"get{{number}}")))
+    except UnsupportedError as error:
+        print("refused" if f"library.V{{number}}" in str(error) else error)
+    break
+"""
+
+
+@pytest.mark.parametrize("share", range(6))
+def test_a_module_is_as_a_fork_would_have_it_or_is_named_in_an_error(shared_cluster, tmp_path, share):
+    """The driver and the initializer each set a place or not, and to the same value or not."""
+    for name, place in list(PLACES.items())[share::6]:
+        chance = random.Random(name)
+        cases = [(0, 0, chance.choice([0, 3])), (0, 2, 0), (0, 2, 2), (0, 2, 3)]
+        script, library = CASES.format(cases=cases, preamble=PREAMBLE), IMPORTS + code_of(0, place)
+        expected, found = (lines_of(tmp_path, it, script, library) for it in ("fork", shared_cluster.address))
+        for (_, before, initial), wanted, line in zip(cases, expected, found, strict=True):
+            is_mended = before == initial and name in ("global", "class", "instance", "member")
+            may_refuse = (before and not is_mended) or name == "beside a connection"
+            assert line == wanted or (may_refuse and line == "refused"), (name, before, initial)
+
+
+def test_installed_modules_are_as_under_spawn(shared_cluster, tmp_path):
+    library = "import decimal\ndecimal.getcontext().prec = 5\nRATE = 1"
+    script = """
+import decimal, logging, multiprocessing, sys
+from library import RATE
+def read(): return decimal.getcontext().prec, logging.getLevelName(25), logging.getLevelName(26)
+if __name__ == "__main__":
+    exec(PREAMBLE)
+    logging.addLevelName(25, "NOTICE")
+    with Pool(1, logging.addLevelName, (26, "HINT")) as pool: print(pool.apply(read))
+""".replace("PREAMBLE", repr(PREAMBLE))
+    for pool in ("spawn", shared_cluster.address):
+        assert lines_of(tmp_path, pool, script, library) == ["(5, 'Level 25', 'HINT')"]
 
 
 PROGRAMS = {
-    "the class of what cannot be sent": """
-import collections.abc, sqlite3, types
-DB, LINES = sqlite3.connect(""), (it for it in "ab")
-def kinds():
-    asked = sqlite3.Connection, types.GeneratorType, dict
-    return [isinstance(it, kind) for it in (DB, LINES) for kind in asked]
-with Pool(1) as pool: print(pool.apply(kinds))
-""",
     "a large array that each process writes to": """
 import numpy as np
 TOTALS = np.zeros(1 << 20)
@@ -157,27 +195,82 @@ def test_a_program_gets_what_the_standard_pool_gives(shared_cluster, tmp_path, p
     assert expected and lines_of(tmp_path, shared_cluster.address, script) == expected
 
 
-def test_a_module_keeps_what_it_has_from_its_folder_and_from_the_runtime_env(shared_cluster, tmp_path):
-    library = """
-import os, pathlib
-HERE, MODE, RATE = os.path.dirname(__file__), os.environ.get("MODE"), 1
-FILES, IS_FAST = {"own": pathlib.Path(__file__)}, MODE == "fast"
-def read(drivers): return HERE == str(FILES["own"].parent) == os.path.dirname(__file__) != drivers, IS_FAST, RATE
+ORDINARY = """
+import abc, argparse, collections, contextvars, dataclasses, datetime, decimal, enum, functools, logging, operator, os
+import pathlib, re, struct, threading, typing, weakref, zoneinfo
+import numpy as np, pandas as pd, pyarrow as pa, treadle
+from os import environ
+from random import choice
+from sys import argv, path, stderr
+from sklearn.linear_model import LinearRegression
+log, PATTERN, HERE, LOCK = logging.getLogger(__name__), re.compile("a+"), pathlib.Path(__file__), threading.Lock()
+T, Pair, Id = typing.TypeVar("T"), collections.namedtuple("Pair", "a b"), typing.NewType("Id", int)
+Rows, Maybe = list[dict[str, int]], typing.Optional[typing.Callable[[int], str]] | None
+WORDS, CURRENT, HEADER = {"a", "the", ("an", 1)}, contextvars.ContextVar("current"), struct.Struct("<I")
+GRID = np.arange(6.0).reshape(2, 3)
+EPOCH, CENT = datetime.datetime(2020, 1, 1, tzinfo=datetime.UTC), decimal.Decimal("0.01")
+FRAME, SCHEMA = pd.DataFrame({"a": [1, 2], "b": ["x", "y"], "c": [0.5, None]}), pa.schema({"a": pa.int64()})
+SEEDED, MODEL = np.random.default_rng(0), LinearRegression().fit([[0], [1]], [0, 2])
+PARSER, BY_A, LOCAL = argparse.ArgumentParser(), operator.itemgetter("a"), threading.local()
+class Colour(enum.Flag): RED = 1; BLUE = 2
+class Point(typing.NamedTuple): x: int = 0
+class Options(typing.TypedDict): rate: int
+class Sized(typing.Protocol):
+    def size(self) -> int: ...
+class Failure(Exception): pass
+class Shape(abc.ABC, typing.Generic[T]):
+    __slots__, kinds = ("side",), {}
+    def __init_subclass__(cls): Shape.kinds[cls.__name__] = cls
+    @property
+    @abc.abstractmethod
+    def area(self): ...
+@dataclasses.dataclass(frozen=True, order=True)
+class Square(Shape[int]):
+    side: int = 2
+    tags: list = dataclasses.field(default_factory=list)
+    @functools.cached_property
+    def area(self): return super().__sizeof__() and self.side ** 2
+UNIT, COLOURS = Square(), {Colour.RED, Colour.BLUE}
+@functools.singledispatch
+def kind(value): return "other"
+kind.register(int, lambda value: "number")
+@functools.cache
+def unused(): pass
+@treadle.remote(num_cpus=0)
+def double(number): return 2 * number
+@treadle.remote
+class Counter: pass
+def work():
+    log.info("%s", PARSER.parse_args([]))
+    found = FRAME[FRAME.a > 1].b.tolist(), FRAME.loc[0, "c"].item(), MODEL.predict([[2]]).round().tolist()
+    found += (Square(3).area,)
+    return *found, kind(1), kind(""), Colour.RED | Colour.BLUE, isinstance(1, Shape), choice([1]), Point(), Pair(1, 2)
 """
+
+
+def test_an_ordinary_module_is_not_refused_although_the_driver_has_used_it(shared_cluster, tmp_path):
     script = """
-import shutil, sys, treadle, library
-from treadle.util.multiprocessing import Pool
-shutil.copytree(".", "../copy")
-del sys.path[0]
-treadle.init(sys.argv[1], runtime_env={"working_dir": "../copy", "env_vars": {"MODE": "fast"}})
-library.RATE = 2
-with Pool(1) as pool: print(pool.apply(library.read, [library.HERE]))
+import library
+if sys.argv[1] != "fork": treadle.get(library.double.remote(1))
+library.work()
+with Pool(1) as pool: print(pool.apply(library.work))
 """
-    assert lines_of(tmp_path, shared_cluster.address, script, library) == ["(True, True, 2)"]
+    expected = lines_of(tmp_path, "fork", PREAMBLE + script, ORDINARY)
+    assert expected and lines_of(tmp_path, shared_cluster.address, PREAMBLE + script, ORDINARY) == expected
 
 
-def test_a_modules_variable_that_cannot_be_sent_raises_where_it_is_used(shared_cluster, tmp_path):
-    library = """
+REFUSALS = """
+import pytest, library
+from treadle.exceptions import SerializationError, UnsupportedError
+def refused(names, *arguments, **options):
+    with pytest.raises(UnsupportedError) as raised: Pool(1, *arguments, **options)
+    assert f"fresh_imports={names.split()}" in str(raised.value), raised.value
+    return Pool(1, *arguments, fresh_imports=names.split())
+"""
+# Each has a module, and a script that asserts.
+CURES = {
+    "what cannot be sent": (
+        """
 import functools, sqlite3
 DB = None
 def rate(): return 2 if DB else 1
@@ -185,60 +278,179 @@ def fee(): return 1
 def configure():
     global DB, fee
     DB, fee = sqlite3.connect(""), functools.wraps(fee)(lambda: 2)
-"""
-    script = """
-import library, pytest
+def read(): return rate(), fee()
+""",
+        """
 library.configure()
-with Pool(1) as pool:
-    for name, function in ("DB", library.rate), ("fee", lambda: library.fee()):
-        with pytest.raises(treadle.exceptions.SerializationError, match=f"library.{name} "): pool.apply(function)
-print("refused")
-"""
-    assert lines_of(tmp_path, shared_cluster.address, PREAMBLE + script, library) == ["refused"]
-
-
-def test_a_module_sets_up_a_library_again_although_the_driver_has_done_so(shared_cluster, tmp_path):
-    library = """
-import csv
+with refused("library.DB library.fee") as pool: assert pool.apply(library.read) == (1, 1)
+with pytest.raises(UnsupportedError, match="has read 'fee'"): Pool(1, library.configure)
+with Pool(1, library.configure, fresh_imports=["library.fee"]) as pool: assert pool.apply(library.read) == (2, 2)
+""",
+    ),
+    "set-ups that have run": (
+        """
+import csv, decimal, functools, logging
 READY, LOADED, RATES = False, False, []
-def delimiter():
-    global READY
-    if not READY: csv.register_dialect("excel", delimiter=";"); READY = True
-    return csv.get_dialect("excel").delimiter
-def rates():
-    global LOADED
-    if not LOADED: RATES.extend(csv.reader(["2"])); LOADED = True
-    return RATES
-"""
-    script = """
-from library import delimiter, rates
-delimiter(), rates()
-with Pool(1) as pool: print(pool.apply(delimiter), pool.apply(rates))
-"""
-    assert lines_of(tmp_path, shared_cluster.address, PREAMBLE + script, library) == ["; [['2']]"]
-
-
-def test_a_set_up_runs_again_only_if_its_work_has_not_come_along(shared_cluster, tmp_path):
-    library = """
-import decimal, functools, logging
 @functools.cache
 def widen(): decimal.getcontext().prec += 2
+def read():
+    global READY, LOADED
+    widen()
+    if not READY: logging.addLevelName(26, "HINT"); READY = True
+    if not LOADED: RATES.extend(csv.reader(["2"])); LOADED = True
+    return decimal.getcontext().prec, logging.getLevelName(26), RATES
+""",
+        """
+library.read()
+with refused("library.READY library.LOADED library.RATES library.widen") as pool:
+    assert pool.apply(library.read) == (30, "HINT", [["2"]])
+""",
+    ),
+    "objects that the script gives a module": (
+        "ARGUMENTS, SETTINGS, MISSING, TEXT = None, {'rate': 1, 'fee': 1}, object(), 'no value'",
+        """
+import argparse
+from library import MISSING, SETTINGS, TEXT
+GIVEN = argparse.Namespace(rates=[2])
+def configure(given): library.ARGUMENTS, SETTINGS["rate"] = given, 2
+def read():
+    aliases = library.ARGUMENTS is GIVEN, library.MISSING is MISSING, library.TEXT is TEXT
+    return library.ARGUMENTS.rates, list(SETTINGS.items()), aliases
+configure(GIVEN)
+for fresh in (False, True):
+    with Pool(1, configure, [GIVEN], 1, fresh_imports=fresh) as pool:
+        assert [pool.apply(read), pool.apply(read)] == [read()] * 2
+with pytest.raises(TypeError, match="fresh_imports"): Pool(1, fresh_imports="library")
+""",
+    ),
+    "a connection that the import makes": (
+        "import sqlite3\nDB = sqlite3.connect('', check_same_thread=False)",
+        """
+from library import DB
+def read(): return DB is library.DB, DB.execute("select 1").fetchone()
+with refused("library.DB") as pool: assert pool.apply(read) == (True, (1,))
+""",
+    ),
+    "shared memory": (
+        "import mmap, multiprocessing, numpy\n"
+        "ARRAY, COUNT = numpy.frombuffer(mmap.mmap(-1, 8)), multiprocessing.Value('i')\n"
+        "RAW, EVENT = multiprocessing.RawValue('i'), multiprocessing.Event()",
+        'refused("library.ARRAY library.COUNT library.RAW library.EVENT").terminate()',
+    ),
+    "modules that import each other midway": (
+        "ORDER = []",
+        """
+open("outer.py", "w").write("import library; library.ORDER.append(1); import inner")
+open("inner.py", "w").write("import library; library.ORDER.append(2)")
+import importlib
+importlib.invalidate_caches()
+import outer
+def read(): return library.ORDER
+with Pool(1) as pool: assert pool.apply(read) == [1, 2]
+""",
+    ),
+    "a file that has been edited": (
+        "def rate(): return 1",
+        """
+open("library.py", "w").write("def rate(): return 20")
+with Pool(1) as pool: assert pool.apply(library.rate) == 1
+import importlib
+importlib.reload(library)
+with Pool(1) as pool: assert pool.apply(library.rate) == 20
+""",
+    ),
+    "the class of a global that cannot be sent": (
+        "",
+        """
+import sqlite3
+DB = input = sqlite3.connect("")
+def by_type(): return type(DB) is sqlite3.Connection
+def by_class(): return isinstance(DB, sqlite3.Connection)
+def by_name(): return bool(globals().get("DB"))
+def builtin(): return bool(input)
+def connect(): globals().update(DB=sqlite3.connect("", check_same_thread=False))
+for function in by_type, by_class, by_name, builtin:
+    with Pool(1) as pool, pytest.raises(SerializationError, match="make it in the initializer"): pool.apply(function)
+with Pool(1, connect) as pool: assert pool.apply(by_type)
+""",
+    ),
+    "views that no pickle keeps": (
+        "import numpy as np\nWORDS = np.array([1, 2], object)",
+        """
+import numpy as np
+class Own(np.ndarray): pass
+def read(): return VIEW.tolist()
+def write(): (library.WORDS if BASE is None else BASE)[1] = 3; return read()
+def again(): global BASE, VIEW; BASE = BASE.copy(); VIEW = BASE[1:]
+for BASE in None, np.array([1, 2], object), np.array([1, 2]).view(Own), np.array([1, 2], ">i4"):
+    VIEW = (library.WORDS if BASE is None else BASE)[1:]
+    with Pool(1) as pool:
+        assert pool.apply(read) == [2]
+        with pytest.raises(UnsupportedError, match="share memory"): pool.apply(write)
+    if BASE is not None:
+        with Pool(1, again) as pool: assert pool.apply(write) == [3]
+BASE, VIEW = np.array([[1, 2], [1, 2]], object).T
+with Pool(1) as pool: assert pool.apply(write) == [2, 2]
+""",
+    ),
+    "the script's record of a set-up": (
+        "",
+        """
+import functools, json, logging
+READY, LOADED, RATES = False, False, []
 @functools.cache
-def name(): logging.addLevelName(25, "NOTICE")
-READY = False
-def name_another():
+def name_once(): logging.addLevelName(25, "NOTICE")
+def by_cache(): name_once(); return logging.getLevelName(25)
+def by_flag():
     global READY
     if not READY: logging.addLevelName(26, "HINT"); READY = True
-def read():
-    widen(), name(), name_another()
-    return decimal.getcontext().prec, *map(logging.getLevelName, (25, 26))
+    return logging.getLevelName(26)
+def rates():
+    global LOADED
+    if not LOADED: RATES.extend(json.loads("[2]")); LOADED = True
+    return RATES
+def reset(): global READY; READY = False
+by_cache(), by_flag(), rates()
+with Pool(1) as pool:
+    assert pool.apply(rates) == [2]
+    with pytest.raises(SerializationError, match="Assign READY in the initializer"): pool.apply(by_flag)
+    with pytest.raises(SerializationError, match="name_once.cache_clear"): pool.apply(by_cache)
+name_once.cache_clear()
+with Pool(1, reset) as pool: assert (pool.apply(by_cache), pool.apply(by_flag)) == ("NOTICE", "HINT")
+""",
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CURES)
+def test_a_program_is_right_or_gets_an_error_whose_advice_works(shared_cluster, tmp_path, case):
+    library, script = CURES[case]
+    assert lines_of(tmp_path, shared_cluster.address, f"{PREAMBLE}{REFUSALS}{script}\nprint(1)", library) == ["1"]
+
+
+def test_a_module_may_have_another_folder_and_be_let_off_what_it_has_from_the_runtime_env(shared_cluster, tmp_path):
+    library = """
+import os, pathlib
+HERE, MODE, RATE = os.path.dirname(__file__), os.environ.get("MODE"), 1
+FILES, IS_FAST = {"own": pathlib.Path(__file__)}, MODE == "fast"
+def read(drivers): return HERE == str(FILES["own"].parent) == os.path.dirname(__file__) != drivers, IS_FAST, RATE
 """
-    script = "import library\nlibrary.read()\nwith Pool(1) as pool: print(*pool.apply(library.read))"
-    assert lines_of(tmp_path, shared_cluster.address, PREAMBLE + script, library) == ["30 NOTICE HINT"]
+    script = f"""
+import shutil, sys, treadle, library
+from treadle.util.multiprocessing import Pool
+shutil.copytree(".", "../copy")
+del sys.path[0]
+treadle.init(sys.argv[1], runtime_env={{"working_dir": "../copy", "env_vars": {{"MODE": "fast"}}}})
+{REFUSALS}
+def configure(): library.RATE = 2
+configure()
+with refused("library.MODE library.IS_FAST", configure) as pool: print(pool.apply(library.read, [library.HERE]))
+"""
+    assert lines_of(tmp_path, shared_cluster.address, script, library) == ["(True, True, 2)"]
 
 
 SHARED = """
-import ctypes, mmap, numpy as np, pytest, library
+import ctypes, mmap, numpy as np, pytest
 from treadle.exceptions import UnsupportedError
 def read(): return int(ARRAY[0])
 def write(): ARRAY[0] = 2
@@ -251,8 +463,7 @@ for ARRAY in (
     ARRAY[0] = 1
     with Pool(1) as pool:
         assert pool.apply(read) == 1
-        for function in (write, library.write):
-            with pytest.raises(ValueError, match="read-only"): pool.apply(function)
+        with pytest.raises(ValueError, match="read-only"): pool.apply(write)
         ARRAY[0] = 3
         assert pool.apply(lambda: read()) == 3
         with pytest.raises(UnsupportedError, match="since Pool"): pool.apply(read)
@@ -266,5 +477,4 @@ print("refused")
 
 
 def test_a_write_to_shared_memory_that_cannot_be_seen_raises(shared_cluster, tmp_path):
-    library = "import mmap, numpy\nARRAY = numpy.frombuffer(mmap.mmap(-1, 8))\ndef write(): ARRAY[0] = 1"
-    assert lines_of(tmp_path, shared_cluster.address, PREAMBLE + SHARED, library) == ["refused"]
+    assert lines_of(tmp_path, shared_cluster.address, PREAMBLE + SHARED) == ["refused"]

@@ -121,8 +121,8 @@ class Row: pass
 @functools.singledispatch
 def kind(value): return "other"
 kind.register(int, lambda value: "number")
-INNER, LIMITS["most"], SAVED = NESTED["inner"], 2, pickle.dumps(Row())
-def fill(): CACHE.append(2); library.NESTED["inner"].append(len(NESTED))
+INNER, SAVED = NESTED["inner"], pickle.dumps(Row())
+def fill(): LIMITS["most"] = 2; CACHE.append(2); library.NESTED["inner"].append(len(NESTED))
 def read():
     aliases = CACHE is library.CACHE, look_up() is MISSING, INNER, library.LIMITS, LIMITS
     return CACHE, aliases, type(pickle.loads(SAVED)).__name__, kind(1), kind("")
@@ -158,16 +158,17 @@ for start, function in (load, loaded), (None, fee), (None, steps):
     with Pool(1, start) as pool:
         print(pool.apply(function))
 """,
-    "what the script has assigned to a module": """
+    "what the script and the initializer assign to a module": """
 import library, library as alias
 SHARED, FEE = [], 4
 def patched(): return FEE
 def configure(): library.LIMITS, library.CACHE = {"most": 2, "shared": SHARED}, (it for it in "ab")
 def read(): return library.MODEL, library.LIMITS, library.LIMITS["shared"] is SHARED, library.look_up()
-def load(): library.CACHE = []; library.load()
+def load(): configure(); library.CACHE, library.look_up, alias.RATE = [], patched, 3; library.load()
 alias.RATE += 2
 library.look_up = patched
 configure()
+library.CACHE = [1]
 with Pool(1, load) as pool:
     library.RATE = 5
     print(pool.apply(read))

@@ -2,8 +2,7 @@
 
 1. Every `apply_async` copies and hashes the whole of a global `numpy.memmap` in the default mode, in
    `Snapshot.outdated`. The cost grows with the file, and the copy needs as much memory.
-2. `Pool()` pickles and stores every global of the program's modules, and each process loads those of any module that
-   it imports, although no call uses them (`Snapshot.__init__`, `Mirror.parcels_of`).
+2. `Pool()` sums up every global of the program's modules, although no call uses them (`Survey`).
 
 Promise: L3 (break no program that works today). With `--control`, the file is opened read-only and the rows are not loaded.
 """
@@ -41,7 +40,7 @@ with treadle.init(num_cpus=1, object_store_memory=400 << 20):
         calls = time.process_time() - start
     helpers.ROWS.extend({"a": at, "b": [at]} for at in range(0 if CONTROL else 500_000))
     DATA, start = None, time.process_time()
-    with Pool(1) as pool:
+    with Pool(1, fresh_imports=["helpers.ROWS"]) as pool:
         assert pool.map(helpers.double, [1]) == [2]
     making = time.process_time() - start
 is_slow = max(calls, making) > 2

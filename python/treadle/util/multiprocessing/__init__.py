@@ -4,7 +4,12 @@
 |---|---|
 | `pool` | `Pool` and the results that its methods return. |
 | `_processes` | The pool's actors, and the queue of chunks that wait for them. |
-| `_globals` | Gives the script's functions one set of globals in each actor. |
+| `_snapshot`, `_parcels` | Copy the script's globals as they are at `Pool()`. |
+| `_globals` | Gives the script's functions one set of those globals in each actor. |
+| `_caches`, `_views` | Copy what no pickle keeps: a cache's entries, and the memory that arrays share. |
+| `_unsent`, `_run_once` | Make a global raise if it cannot be copied, or must not be. |
+| `_modules` | Imports the program's own modules afresh, and raises if they differ from the driver's. |
+| `_fingerprints` | Sums up those modules' variables for that comparison. |
 """
 
 from multiprocessing import JoinableQueue, TimeoutError

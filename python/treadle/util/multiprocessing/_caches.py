@@ -12,8 +12,6 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
-from treadle._serialization.imports import import_module
-
 CACHED: Any = type(functools.cache(abs))
 # A call's arguments, its keyword arguments and its result.
 Entry = tuple[tuple[Any, ...], dict[str, Any], Any]
@@ -29,11 +27,6 @@ def is_importable(cached: Any) -> bool:
     except AttributeError:
         return False
     return found is cached and cached.__module__ != "__main__"
-
-
-def imported_function(module: str, name: str) -> Any:
-    found = operator.attrgetter(name)(import_module(module))
-    return found.__wrapped__ if type(found) is CACHED else found
 
 
 def entries_of(cached: Any) -> Iterator[Entry]:

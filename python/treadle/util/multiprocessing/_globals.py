@@ -6,6 +6,7 @@ them only for the chunks that are to see it, and never over what the initializer
 
 from __future__ import annotations
 
+import builtins
 import contextlib
 import dis
 import functools
@@ -22,10 +23,9 @@ import treadle
 from treadle import _native
 from treadle._objects.resumable import is_transient
 from treadle._serialization.imports import loads
-from treadle.exceptions import ObjectLostError, UnsupportedError
+from treadle.exceptions import ObjectLostError, SerializationError, UnsupportedError
 from treadle.util.multiprocessing import _caches, _parcels
-from treadle.util.multiprocessing._import_watch import ImportWatch
-from treadle.util.multiprocessing._mirror import Mirror
+from treadle.util.multiprocessing._modules import FreshModules, object_of_module
 from treadle.util.multiprocessing._parcels import (
     Catalog,
     Contents,
@@ -37,23 +37,32 @@ from treadle.util.multiprocessing._parcels import (
     Summaries,
     contents,
 )
-from treadle.util.multiprocessing._unsent import Unsent
+from treadle.util.multiprocessing._unsent import Unsent, reason_of
 
 _ONLY_A_COPY = (
     "A pool's process may be on another machine, so it has only a copy of shared memory or of a mapped file. Pass the "
     "data as arguments, and return the results."
+)
+_PARTED = (
+    "Some of the script's arrays share memory, but a pool's process has separate copies of them, which are read-only. "
+    "Make such a view in the initializer or in the call, or give it memory of its own with `copy()`."
 )
 _UNSET = object()
 
 
 class Globals:
     def __init__(self, catalog: Catalog) -> None:
-        labels, self._parcel_of, definitions, modules = catalog[:4]
+        labels, self._parcel_of, definitions = catalog[:3]
         self._shared, self._start, sys.argv = catalog.shared, catalog.start, catalog.argv
         multiprocessing.current_process().authkey = catalog.authkey
-        self._mirror = Mirror(catalog, self._is_fixed)
-        self._imports = ImportWatch(modules, self._mirror.kept, self._update_modules)
-        _parcels.mirrored.update(modules)
+        self._catalog = catalog
+        _parcels.own.update(catalog.modules.files)
+        # What stands here for the driver's shared memory, each with the bytes that it began with.
+        self._copies: list[tuple[Any, bytes]] = []
+        self._has_parted_arrays = bool(catalog.parted_in_modules)
+        # The globals that have not arrived. They are left unbound, since no stand-in can answer `type`.
+        self._unsent: dict[Slot, Unsent] = {}
+        self._may_find_any = False
         self._labels = {label.id: label for label in labels}
         self._slot_of = {parcel: slot for slot, parcel in self._parcel_of.items()}
         self._definitions_in: dict[bytes, list[Place]] = {}
@@ -70,20 +79,29 @@ class Globals:
         self._in_use: list[Contents] = []
         self._keep_classes()
         self._stand_for_script(sys.modules["__main__"])
+        self.modules = FreshModules(catalog.modules)
 
     def initialize(self) -> None:
-        sys.meta_path.insert(0, self._imports)
-        self._update_modules([name for name in sys.modules.copy() if name in _parcels.mirrored])
+        for home in self._catalog.parted_in_modules:
+            object_of_module(*home).flags.writeable = False
         self._load([self._start], [])
         initializer, initargs = _parcels.object_at(self._start, 0)
+        self.modules.check_new_ones()
         if initializer is None:
+            self.modules.check()
             return
         stores = list(_stores_of(initializer))
         # An imported initializer works on its module itself, whereas a lambda from that module has the namespace here.
         imported = [(namespace, name) for namespace, _, name in stores if not _is_sent(namespace)]
         before, summaries = self._variables(imported), Summaries(self._is_fixed)
         digests = {slot: summaries.digest(value) for slot, value in before.items()}
-        initializer(*initargs)
+        with self.modules.initializing(self._catalog.used):
+            try:
+                initializer(*initargs)
+            except (NameError, ValueError) as error:
+                if (explained := self.explained(error)) is error:
+                    raise
+                raise explained from error
         after, summaries = self._variables(imported), Summaries(self._is_fixed)
         # An assignment of the value that a slot has already leaves no trace.
         named = {(_parcels.module_of(namespace), name) for namespace, kind, name in stores if kind == "STORE_GLOBAL"}
@@ -113,19 +131,36 @@ class Globals:
             if slot not in self._later or self._later[slot][0] is not contents[parcel]:
                 self._later[slot] = contents[parcel], contents[parcel].objects[0]
             covered = _read(slot)
-            _write(slot, self._later[slot][1])
+            if type(value := self._later[slot][1]) is Unsent and isinstance(slot[0], Module):
+                self._unsent[slot] = value
+                value = value if self._may_find_any or hasattr(builtins, slot[1]) else _UNSET
+            _write(slot, value)
             self._covered[slot] = covered
         values = [message.value() for message in messages]
+        self.modules.check_new_ones()
         outdated = (parcel for message in messages for parcel in message.outdated if parcel in self._snapshot)
-        if any(self._slot_of.get(parcel) not in self._covered for parcel in set(outdated) - self._mirror.mapped):
+        if any(self._slot_of.get(parcel) not in self._covered for parcel in outdated):
             raise UnsupportedError(f"Shared memory has been written to since Pool() was called. {_ONLY_A_COPY}")
         return values
 
     def outgoing(self, value: object) -> object:
         """Returns what is unpickled as the value, with the driver's own functions and classes in it."""
-        if any(bytes(copy) != first for copy, first in self._mirror.copies):
+        self.modules.check_new_ones()
+        if any(bytes(copy) != first for copy, first in self._copies):
             raise UnsupportedError(f"A call has written to shared memory. {_ONLY_A_COPY}")
         return _Outgoing(value, lambda definition: self._fixed.get(id(definition)))
+
+    def explained(self, error: Exception) -> Exception:
+        """Returns an error that says what to do, if this one comes from what the process lacks."""
+        reasons = [
+            reason_of(it) for slot, it in self._unsent.items() if type(error) is NameError and slot[1] == error.name
+        ]
+        is_parted = self._has_parted_arrays and type(error) is ValueError and "read-only" in str(error)
+        if not reasons and not is_parted:
+            return error
+        explained = SerializationError(reasons[0]) if reasons else UnsupportedError(_PARTED)
+        explained.__cause__ = error
+        return explained.with_traceback(error.__traceback__)
 
     def _stand_for_script(self, main: ModuleType) -> None:
         """Makes the attributes of this process's `__main__` the script's globals."""
@@ -141,17 +176,16 @@ class Globals:
         for slot, parcel in self._parcel_of.items():
             if slot[1] == name and slot[0][0] == "__main__" and not name.startswith("__"):
                 self._load([parcel], [])
-        for module, namespace in _parcels.namespaces.copy().items():
-            if module.name == "__main__" and name in namespace and not name.startswith("__"):
+        for script, namespace in _parcels.namespaces.copy().items():
+            if script.name == "__main__" and name in namespace and not name.startswith("__"):
                 return namespace[name]
+        for (module, unsent_name), unsent in self._unsent.items():
+            if module[0] == "__main__" and unsent_name == name:
+                raise SerializationError(reason_of(unsent))
         raise AttributeError(f"module '__main__' has no attribute {name!r}")
 
     def _is_fixed(self, value: object) -> bool:
         return id(value) in self._fixed
-
-    def _update_modules(self, modules: list[str]) -> None:
-        self._load(self._mirror.parcels_of(modules), [])
-        self._mirror.update(modules)
 
     def _load(self, wanted: list[bytes], later: list[Label]) -> list[Contents]:
         """Loads these parcels, those that they refer to, and the snapshot's globals that their functions name."""
@@ -166,11 +200,15 @@ class Globals:
                 label = missing[parcel] = labels.get(parcel) or self._labels[parcel]
                 pending += [*label.needs, *(self._parcel_of[it] for it in label.names if it in self._parcel_of)]
         ordered = sorted(missing.values(), key=lambda label: label.order)
-        with self._imports.postponed():  # A module that a parcel imports may need that very parcel.
-            for label, (pickled, buffers) in zip(ordered, _get([label.ref for label in ordered]), strict=True):
-                kept[label.id] = contents[label.id] = loaded = self._unpack(label, pickled, buffers)
-                if label.id in self._labels:
-                    self._add_to_snapshot(label.id, loaded)
+        for label, (pickled, buffers) in zip(ordered, _get([label.ref for label in ordered]), strict=True):
+            kept[label.id] = contents[label.id] = loaded = self._unpack(label, pickled, buffers)
+            self._may_find_any |= label.finds_any
+            if label.id in self._labels:
+                self._add_to_snapshot(label.id, loaded)
+        for slot, unsent in self._unsent.items() if ordered else ():
+            # Here an unbound name would raise nothing.
+            if (self._may_find_any or hasattr(builtins, slot[1])) and _read(slot) is _UNSET:
+                _write(slot, unsent)
         return list(kept.values())
 
     def _unpack(self, label: Label, pickled: bytes, buffers: list[Any]) -> Contents:
@@ -181,17 +219,21 @@ class Globals:
         except Exception as error:  # Unpickling runs the value's own code, which may raise anything.
             what = repr(self._slot_of[label.id][1]) if label.id in self._slot_of else "A value"
             failure = f"{what} could not be loaded in the pool's process: {type(error).__name__}: {error}"
-            return Contents([Unsent(failure, label.kind)], needs, failure=failure)
+            return Contents([Unsent(failure)], needs, failure=failure)
         return Contents([value, *objects], needs)
 
     def _add_to_snapshot(self, parcel: bytes, loaded: Contents) -> None:
         self._snapshot[parcel] = loaded
         if not loaded.failure:
-            self._mirror.unite(parcel, loaded, may_import=parcel in self._slot_of)
             copies = [loaded.objects[place.number] for place in self._shared if place.parcel == parcel]
-            self._mirror.copies += [(it, bytes(it)) for it in copies]
+            self._copies += [(it, bytes(it)) for it in copies]
+            for place in (it for it in self._catalog.parted if it.parcel == parcel):
+                loaded.objects[place.number].flags.writeable, self._has_parted_arrays = False, True
         if (slot := self._slot_of.get(parcel)) and _read(slot) is _UNSET:
-            _write(slot, loaded.objects[0])
+            if type(value := loaded.objects[0]) is Unsent:
+                self._unsent[slot] = value
+            else:
+                _write(slot, value)
         for place in () if loaded.failure else self._definitions_in.get(parcel, ()):
             self._fixed[id(loaded.objects[place.number])] = place
 

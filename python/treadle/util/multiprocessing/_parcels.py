@@ -18,20 +18,20 @@ import weakref
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
-from typing import Any, Literal, NamedTuple
+from typing import Any, NamedTuple
 
 from cloudpickle import cloudpickle
 
 from treadle._native import ObjectRef
 from treadle._serialization import code as _code
-from treadle._serialization import file_views, own_modules
 from treadle._serialization.imports import loads
 from treadle._serialization.pickling import ValuePickler
 from treadle.actor import ActorHandle
 from treadle.exceptions import SerializationError
 from treadle.util.multiprocessing import _caches
 from treadle.util.multiprocessing._caches import CACHED
-from treadle.util.multiprocessing._unsent import KindName
+from treadle.util.multiprocessing._fingerprints import Home, Path
+from treadle.util.multiprocessing._modules import Modules, object_of_module
 from treadle.util.multiprocessing._views import Views, is_large_array
 
 
@@ -57,22 +57,7 @@ class Label(NamedTuple):
     order: int  # A parcel comes after those that it refers to.
     needs: frozenset[bytes]
     names: frozenset[Slot]  # The globals that its functions use.
-    kind: KindName
-
-
-# The way from a module to one of its variables: names of attributes, keys of items and numbers of cells.
-Path = tuple[Any, ...]
-
-
-class Variable(NamedTuple):
-    """What the driver had in one of the program's own modules."""
-
-    path: Path
-    kind: KindName
-    # The detail is the value itself, its pickle, its place, what marks a definition, why the value was not sent, or
-    # the steps to all of its parts, which have come before.
-    form: Literal["plain", "named", "placed", "defined", "unsent", "steps"]
-    detail: Any
+    finds_any: bool  # Whether they may look up any global, as `globals()` can.
 
 
 class Catalog(NamedTuple):
@@ -81,15 +66,14 @@ class Catalog(NamedTuple):
     labels: list[Label]
     parcel_of: dict[Slot, bytes]
     definitions: list[Place]  # The top-level functions and the classes.
-    modules: dict[str, list[Variable]]
-    files: dict[str, str]  # Where the driver found each of them.
-    settled: set[str]  # The names for which a `runtime_env` does not overrule the driver.
-    digests: dict[bytes, object]  # Those of the parcels whose value is a variable of a module.
+    modules: Modules
+    used: frozenset[Path]  # The variables of those modules to whose objects the parcels refer.
+    parted: list[Place]  # The arrays that shared memory in the driver, and do not in a process.
+    parted_in_modules: list[Home]
     shared: list[Place]  # The objects of `ctypes` that lie in shared memory, and cannot be made read-only.
     start: bytes  # The parcel of the initializer and its arguments.
     argv: list[str]
     authkey: bytes  # A manager's proxies need it.
-    mappings: dict[bytes, object]  # Where the memory lies of each parcel that is a module's memmap.
 
 
 @dataclass(eq=False)
@@ -105,8 +89,8 @@ class Contents:
 contents: weakref.WeakValueDictionary[bytes, Contents] = weakref.WeakValueDictionary()
 # In a pool's process, the functions of each module share one namespace, as they do after a fork.
 namespaces: dict[Module, dict[str, Any]] = {}
-# The modules that this process makes as the driver's were. A copy of one of their functions can use the module itself.
-mirrored: set[str | None] = set()
+# The program's own modules. A copy of one of their functions can use the module itself.
+own: set[str | None] = set()
 
 # Equal values of these types are interchangeable, unless a global is bound to one.
 IMMUTABLE = frozenset({str, bytes, int, float, complex, bool, type(None), tuple, frozenset})
@@ -122,7 +106,7 @@ def object_at(parcel: bytes, number: int) -> Any:
 
 def namespace_of(module: Module, initial: dict[str, Any]) -> dict[str, Any]:
     """Also binds those of the `initial` names that are new."""
-    imported = sys.modules.get(module.name or "") if module.name in mirrored else None
+    imported = sys.modules.get(module.name or "") if module.name in own else None
     namespace = namespaces.setdefault(module, vars(imported) if imported else {})
     for name, value in initial.items():
         namespace.setdefault(name, value)
@@ -174,7 +158,8 @@ class _GlobalsPickler(ValuePickler):
         super().__init__()
         self._may_carry = is_sendable
         self.names: dict[Slot, dict[str, Any]] = {}
-        self._views = Views()
+        self.finds_any = False
+        self.views = Views()
 
     def _is_sent(self, array: object) -> bool:
         return False
@@ -186,7 +171,7 @@ class _GlobalsPickler(ValuePickler):
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
-        if view := self._views.reduce(obj, self._is_sent):
+        if view := self.views.reduce(obj, self._is_sent):
             return view
         if obj is os.environ:
             return getattr, (os, "environ")
@@ -196,9 +181,8 @@ class _GlobalsPickler(ValuePickler):
             return kind, (), vars(obj).copy()
         if kind is weakref.WeakKeyDictionary:  # A function that `singledispatch` has made has one.
             return kind, (), None, None, iter(list(obj.items()))
-        if kind is CACHED and has_identity(obj):
-            by_name = not travels_by_value(obj) and Call(_caches.imported_function, obj.__module__, obj.__qualname__)
-            return _caches.reduce(obj, by_name or obj.__wrapped__, [*filter(self._can_carry, _caches.entries_of(obj))])
+        if kind is CACHED and travels_by_value(obj):
+            return _caches.reduce(obj, obj.__wrapped__, [*filter(self._can_carry, _caches.entries_of(obj))])
         if _is_scripts_wrapper(obj):
             reduced = _code.with_own_cells(self._dynamic_function_reduce(obj))
         else:
@@ -208,7 +192,9 @@ class _GlobalsPickler(ValuePickler):
                 # Code that a library has generated, such as a named tuple's, has a private namespace.
                 if "__package__" in initial or initial.get("__name__") == "__main__":
                     module = module_of(initial)
-                    self.names.update(((module, name), obj.__globals__) for name in (*used, *_found_at_run_time(obj)))
+                    found = _found_at_run_time(obj)
+                    self.names.update(((module, name), obj.__globals__) for name in (*used, *found))
+                    self.finds_any |= bool(found)
                     state["__globals__"] = {}
                     # Unpickling may run such a method, before the parcels of its globals can be loaded.
                     if obj.__name__.startswith("__"):
@@ -267,7 +253,6 @@ class Summary:
     error: Exception | None = None
     names: dict[Slot, dict[str, Any]] = field(default_factory=dict)  # Each comes with its namespace.
     definitions: list[Any] = field(default_factory=list)
-    has_shared_memory: bool = False
 
 
 class Summaries:
@@ -299,7 +284,7 @@ class Summarizer(_GlobalsPickler):
     def __init__(self, summaries: Summaries, value: object) -> None:
         super().__init__(summaries.is_sendable)
         self._is_fixed, self._value, self._definitions = summaries.is_fixed, value, list[Any]()
-        self._has_shared_memory, self._bases = False, summaries.bases
+        self._bases = summaries.bases
 
     def summary(self) -> Summary:
         digest = hashlib.sha256()
@@ -309,7 +294,7 @@ class Summarizer(_GlobalsPickler):
             return Summary(id(self._value), error.with_traceback(None))
         for part in (pickled, *(buffer.raw() for buffer in buffers)):
             digest.update(part)
-        return Summary(digest.digest(), None, self.names, self._definitions, self._has_shared_memory)
+        return Summary(digest.digest(), None, self.names, self._definitions)
 
     def reducer_override(self, obj: Any) -> Any:
         if issubclass(type(obj), ObjectRef | ActorHandle):
@@ -317,18 +302,23 @@ class Summarizer(_GlobalsPickler):
         if obj is not self._value and self._is_fixed(obj):
             self._definitions.append(obj)
             return int, (id(obj),)
-        self._has_shared_memory |= bool(file_views.shared_memory_of(obj))
         if is_large_array(obj):
             self._bases[id(obj)] = obj
         return super().reducer_override(obj)
 
 
 class Packer(_GlobalsPickler):
-    """Is pickled as one parcel. `place_of` finds the objects that are in earlier parcels."""
+    """Is pickled as one parcel. `place_of` finds the objects that are in earlier parcels, and `home_of` in modules."""
 
-    def __init__(self, value: object, summaries: Summaries, place_of: Callable[[object], Place | None]) -> None:
+    def __init__(
+        self,
+        value: object,
+        summaries: Summaries,
+        place_of: Callable[[object], Place | None],
+        home_of: Callable[[object], Home | None],
+    ) -> None:
         super().__init__(summaries.is_sendable)
-        self._value, self._place_of, self._bases = value, place_of, summaries.bases
+        self._value, self._place_of, self._home_of, self._bases = value, place_of, home_of, summaries.bases
         self.objects: dict[int, Any] = {}
         self.needs: set[bytes] = set()
 
@@ -336,7 +326,9 @@ class Packer(_GlobalsPickler):
         return tuple, (self.pack(),)
 
     def _is_sent(self, array: object) -> bool:
-        return id(array) in self._bases or id(array) in self.objects or self._place_of(array) is not None
+        return (
+            id(array) in self._bases or id(array) in self.objects or bool(self._place_of(array) or self._home_of(array))
+        )
 
     def pack(self) -> tuple[bytes, list[Any]]:
         pickled, *buffers = self.parts((self._value, _Listing(self.objects)))
@@ -346,7 +338,10 @@ class Packer(_GlobalsPickler):
         if (place := self._place_of(obj)) is not None:
             self.needs.add(place.parcel)
             return Call(object_at, *place)
-        if type(obj) not in IMMUTABLE and has_identity(obj):
+        is_numbered = type(obj) not in IMMUTABLE and has_identity(obj)
+        if (is_numbered or (obj is self._value and type(obj) in IMMUTABLE)) and (home := self._home_of(obj)):
+            return Call(object_of_module, *home)
+        if is_numbered:
             self.objects[id(obj)] = obj
         return None
 
@@ -364,8 +359,6 @@ class _Listing:
 def has_identity(obj: Any) -> bool:
     """What a process has by itself is not numbered, so that no parcel needs another for its sake."""
     kind = type(obj)
-    if kind is CACHED and own_modules.is_own(obj.__module__) and obj.cache_info().currsize:
-        return True
     if kind is FunctionType or kind is CACHED or issubclass(kind, type):
         return travels_by_value(obj) or _is_scripts_wrapper(obj)
     if kind is BuiltinFunctionType:

@@ -21,7 +21,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import treadle
 from treadle import _native
@@ -31,7 +31,15 @@ from treadle._objects.resumable import is_transient
 from treadle._runtime_env.drift import Drift
 from treadle._session import lifecycle
 from treadle._worker.wind_down import finish_pools, join_threads, run_for_limited_time
-from treadle.exceptions import ActorDiedError, RayActorError, RayError, RaySystemError, TaskInterruptedError
+from treadle.exceptions import (
+    ActorDiedError,
+    RayActorError,
+    RayError,
+    RaySystemError,
+    TaskInterruptedError,
+    UnsupportedError,
+)
+from treadle.util.multiprocessing._fingerprints import Path
 from treadle.util.multiprocessing._globals import Globals
 from treadle.util.multiprocessing._parcels import Message
 from treadle.util.multiprocessing._snapshot import Outgoing
@@ -71,22 +79,45 @@ def _as_outcome(error: Exception) -> Exception:
     return TaskInterruptedError("Pool", "".join(traceback.format_exception(error)), error, os.getpid())
 
 
+class Start(NamedTuple):
+    """How a process has found the program's own modules."""
+
+    differing: list[Path]
+    missing: set[str]
+    refusal: UnsupportedError | None
+
+
 class PoolActor:
     def __init__(self, drift: Drift, catalog: Any) -> None:
         pinning.stop_following()
         drift.apply()
         self._globals = Globals(catalog)
-        self._globals.initialize()
+        # The refusal is kept, because an error of a constructor would reach the caller only as the actor's death.
+        self._refusal: UnsupportedError | None = None
+        try:
+            if self._globals.modules.lacks_any(catalog.used):
+                raise UnsupportedError(
+                    "The script holds an object of a module that this process lacks, or has otherwise."
+                )
+            self._globals.initialize()
+        except UnsupportedError as error:
+            self._refusal = error
+
+    def start(self) -> Start:
+        return Start(self._globals.modules.differing, self._globals.modules.missing, self._refusal)
 
     def run(self, sent_function: Message, sent_items: Message, unpack: bool, _probe: object) -> object:
+        if self._refusal:
+            raise self._refusal
         function, items = self._globals.open(sent_function, sent_items)
         results = []
         for item in items:
             try:
                 results.append(function(*item) if unpack else function(item))
             except Exception as error:
+                why = self._globals.explained(error)
                 # This wrapper is unpickled as the error itself, with the text of the remote traceback as its cause.
-                traced = multiprocessing.pool.ExceptionWithTraceback(_as_outcome(error), error.__traceback__)  # type: ignore[attr-defined]
+                traced = multiprocessing.pool.ExceptionWithTraceback(_as_outcome(why), error.__traceback__)  # type: ignore[attr-defined]
                 results.append(PoolTaskError(traced))
         return self._globals.outgoing(results)
 
@@ -168,7 +199,7 @@ class Processes:
         self._this_thread = _ThreadState()
         self._stop_when_idle = False
         self._killed = False
-        treadle.get([process.actor.__ray_ready__.remote() for process in self._processes])
+        self.starts: list[Start] = treadle.get([process.actor.start.remote() for process in self._processes])
 
     def submit(self, chunk: Chunk) -> None:
         with self._changed:

@@ -1,8 +1,8 @@
 """What a pool's processes know of the script that made the pool.
 
-`Pool()` takes a snapshot, as a fork does: the script's functions and classes, the globals that they name, the
-initializer with its arguments, and the variables of the program's own modules. From then on those functions and classes
-travel as references, and see the snapshot.
+`Pool()` takes a snapshot, as a fork does: the script's functions and classes, the globals that they name, and
+the initializer with its arguments. From then on those functions and classes travel as references, and see the snapshot.
+An object that one of the program's own modules holds is not copied: each process has it from its own import.
 
 A lambda or a later definition, which the standard pool cannot run, is sent with each global that it leads to and that
 has changed since. That is judged here, by comparing the driver's value with the driver's earlier one.
@@ -17,27 +17,15 @@ import os
 import sys
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
 import treadle
 from treadle._serialization import file_views
-from treadle._serialization.pickling import dumps
-from treadle.util.multiprocessing import _imported, _parcels
-from treadle.util.multiprocessing._parcels import (
-    Call,
-    Catalog,
-    Label,
-    Message,
-    Path,
-    Place,
-    Slot,
-    Summaries,
-    Summary,
-    Variable,
-)
-from treadle.util.multiprocessing._surroundings import settled_names
-from treadle.util.multiprocessing._unsent import Unsent, kind_of
+from treadle.util.multiprocessing import _parcels, _run_once, _views
+from treadle.util.multiprocessing._fingerprints import Home
+from treadle.util.multiprocessing._modules import DriversModules, variable_of_module
+from treadle.util.multiprocessing._parcels import Call, Catalog, Label, Message, Place, Slot, Summaries, Summary
+from treadle.util.multiprocessing._unsent import Unsent
 
 _order = itertools.count()
 
@@ -59,7 +47,9 @@ class _Version:
 
 
 class Snapshot:
-    def __init__(self, initializer: Any, initargs: tuple[Any, ...]) -> None:
+    def __init__(self, initializer: Any, initargs: tuple[Any, ...], modules: DriversModules) -> None:
+        self._modules = modules
+        self._copied_views: list[Any] = []
         self._places: dict[int, tuple[_Parcel, int]] = {}
         self._later_places: dict[int, tuple[_Parcel, int]] = {}
         self._first: dict[Slot, _Version] = {}
@@ -67,13 +57,12 @@ class Snapshot:
         self._fixed: dict[int, Place] = {}
         self._parcels: dict[bytes, _Parcel] = {}
         summaries, start = Summaries(_is_top_level), (initializer, initargs)
-        modules = {name: [*_imported.variables_of(it, summaries)] for name, it in _imported.own_ones().items()}
-        held = [it for found in modules.values() for _, it, role in found if role == "value"]
-        for slot, value in _in_order(_globals_named_by(summaries, start, filter(_needs_a_parcel, held))):
-            parcel = self._pack_global(slot, value, summaries, is_later=False)
+        for slot, (value, namespace) in _in_order(_globals_named_by(summaries, start)):
+            if objection := _run_once.objection_to(slot[1], value, namespace):
+                parcel = self._pack(Call(Unsent, objection), summaries, is_later=False)
+            else:
+                parcel = self._pack_global(slot, value, summaries, is_later=False)
             self._first[slot] = _Version(value, summaries.digest(value), parcel)
-        self._digests: dict[bytes, object] = {}
-        variables = {name: [self._variable(*it, summaries) for it in found] for name, found in modules.items()}
         start_id = self._pack(start, summaries, is_later=False).label.id
         for parcel, number in self._places.values():
             if _is_top_level(definition := parcel.objects[number]):
@@ -88,43 +77,22 @@ class Snapshot:
             for memory in file_views.shared_memory_of(parcel.objects[number])
         ]
         writable = [place for place, memory, _ in self._shared if file_views.is_of_ctypes(memory)]
-        files = {name: str(sys.modules[name].__file__) for name in modules}
         fixed, authkey = list(self._fixed.values()), bytes(multiprocessing.current_process().authkey)
+        parted = self._parted_arrays()
+        used = frozenset(modules.used)
         self.catalog: Any = treadle.put(
-            Catalog(
-                labels,
-                slots,
-                fixed,
-                variables,
-                files,
-                settled_names(),
-                self._digests,
-                writable,
-                start_id,
-                sys.argv,
-                authkey,
-                {id_: it for id_ in self._digests if (it := file_views.mapping_of(self._parcels[id_].objects[0]))},
-            )
+            Catalog(labels, slots, fixed, modules.sent, used, *parted, writable, start_id, sys.argv, authkey)
         )
 
-    def _variable(self, path: Path, value: object, role: _imported.Role, summaries: Summaries) -> Variable:
-        kind = kind_of(value)
-        if role != "value":
-            return Variable(path, kind, role, value if role == "steps" else _imported.mark_of(value))
-        try:
-            if (known := self._places.get(id(value))) is None:
-                if _imported.is_plain(value):
-                    return Variable(path, kind, "plain", value)
-                if not _needs_a_parcel(value):
-                    return Variable(path, kind, "named", dumps(value))
-                if error := summaries.of(value).error:
-                    return Variable(path, kind, "unsent", str(error))
-            parcel, number = known or (self._pack(value, summaries, is_later=False), 0)
-        except Exception as raised:  # Pickling runs the value's own code, which may raise anything.
-            return Variable(path, kind, "unsent", str(raised))
-        if parcel.objects[0] is value:
-            self._digests[parcel.label.id], number = summaries.of(value).digest, 0
-        return Variable(path, kind, "placed", Place(parcel.label.id, number))
+    def _parted_arrays(self) -> tuple[list[Place], list[Home]]:
+        copied, self._copied_views = self._copied_views, []
+        if not copied:
+            return [], []
+        kind = sys.modules["numpy"].ndarray
+        sent = [it for parcel, number in self._places.values() if issubclass(type(it := parcel.objects[number]), kind)]
+        parted = _views.parted(copied, [*sent, *self._modules.arrays(kind)])
+        places = [Place(known[0].label.id, known[1]) for it in parted if (known := self._places.get(id(it)))]
+        return places, [home for it in parted if (home := self._modules.home_of(it, is_later=False))]
 
     def outdated(self) -> list[bytes]:
         return [place.parcel for place, memory, digest in self._shared if _digest_of(memory) != digest]
@@ -132,11 +100,13 @@ class Snapshot:
     def release(self) -> None:
         """The script's refs and handles must not outlive it because of a pool that has ended."""
         self.catalog, self._shared = None, []
+        self._modules.release()
         for table in (self._places, self._later_places, self._first, self._latest, self._fixed, self._parcels):
             table.clear()
 
     def message_for(self, value: object, *, is_for_later_function: bool) -> Message:
         summaries = Summaries(lambda it: id(it) in self._fixed)
+        self._modules.forget_the_present()
         parcels: dict[bytes, _Parcel] = {}
         changes: dict[Slot, tuple[bytes, bool]] = {}
         fixed: list[Any] = []
@@ -173,11 +143,14 @@ class Snapshot:
 
     def _changes_for(self, definition: Any, summaries: Summaries) -> Iterator[tuple[Slot, _Parcel, bool]]:
         reached = _reach(summaries, _own_global(definition), [definition], self._fixed)
-        for slot, value in _in_order(reached):
+        for slot, (value, _) in _in_order(reached):
             first, latest, digest = self._first.get(slot), self._latest.get(slot), summaries.digest(value)
             if first and first.value is value and first.digest == digest:
                 continue
             if not (latest and latest.value is value and latest.digest == digest):
+                if not (first or latest) and self._modules.is_unchanged((str(slot[0][0]), slot[1])):
+                    self._first[slot] = _Version(value, digest, None)  # The process has it from its own import.
+                    continue
                 if latest and latest.parcel:
                     self._forget(latest.parcel)
                 parcel = self._pack_global(slot, value, summaries, is_later=True)
@@ -201,13 +174,16 @@ class Snapshot:
 
     def _pack_global(self, slot: Slot, value: object, summaries: Summaries, *, is_later: bool) -> _Parcel:
         """A global that cannot be sent is an error only if it is used."""
-        if (error := summaries.of(value).error) is None:
+        error = summaries.of(value).error
+        if error is None or self._modules.home_of(value, is_later=is_later):
             try:
                 return self._pack(value, summaries, is_later=is_later)
             except Exception as raised:  # Pickling runs the value's own code, which may raise anything.
                 error = raised
+        if path := self._modules.name_of(value):  # The script has imported it, and so does the process.
+            return self._pack(Call(variable_of_module, path, type(value).__qualname__), summaries, is_later=is_later)
         reason = f"{slot[1]!r} could not be sent to the pool's process, so make it in the initializer. {error}"
-        return self._pack(Call(Unsent, reason, kind_of(value)), summaries, is_later=is_later)
+        return self._pack(Call(Unsent, reason), summaries, is_later=is_later)
 
     def _pack(self, value: object, summaries: Summaries, *, is_later: bool) -> _Parcel:
         needs: dict[_Parcel, None] = {}
@@ -221,16 +197,17 @@ class Snapshot:
                 return Place(known[0].label.id, known[1])
             return None
 
-        packer = _parcels.Packer(value, summaries, place_of)
+        packer = _parcels.Packer(value, summaries, place_of, lambda it: self._modules.home_of(it, is_later=is_later))
         ref, objects = treadle.put(packer), [value, *packer.objects.values()]
         label = Label(
-            os.urandom(12), ref, next(_order), frozenset(packer.needs), frozenset(packer.names), kind_of(value)
+            os.urandom(12), ref, next(_order), frozenset(packer.needs), frozenset(packer.names), packer.finds_any
         )
         guarded = [value, *(() if is_later else filter(_is_top_level, packer.objects.values()))]
         parcel = _Parcel(objects, list(needs), label, [(it, summaries.of(it).digest) for it in guarded])
         if not is_later:
             self._parcels[label.id] = _parcels.contents[label.id] = parcel
             self._note_places(parcel, places)
+            self._copied_views += packer.views.copied
         return parcel
 
     def _note_places(self, parcel: _Parcel, places: dict[int, tuple[_Parcel, int]]) -> None:
@@ -265,11 +242,6 @@ def _digest_of(memory: Any) -> bytes:
     return hashlib.sha256(bytes(memory)).digest()
 
 
-def _needs_a_parcel(value: object) -> bool:
-    may_be_named = issubclass(type(value), ModuleType | type | FunctionType | BuiltinFunctionType)
-    return _parcels.has_identity(value) if may_be_named else not _imported.is_plain(value)
-
-
 def _is_top_level(value: Any) -> bool:
     return _parcels.travels_by_value(value) and _parcels.has_lasting_name(value)
 
@@ -278,7 +250,7 @@ def _is_top_level(value: Any) -> bool:
 _Found = dict[Slot, tuple[object, dict[str, Any]]]
 
 
-def _globals_named_by(summaries: Summaries, start: tuple[Any, tuple[Any, ...]], more: Iterable[object]) -> _Found:
+def _globals_named_by(summaries: Summaries, start: tuple[Any, tuple[Any, ...]]) -> _Found:
     scripts = [vars(sys.modules["__main__"])]
     if _parcels.travels_by_value(start[0]) and hasattr(start[0], "__globals__"):
         scripts.append(start[0].__globals__)
@@ -288,7 +260,7 @@ def _globals_named_by(summaries: Summaries, start: tuple[Any, tuple[Any, ...]], 
         for name, value in namespace.copy().items()
         if _is_top_level(value)
     }
-    return _reach(summaries, definitions, [start, *more], {})
+    return _reach(summaries, definitions, [start], {})
 
 
 def _own_global(definition: Any) -> dict[Slot, dict[str, Any]]:
@@ -321,7 +293,7 @@ def _reach(
     return found
 
 
-def _in_order(found: _Found) -> list[tuple[Slot, object]]:
+def _in_order(found: _Found) -> list[tuple[Slot, tuple[object, dict[str, Any]]]]:
     """Puts values in the order in which the script made them, so that each tends to need only what it is made of."""
     positions: dict[int, dict[str, int]] = {}
 
@@ -331,4 +303,4 @@ def _in_order(found: _Found) -> list[tuple[Slot, object]]:
             positions[id(namespace)] = {name: position for position, name in enumerate(namespace.copy())}
         return type(value) not in (str, bytes, float), positions[id(namespace)].get(slot[1], 0)
 
-    return [(slot, found[slot][0]) for slot in sorted(found, key=rank)]
+    return [(slot, found[slot]) for slot in sorted(found, key=rank)]

@@ -12,7 +12,7 @@ import time
 import traceback
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sized
 from functools import partial
 from multiprocessing import TimeoutError
 from typing import Any, NoReturn, Self
@@ -21,6 +21,7 @@ import treadle
 from treadle._runtime_env.drift import Drift
 from treadle._threads import DaemonThread
 from treadle.exceptions import ClusterUnreachableError, SerializationError
+from treadle.util.multiprocessing._modules import DriversModules
 from treadle.util.multiprocessing._processes import (
     CHECK_SECONDS,
     POOL_ACTOR,
@@ -230,10 +231,14 @@ class Pool:
     They start in this process's present folder, unless they have a `working_dir`, and are given the environment
     variables that it has changed since its job began.
 
-    As after a fork, the script and the program's own modules have their globals as they are now, and each process keeps
-    its own changes. A lambda, a local function or a later definition, and whatever that calls, also sees the script's
-    globals that have changed since, except those that the initializer has set. A global that cannot be pickled raises
-    `SerializationError` where it is used.
+    As after a fork, the script has its globals as they are now, and each process keeps its own changes. A lambda, a
+    local function or a later definition, and whatever that calls, also sees the script's globals that have changed
+    since, except those that the initializer has set. A global that cannot be pickled raises `SerializationError` where
+    it is used.
+
+    Modules are imported afresh. If one of the program's own then differs from this process's, `Pool` raises
+    `UnsupportedError`, unless the initializer assigns the same value. `fresh_imports` lists the modules and globals
+    that may differ, such as `["models", "config.STARTED"]`, or is `True` for all.
 
     If this process has no cluster yet, the pool connects to `ray_address`, or to the cluster that `init` would find. If
     there is none, the pool starts a node with `processes` CPUs.
@@ -248,6 +253,8 @@ class Pool:
         context: object = None,
         ray_address: str | None = None,
         ray_remote_args: Mapping[str, Any] | None = None,
+        *,
+        fresh_imports: bool | Collection[str] = False,
     ) -> None:
         if processes is not None and processes < 1:
             raise ValueError(f"A pool needs at least one process, not {processes}.")
@@ -259,8 +266,18 @@ class Pool:
         actor_class: Any = POOL_ACTOR.options(**(ray_remote_args or {}))
         own_variables = ((ray_remote_args or {}).get("runtime_env") or {}).get("env_vars") or ()
         drift = Drift.of_this_process(ignored=own_variables)
-        self._snapshot = snapshot = Snapshot(initializer, tuple(initargs or ()))
-        self._processes = Processes(size, maxtasksperchild or None, lambda: actor_class.remote(drift, snapshot.catalog))
+        initargs, modules = tuple(initargs or ()), DriversModules(fresh_imports)
+        while True:
+            self._snapshot = Snapshot(initializer, initargs, modules)
+            start = partial(_start_process, actor_class, drift, self._snapshot)
+            self._processes = Processes(size, maxtasksperchild or None, start)
+            if not modules.learn((it.differing, it.missing) for it in self._processes.starts):
+                break
+            # The script holds an object that the processes' modules have otherwise, so they need a copy after all.
+            self._processes.kill()
+        if refusal := next((it.refusal for it in self._processes.starts if it.refusal), None):
+            self.terminate()
+            raise refusal
         self._feeds: set[_Feed] = set()
         self._closer = DaemonThread(self._finish_feeds, "treadle-pool-closer")
         self._callback_lock = threading.RLock()
@@ -413,6 +430,10 @@ class Pool:
     def _check_open(self) -> None:
         if not self._is_open:
             raise ValueError("Pool not running")
+
+
+def _start_process(actor_class: Any, drift: Drift, snapshot: Snapshot) -> Any:
+    return actor_class.remote(drift, snapshot.catalog)
 
 
 def _saved(chunk: Chunk, value: Outgoing) -> Outgoing | treadle.ObjectRef[Any] | None:

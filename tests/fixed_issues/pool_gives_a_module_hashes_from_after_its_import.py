@@ -1,6 +1,6 @@
-"""A pool's process lacks the driver's change to a library, and skips the set-up that would make it.
+"""A table that the driver has filled by `hash` since the import finds nothing in a pool's process.
 
-Cause: the library's change does not come along, but the flag of a set-up that also changed its module does.
+Cause: the process has another hash seed, and an integer does not say what it is the hash of.
 With `--control`, the driver does not call the function first.
 """
 
@@ -9,17 +9,14 @@ import tempfile
 from pathlib import Path
 
 import treadle
-from treadle.util.multiprocessing import Pool
+from support.pools import advised_pool as Pool
 
 MODULE = """
-import logging
-
-NAMES = []
+STOP_WORDS = set()
 def work():
-    if not NAMES:
-        logging.addLevelName(25, "NOTICE")
-        NAMES.append("NOTICE")
-    return logging.getLevelName(25)
+    if not STOP_WORDS:
+        STOP_WORDS.add(hash("the"))
+    return hash("the") in STOP_WORDS
 """
 folder = tempfile.TemporaryDirectory()
 Path(folder.name, "helpers.py").write_text(MODULE)

@@ -10,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 import treadle
-from treadle.util.multiprocessing import Pool
+from support.pools import advised_pool as Pool
 
 CONTROL = "--control" in sys.argv
 MODULE = """

@@ -17,7 +17,12 @@ def is_connected():
 
 
 with treadle.init(num_cpus=1, object_store_memory=64 << 20), Pool(1) as pool:
-    found, wanted = pool.apply(is_connected), is_connected()
+    try:
+        found, wanted = pool.apply(is_connected), is_connected()
+    except treadle.exceptions.SerializationError as error:
+        assert "'DATABASE' could not be sent" in str(error)
+        print("ok: the use was refused")
+        sys.exit(0)
 if found != wanted:
     print(f"BUG: got {found}, where the right answer is {wanted}")
     sys.exit(1)

@@ -7,6 +7,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+import pytest
+
 import treadle
 from treadle.util.multiprocessing import Pool
 
@@ -21,10 +23,18 @@ Path(folder.name, "helpers.py").write_text(MODULE)
 sys.path.insert(0, folder.name)
 import helpers  # noqa: E402
 
-if "--control" not in sys.argv:
+
+def configure():
     helpers.HELD["rate"] = 2
-with treadle.init(num_cpus=1, object_store_memory=64 << 20), Pool(1) as pool:
-    found, wanted = pool.apply(helpers.work), helpers.work()
+
+
+with treadle.init(num_cpus=1, object_store_memory=64 << 20):
+    if "--control" not in sys.argv:
+        configure()
+        with pytest.raises(treadle.exceptions.UnsupportedError, match="helpers.HELD.rate"):
+            Pool(1)
+    with Pool(1, None if "--control" in sys.argv else configure) as pool:
+        found, wanted = pool.apply(helpers.work), helpers.work()
 if found != wanted:
     print(f"BUG: got {found}, and not {wanted}")
     sys.exit(1)

@@ -20,7 +20,12 @@ def work():
 
 
 with treadle.init(num_cpus=1, object_store_memory=64 << 20), Pool(1) as pool:
-    found, wanted = pool.apply(work), work()
+    try:
+        found, wanted = pool.apply(work), work()
+    except treadle.exceptions.UnsupportedError:
+        assert BASE.dtype == object
+        print("ok: the write was refused")
+        sys.exit(0)
 if found != wanted:
     print(f"BUG: got {found}, and not {wanted}")
     sys.exit(1)
