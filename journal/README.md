@@ -190,6 +190,8 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [draws-that-cannot-be-checked](draws-that-cannot-be-checked.md) | Whoever runs a Dask graph owns the record of draws, and a lost record refuses. | The workers' record came back empty, and let draws repeat. |
 | [unlike-blocks](unlike-blocks.md) | Ray Data's maps are left whole, and keys whose types would part a group are refused. | Divided maps turned three groups into six. |
 | [pool-on-actors](pool-on-actors.md) | `multiprocessing.Pool` runs on actors that share one queue. | Tasks cost an eighth as much for each chunk, but cannot keep a pool's promises about its processes. |
+| [markers](markers.md) | A commit that does not finish leaves a marker, and nothing is repaired. | With repair, a woken writer left 119 of 60 rows. |
+| [sent-targets](sent-targets.md) | Dask's `store` runs every call on a node, and a Zarr store knows its sender's folder. | A task read 8 where the driver had 56. |
 | [writers](writers.md) | Workers stage the libraries' output, and tasks commit it in a way that is safe to repeat. | Daft's write went from 15 s to 3.6, about Ray's time. |
 | [rays-libraries](rays-libraries.md) | Ray's libraries are loaded from its wheel, and run on our core. | Ray Data runs unchanged, and survives the loss of a node. |
 | [dask](dask.md) | A Dask shuffle uses tasks with many returns. | TPC-H runs 3.5 times as fast as on `dask.distributed`. |

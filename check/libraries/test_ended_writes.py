@@ -1,7 +1,9 @@
-"""A write of Daft's or Modin's that ends early shows readers nothing staged, and marks nothing unwritten as done."""
+"""A write of Daft's or Modin's that ends early shows nothing staged, marks nothing unwritten, and doubles no row."""
 
 import contextlib
 import os
+import re
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -10,7 +12,7 @@ from pathlib import Path
 import pandas as pd
 import pytest
 
-from support.outputs import POINTS, files_under, tree_of
+from support.outputs import POINTS, files_under, markers_in, tree_of
 
 ROWS = 400
 
@@ -23,9 +25,27 @@ def top(tmp_path: Path) -> Path:
     return tmp_path
 
 
+def run(*arguments: str | Path) -> subprocess.CompletedProcess[str]:
+    command = list(map(str, [sys.executable, Path(__file__).with_name("ended_write.py"), *arguments]))
+    environment = os.environ | {"DO_NOT_TRACK": "1"}
+    result = subprocess.run(command, env=environment, check=False, stderr=subprocess.PIPE, text=True)
+    print(result.stderr)
+    return result
+
+
 def succeeds(*arguments: str | Path) -> bool:
-    command = [sys.executable, Path(__file__).with_name("ended_write.py"), *arguments]
-    return not subprocess.run(list(map(str, command)), env=os.environ | {"DO_NOT_TRACK": "1"}, check=False).returncode
+    return not run(*arguments).returncode
+
+
+def refusal_of(*arguments: str | Path) -> str:
+    _, found, message = run(*arguments).stderr.rpartition("UnfinishedWriteError: ")
+    assert found
+    return message
+
+
+def delete_listed_files(message: str) -> None:
+    for path in re.findall(r"^  (/.*)$", message, re.MULTILINE):
+        os.remove(path)
 
 
 def ids_in(lake: Path) -> list[int]:
@@ -39,13 +59,55 @@ def ids_in(lake: Path) -> list[int]:
 @pytest.mark.parametrize("writer", ["daft", "daft-checkpoint", "modin"])
 def test_a_rerun_leaves_what_it_would_after_a_direct_write(writer: str, point: str, how: str, top: Path) -> None:
     assert not succeeds(writer, top, how, point)
-    if (writer, how) == ("daft", "raise"):
+    left = ids_in(top / "lake")
+    assert bool(left) == (point == "committed") or point == "committing"
+    if left and writer != "modin":  # Modin's rerun has the same names.
+        delete_listed_files(refusal_of(writer, top))
         assert not ids_in(top / "lake")
-    else:
-        assert bool(ids_in(top / "lake")) == (point == "committed") or point == "committing"
-    assert succeeds(writer, top)
+    if not succeeds(writer, top):  # A killed driver's task may have added its file since.
+        assert (point, how, left) == ("committing", "die", [])
+        delete_listed_files(refusal_of(writer, top))
+        assert succeeds(writer, top)
     assert ids_in(top / "lake") == list(range(ROWS))
-    assert not [name for name in tree_of(top / "lake") if ".treadle" in name]
+    assert not [name for name in tree_of(top / "lake") if "treadle" in name]
+
+
+@pytest.mark.parametrize("how", ["raise", "die"])
+def test_a_write_that_ends_as_it_seals_its_checkpoint_stops_its_rerun(how: str, top: Path) -> None:
+    assert not succeeds("daft-checkpoint", top, how, "sealing")
+    assert "an empty checkpoint" in refusal_of("daft-checkpoint", top)
+    assert ids_in(top / "lake") == list(range(ROWS))
+    for folder in "lake", "checkpoint":
+        shutil.rmtree(top / folder, ignore_errors=True)
+    assert succeeds("daft-checkpoint", top) and ids_in(top / "lake") == list(range(ROWS))
+
+
+def test_an_overwrite_clears_an_unfinished_write(top: Path) -> None:
+    assert not succeeds("daft", top, "die", "committed")
+    assert succeeds("daft-overwrite", top)
+    assert ids_in(top / "lake") == list(range(ROWS)) and not markers_in(top / "lake/output")
+
+
+def test_a_sink_that_fails_midway_stops_its_checkpoints_rerun(top: Path) -> None:
+    (top / "lake").mkdir()
+    (top / "lake/full").touch()
+    assert not succeeds("daft-checkpoint-sink", top)
+    (top / "lake/full").unlink()
+    taken = (top / "lake/rows").read_text()
+    assert "drop repeated keys" in refusal_of("daft-checkpoint-sink", top)
+    assert (top / "lake/rows").read_text() == taken
+    (top / "lake/rows").unlink()
+    shutil.rmtree(top / "checkpoint")
+    assert succeeds("daft-checkpoint-sink", top) and succeeds("daft-checkpoint-sink", top)
+    assert sorted(map(int, (top / "lake/rows").read_text().split())) == list(range(ROWS))
+
+
+def rerun_sql(top: Path) -> bool:
+    """The database may have taken some of a task's rows, so the rerun needs its user's consent."""
+    [marker] = markers_in(top / "checkpoint")
+    assert marker in refusal_of("daft-checkpoint-sql", top)
+    os.remove(marker)
+    return succeeds("daft-checkpoint-sql", top)
 
 
 def test_a_checkpoint_keeps_the_work_of_the_tasks_that_finished_before_one_failed(top: Path) -> None:
@@ -64,7 +126,7 @@ def test_a_checkpoint_has_no_key_whose_row_the_sink_has_not_taken(top: Path) -> 
         database.execute("create trigger refuse before insert on sales begin select raise(abort, 'closed'); end")
         assert not succeeds("daft-checkpoint-sql", top)
         database.execute("drop trigger refuse")
-        assert succeeds("daft-checkpoint-sql", top) and succeeds("daft-checkpoint-sql", top)
+        assert rerun_sql(top) and succeeds("daft-checkpoint-sql", top)
         assert [key for (key,) in database.execute("select id from sales order by id")] == list(range(ROWS))
 
 
@@ -78,5 +140,5 @@ def test_a_checkpoint_keeps_what_a_sink_took_before_it_failed(top: Path) -> None
         )
         assert not succeeds("daft-checkpoint-sql", top)
         database.execute("drop trigger refuse")
-        assert succeeds("daft-checkpoint-sql", top)
+        assert rerun_sql(top)
         assert [key for (key,) in database.execute("select id from sales order by id")] == list(range(ROWS))

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from support.minio import minio
 from support.mock_s3 import ENVIRONMENT, mock_s3
 
 CASES = [
@@ -90,7 +91,7 @@ def test_daft_overwrites_only_the_folder_that_it_was_given(tmp_path: Path) -> No
 
 
 MODIN_WRITES = """
-import sys, pandas, treadle
+import os, sys, pandas, pyarrow.fs, treadle
 treadle.install_as_ray()
 treadle.init(address="local", num_cpus=3)
 import modin.pandas
@@ -117,6 +118,8 @@ assert len(pandas.read_parquet(f"{folder}/days")) == 300
 assert sum(len(open(f"{folder}/log{n}").readlines()) for n in range(3)) == 600
 frame.to_parquet(f"{folder}/described", metadata_collector=(footers := []))
 assert len(footers) == 3
+frame.to_parquet(f"{folder}/arrow", filesystem=pyarrow.fs.LocalFileSystem())
+assert [len(os.listdir(f"{folder}/{name}")) for name in ("described", "arrow")] == [3] * 2
 frame.modin.to_pickle_glob(f"{folder}/packed*.gz")
 assert pandas.concat(pandas.read_pickle(f"{folder}/packed{n}.gz") for n in range(3)).equals(wide)
 """
@@ -163,3 +166,68 @@ def test_daft_overwrites_a_bucket_whose_scheme_is_in_capitals(tmp_path: Path) ->
     with mock_s3(tmp_path / "s3.log") as options:
         command = [sys.executable, "-c", CAPITALS, options["endpoint_url"]]
         subprocess.run(command, check=True, env=os.environ | ENVIRONMENT | {"DO_NOT_TRACK": "1"})
+
+
+UNFINISHED_ON_S3 = """
+import sys, pytest, s3fs, treadle
+from support.outputs import end_write_at
+treadle.install_as_ray()
+treadle.init(address="local", num_cpus=2)
+import daft
+daft.set_runner_ray()
+endpoint, key = sys.argv[1:]
+(fs := s3fs.S3FileSystem(endpoint_url=endpoint, key=key, secret=key, use_listings_cache=False)).mkdir("lake")
+place = {"endpoint_url": endpoint, "region_name": "us-east-1"}
+staged = daft.io.IOConfig(daft.io.S3Config(key_id=key, access_key=key, **place))
+direct = daft.io.IOConfig(daft.io.S3Config(credentials_provider=lambda: daft.io.S3Credentials(key, key), **place))
+rows = daft.range(10, partitions=2)
+for config in staged, direct:
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(InterruptedError):
+        end_write_at("committed", "raise", patch.setattr)
+        rows.write_parquet("s3://lake/rows", io_config=staged)
+    assert daft.read_parquet("s3://lake/rows/**", io_config=staged).count_rows() in (5, 25)
+    with pytest.raises(treadle.exceptions.UnfinishedWriteError, match="lake/rows/.*parquet"):
+        rows.write_parquet("s3://lake/rows", io_config=config)
+    for mode in "overwrite", "append":
+        rows.write_parquet("s3://lake/rows", io_config=config, write_mode=mode)
+    assert daft.read_parquet("s3://lake/rows/**", io_config=staged).count_rows() == 20
+    assert not fs.glob("lake/rows/_*") and not fs.list_multipart_uploads("lake")
+"""
+
+
+def test_an_unfinished_write_of_dafts_to_minio_stops_appends(tmp_path: Path) -> None:
+    with minio(tmp_path) as options:
+        command = [sys.executable, "-c", UNFINISHED_ON_S3, options["endpoint_url"], options["key"]]
+        subprocess.run(command, check=True, env=os.environ | ENVIRONMENT | {"DO_NOT_TRACK": "1"})
+
+
+UNFINISHED_BY_MODIN = """
+import os, sys, pandas, pytest, treadle
+from support.outputs import end_write_at
+treadle.install_as_ray()
+treadle.init(address="local", num_cpus=3)
+import modin.pandas
+from treadle._as_ray.modin.writers import _Texts
+os.chdir(sys.argv[1])
+frame, write_next = modin.pandas.DataFrame({"v": range(300), "day": [0, 1] * 150}), _Texts.write_next
+
+def write_one(*arguments, **options):
+    patch.setattr(_Texts, "write_next", lambda *_, **__: 1 / 0)
+    write_next(*arguments, **options)
+
+for write in lambda: frame.to_parquet("days", partition_cols=["day"]), lambda: frame.to_csv("all.csv", mode="a"):
+    with pytest.MonkeyPatch.context() as patch, pytest.raises((InterruptedError, ZeroDivisionError)):
+        end_write_at("committed", "raise", patch.setattr)
+        patch.setattr(_Texts, "write_next", write_one)
+        write()
+    with pytest.raises(treadle.exceptions.UnfinishedWriteError) as refused:
+        write()
+    for path in refused.value.files:
+        os.remove(path)
+    write()
+assert len(pandas.read_parquet("days")) == len(pandas.read_csv("all.csv")) == 300 and len(os.listdir()) == 2
+"""
+
+
+def test_an_unfinished_write_of_modins_stops_appends(tmp_path: Path) -> None:
+    subprocess.run([sys.executable, "-c", UNFINISHED_BY_MODIN, tmp_path], check=True)

@@ -11,12 +11,17 @@ import pandas as pd
 import psutil
 import pytest
 import ray.data
+from pyarrow.fs import S3FileSystem
+from ray.data.datasource import BlockBasedFileDatasink
 
-from support.outputs import files_under
+from support import eventually
+from support.minio import minio
+from support.mock_s3 import ENVIRONMENT
+from support.outputs import end_write_at, files_under
 from support.signals import Log
 from treadle import _native
 from treadle.cluster_utils import Cluster
-from treadle.exceptions import UnsupportedError
+from treadle.exceptions import UnfinishedWriteError, UnsupportedError
 
 pytestmark = pytest.mark.short
 
@@ -77,3 +82,55 @@ def test_a_local_path_is_refused_if_the_node_is_elsewhere(tmp_path: Path, monkey
     for use in (ray.data.read_csv, ray.data.read_parquet, ray.data.range(1).write_parquet):
         with pytest.raises(UnsupportedError, match="local://"):
             use(f"local://{tmp_path}")
+
+
+@pytest.mark.usefixtures("job")
+def test_an_unfinished_write_stops_every_mode_but_overwrite(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    rows, output = ray.data.range(8, override_num_blocks=4), str(tmp_path / "output")
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        end_write_at("committed", "raise", patch.setattr)
+        rows.write_csv(output)
+    assert ray.data.read_csv(str(tmp_path)).count() == 2
+    for path, mode in (output, "append"), (output, "ignore"), (f"local://{output}", "append"):
+        with pytest.raises(UnfinishedWriteError):
+            rows.write_csv(path, mode=mode)
+    rows.write_csv(output, mode="overwrite")
+    assert ray.data.read_csv(output).count() == 8 and len(os.listdir(output)) == 4
+
+
+def test_a_failed_write_to_an_object_store_stops_its_rerun(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    for name, value in ENVIRONMENT.items():
+        monkeypatch.setenv(name, value)
+    with minio(tmp_path) as server, ray.init(num_cpus=2):
+        credentials = {"access_key": server["key"], "secret_key": server["secret"], "region": "us-east-1"}
+        fs = S3FileSystem(endpoint_override=server["endpoint_url"], allow_bucket_creation=True, **credentials)
+        fs.create_dir("lake")
+
+        def fail_after_another(row: Any) -> Any:
+            if row["id"] == 3:
+                eventually(lambda: list(tmp_path.glob("data/lake/rows/*.csv")))
+                raise ZeroDivisionError
+            return row
+
+        rows = ray.data.range(4, override_num_blocks=4)
+        with pytest.raises(ray.exceptions.UserCodeException):
+            rows.map(fail_after_another).write_csv("lake/rows", filesystem=fs)
+        with pytest.raises(UnfinishedWriteError, match=r"lake/rows/\w+.csv"):
+            rows.write_csv("lake/rows", filesystem=fs)
+        for mode in "overwrite", "append":
+            rows.write_csv("lake/rows", filesystem=fs, mode=mode)
+        assert ray.data.read_csv("lake/rows", filesystem=fs).count() == 8
+        assert not list(tmp_path.glob("data/lake/rows/_started*"))
+
+
+@pytest.mark.usefixtures("job")
+def test_a_programs_own_sink_finds_no_marker_when_its_write_is_complete(tmp_path: Path) -> None:
+    class Sink(BlockBasedFileDatasink):  # type: ignore[misc]
+        def write_block_to_file(self, _block: Any, file: Any) -> None:
+            file.write(b"rows")
+
+        def on_write_complete(self, _result: Any) -> None:
+            self.found = os.listdir(self.path)
+
+    ray.data.range(2, override_num_blocks=2).write_datasink(sink := Sink(str(tmp_path), file_format="txt"))
+    assert [Path(name).suffix for name in sink.found] == [".txt"] * 2

@@ -1,5 +1,7 @@
 # A large write that failed left its first files
 
+[Markers](../markers.md) have replaced the repair that this describes. b26e5de2 has it, and its tests.
+
 ## How it showed
 
 A write of Ray Data failed at its last block, and its rerun gave 38 rows of 20. A failed overwrite of Daft's mixed old

@@ -1,5 +1,7 @@
 # The guards of confirmed files doubled rows
 
+[Markers](../markers.md) have replaced the repair that this describes. b26e5de2 has it, and its tests.
+
 ## How it showed
 
 A rerun gave 62 of 60 rows in two cases. Another job appended to the folder just before a failed commit's undo, or
@@ -29,5 +31,4 @@ One more folder during an undo.
 
 ## The test
 
-`test_an_undo_outlasts_another_write_and_spares_its_files` in `tests/libraries/test_intents.py`. The open case is
-`tests/known_issues/wrong/woken_writer_raises_and_leaves_doubled_rows.py`.
+`tests/libraries/test_markers.py` has this case, under the rule that has replaced the fix.

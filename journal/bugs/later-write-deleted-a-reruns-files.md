@@ -1,5 +1,7 @@
 # A later write deleted a rerun's files
 
+[Markers](../markers.md) have replaced the repair that this describes. b26e5de2 has it, and its tests.
+
 ## How it showed
 
 A driver of Ray Data froze in its commit. A rerun wrote the same file names and succeeded, and the first driver was
@@ -23,4 +25,4 @@ One more listing of the output for each write of Ray Data or Daft.
 
 ## The test
 
-`test_a_file_that_another_write_has_replaced_is_no_longer_a_commits_own` in `tests/libraries/test_intents.py`.
+`tests/libraries/test_markers.py` has this case, under the rule that has replaced the fix.

@@ -1,5 +1,7 @@
 # A paused node made a rerun double rows
 
+[Markers](../markers.md) have replaced the repair that this describes. b26e5de2 has it, and its tests.
+
 ## How it showed
 
 A driver on another machine was killed in its commit. Its rerun kept the files that it repeated, since a third node
@@ -19,4 +21,4 @@ That wait, only for a write that finds another's intent while a node is silent.
 
 ## The test
 
-`test_a_node_that_gives_no_report_for_a_while_does_not_hide_a_jobs_end` in `tests/libraries/test_intents.py`.
+`tests/libraries/test_markers.py` has this case, under the rule that has replaced the fix.

@@ -1,5 +1,7 @@
 # A paused undo deleted a later write's files
 
+[Markers](../markers.md) have replaced the repair that this describes. b26e5de2 has it, and its tests.
+
 ## How it showed
 
 A write with fixed file names was interrupted in its commit, and its driver was paused while it removed its files. A second run wrote the same
@@ -24,4 +26,4 @@ One more listing of an output that has another write's intent.
 
 ## The test
 
-`test_no_write_confirms_a_name_that_an_undo_is_removing` in `tests/libraries/test_intents.py`.
+`tests/libraries/test_markers.py` has this case, under the rule that has replaced the fix.

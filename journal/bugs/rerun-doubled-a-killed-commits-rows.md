@@ -1,5 +1,7 @@
 # A rerun doubled the rows of a commit that was cut short
 
+[Markers](../markers.md) have replaced the repair that this describes. b26e5de2 has it, and its tests.
+
 ## How it showed
 
 A driver of Ray Data or Daft was killed during its commit. Some files stayed, and the rerun added their rows again, with a checkpoint too.
@@ -27,5 +29,4 @@ A folder for every 14 files, or a few for each task under a checkpoint, and one 
 
 ## The test
 
-`tests/fixed_issues/wrong/driver_killed_in_a_commit_leaves_some_files.py`, `tests/libraries/test_intents.py`, and
-`test_a_rerun_leaves_what_it_would_after_a_direct_write` in `check/libraries/test_ended_writes.py`.
+`tests/libraries/test_markers.py` has this case, under the rule that has replaced the fix.

@@ -1,5 +1,7 @@
 # `store` into a delayed target stored nothing
 
+[Two rules](../sent-targets.md) have replaced the fix that this describes. b26e5de2 has it, and its tests.
+
 ## How it showed
 
 `da.store(ones, dask.delayed(group)["x"])` returned, and the array in memory kept its zeros.

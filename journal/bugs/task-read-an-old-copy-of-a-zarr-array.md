@@ -1,5 +1,7 @@
 # A task read an old copy of a Zarr array
 
+[Two rules](../sent-targets.md) have replaced the fix that this describes. b26e5de2 has it, and its tests.
+
 ## How it showed
 
 Dask stored into an array in the driver's folder. A node had an older array at that path, and its tasks read that one.

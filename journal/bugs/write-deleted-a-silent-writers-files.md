@@ -1,5 +1,7 @@
 # A write deleted a silent writer's files
 
+[Markers](../markers.md) have replaced the repair that this describes. b26e5de2 has it, and its tests.
+
 ## How it showed
 
 A writer on another machine paused in its commit, with its node. A second write of equal bytes removed its files, and the
@@ -30,5 +32,4 @@ keeps its files. That, and an undo that spared everything, [doubled rows](guarde
 
 ## The test
 
-`test_a_silent_write_whose_files_were_removed_does_not_succeed` and the four after it in
-`tests/libraries/test_intents.py`.
+`tests/libraries/test_markers.py` has this case, under the rule that has replaced the fix.

@@ -335,6 +335,17 @@ class RuntimeEnvSetupError(RayError):
     """A `runtime_env` could not be packed, its packages could not be installed, or a worker could not apply it."""
 
 
+class UnfinishedWriteError(RayError):
+    """An output has the marker of a write that did not finish, so adding to it could double rows.
+
+    `files` has what that write has left, and `markers` its markers. A write also gets this, with neither, if another
+    has taken its place.
+    """
+
+    files: Sequence[str] = ()
+    markers: Sequence[str] = ()
+
+
 class ClusterUnreachableError(RayError, ConnectionError):
     """No node answers at that address."""
 

@@ -53,6 +53,6 @@ def test_dasks_own_callbacks_follow_shuffles_and_writers(tmp_path):
         with TqdmCallback(file=io.StringIO()) as counter:
             frame.shuffle("a").to_parquet(tmp_path)
         assert counter.pbar.n == counter.pbar.total == len(times.results) == len(sizes.results) > 40
-        da.store(da.ones((8, 8), chunks=(1, 8)).persist().rechunk((8, 1)), dask.delayed(lambda: target)())
+        da.store(da.ones((8, 8), chunks=(1, 8)).persist().rechunk((8, 1)), target)
     assert "100% Completed" in bar.getvalue()
     assert target.all() and sorted(pd.read_parquet(tmp_path).a) == list(range(100))

@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import subprocess
+import sys
 
 import dask.array as da
 import partd
@@ -10,9 +12,10 @@ import xarray as xr
 import zarr
 
 import treadle
-from support import OPEN_BUGS_MAY_PASS
+from support.needs import need
+from treadle._serialization.sites import Site
 from treadle.exceptions import UnsupportedError
-from treadle.util.dask import enable_dask_on_treadle, get
+from treadle.util.dask import enable_dask_on_treadle
 
 pytestmark = pytest.mark.treadle_only("tests Treadle's own scheduler for Dask")
 
@@ -36,40 +39,57 @@ def test_a_zarr_array_that_a_task_does_not_see_is_not_read_as_fill_values(only_t
         assert shape == (8,) and returned[:].all()
 
 
-@pytest.mark.parametrize(
-    "writer",
-    [
-        "dask",
-        pytest.param(
-            "zarr",
-            marks=pytest.mark.xfail(strict=not OPEN_BUGS_MAY_PASS, reason="nothing tells an old copy from a good one"),
-        ),
-    ],
-)
-def test_an_old_copy_at_a_zarr_arrays_path_is_not_read(job, tmp_path, writer):
+@pytest.mark.parametrize("scheme", ["", "file://"])
+@pytest.mark.parametrize("layout", [{"zarr_format": 2}, {"shards": (8,)}], ids=str)
+def test_another_folder_at_a_zarr_arrays_path_is_read_only_where_it_is_equal(job, tmp_path, layout, scheme):
     def mount(name):
         (tmp_path / "disk").unlink(missing_ok=True)
         (tmp_path / "disk").symlink_to(name)
 
-    zarr.create_array(tmp_path / "drivers/array", shape=8, chunks=(4,), dtype=int)[:] = 1
-    for file in shutil.copytree(tmp_path / "drivers", tmp_path / "old").rglob("*"):
-        os.utime(file, (1e9, 1e9))
+    group = zarr.create_group(tmp_path / "drivers/group", zarr_format=layout.get("zarr_format", 3))
+    array = group.create_array("x", shape=8, chunks=(4,), dtype=int, shards=layout.get("shards"))
+    for copy, cells in {"empty": 0, "other": 1, "nearly": [7] * 7 + [6], "equal": 7}.items():
+        array[:] = cells
+        shutil.copytree(tmp_path / "drivers", tmp_path / copy)
     mount("drivers")
-    array = zarr.open_array(tmp_path / "disk/array")
-    if writer == "dask":
-        da.full(8, 7, chunks=4).store(array, scheduler=get)
-    else:
-        array[:] = 7
-    sent, total = treadle.put(array), treadle.remote(lambda it: it[:].sum())
-    array[:] = 7
-    shutil.copytree(tmp_path / "drivers", tmp_path / "new")
-    for good in ("drivers", "new"):
+    group = zarr.open_group(f"{scheme}{tmp_path}/disk/group")
+    sent = [treadle.put(group["x"]), treadle.put(group)]
+    total = treadle.remote(lambda it: (it if isinstance(it, zarr.Array) else dict(it.arrays())["x"])[:].sum())
+    passed_on = treadle.remote(lambda it: treadle.get(total.remote(it)))
+    for good in "drivers", "equal":
         mount(good)
-        assert treadle.get(total.remote(sent)) == 56
-    mount("old")
-    assert treadle.get(total.remote(array)) == 8  # The driver now has the old copy too.
-    with pytest.raises(UnsupportedError, match="does not see the Zarr array"):
-        treadle.get(total.remote(sent))
+        assert treadle.get([task.remote(it) for task in (total, passed_on) for it in sent]) == [56] * 4
+    with pytest.raises((UnsupportedError, ValueError), match=r"does not see|read.only"):
+        treadle.get(treadle.remote(lambda it: it.__setitem__(slice(None), 3)).remote(sent[0]))
+    for bad in "empty", "other", "nearly", "missing":
+        mount(bad)
+        for it in sent:
+            with pytest.raises(UnsupportedError, match="does not see the Zarr array"):
+                treadle.get(passed_on.remote(it))
+    mount("other")
+    assert treadle.get(treadle.remote(lambda path: zarr.open(path)[:].sum()).remote(tmp_path / "disk/group/x")) == 8
+
+
+def test_a_folder_is_the_same_through_another_mount_and_not_under_one(tmp_path):
+    need(networked=True)
+    script = """
+import subprocess, sys
+from treadle._serialization.sites import site_of
+first, second = sys.argv[1:]
+site = site_of(first)
+subprocess.run(["mount", "--bind", first, second], check=True)
+subprocess.run(["mount", "-t", "tmpfs", "none", first], check=True)
+assert site.is_at(site_of(second)) and not site.is_at(site_of(first))
+"""
+    for folder in (folders := [tmp_path / "a b", tmp_path / "c d"]):
+        folder.mkdir()
+    subprocess.run(["unshare", "--mount", sys.executable, "-c", script, *folders], check=True)
+
+
+def test_a_servers_folder_is_the_same_for_its_clients():
+    server, client = Site("boot 8:1", "/srv/x", 5000), Site("nfs4 files:/srv", "/x", 5000, is_remote=True)
+    assert server.is_at(client) and client.is_at(client._replace(disk="nfs4 alias:/srv"))
+    assert not server.is_at(server._replace(disk="clone 8:1")) and not client.is_at(server._replace(inode=5001))
 
 
 def test_a_zarr_array_with_a_relative_path_is_not_read_from_the_jobs_old_copy(tmp_path, monkeypatch):

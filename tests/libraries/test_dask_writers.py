@@ -2,8 +2,6 @@
 
 import functools
 import json
-import logging
-import operator
 import os
 import threading
 import time
@@ -14,12 +12,10 @@ import dask
 import dask.array as da
 import dask.bag as db
 import dask.dataframe as dd
-import fsspec
 import numpy as np
 import pandas as pd
 import pyarrow.parquet as pq
 import pytest
-import scipy.sparse
 import xarray as xr
 import zarr
 from dask._task_spec import Task, TaskRef, convert_legacy_graph
@@ -28,9 +24,10 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.implementations.memory import MemoryFileSystem
 
 import treadle
-from support import OPEN_BUGS_MAY_PASS, eventually
+from support import eventually
 from support.fleets import connected_fleet
 from support.needs import cannot_run
+from support.outputs import files_under, markers_in
 from treadle._output import permits, placing
 from treadle._output.attempt import Attempt
 from treadle._output.folder import Folder
@@ -214,10 +211,12 @@ def test_a_metadata_file_that_is_made_later_is_staged_too(enabled, tmp_path):
     assert pq.read_metadata(metadata).num_rows == 5 * ROWS
 
 
-def test_a_writer_that_fails_leaves_no_hidden_files(enabled, tmp_path):
+def test_a_writer_that_fails_leaves_only_whole_files_and_their_marker(enabled, tmp_path):
     with pytest.raises(ZeroDivisionError):
         frame_of(lambda number: rows(1 // number), 4).to_parquet(tmp_path)
-    assert [name for name in os.listdir(tmp_path) if not name.endswith(".parquet")] == []
+    files = files_under(tmp_path)
+    assert all(name.endswith(".parquet") for name in files) and len(markers_in(tmp_path)) == bool(files)
+    assert not list(tmp_path.glob(".*"))
 
 
 class OneBlockOnDisk:
@@ -268,186 +267,41 @@ def test_store_that_returns_its_target_gives_it_with_every_chunk_stored(enabled)
     assert stored.compute().tolist() == [1, 2, 3, 4] * 4 and target.tolist() == [1, 2, 3, 4]
 
 
-def test_store_fills_a_delayed_target_itself_and_not_a_copy(enabled, tmp_path):
+def test_store_fills_a_delayed_zarr_array_whose_calls_all_run_on_nodes(enabled, tmp_path):
+    def create(pid):
+        return zarr.create_group(tmp_path, attributes={"pids": [pid, os.getpid()]})
+
+    array = dask.delayed(create)(dask.delayed(os.getpid)()).create_array("x", shape=4, chunks=(3,), dtype=int)
+    assert da.store(da.arange(1, 5, chunks=2), array, return_stored=True).compute().tolist() == [1, 2, 3, 4]
+    group = zarr.open_group(tmp_path)
+    assert group["x"][:].tolist() == [1, 2, 3, 4] and os.getpid() not in group.attrs["pids"]
+
+
+DELAYED_TARGETS = {
+    "array": lambda _: np.zeros(4),
+    "view": lambda _: np.zeros((2, 4))[1],
+    "mapped file": lambda path: np.load(path, mmap_mode="r+"),
+    "own class": OneBlockOnDisk,
+    "Zarr in a dict": lambda _: zarr.zeros(4),
+    "Zarr in memory": lambda path: zarr.create_array(f"memory:/{path}", shape=4, dtype=float, overwrite=True),
+    "xarray": lambda _: xr.DataArray(np.zeros(4)),
+}
+
+
+@pytest.mark.parametrize("kind", DELAYED_TARGETS)
+def test_any_other_delayed_target_is_refused_before_a_write_and_is_filled_if_it_is_passed(kind, enabled, tmp_path):
     np.save(path := tmp_path / "block.npy", np.zeros(4))
-    da.store(da.full(4, 2, chunks=2), dask.delayed(np.load)(path, mmap_mode="r+"))
-    assert (np.load(path) == 2).all()
-    da.store(da.ones(4, chunks=2), dask.delayed(OneBlockOnDisk)(path))
-    assert (np.load(path) == 1).all()
-
-    array = (group := zarr.group()).create_array("a/x", shape=4, chunks=(2,), dtype=int)
-    da.store(da.ones(4, chunks=2), dask.delayed(group)["a"]["x"])
-    assert array[:].all()
-    stored = da.store(da.ones(4, chunks=2), made := dask.delayed(np.zeros)(4), compute=False)
-    assert dask.compute(made, stored)[0].all()
-
-
-def test_the_calls_that_load_the_data_stay_on_the_nodes_although_a_delayed_target_needs_them(enabled):
-    loaders = [dask.delayed(lambda: np.array([os.getpid()]))() for _ in range(2)]
-    data = da.concatenate([da.from_delayed(it, (1,), int) for it in loaders])
-    target = dask.delayed(np.zeros)(2, dask.delayed(np.result_type)(*loaders))
-    pids = dask.compute(target, da.store(data, target, compute=False))[0]
-    assert pids.all() and os.getpid() not in pids
-
-
-def test_a_target_that_is_part_of_the_datas_source_is_filled_or_refused(enabled, tmp_path):
-    np.save(path := tmp_path / "rows.npy", np.array([[1, 2], [0, 0]]))
-    both = dask.delayed(np.load)(path, mmap_mode="r+")
-    data = da.from_delayed(both[0], (2,), int)
-    with pytest.raises(UnsupportedError, match="only a copy"):
-        da.store(data, dask.delayed(lambda rows: rows[1])(both))
-    pair = dask.delayed(lambda: (np.ones(2), OneBlockOnDisk(path)))()
-    with pytest.raises(UnsupportedError, match="only a copy"):
-        da.store(da.from_delayed(pair[0], (2,), float), dask.delayed(lambda it: it[1])(pair))
-    da.store(data, both[1])
-    assert np.load(path).tolist() == [[1, 2], [1, 2]]
-
-
-class Through:
-    def __init__(self, loaded, write):
-        self.held, self.write = loaded[1], write
-
-    def __setitem__(self, index, cells):
-        self.write(self.held, index, cells)
-
-
-def store_through(make, write):
-    loaded = dask.delayed(lambda: (np.arange(1, 5), make()))()
-    da.store(da.from_delayed(loaded[0], (4,), int).rechunk(2), dask.delayed(Through)(loaded, write))
-
-
-def test_a_target_that_writes_into_what_a_task_has_loaded_is_refused(enabled):
-    rows = []
-    for make, write in [
-        (lambda: rows, lambda held, _, cells: held.extend(cells)),
-        (lambda: {"rows": rows}, lambda held, _, cells: held["rows"].extend(cells)),
-        (lambda: lambda cells: rows.extend(cells), lambda held, _, cells: held(cells)),
-        (lambda: bytearray(4), lambda held, index, cells: held.__setitem__(*index, cells.tolist())),
-        (lambda: zarr.zeros(4, dtype=int), operator.setitem),
-    ]:
+    make, ones = DELAYED_TARGETS[kind], da.ones(4, chunks=2)
+    pair = dask.delayed(lambda: (np.ones(4), make(path)))()
+    for source, target in (ones, dask.delayed(make)(path)), (da.from_delayed(pair[0], (4,), float), pair[1]):
         with pytest.raises(UnsupportedError, match="only a copy"):
-            store_through(make, write)
-
-
-def test_a_target_may_read_what_a_task_has_loaded_and_write_to_its_files(enabled, tmp_path):
-    def write(held, index, cells):
-        held["log"].debug("writing %s", held["fs"].ls(str(held["path"].parent)))
-        frame, labelled = held["frame"], held["labelled"]
-        found[index] = cells * frame.loc["b", "scale"] * frame.to_numpy().size * int(labelled.sel(x=0)[0])
-
-    def describe():
-        frame = pd.DataFrame({"scale": [1, 2], "other": [0.0, 1.0]}, index=["a", "b"])
-        labelled = xr.DataArray(np.ones((2, 20000), order="F"), {"x": [0, 1]}, ("x", "y"))
-        tools = {"log": logging.getLogger("sales"), "fs": fsspec.filesystem("file"), "path": tmp_path}
-        return {"frame": frame, "labelled": labelled, **tools}
-
-    found = np.zeros(4, int)
-    store_through(describe, write)
-    assert found.tolist() == [8, 16, 24, 32]
-    store_through(lambda: zarr.create_array(tmp_path / "z", shape=4, dtype=int), operator.setitem)
-    assert zarr.open_array(tmp_path / "z")[:].tolist() == [1, 2, 3, 4]
-
-
-def opened(path):
-    if not path.exists():
-        xr.Dataset({"v": ("x", np.zeros(4))}, {"x": range(4)}).to_netcdf(path, engine="scipy")
-    return xr.open_dataset(path, engine="scipy")
-
-
-def decoded(path):
-    if not path.exists():
-        columns = {"v": np.zeros(4), "text": [*"abcd"], "date": dates(path), "flag": [True] * 4}
-        packing = {"v": {"dtype": "i2", "scale_factor": 0.1, "_FillValue": -1}}
-        dataset = xr.Dataset({name: ("x", cells) for name, cells in columns.items()})
-        dataset.to_netcdf(path, engine="scipy", encoding=packing)
-    return xr.open_dataset(path, engine="scipy")
-
-
-def sparse_of(dtype, _):
-    matrix = scipy.sparse.csr_matrix(np.ones((1, 4)))
-    matrix.data = matrix.data.astype(dtype)
-    return matrix
-
-
-def sparse(_):
-    return scipy.sparse.csr_array(([1.0, 2.0, 3.0], [0, 1, 2], [0, 3]), (1, 4))
-
-
-def dated(_):
-    return pd.DataFrame({"n": pd.array([1, None, 3, 4]), "kind": pd.Categorical([*"abab"])}, dates(_))
-
-
-def dates(_):
-    return pd.date_range("2020", periods=4)
-
-
-def labelled(_):
-    return xr.DataArray(np.zeros(4), {"x": dates(_)}, "x")
-
-
-def masked(_):
-    return np.ma.array([0, 0, 0, 0], mask=[0, 1, 0, 0])
-
-
-@pytest.mark.parametrize(
-    ("make", "read"),
-    [
-        (dates, lambda it: (it.strftime("%F"), it.year, it.get_loc("2020-01-02"))),
-        (dated, lambda it: (it.n.sum(), it.n + 1, it.groupby("kind").sum(), it.loc["2020-01"], it.to_csv())),
-        (labelled, lambda it: (it.sel(x="2020-01-02"), it.x.dt.year, it.attrs, it.encoding, repr(it))),
-        (opened, lambda it: (it.v[:2].values, it.attrs)),
-        (opened, lambda it: (it.v.values, it.load())),
-        (decoded, lambda it: [variable.values for variable in it.values()]),
-        (sparse, lambda it: it.max()),
-        (functools.partial(sparse_of, np.float16), lambda it: it.data[0]),
-        (functools.partial(sparse_of, object), lambda it: it.data[0]),
-        (masked, lambda it: it.filled()),
-        (lambda _: labelled(_).chunk(2), lambda it: it.compute(scheduler="sync")),
-    ],
-)
-def test_what_a_read_leaves_in_a_librarys_object_is_no_change(enabled, tmp_path, make, read):
-    def write(held, index, cells):
-        read(held)
-        found[index] = cells
-
-    found = np.zeros(4, int)
-    store_through(functools.partial(make, tmp_path / "v.nc"), write)
-    assert found.tolist() == [1, 2, 3, 4]
-
-
-@pytest.mark.parametrize(
-    ("make", "write"),
-    [
-        (dated, lambda it, at, cells: operator.setitem(it.iloc, (*at, 0), cells)),
-        (dated, lambda it, at, cells: operator.setitem(it, str(at), cells.sum())),
-        (labelled, lambda it, at, cells: operator.setitem(it.attrs, str(at), cells)),
-        (labelled, lambda it, at, cells: operator.setitem(it.coords, str(at), cells.sum())),
-        (opened, lambda it, at, cells: operator.setitem(it.v, at, cells)),
-        (opened, lambda it, at, cells: operator.setitem(it.v.values, at, cells)),
-        (opened, lambda it, at, cells: operator.setitem(it, str(at), ("y", cells))),
-        (decoded, lambda it, at, cells: operator.setitem(it.v, at, cells)),
-        (decoded, lambda it, at, cells: operator.setitem(it.v.values, at, cells)),
-        (functools.partial(sparse_of, np.float16), lambda it, _at, cells: setattr(it, "data", cells.repeat(2))),
-        (lambda _: scipy.sparse.lil_array((1, 4)), lambda it, at, cells: operator.setitem(it, (0, *at), cells)),
-        (lambda _: np.ma.array([None] * 4), operator.setitem),
-        (lambda _: labelled(_).chunk(2), operator.setitem),
-    ],
-)
-def test_a_target_that_writes_into_a_librarys_loaded_object_is_refused(enabled, tmp_path, make, write):
-    with pytest.raises(UnsupportedError, match="only a copy"):
-        store_through(functools.partial(make, tmp_path / "v.nc"), write)
-
-
-@pytest.mark.xfail(strict=not OPEN_BUGS_MAY_PASS, reason="a cache of the program's own looks like its output")
-def test_a_target_may_fill_a_cache_in_what_a_task_has_loaded(enabled):
-    store_through(dict, lambda held, _index, _cells: held.setdefault("scale", 2))
-
-
-def test_a_target_in_a_file_that_an_earlier_call_has_mapped_is_filled(enabled, tmp_path):
-    np.save(path := tmp_path / "rows.npy", np.zeros((2, 2)))
-    opened = dask.delayed(np.load)(dask.delayed(str)(path), mmap_mode="r+")
-    da.store(da.ones(2, chunks=1), dask.delayed(lambda it: it[0][1])(dask.delayed(lambda it: [it])(opened)))
-    assert np.load(path).tolist() == [[0, 0], [1, 1]]
+            da.store(source, target)
+    assert not np.load(path).any()
+    for wrap in (lambda it: it), functools.partial(dask.delayed, traverse=False):
+        np.save(path, np.zeros(4))
+        target = make(path)
+        da.store(ones, target if kind == "xarray" else wrap(target))
+        assert np.all(np.load(path) if kind == "own class" else target[:])
 
 
 def test_output_that_could_not_be_read_back_is_refused(enabled, tmp_path):
@@ -484,14 +338,15 @@ def test_the_driver_commits_if_the_nodes_are_another_user(enabled, tmp_path, mon
     grant, place, placed_here = permits.grant, placing.place, []
 
     def grant_first_as_another_user(granted):
-        monkeypatch.setattr(permits, "grant", grant)
         grant(granted)
-        os.chown(granted[str(tmp_path)], 12345, -1)
+        if markers_in(tmp_path):
+            monkeypatch.setattr(permits, "grant", grant)
+            os.chown(granted[str(tmp_path)], 12345, -1)
 
     monkeypatch.setattr(permits, "grant", grant_first_as_another_user)
     monkeypatch.setattr(placing, "place", lambda *call: placed_here.append(call[1]) or place(*call))
     frame_of(rows).to_parquet(tmp_path)
-    assert os.listdir(tmp_path) == ["part.0.parquet"] and placed_here == [f"{tmp_path}/part.0.parquet"]
+    assert os.listdir(tmp_path) == ["part.0.parquet"] and placed_here[1:] == [f"{tmp_path}/part.0.parquet"]
 
 
 def test_options_that_would_not_be_obeyed_are_refused(enabled):

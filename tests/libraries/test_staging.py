@@ -1,6 +1,7 @@
 """Staged files are committed once, on a file system and on S3, and Zarr's chunks are staged like any other file."""
 
 import contextlib
+import hashlib
 import os
 import uuid
 
@@ -18,20 +19,24 @@ from fsspec.implementations.local import LocalFileSystem
 import treadle
 from support import eventually
 from support.fleets import connected_fleet
+from support.minio import minio
 from support.mock_s3 import ENVIRONMENT, mock_s3
-from treadle._output import permits
+from treadle._output import marking, permits
 from treadle._output.attempt import Attempt
 from treadle._output.folder import Folder
 from treadle._output.staging import Batch, Staging
-from treadle.exceptions import UnsupportedError
+from treadle.exceptions import UnfinishedWriteError, UnsupportedError
 from treadle.util.dask import enable_dask_on_treadle
 
 pytestmark = pytest.mark.treadle_only("tests Treadle's own staging of output")
+on_each_server = pytest.mark.parametrize("s3", ["general", "directory", "minio"], indirect=True)
 
 
 @pytest.fixture(scope="module")
-def s3(tmp_path_factory):
-    with pytest.MonkeyPatch.context() as patch, mock_s3(tmp_path_factory.mktemp("s3") / "log") as options:
+def s3(request, tmp_path_factory):
+    kind, folder = getattr(request, "param", "general"), tmp_path_factory.mktemp("s3")
+    server = minio(folder) if kind == "minio" else mock_s3(folder / "log", has_directory_buckets=kind == "directory")
+    with pytest.MonkeyPatch.context() as patch, server as options:
         for name, value in ENVIRONMENT.items():
             patch.setenv(name, value)
         fs = fsspec.filesystem("s3", **options)
@@ -63,6 +68,7 @@ def staged(folder, name, content):
     return Batch(attempt.staged, treadle.put(attempt.contents))
 
 
+@on_each_server
 def test_only_the_winner_is_committed_and_a_repeated_commit_changes_nothing(output, monkeypatch):
     fs, path = output
     granted, grant = {}, permits.grant
@@ -114,6 +120,7 @@ def test_a_folder_is_shared_only_if_every_machine_sees_it_even_one_with_no_free_
         assert staging._is_seen_by_nodes(Folder(Unmounted(on=None), str(tmp_path)))
 
 
+@pytest.mark.parametrize("s3", ["general", "directory"], indirect=True)
 def test_the_uploads_of_losers_are_aborted_and_those_of_other_files_are_not(s3):
     with Staging() as other:
         [kept] = staged(other.folder(s3, "lake/both"), "other", b"rows").files
@@ -127,6 +134,7 @@ def test_the_uploads_of_losers_are_aborted_and_those_of_other_files_are_not(s3):
     assert not s3.list_multipart_uploads("lake") and not s3.find("lake/both")
 
 
+@on_each_server
 def test_an_earlier_write_cannot_commit_after_a_later_one(s3):
     with Staging() as ended, Staging() as later:
         old = staged(ended.folder(s3, "lake/twice"), "part", b"old")
@@ -136,6 +144,53 @@ def test_an_earlier_write_cannot_commit_after_a_later_one(s3):
     assert s3.cat_file("lake/twice/part") == b"new"
 
 
+@on_each_server
+def test_a_commit_aborts_the_uploads_of_its_losers(s3):
+    with Staging() as staging:
+        folder = staging.folder(s3, "lake/retried")
+        staged(folder, "part", b"lost")
+        staging.commit([staged(folder, "part", b"won")])
+    assert s3.cat_file("lake/retried/part") == b"won" and not s3.list_multipart_uploads("lake")
+
+
+def test_the_open_uploads_of_an_older_releases_commit_count_as_a_marker(s3):
+    for name in "open", hashlib.blake2b(b"lake/older/left", digest_size=8).hexdigest():
+        s3.call_s3("create_multipart_upload", Bucket="lake", Key=f"older/.treadle-{'0' * 32}/{name}")
+    s3.pipe({"lake/older/left": b"rows", "lake/older/earlier": b"rows"})
+    with Staging() as staging:
+        appending = staging.marking(staging.folder(s3, "lake/older"))
+        with pytest.raises(UnfinishedWriteError) as refused:
+            appending.will_add()
+        s3.rm(refused.value.files)
+        appending.will_add()
+    assert s3.find("lake/older") == ["lake/older/earlier"] and not s3.list_multipart_uploads("lake")
+
+
+@on_each_server
+def test_an_unfinished_write_to_s3_stops_appends_and_adds_nothing_after_an_overwrite(s3):
+    rows, options = dd.from_pandas(pd.DataFrame({"v": range(9)}), 3), {"storage_options": s3.storage_options}
+    rows.to_parquet("s3://lake/marked", **options)
+    with (
+        pytest.raises(UnfinishedWriteError, match="stopped"),
+        Staging() as silent,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        patch.setattr(marking, "_PULSE_S", 1000)
+        patch.setattr(marking, "_SILENCE_S", 0.1)
+        silent.marking(folder := silent.folder(s3, "lake/marked")).will_add()
+        silent.commit([staged(folder, "_early", b"rows")])
+        silent.declare([late := staged(folder, "late", b"rows")])
+        with pytest.raises(UnfinishedWriteError) as refused:
+            rows.to_parquet("s3://lake/marked", append=True, ignore_divisions=True, **options)
+        assert refused.value.files == ["lake/marked/_early"]
+        rows.to_parquet("s3://lake/marked", overwrite=True, **options)
+        with pytest.raises(OSError):
+            late.files[0].commit((), {})
+    s3.invalidate_cache()
+    assert s3.find("lake/marked") == [f"lake/marked/part.{it}.parquet" for it in range(3)]
+
+
+@on_each_server
 def test_dask_commits_on_s3_by_completing_uploads(s3):
     rows, options = pd.DataFrame({"v": range(90), "day": [0, 1, 2] * 30}), {"storage_options": s3.storage_options}
     dd.from_pandas(rows, 3).to_parquet("s3://lake/sales", partition_on="day", write_metadata_file=True, **options)
@@ -147,6 +202,7 @@ def test_dask_commits_on_s3_by_completing_uploads(s3):
     assert s3.find("lake/text") == ["lake/text/all.gz"] and not s3.list_multipart_uploads("lake")
 
 
+@on_each_server
 def test_workers_write_zarr(output, stored_by_driver):
     fs, path = output
     place = {"store": fs.unstrip_protocol(path), "storage_options": fs.storage_options or {"auto_mkdir": True}}

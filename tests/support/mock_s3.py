@@ -1,4 +1,4 @@
-"""A mock of S3 on loopback. As a script it serves, adding its argument's seconds to each request."""
+"""A mock of S3 on loopback. As a script it serves, adding its first argument's seconds to each request."""
 
 import contextlib
 import subprocess
@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from importlib import import_module
 from pathlib import Path
 from typing import Any
+from urllib.parse import parse_qsl
 
 # With these, no client looks for credentials or a region anywhere else.
 ENVIRONMENT = {
@@ -19,9 +20,9 @@ ENVIRONMENT = {
 
 
 @contextlib.contextmanager
-def mock_s3(log: Path, delay_s: float = 0) -> Iterator[dict[str, str]]:
+def mock_s3(log: Path, delay_s: float = 0, *, has_directory_buckets: bool = False) -> Iterator[dict[str, str]]:
     """Gives the options for s3fs. The log gets a line for each request."""
-    command = [sys.executable, "-P", __file__, str(delay_s)]
+    command = [sys.executable, "-P", __file__, str(delay_s), *["directory"] * has_directory_buckets]
     with (
         log.open("w") as lines,
         subprocess.Popen(command, stdout=subprocess.PIPE, stderr=lines, env=ENVIRONMENT) as server,
@@ -34,12 +35,18 @@ def mock_s3(log: Path, delay_s: float = 0) -> Iterator[dict[str, str]]:
             server.kill()
 
 
-def _serve(delay_s: float) -> None:
+def _serve(delay_s: float, *, has_directory_buckets: bool) -> None:
     s3 = import_module("moto.server").create_backend_app("s3")
 
-    def delayed(*request: Any) -> Any:
+    def delayed(request: Any, respond: Any) -> Any:
         time.sleep(delay_s)
-        return s3(*request)
+        query = dict(parse_qsl(request["QUERY_STRING"], keep_blank_values=True))
+        # AWS's reference says that a directory bucket takes neither of these.
+        is_refused = "upload-id-marker" in query or not (query.get("prefix") or "/").endswith("/")
+        if has_directory_buckets and is_refused:
+            respond("400 Bad Request", [])
+            return [b"<Error><Code>InvalidRequest</Code></Error>"]
+        return s3(request, respond)
 
     server = import_module("werkzeug.serving").make_server("127.0.0.1", 0, delayed, threaded=True)
     print(server.port, flush=True)
@@ -47,4 +54,4 @@ def _serve(delay_s: float) -> None:
 
 
 if __name__ == "__main__":
-    _serve(float(sys.argv[1]))
+    _serve(float(sys.argv[1]), has_directory_buckets="directory" in sys.argv)

@@ -1,11 +1,13 @@
 """Compares what a writer has left with a direct write, and ends a write at a chosen point."""
 
 import os
+import re
 import signal
 from pathlib import Path
 from typing import Any
 
 POINTS = ("staged", "committing", "committed")
+_MARKER = re.compile(r"_started_treadle_[0-9a-f]{32}")
 
 
 def tree_of(folder: Path) -> dict[str, tuple[Any, ...]]:
@@ -22,7 +24,15 @@ def tree_of(folder: Path) -> dict[str, tuple[Any, ...]]:
 
 
 def files_under(folder: Path) -> dict[str, tuple[Any, ...]]:
-    return {name: entry for name, entry in tree_of(folder).items() if entry[0] is not None}
+    """Leaves out markers and their signs."""
+    files = {name: entry for name, entry in tree_of(folder).items() if entry[0] is not None}
+    return {
+        name: entry for name, entry in files.items() if not _MARKER.fullmatch(Path(name).stem) or ".treadle-" in name
+    }
+
+
+def markers_in(folder: Path) -> list[str]:
+    return sorted(str(path) for path in folder.iterdir() if _MARKER.fullmatch(path.name))
 
 
 def end_write_at(point: str, how: str, patch: Any = setattr) -> None:

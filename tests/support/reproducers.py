@@ -5,6 +5,7 @@ and passes. A run that ends in any other way has shown nothing. A script may beg
 
     # also: FLAG          It is run a second time, with this flag.
     # needs: REQUIREMENT  It is run with this package, which the Makefile installs in `.venv-needs`.
+    # program: NAME       It cannot run without this program.
     # venv: FOLDER        It is run in this environment of the checkout, which the Makefile builds.
     # shows: sometimes    The bug depends on a race, so a run that passes is no surprise.
 
@@ -13,6 +14,7 @@ An id such as C12 in a script is that of a promise in journal/runs/promises-at-9
 
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -22,7 +24,7 @@ from pathlib import Path
 import pytest
 
 from support.isolation import ISOLATED, OFFLINE
-from support.needs import need
+from support.needs import cannot_run, need
 
 LIMIT_S = 420
 TESTS = Path(__file__).parents[1]
@@ -47,6 +49,8 @@ def cases_of(script: Path, *marks: pytest.MarkDecorator) -> Iterator[object]:
 
 def run(script: Path, flags: list[str]) -> None:
     need(networked=True)
+    if missing := [program for program in declared(script, "program") if not shutil.which(program)]:
+        cannot_run(f"it needs the program {missing[0]}")
     python = next((TESTS.parent / venv / "bin/python" for venv in declared(script, "venv")), Path(sys.executable))
     packages = [TESTS.parent / ".venv-needs" / requirement for requirement in declared(script, "needs")]
     assert all(map(Path.exists, packages)), "run `make --always-make .venv-needs/installed`"

@@ -13,11 +13,10 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 | `writers` | Finds the nodes that write files or arrays, and makes them safe to run on a cluster. |
 | `diversion` | Has the files that a writer opens staged by `treadle._output`. |
 | `zarr_chunks` | Does the same for the chunks of a Zarr array. |
+| `overwrites` | Has an overwrite of Parquet stop the folder's other writes. |
 | `annotations` | Finds each node's retries, and refuses the options that would not be obeyed. |
 | `settings` | Carries the driver's settings, such as pandas' options, to the tasks. |
-| `targets` | Has the driver run the delayed calls that give a target of `store`. |
-| `copies` | Refuses a `store` that fills only a copy of what a task has loaded. |
-| `contents` | Tells what a library's object holds from what a read leaves in it. |
+| `targets` | Refuses a delayed target of `store` whose copy would not write to the same place. |
 | `generators` | Refuses tasks that would repeat each other's random numbers. |
 | `locks` | Makes a program's `SerializableLock` hold between workers. |
 | `callbacks` | Tells Dask's callbacks, such as a `ProgressBar`, of each task. |

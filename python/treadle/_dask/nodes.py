@@ -89,12 +89,6 @@ class InDriver(_Unfused):
     __slots__ = ()
 
 
-class Kept(InDriver):
-    """A task whose result stays in the driver, where others may change it. A copy is made whenever one is needed."""
-
-    __slots__ = ()
-
-
 def transpose(width: int, offsets: Sequence[int], *splits: Iterable[Any]) -> list[list[Any]]:
     """Takes `width` pieces of each split, from that split's offset on. Item `i` has the `i`th taken of each."""
     rows = [islice(pieces, offset, offset + width) for offset, pieces in zip(offsets, splits, strict=True)]

@@ -25,7 +25,7 @@ from treadle._dask import generators, locks, settings
 from treadle._dask.backlog import Backlog
 from treadle._dask.callbacks import Progress
 from treadle._dask.diversion import attempting
-from treadle._dask.nodes import InDriver, Kept, Key, Persisted, Write
+from treadle._dask.nodes import InDriver, Key, Persisted, Write
 from treadle._dask.plan import Stage, Transposition
 from treadle._dask.program import Program
 from treadle._dask.siblings import Siblings, unpack
@@ -75,7 +75,7 @@ class _Submitter:
     ) -> None:
         self._steps, self._outputs, self._tasks, self._staging = steps, outputs, tasks, staging
         self._progress = progress
-        # A key's value is a ref, the `LazyRefs` that a split returned, `_Exchanged` or `_Here`.
+        # A key's value is a ref, the `LazyRefs` that a split returned, or `_Exchanged`.
         self._held: dict[Key, Any] = {}
         self._uses_left = Counter(itertools.chain(outputs, *map(_sources_of, steps)))
         self._ready_from_start: set[Key] = set()
@@ -86,7 +86,8 @@ class _Submitter:
         self._backlog = Backlog(_CHUNKS_FOR_EACH_CPU * cpus)
         # A commit takes no CPU, so nothing else would limit how many run at once.
         self._room_for_commits = cpus
-        self._uncommitted: deque[tuple[Key, ObjectRef[Any], ObjectRef[Any]]] = deque()
+        self._uncommitted: deque[tuple[Key, Any, Batch]] = deque()
+        self._undeclared: list[Batch] = []
         self._settings, self._watch = settings.capture(), generators.Watch()
         self._turns = {step.key: turn for turn, step in enumerate(steps)}
         self._siblings: defaultdict[object, Siblings] = defaultdict(Siblings)
@@ -105,7 +106,7 @@ class _Submitter:
         while self._tasks:
             self._advance(timeout=None)
         self._watch.advance_originals()
-        return {key: _sendable(self._held[key]) for key in self._outputs}
+        return {key: self._held[key] for key in self._outputs}
 
     def _admit(self, stage: Stage) -> None:
         """Enters the stage in the backlog. A root first waits for room there."""
@@ -122,6 +123,7 @@ class _Submitter:
 
     def _advance(self, timeout: float | None) -> None:
         self._tasks.handle_finished(timeout)
+        self._start_commits()
         self._submit_released()
 
     def _submit_released(self) -> None:
@@ -156,13 +158,11 @@ class _Submitter:
             self._hold(step.key, self._use(step.inputs[0]))
         elif isinstance(step.nodes[-1], InDriver):
             inputs = list(map(self._use, step.inputs))
-            self._tasks.after(
-                [it for it in inputs if not isinstance(it, _Here)], functools.partial(self._run_here, step, inputs)
-            )
+            self._tasks.after(inputs, functools.partial(self._run_here, step, inputs))
         else:
             # A split's refs are dropped together after its last reader, which is far cheaper than one at a time.
             columns = [self._use(exchange).column(index) for exchange, index in step.columns]
-            self._start(step, [*columns, *map(_sendable, map(self._use, step.inputs))])
+            self._start(step, [*columns, *map(self._use, step.inputs)])
 
     def _start(self, stage: Stage, arguments: list[Any]) -> None:
         key = stage.nodes[-1 if stage.pieces is None or len(stage.nodes) == 1 else -2].key
@@ -192,7 +192,7 @@ class _Submitter:
             # Treadle's own `retry_exceptions` would share one number between exceptions and crashes.
             retry = functools.partial(self._start, stage._replace(retries=stage.retries - 1), arguments)
         if is_write:
-            self._tasks.add(first, functools.partial(self._commit, stage.key, first, returned), retry)
+            self._tasks.add(first, functools.partial(self._note_staged, stage.key, first, returned), retry)
         elif retry or self._progress:
             self._tasks.add(first, functools.partial(self._finish, stage.key, returned), retry)
         else:
@@ -203,28 +203,33 @@ class _Submitter:
         self._backlog.finish(key)
         self._hold(key, value)
 
-    def _commit(self, key: Key, written: ObjectRef[Any], contents: ObjectRef[Any]) -> None:
-        if not self._room_for_commits:
-            self._uncommitted.append((key, written, contents))
-            return
-        self._room_for_commits -= 1
+    def _note_staged(self, key: Key, written: ObjectRef[Any], contents: ObjectRef[Any]) -> None:
         value, files = treadle.get(written)
-        commit = self._staging.start_commit(Batch(files, contents))
+        self._undeclared.append(batch := Batch(files, contents))
+        self._uncommitted.append((key, value, batch))
+
+    def _start_commits(self) -> None:
+        if self._uncommitted and self._room_for_commits:
+            self._staging.declare(self._undeclared)
+            self._undeclared.clear()
+        while self._uncommitted and self._room_for_commits:
+            self._commit(*self._uncommitted.popleft())
+
+    def _commit(self, key: Key, value: Any, batch: Batch) -> None:
+        self._room_for_commits -= 1
+        commit = self._staging.start_commit(batch)
 
         def finish() -> None:
             commit.finish()
             # The value is stored anew, so that losing it can never make the writer run again.
             self._finish(key, treadle.put(value))
             self._room_for_commits += 1
-            if self._uncommitted:
-                self._commit(*self._uncommitted.popleft())
 
         self._tasks.add(commit.task, finish, None)
 
     def _run_here(self, stage: Stage, inputs: list[Any]) -> None:
         for retries_left in range(stage.retries, -1, -1):
-            fetched = iter(treadle.get([it for it in inputs if not isinstance(it, _Here)]))
-            values = [it.value if isinstance(it, _Here) else next(fetched) for it in inputs]
+            values = treadle.get(inputs)
             self._siblings.clear()  # This stage may change an object that they have pickled.
             try:
                 result = _execute(Program.of(stage.nodes, stage.inputs), values, is_write=False)
@@ -232,23 +237,12 @@ class _Submitter:
                 if not retries_left:
                     raise
             else:
-                is_kept = isinstance(stage.nodes[-1], Kept)
-                return self._finish(stage.key, _Here(result) if is_kept else treadle.put(result))
-
-
-class _Here(NamedTuple):
-    """The result of a `Kept` node."""
-
-    value: Any
-
-
-def _sendable(held: Any) -> Any:
-    return treadle.put(held.value) if isinstance(held, _Here) else held
+                return self._finish(stage.key, treadle.put(result))
 
 
 def _result_in(held: Any) -> Any:
     """The pieces of an exchange are left where they are."""
-    return held.value if isinstance(held, _Here) else treadle.get(held) if isinstance(held, ObjectRef) else None
+    return treadle.get(held) if isinstance(held, ObjectRef) else None
 
 
 class _Exchanged:

@@ -13,6 +13,7 @@ import os
 import posixpath
 import re
 import uuid
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
@@ -20,17 +21,15 @@ from dask._task_spec import Alias, DataNode, GraphNode, NestedContainer, Task, T
 from dask.utils import key_split
 from fsspec import AbstractFileSystem, filesystem
 from fsspec.core import OpenFile
-from fsspec.implementations.local import LocalFileSystem
 
 from treadle._dask import targets
-from treadle._dask.copies import Copies
 from treadle._dask.diversion import StagingFileSystem
 from treadle._dask.nodes import InDriver, Key, Write
 from treadle._dask.zarr_chunks import Block, StagedStore, block_of
 from treadle._native import ObjectRef
 from treadle._output.folder import Folder, absolute
 from treadle._output.staging import Staging
-from treadle._serialization.folders import changed_arrays, note_written
+from treadle._serialization.folders import changed_arrays
 from treadle.exceptions import UnsupportedError
 
 # The writers are known by name, because their modules need packages that may not be installed.
@@ -62,15 +61,15 @@ _WRITERS = _OF_FILES | _IN_PLACE
 _CALLERS = {"dask.utils.apply", "dask.dataframe.io.sql._extra_deps"}
 
 
-def make_safe(graph: Mapping[Key, Any], staging: Staging, copies: Copies) -> dict[Key, Any]:
+def make_safe(graph: Mapping[Key, Any], staging: Staging) -> dict[Key, Any]:
     """Returns the graph with its writers replaced, and makes the folders in which they will stage their files."""
     rewriter = _Rewriter(graph, staging)
     for key, node in graph.items():
         rewriter.add(key, node)
-    rewriter.keep_delayed_targets(copies)
     rewriter.read_changed_files_here()
     rewriter.stage_zarr_blocks()
     rewriter.add_finished_targets()
+    rewriter.mark_outputs()
     return rewriter.nodes
 
 
@@ -80,9 +79,12 @@ class _Rewriter:
         self._staging = staging
         self._zarr_blocks: list[tuple[Key, Any, Block]] = []
         self._as_fused: dict[Key, Any] = {}
-        self._delayed_targets: list[Key] = []
-        self._stored_chunks: list[Key] = []
+        # The node that checks each delayed target.
+        self._checks: dict[Key, Key] = {}
         self._changed_files: set[str] = set()
+        # The writers of each folder of Parquet, one for each partition, and the modes that other files are opened in.
+        self._tables: defaultdict[Folder, list[Any]] = defaultdict(list)
+        self._modes: defaultdict[tuple[Folder, str], list[str]] = defaultdict(list)
         # Each target that `store` is to return, by its id, with the keys that give it.
         self._returned_targets: dict[int, tuple[Any, list[Key]]] = {}
 
@@ -102,8 +104,7 @@ class _Rewriter:
         if _name_of(node.func) == _STORE:
             block = block_of(*map(_constant, (*node.args[1:3], node.kwargs.get("region"))))
             self._zarr_blocks += [(key, node, block)] if block else []
-            self._delayed_targets += Task(None, _identity, node.args[1]).dependencies
-            self._stored_chunks += Task(None, _identity, node.args[0]).dependencies
+            node = self._with_target_checked(node)
         if _OF_HDF in writers:
             self._changed_files |= {
                 os.path.realpath(_literal(task.args[2].args[1])) for task in _calls_of(_OF_HDF, node)
@@ -118,9 +119,15 @@ class _Rewriter:
         elif (staged := self._staged(node)) is not node:
             self.nodes[key] = Write(key, _identity, staged)
 
-    def keep_delayed_targets(self, copies: Copies) -> None:
-        if self._delayed_targets:
-            targets.keep(self.nodes, self._delayed_targets, self._stored_chunks, self._with_data, copies.admit)
+    def _with_target_checked(self, store: Any) -> Any:
+        """The check's result is stored anew, so that losing it cannot make the array be created again in mid-write."""
+        if not (sources := Task(None, _identity, store.args[1]).dependencies):
+            return store
+        is_whole = isinstance(store.args[1], TaskRef | Alias)
+        source = next(iter(sources)) if is_whole else store.key
+        check = self._checks.setdefault(source, f"target-{uuid.uuid4().hex}")
+        self.nodes[check] = InDriver(check, targets.checked, store.args[1])
+        return Task(store.key, store.func, store.args[0], TaskRef(check), *store.args[2:], **store.kwargs)
 
     def read_changed_files_here(self) -> None:
         """HDF5 lets no other process open a file that is being written."""
@@ -134,9 +141,6 @@ class _Rewriter:
         in_parts = (block for _, _, block in self._zarr_blocks if not block.covers_whole_files())
         shared = {(block.path, name) for block in in_parts for name in block.files()}
         changed_arrays.update(map(os.path.realpath, {block.path for _, _, block in self._zarr_blocks}))
-        for block in {block.path: block for _, _, block in self._zarr_blocks}.values():
-            if isinstance(block.fs, LocalFileSystem):
-                self._staging.after_success(functools.partial(note_written, block.path, block.files()))
         for key, node, block in self._zarr_blocks:
             if (folder := self._staging.callers_folder(block.fs, block.path)) is None:
                 continue
@@ -156,6 +160,19 @@ class _Rewriter:
                 self.nodes[store] = self.nodes[key]
                 self.nodes[key] = Alias(key, whole)
             self.nodes[whole] = InDriver(whole, _first, DataNode(None, target), *map(TaskRef, stores))
+
+    def mark_outputs(self) -> None:
+        """The other writers only replace files whose names the program has chosen, so a rerun can double nothing."""
+        appended = defaultdict(list)
+        for (folder, target), modes in self._modes.items():
+            if all("a" in mode for mode in modes):
+                appended[folder].append(target)
+        for folder, paths in appended.items():
+            self._staging.marking(folder).will_append(paths)
+        for folder, writers in self._tables.items():
+            names = functools.cache(functools.partial(_names_given_by, writers))
+            replaces = functools.partial(lambda names, path: posixpath.basename(path) in names(), names)
+            self._staging.marking(folder).will_add(replaces, is_lasting=True)
 
     def _with_data(self, node: Any) -> Any:
         """Puts the graph's own values into the node, so that it is given the user's target and not a copy."""
@@ -210,7 +227,12 @@ class _Rewriter:
             fs, output = filesystem("file"), os.path.dirname(absolute(literals[0]))
         else:
             return None  # This call of `numpy.save` is the user's own, and not one of `to_npy_stack`.
-        return self._staging.folder(fs, output)
+        folder = self._staging.folder(fs, output)
+        if name == _OF_PARQUET:
+            self._tables[folder].append(writer)
+        elif name in _OF_OPEN_FILES:
+            self._modes[folder, first(OpenFile).path].append(first(OpenFile).mode)
+        return folder
 
 
 class _Diverted:
@@ -244,6 +266,14 @@ class _Diverted:
             with fs.open(target, "wb") as file:
                 return writer(file, *arguments[1:], **keywords)
         return writer(*map(diverted, arguments), **keywords)
+
+
+def _names_given_by(writers: list[Any]) -> set[str]:
+    """Foretells the names of Parquet's files. The marking raises at its end if an unfinished write's have stayed."""
+    names = {"_metadata", "_common_metadata"}
+    for (name_of, start), count in Counter((it.name_function, it.i_offset) for it in writers).items():
+        names.update(map(posixpath.basename, map(name_of or "part.{}.parquet".format, range(start, start + count))))
+    return names
 
 
 def _storing_with(store: StagedStore, node: Any) -> Any:

@@ -50,13 +50,21 @@ class Block(NamedTuple):
 
 def block_of(target: Any, index: Any, region: Any) -> Block | None:
     """Describes a call of Dask's `load_store_chunk`, if its target is a Zarr array whose files can be staged."""
+    if (place := place_of(target)) is None:
+        return None
+    try:
+        file_shape = target.shards or target.chunks
+    except NotImplementedError:  # The chunks have several sizes.
+        return None
+    return Block(target, *place, file_shape, _cells_of(target.shape, index, region))
+
+
+def place_of(target: Any) -> tuple[Any, str] | None:
+    """Returns the file system and the folder of a Zarr array that several processes can write."""
     zarr = sys.modules.get("zarr")
     if zarr is None or type(target) is not zarr.Array or not hasattr(target, "store_path") or target.read_only:
         return None
-    try:
-        store, file_shape = target.store, target.shards or target.chunks
-    except NotImplementedError:  # The chunks have several sizes.
-        return None
+    store = target.store
     if type(store) is zarr.storage.LocalStore:
         fs, root = filesystem("file"), absolute(store.root)
     elif type(store) is not zarr.storage.FsspecStore:
@@ -68,8 +76,7 @@ def block_of(target: Any, index: Any, region: Any) -> Block | None:
         root = fs._strip_protocol(store.path)
     else:
         return None
-    path = posixpath.join(root, target.path).rstrip("/")
-    return Block(target, fs, path, file_shape, _cells_of(target.shape, index, region))
+    return fs, posixpath.join(root, target.path).rstrip("/")
 
 
 def _cells_of(shape: tuple[int, ...], index: Any, region: Any) -> tuple[range, ...] | None:

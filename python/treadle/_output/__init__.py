@@ -13,8 +13,9 @@ results saved, so only its files are *committed*, which puts them in place. See 
 | `uploads` | Stages a file on S3 as a multipart upload that has yet to be completed. |
 | `attempt` | The worker's side: stages the files of one attempt. |
 | `shelf` | Where the caller keeps the staged files that the stores have no room for. |
-| `intents` | Notes of the files that a commit is adding, by which a rerun finds those that it repeats. |
-| `authors` | Tells whether the process that left an intent has ended. |
+| `markers` | The file that says that a commit has begun, and names its files. |
+| `old_markers` | Reads what Treadle 0.2 left in its place. |
+| `marking` | Keeps a write's marker, and stops an append where an earlier write has left one. |
 | `errands` | Runs a write's own small tasks, which need none of the program's resources. |
 | `staging` | The caller's side: has files committed, and removes what is left. |
 

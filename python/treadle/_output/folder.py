@@ -10,14 +10,17 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
 
+from fsspec.implementations.arrow import ArrowFSWrapper
 from fsspec.implementations.local import LocalFileSystem
 
 T = TypeVar("T")
 R = TypeVar("R")
 
 _REQUESTS_AT_ONCE = 8
-# This follows the hidden path of an intent, which is no permit.
+# This follows the hidden path of what Treadle 0.2 left for a marker, which is no permit.
 INTENT_SUFFIX = "-intent"
+# A file that is no part of the output has a name that starts so. Most readers skip every `_`, and Daft only `_started`.
+SKIPPED_PREFIX = "_started_treadle_"
 
 
 def concurrently(request: Callable[[T], R], items: Sequence[T]) -> list[R]:
@@ -39,8 +42,8 @@ def hidden_path_in(folder: str) -> str:
 
 
 def is_hidden(path: str) -> bool:
-    """Whether the path is one that `hidden_path_in` gave, or is within one."""
-    return bool(re.search(rf"/\.treadle-[0-9a-f]{{32}}({INTENT_SUFFIX})?/", f"/{path}/"))
+    """Whether the path is one that `hidden_path_in` gave, or is within one, or is a marker or its sign."""
+    return bool(re.search(rf"/(\.treadle-|{SKIPPED_PREFIX})[0-9a-f]{{32}}({INTENT_SUFFIX}|\.\w+)?/", f"/{path}/"))
 
 
 class Folder(NamedTuple):
@@ -48,7 +51,14 @@ class Folder(NamedTuple):
     path: str
     uploads: str | None = None
     """If files are staged as uploads, this is the prefix under which the write keeps its notes of them."""
+    lists_uploads_by_key: bool = False
+    """Whether its server lists the uploads of one whole key, and not those of a folder."""
 
     @property
     def is_local(self) -> bool:
         return isinstance(self.fs, LocalFileSystem)
+
+
+def arrow_folder(fs: Any, path: str) -> Folder:
+    """Returns a folder of one of pyarrow's file systems."""
+    return Folder(ArrowFSWrapper(fs, skip_instance_cache=True), path.rstrip("/"))

@@ -12,7 +12,7 @@ import os
 import shutil
 from collections.abc import Iterable
 
-from treadle._output.folder import INTENT_SUFFIX, hidden_path_in, is_hidden
+from treadle._output.folder import INTENT_SUFFIX, SKIPPED_PREFIX, hidden_path_in, is_hidden
 
 # The permit for each folder.
 Permits = dict[str, str]
@@ -22,11 +22,16 @@ def for_targets(targets: Iterable[str]) -> Permits:
     return {folder: hidden_path_in(folder) for folder in set(map(os.path.dirname, targets))}
 
 
-def grant(permits: Permits) -> None:
+def grant(permits: Permits) -> set[str]:
+    """Returns those that could not be made. Their files are written directly, which raises whatever it must."""
+    refused = set()
     for folder, permit in permits.items():
-        with contextlib.suppress(OSError):  # The files are then written directly, which raises whatever it must.
+        try:
             os.makedirs(folder, exist_ok=True)
             os.mkdir(permit, 0o700)
+        except OSError:
+            refused.add(permit)
+    return refused
 
 
 def is_held(permit: str) -> bool:
@@ -53,5 +58,5 @@ def revoke(permits: Iterable[str]) -> None:
 def revoke_all_in(folders: Iterable[str]) -> None:
     for folder in folders:
         with contextlib.suppress(OSError):
-            hidden = filter(is_hidden, os.listdir(folder))
+            hidden = (name for name in os.listdir(folder) if is_hidden(name) and not name.startswith(SKIPPED_PREFIX))
             revoke(os.path.join(folder, name) for name in hidden if not name.endswith(INTENT_SUFFIX))

@@ -10,6 +10,8 @@ import uuid
 from collections.abc import Iterator
 from typing import Any
 
+from treadle._output.folder import SKIPPED_PREFIX
+
 
 def place(content: Any, target: str, permit: str) -> bool:
     """Returns false, and has changed nothing, if the permit has gone or only a direct write would do."""
@@ -33,7 +35,7 @@ def _can_be_replaced(old: os.stat_result) -> bool:
 
 
 def _place(content: Any, target: str, permit: str, old: os.stat_result | None) -> None:
-    interim = os.path.join(permit, uuid.uuid4().hex)
+    interim = os.path.join(permit, SKIPPED_PREFIX + uuid.uuid4().hex)
     try:
         descriptor, is_named = os.open(permit, os.O_WRONLY | os.O_TMPFILE, 0o666), False
     except OSError:  # NFS, for one, has no files without names.

@@ -6,9 +6,8 @@ import contextlib
 import functools
 import os
 import posixpath
-import time
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import IO, Any, NamedTuple
 
@@ -16,19 +15,20 @@ from fsspec.implementations.memory import MemoryFileSystem
 
 import treadle
 from treadle._native import ObjectRef
-from treadle._output import authors, intents, permits, uploads
+from treadle._output import markers, permits, uploads
 from treadle._output.attempt import Staged
 from treadle._output.errands import Errands
 from treadle._output.files import Contents, StagedFile
-from treadle._output.folder import INTENT_SUFFIX, Folder, concurrently, hidden_path_in
-from treadle._output.intents import Intent
+from treadle._output.folder import Folder, concurrently, hidden_path_in
+from treadle._output.markers import Marker
+from treadle._output.marking import Marking
 from treadle._output.permits import Permits
 from treadle._output.shelf import Shelved, open_shelf, shelve
+from treadle._output.uploads import StagedUpload
 from treadle.exceptions import RayError, UnsupportedError
 
 # Each other write to a folder may take the sign of a look for a permit, and remove it.
 _LOOKS = 8
-_TIME_FOR_AN_UNDO_S = 20.0
 # A shelved batch is in this process's memory while it is committed.
 _SHELVED_BYTES_AT_ONCE = 128 << 20
 
@@ -70,26 +70,21 @@ class Staging:
         self._clean_ups = contextlib.ExitStack()
         self._shelf: IO[bytes] | None = None
         self._held_bytes = 0
-        self._sequels: list[Callable[[], None]] = []
-        self._earlier_intents: dict[Folder, list[Intent]] = {}
-        self._cut_short: dict[Folder, list[Intent]] = {}
-        # The files of those commits, by their output and their `total`, and then by their own folders.
-        self._left: dict[tuple[Folder, int], dict[str, list[str]]] = {}
+        self._markings: dict[Folder, Marking] = {}
 
     def __enter__(self) -> Staging:
         return self
 
-    def __exit__(self, error_type: object, *_error: object) -> None:
-        with self._clean_ups:
-            for folder, ended in self._cut_short.items() if error_type is None else ():
-                self._clean_ups.callback(self._withdraw, folder, [it.path for it in ended if not it.is_being_undone])
-            for revoke in self._revocations.values():
-                self._clean_ups.callback(_if_possible, revoke)
-        for sequel in self._sequels if error_type is None else ():
-            sequel()
+    def __exit__(self, *error: Any) -> None:
+        for revoke in self._revocations.values():
+            self._clean_ups.callback(_if_possible, revoke)
+        self._clean_ups.__exit__(*error)
 
-    def after_success(self, sequel: Callable[[], None]) -> None:
-        self._sequels.append(sequel)
+    def marking(self, folder: Folder) -> Marking:
+        """The write has a marker in each such folder, from its first commit until it has succeeded."""
+        if folder not in self._markings:
+            self._markings[folder] = self._clean_ups.enter_context(Marking(folder, functools.partial(self._at, folder)))
+        return self._markings[folder]
 
     @functools.cached_property
     def _errands(self) -> Errands:
@@ -117,8 +112,7 @@ class Staging:
         if (fs, path) not in self._folders:
             folder = self._open(fs, path)
             if uploads.has_uploads(fs) and not folder.uploads:
-                self._of_the_nodes.add(folder := folder._replace(uploads=hidden_path_in(path)))
-                self._open_uploads(folder)
+                folder = self._open_uploads(fs, path, is_of_the_nodes=True)
             elif folder.is_local and not self._is_seen_by_nodes(folder) and self._is_shared_among_nodes(folder):
                 self._of_the_nodes.add(folder)
             self._folders[fs, path] = folder
@@ -126,7 +120,9 @@ class Staging:
 
     def shut_out_others(self, folder: Folder, targets: Iterable[str]) -> None:
         """Keeps every earlier write, whose job may have ended, from committing these files after this one has."""
-        if folder.is_local and (unswept := set(map(posixpath.dirname, targets)) - self._swept):
+        if folder.lists_uploads_by_key:
+            self._at(folder, uploads.abort, folder.fs, self._at(folder, uploads.earlier_uploads_of, folder, [*targets]))
+        elif folder.is_local and (unswept := set(map(posixpath.dirname, targets)) - self._swept):
             self._at(folder, permits.revoke_all_in, unswept)
             self._swept |= unswept
         elif earlier := self._earlier_uploads.get(folder):
@@ -158,155 +154,82 @@ class Staging:
                 return batch
         return Batch(batch.files, shelve(self._shelf, batch.unpack(treadle.get(batch.contents))))
 
+    def declare(self, batches: Sequence[Batch]) -> None:
+        """Enters the files in their markers. A commit does this too, but it is cheaper for many batches at once."""
+        for folder, marking in self._markings.items():
+            if files := [file for batch in batches for file in batch.files if file.folder == folder]:
+                marking.declare(files)
+
     def start_commit(self, batch: Batch) -> Commit:
+        self.declare([batch])
         granted: Permits = {}
         revocations = contextlib.ExitStack()
         self._revocations[revocations] = revocations.close
         for folder in (folders := {file.folder for file in batch.files}):
-            self.shut_out_others(folder, targets := [file.target for file in batch.files if file.folder == folder])
+            own = [file for file in batch.files if file.folder == folder]
+            targets = [file.target for file in own]
+            # An upload that can be found only by its key shuts out the others itself, in its task.
+            self.shut_out_others(
+                folder, [it.target for it in own if not (folder.lists_uploads_by_key and isinstance(it, StagedUpload))]
+            )
             if folder.is_local:
                 granted |= (its_own := permits.for_targets(targets))
                 revocations.callback(self._at, folder, permits.revoke, list(its_own.values()))
                 self._at(folder, permits.grant, its_own)
+                for marker in self._markers_of(own):
+                    self._at(folder, markers.check, marker)
         task = self._errands.start(_commit, granted, *batch, anywhere=not any(folder.uploads for folder in folders))
 
         def finish() -> None:
             rest = batch._replace(files=[batch.files[position] for position in treadle.get(task)])
             self._revocations.pop(revocations)()
             if theirs := [file for file in rest.files if file.folder in self._of_the_nodes]:
-                self._errands.call_once(_commit_once, theirs, rest.contents, rest.unpack)
+                self._errands.call_once(_commit_once, self._markers_of(theirs), theirs, rest.contents, rest.unpack)
             if ours := [file for file in rest.files if file.folder not in self._of_the_nodes]:
-                _commit_once(ours, treadle.get(rest.contents), rest.unpack)
+                _commit_once(self._markers_of(ours), ours, treadle.get(rest.contents), rest.unpack)
 
         return Commit(task, finish)
 
-    def commit(self, batches: Iterable[Batch], after_each: Callable[[], object] = lambda: None) -> None:
+    def commit(self, batches: Sequence[Batch]) -> None:
         """Commits about one batch for each CPU at a time, and finishes them in their order."""
         running: deque[Callable[[], None]] = deque()
 
         def leave_running(most: float) -> None:
             while len(running) > most:
                 running.popleft()()
-                after_each()
 
+        self.declare(batches)
         cpus = treadle.cluster_resources().get("CPU", 0)
         with ThreadPoolExecutor() as threads:
             for batch in batches:
                 if isinstance(batch.contents, Shelved):
                     for file in batch.files:
                         self.shut_out_others(file.folder, [file.target])
-                    running.append(threads.submit(_commit_shelved, batch).result)
+                    running.append(threads.submit(_commit_shelved, self._markers_of(batch.files), batch).result)
                     leave_running(_SHELVED_BYTES_AT_ONCE / (sum(batch.contents.sizes) or 1))
                 else:
                     running.append(self.start_commit(batch).finish)
                 leave_running(max(cpus - 1, 0))
             leave_running(0)
 
-    @contextlib.contextmanager
-    def adding_once(self, files: Iterable[Staged], *, has_checkpoint: bool = False) -> Iterator[None]:
-        """Surrounds the commit of files that a rerun would add to a file system again, under other names.
-
-        If the commit raises, its files are removed, unless a checkpoint may say that they are there. Otherwise, and if
-        this process is killed, its intent stays for the rerun.
-        """
-        targets: dict[Folder, list[str]] = {}
-        for file in files:
-            if file.folder.is_local:
-                targets.setdefault(file.folder, []).append(file.target)
-        with contextlib.ExitStack() as folders:
-            for folder, paths in targets.items():
-                folders.enter_context(self._adding_once_to(folder, paths, has_checkpoint))
-            yield
-
-    @contextlib.contextmanager
-    def _adding_once_to(self, folder: Folder, targets: list[str], has_checkpoint: bool) -> Iterator[None]:
-        new, intent = self._at(folder, _missing, targets), hidden_path_in(folder.path) + INTENT_SUFFIX
-        total = 0 if has_checkpoint else len(targets)
-        if folder not in self._earlier_intents:
-            self._earlier_intents[folder] = self._at(folder, intents.found_in, folder.path)
-        self._take_over(folder, self._earlier_intents[folder], targets)
-        if self._earlier_intents[folder] and self._await_undos(folder, targets):
-            new = self._at(folder, _missing, targets)
-        is_declared = False
-        try:
-            with contextlib.suppress(OSError, RayError):
-                self._at(folder, intents.declare, Intent(intent, authors.this_process(), total), new)
-                is_declared = True
-            yield
-            if not has_checkpoint:  # Another commit of these names may have begun since. A checkpoint's are unique.
-                found = self._at(folder, intents.found_in, folder.path)
-                self._take_over(folder, [it for it in found if it.path != intent], targets)
-            _if_possible(lambda: self._remove_repeated(folder, targets, total))
-            self._at(folder, intents.finish, intent, new if is_declared else [])
-        except BaseException:
-            for revoke in self._revocations.values():  # A task that is still running must add no more.
-                _if_possible(revoke)
-            if not has_checkpoint:
-                _if_possible(lambda: self._at(folder, intents.begin_undo, intent))
-            _if_possible(lambda: self._at(folder, intents.give_up, intent))
-            if not has_checkpoint:
-                try:
-                    _if_possible(lambda: self._undo_unless_stopped(folder, new, intent, is_declared))
-                finally:
-                    _if_possible(lambda: self._at(folder, intents.end_undo, intent))
-            raise
-        self._withdraw(folder, [intent])
-
-    def _take_over(self, folder: Folder, others: list[Intent], targets: list[str]) -> None:
-        if others:
-            self._at(folder, intents.take_over, others, folder.path, targets)
-
-    def _await_undos(self, folder: Folder, targets: list[str]) -> bool:
-        """Returns whether it had to wait for a failed write that was removing files of these names."""
-        deadline, has_waited = time.monotonic() + _TIME_FOR_AN_UNDO_S, False
-        while not all(author.has_ended() for author in self._at(folder, intents.removers_of, folder.path, targets)):
-            if time.monotonic() > deadline:
-                raise OSError(
-                    f"A failed write to {folder.path} is still removing files that have the names of this write's. "
-                    "Let its process go on, or kill it, and write again. If it is gone already, delete the hidden "
-                    f"folder there whose name ends in {INTENT_SUFFIX}."
-                )
-            has_waited = True
-            time.sleep(0.2)
-        return has_waited
-
-    def _undo_unless_stopped(self, folder: Folder, paths: list[str], intent: str, is_declared: bool) -> None:
-        # This raises in a job that has been stopped, whose successor may have written the same names.
-        treadle.get(self._errands.start(int))
-        self._at(folder, _remove, self._at(folder, intents.choose_for_removal, intent, paths) if is_declared else paths)
-        self._withdraw(folder, [intent])
-
-    def _remove_repeated(self, folder: Folder, targets: list[str], total: int) -> None:
-        if folder not in self._cut_short:
-            found = self._at(folder, intents.found_in, folder.path)
-            has_ended = functools.cache(authors.Author.has_ended)  # Each answer may take a wait.
-            self._cut_short[folder] = [
-                it._replace(is_being_undone=it.is_being_undone and not has_ended(it.author))
-                for it in found
-                if it.is_given_up or has_ended(it.author)
-            ]
-        # A write of another number of files is no rerun, and may mean to add equal rows.
-        if ended := [intent for intent in self._cut_short[folder] if intent.total == total]:
-            left, parents = self._left.setdefault((folder, total), {}), set(map(posixpath.dirname, targets))
-            if unlisted := parents - left.keys():
-                left |= self._at(folder, intents.files_left, ended, folder.path, unlisted)
-            self._at(folder, intents.remove_repeated, [path for parent in parents for path in left[parent]], targets)
-
-    def _withdraw(self, folder: Folder, paths: list[str]) -> None:
-        if paths:
-            _if_possible(lambda: self._at(folder, permits.revoke, paths))
+    def _markers_of(self, files: Iterable[Staged]) -> list[Marker]:
+        markings = filter(None, map(self._markings.get, {file.folder for file in files}))
+        return [marking.marker for marking in markings if marking.marker]
 
     def _open(self, fs: Any, path: str) -> Folder:
         self._clean_ups.callback(fs.invalidate_cache)  # Other processes will have changed what this one has listed.
         if uploads.has_uploads(fs):
             with contextlib.suppress(OSError):
-                self._open_uploads(folder := Folder(fs, path, hidden_path_in(path)))
-                return folder
+                return self._open_uploads(fs, path, is_of_the_nodes=False)
         return Folder(fs, path)
 
-    def _open_uploads(self, folder: Folder) -> None:
+    def _open_uploads(self, fs: Any, path: str, *, is_of_the_nodes: bool) -> Folder:
+        begin = uploads.begin_write, Folder(fs, path, hidden_path_in(path))
+        folder, earlier = treadle.get(self._errands.start(*begin)) if is_of_the_nodes else begin[0](begin[1])
+        self._of_the_nodes.update([folder] if is_of_the_nodes else [])
         self._clean_ups.callback(_if_possible, functools.partial(self._at, folder, uploads.close, folder))
-        self._earlier_uploads[folder] = self._at(folder, uploads.begin_write, folder)
+        self._earlier_uploads[folder] = earlier
+        return folder
 
     def _is_seen_by_nodes(self, folder: Folder) -> bool:
         for _ in range(_LOOKS):
@@ -343,16 +266,6 @@ def _if_possible(clean_up: Callable[[], object]) -> None:
         clean_up()
 
 
-def _missing(paths: list[str]) -> list[str]:
-    return [path for path in paths if not os.path.lexists(path)]
-
-
-def _remove(paths: list[str]) -> None:
-    for path in paths:
-        with contextlib.suppress(OSError):
-            os.remove(path)
-
-
 def _exists(fs: Any, path: str) -> bool:
     try:
         return bool(fs.exists(path))
@@ -380,24 +293,31 @@ def _commit(granted: Permits, files: Sequence[Staged], stored: Any, unpack: Call
     return [position for position, is_committed in enumerate(committed) if not is_committed]
 
 
-def _commit_shelved(batch: Batch) -> None:
-    _commit_once(batch.files, batch.contents.take(), list)
+def _commit_shelved(own_markers: list[Marker], batch: Batch) -> None:
+    _commit_once(own_markers, batch.files, batch.contents.take(), list)
 
 
-def _commit_once(files: Sequence[Staged], stored: Any, unpack: Callable[[Any], Contents]) -> None:
+def _commit_once(
+    own_markers: list[Marker], rest: Sequence[Staged], stored: Any, unpack: Callable[[Any], Contents]
+) -> None:
     """A task may have left a file only for want of a permit, and that file must still appear whole."""
-    permits.grant(granted := permits.for_targets(file.target for file in files if file.folder.is_local))
-    try:
-        rest = [files[position] for position in _commit(granted, files, stored, unpack)]
-    finally:
-        permits.revoke(granted.values())
+    while rest:
+        refused = permits.grant(granted := permits.for_targets(file.target for file in rest if file.folder.is_local))
+        try:
+            for marker in own_markers:
+                markers.check(marker)
+            rest = [rest[position] for position in _commit(granted, rest, stored, unpack)]
+            if all(os.path.lexists(permit) for permit in granted.values() if permit not in refused):
+                break  # Otherwise another write has revoked a permit, and may have stopped this one.
+        finally:
+            permits.revoke(granted.values())
     contents, by_target = unpack(stored), dict[str, list[Staged]]()
     for file in rest:
         by_target.setdefault(file.target, []).append(file)
 
     def commit_in_order(changes: list[Staged]) -> None:
         for file in changes:
-            assert not isinstance(file, uploads.StagedUpload), "a task completes an upload, or raises"
+            assert not isinstance(file, StagedUpload), "a task completes an upload, or raises"
             file.folder.fs.invalidate_cache()
             file.commit_once(contents)
 

@@ -3,6 +3,10 @@
 S3 has no rename, and an upload can be completed only once. Before an attempt begins any, it notes their names. So a
 loser's can be aborted wherever it was stopped, and the uploads of other files are left alone. Readers would list a note
 that was an object, so each is the key of an upload that is never completed. So is the sign that a write is open.
+
+No way to list uploads works everywhere. AWS's directory buckets take only a folder as the prefix, and MinIO only a
+whole key. So a write learns which of the two shows its own sign, and then uses only that. Where it is the key, notes
+could not be found, so none is made. Each commit then aborts the other uploads of its own key.
 """
 
 from __future__ import annotations
@@ -45,6 +49,10 @@ class StagedUpload(NamedTuple):
     parts: list[dict[str, Any]]
 
     def commit(self, _contents: object, _granted: object) -> bool:
+        if self.folder.lists_uploads_by_key:
+            begun = _uploads_of(self.folder.fs, self.target)
+            if self.id in begun:  # A late repeat must leave a later write's alone.
+                abort(self.folder.fs, {self.target: [it for it in begun if it != self.id]})
         try:
             self.call("complete_multipart_upload", MultipartUpload={"Parts": self.parts})
         except OSError:
@@ -58,14 +66,32 @@ class StagedUpload(NamedTuple):
         return _call(self.folder.fs, method, self.target, UploadId=self.id, **arguments)
 
 
-def begin_write(folder: Folder) -> ByTarget:
-    """Lets attempts stage uploads, and returns those that other writes have begun so far."""
-    _call(folder.fs, "create_multipart_upload", _sign_of(folder))
-    return _unfinished(folder.fs, posixpath.join(folder.path, ""))
+def begin_write(folder: Folder) -> tuple[Folder, ByTarget]:
+    """Lets attempts stage uploads. Returns the folder to give them, and what others are known to have begun so far."""
+    fs, sign = folder.fs, _sign_of(folder)
+    sign_id = _call(fs, "create_multipart_upload", sign)["UploadId"]
+    try:
+        if fs._strip_protocol(sign) in (earlier := unfinished(fs, posixpath.join(folder.path, ""))):
+            return folder, earlier
+        if not _uploads_of(fs, sign):
+            raise UnsupportedError(
+                f"The server of {folder.path} lists incomplete uploads neither by folder nor by key, so an ended job "
+                "could not be kept from writing there. Write to a folder, and copy that to the bucket."
+            )
+    except BaseException:
+        with contextlib.suppress(OSError):
+            abort(fs, {sign: [sign_id]})
+        raise
+    return folder._replace(lists_uploads_by_key=True), {}
 
 
 def is_open(folder: Folder) -> bool:
-    return bool(_unfinished(folder.fs, _sign_of(folder)))
+    return bool(_signs_of(folder))
+
+
+def earlier_uploads_of(folder: Folder, targets: Sequence[str]) -> ByTarget:
+    """This is for a server that lists them only by key."""
+    return dict(zip(targets, concurrently(lambda target: _uploads_of(folder.fs, target), targets), strict=True))
 
 
 def stage(folder: Folder, files: Sequence[tuple[str, Content]]) -> list[StagedUpload]:
@@ -97,7 +123,8 @@ def stage(folder: Folder, files: Sequence[tuple[str, Content]]) -> list[StagedUp
         return {"PartNumber": part.number} | {name: reply[name] for name in ("ETag", checksum) if name in reply}
 
     try:
-        concurrently(note, range(0, len(targets), _NAMES_IN_A_NOTE))
+        if not folder.lists_uploads_by_key:
+            concurrently(note, range(0, len(targets), _NAMES_IN_A_NOTE))
         uploads = concurrently(begin, targets)
         if not is_open(folder):  # If the write is still open now, whoever closes it will find these uploads.
             raise UnsupportedError(
@@ -117,11 +144,13 @@ def stage(folder: Folder, files: Sequence[tuple[str, Content]]) -> list[StagedUp
 def close(folder: Folder) -> None:
     """Makes every attempt fail that has yet to finish staging, and aborts what has not been committed."""
     fs = folder.fs
-    abort(fs, _unfinished(fs, _sign_of(folder)))
-    unfinished, prefix = _unfinished(fs, posixpath.join(folder.path, "")), f"{fs._strip_protocol(folder.uploads)}/"
-    notes = {key: ids for key, ids in unfinished.items() if key.startswith(prefix)}
+    abort(fs, _signs_of(folder))
+    if folder.lists_uploads_by_key:
+        return  # Such a server drops old uploads by itself.
+    begun, prefix = unfinished(fs, posixpath.join(folder.path, "")), f"{fs._strip_protocol(folder.uploads)}/"
+    notes = {key: ids for key, ids in begun.items() if key.startswith(prefix)}
     ours = {name for note in notes for name in note.removeprefix(prefix).split("/")}
-    abort(fs, {key: ids for key, ids in unfinished.items() if _name_of(fs, key) in ours} | notes)
+    abort(fs, {key: ids for key, ids in begun.items() if _name_of(fs, key) in ours} | notes)
 
 
 def abort(fs: Any, uploads: ByTarget) -> None:
@@ -133,7 +162,16 @@ def abort(fs: Any, uploads: ByTarget) -> None:
 
 
 def _sign_of(folder: Folder) -> str:
-    return f"{folder.uploads}/open"
+    return f"{folder.uploads}/open/sign"
+
+
+def _signs_of(folder: Folder) -> ByTarget:
+    sign = _sign_of(folder)
+    return unfinished(folder.fs, sign if folder.lists_uploads_by_key else f"{posixpath.dirname(sign)}/")
+
+
+def _uploads_of(fs: Any, target: str) -> list[str]:
+    return unfinished(fs, target).get(fs._strip_protocol(target), [])
 
 
 def _name_of(fs: Any, target: str) -> str:
@@ -159,7 +197,7 @@ def _parts_of(upload: StagedUpload, content: Content) -> list[_Part]:
     return [_Part(upload, content, start // size + 1, size) for start in range(0, max(total, 1), size)]
 
 
-def _unfinished(fs: Any, start: str) -> ByTarget:
+def unfinished(fs: Any, start: str) -> ByTarget:
     """Returns the uploads whose targets start so, whoever began them."""
     bucket, prefix, _ = fs.split_path(start)
     found: ByTarget = {}
@@ -170,7 +208,7 @@ def _unfinished(fs: Any, start: str) -> ByTarget:
             found.setdefault(f"{bucket}/{upload['Key']}", []).append(upload["UploadId"])
         if not page.get("IsTruncated"):
             return found
-        after = {"KeyMarker": page["NextKeyMarker"], "UploadIdMarker": page["NextUploadIdMarker"]}
+        after = {name: page[f"Next{name}"] for name in ("KeyMarker", "UploadIdMarker") if page.get(f"Next{name}")}
 
 
 def _call(fs: Any, method: str, target: str, **arguments: Any) -> Any:

@@ -1,4 +1,4 @@
-"""Values that stand for a folder, and would take a reader's missing folder for an empty one.
+"""Values that stand for a folder, and would take whatever a reader has at that path for it.
 
 Zarr reads a missing chunk as fill values. partd, through which Dask shuffles, reads a missing file as no rows.
 """
@@ -9,12 +9,12 @@ import copy
 import functools
 import os
 import weakref
-from collections.abc import Iterable
 from pathlib import Path
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple
 
 from treadle import _native
 from treadle._serialization.imports import import_module
+from treadle._serialization.sites import Site, site_in_memory, site_of
 from treadle.exceptions import UnsupportedError
 
 # The folders of the arrays that this process has had written. A copy that was sent with the job's files is out of date.
@@ -23,97 +23,72 @@ changed_arrays: set[str] = set()
 _appended: weakref.WeakKeyDictionary[_native.Task, set[str]] = weakref.WeakKeyDictionary()
 
 
-class _Chunk(NamedTuple):
-    """A file that has been written. A copy of the array that has an older one was made before that write."""
+class _Sent(NamedTuple):
+    """Where a Zarr store was for its sender."""
 
-    name: str
-    modified: int
-
-    def is_outdated_in(self, folder: str) -> bool:
-        modified = _time_of(os.path.join(folder, self.name))
-        return modified is not None and modified < self.modified
-
-
-# One such file of each array, by the array's folder.
-_written_chunks: dict[str, _Chunk] = {}
+    site: Site
+    host: str
+    """A node of this machine may be asked what the store holds."""
+    folder: str
+    relative: str | None
+    """Its path from the current folder, if it was opened so."""
+    is_shipped: bool
+    """Whether that path leads each task to the job's copy of the store."""
 
 
-def note_written(folder: str, names: Iterable[str]) -> None:
-    for name in names:
-        if (modified := _time_of(os.path.join(folder, name))) is not None:
-            _written_chunks[os.path.realpath(folder)] = _Chunk(name, modified)
-            return
-
-
-def _time_of(path: str) -> int | None:
-    try:
-        with open(path, "rb") as file:  # NFS may answer a plain `stat` from its cache.
-            return os.fstat(file.fileno()).st_mtime_ns // 10**9  # Some mounts keep only whole seconds.
-    except OSError:
+def _reduce_store(store: Any) -> Any:
+    if (path := _path_of(store)) is None or (site := _site_of(store)) is None:
         return None
+    folder, is_in_memory = os.path.realpath(path), _is_in_memory(store)
+    is_worker = _native.is_connected() and _native.identity()["is_worker"]
+    # A task's result must have the same bytes on every machine that shares the folder.
+    has_host = _native.is_connected() and not is_in_memory and not (site.is_remote and is_worker)
+    host = import_module("treadle.util").get_node_ip_address() if has_host else ""
+    is_changed = any(Path(it).is_relative_to(folder) for it in changed_arrays)
+    relative = None if is_in_memory or os.path.isabs(path) or is_changed else path
+    is_shipped = (
+        relative is not None and not is_worker and _has_working_dir() and Path(folder).is_relative_to(Path.cwd())
+    )
+    state = vars(store if is_in_memory else _moved(store, str(Path(path).absolute())))
+    return _restore_store, (type(store), state, _Sent(site, host, folder, relative, is_shipped))
 
 
-def _folder_of(place: Any) -> str:
-    return os.path.realpath(Path(getattr(place.store, "root", None) or place.store.path, place.path))
+def _restore_store(kind: Any, state: dict[str, Any], sent: _Sent) -> Any:
+    store = object.__new__(kind)
+    vars(store).update(state)
+    if sent.site.is_at(site := _site_of(store)):
+        return store
+    if sent.relative is not None and os.path.isdir(sent.relative):
+        if sent.is_shipped:
+            return _moved(store, sent.relative)
+        store = store if site else _moved(store, sent.relative)
+    recipe = _restore_store, (kind, state, sent)
+    return import_module("treadle._serialization.zarr_copies").CheckedCopy(store, *sent[:3], recipe)
 
 
-def _reduce_array(array: Any) -> Any:
-    if type(array).__name__ != "AsyncArray" or not _is_array_here(array.store_path):
-        return None
-    places = [place := array.store_path]
-    if isinstance(root := getattr(place.store, "root", None), Path) and not root.is_absolute():
-        (store := copy.copy(place.store)).root = root.absolute()
-        is_changed = os.path.realpath(root / place.path) in changed_arrays
-        places = [type(place)(store, place.path), *([] if is_changed else places)]
-    chunk = _written_chunks.get(_folder_of(place)) if _written_chunks else None
-    if chunk and chunk.is_outdated_in(_folder_of(place)):
-        chunk = None  # The array has been replaced here too.
-    return _restore_array, (type(array), vars(array), places, chunk)
+def _path_of(store: Any) -> str | None:
+    """Returns nothing for a store that is neither in this machine's files nor in this process's `memory://`."""
+    if type(store).__name__ == "LocalStore":
+        return str(store.root)
+    fs = getattr(getattr(store, "fs", None), "sync_fs", None)
+    return str(store.path) if type(fs).__name__ in ("LocalFileSystem", "MemoryFileSystem") else None
 
 
-def _restore_array(kind: Any, state: dict[str, Any], places: list[Any], chunk: _Chunk | None) -> Any:
-    array = object.__new__(kind)
-    vars(array).update(state, store_path=_restore_place(next(filter(_is_array_here, places), places[0]), chunk))
-    return array
+def _is_in_memory(store: Any) -> bool:
+    return hasattr(store, "fs") and type(store.fs.sync_fs).__name__ == "MemoryFileSystem"
 
 
-def _is_array_here(place: Any) -> bool:
-    """Whether the place is in this machine's files or this process's memory, and has an array."""
-    fs = getattr(getattr(place.store, "fs", None), "sync_fs", None)
-    if type(place.store) is import_module("zarr.storage").LocalStore:
-        exists, root = os.path.exists, place.store.root
-    elif fs is not None and type(fs).__name__ in ("LocalFileSystem", "MemoryFileSystem"):
-        exists, root = fs.exists, place.store.path
-    else:
-        return False
-    return any(exists(os.path.join(root, place.path, name)) for name in ("zarr.json", ".zarray"))
+def _site_of(store: Any) -> Site | None:
+    return site_in_memory(store.path) if _is_in_memory(store) else site_of(_path_of(store) or "")
 
 
-class _Unseen:
-    """Stands for an array's place. The array can be described and passed on, but none of its chunks can be named."""
-
-    def __init__(self, place: Any, chunk: _Chunk | None) -> None:
-        self._place, self._chunk = place, chunk
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._place, name)
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _restore_place, (self._place, self._chunk)
-
-    def __truediv__(self, _name: str) -> NoReturn:
-        raise UnsupportedError(
-            f"This process does not see the Zarr array at {self._place}, as the one that sent it does. Keep the array "
-            "on a file system that all the nodes share, or in an object store."
-        )
+def _moved(store: Any, path: str) -> Any:
+    vars(store := copy.copy(store)).update({"root": Path(path)} if hasattr(store, "root") else {"path": path})
+    return store
 
 
-def _restore_place(place: Any, chunk: _Chunk | None) -> Any:
-    if not _is_array_here(place) or (chunk and chunk.is_outdated_in(_folder_of(place))):
-        return _Unseen(place, chunk)
-    if chunk:
-        _written_chunks[_folder_of(place)] = chunk  # This process may pass the array on.
-    return place
+def _has_working_dir() -> bool:
+    return _native.is_connected() and "working_dir" in import_module("treadle").get_runtime_context().runtime_env
 
 
 def _reduce_shuffle(files: Any) -> Any:
@@ -151,4 +126,4 @@ def _append_once(files: Any, *arguments: Any, **options: Any) -> None:
     type(files).append(files, *arguments, **options)
 
 
-REDUCERS = {"partd.file": _reduce_shuffle, "zarr.core.array": _reduce_array}
+REDUCERS = {"partd.file": _reduce_shuffle, "zarr.storage._local": _reduce_store, "zarr.storage._fsspec": _reduce_store}

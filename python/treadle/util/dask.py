@@ -17,7 +17,6 @@ from dask.utils import is_dataframe_like, is_series_like
 import treadle
 from treadle._dask.annotations import marked_in, refuse_demands, retries_of
 from treadle._dask.callbacks import reporting
-from treadle._dask.copies import Copies
 from treadle._dask.nodes import Key, Persisted
 from treadle._dask.plan import plan
 from treadle._dask.run import run
@@ -80,7 +79,7 @@ get.persist = _persist  # type: ignore[attr-defined]  # This is where Dask looks
 
 def _compute(graph: Any, keys: Any, options: dict[str, object]) -> dict[Key, ObjectRef[Any]]:
     refuse_demands(graph, options)
-    outputs, copies = dict.fromkeys(flatten([keys])), Copies()
+    outputs = dict.fromkeys(flatten([keys]))
     with contextlib.ExitStack() as callbacks, Staging() as staging:
         with _without_collections():
             with _building_graph():
@@ -89,13 +88,11 @@ def _compute(graph: Any, keys: Any, options: dict[str, object]) -> dict[Key, Obj
             _refuse_shuffles_on_disk(nodes)
             if progress := callbacks.enter_context(reporting(nodes)):
                 nodes = convert_legacy_graph(nodes)
-            nodes = make_safe(nodes, staging, copies)
+            nodes = make_safe(nodes, staging)
             if progress:
                 progress.add_nodes(nodes)
             steps = plan(nodes, outputs, retries_of(nodes, graph, options), marked_in(nodes, graph))
-        refs = run(steps, outputs, staging, progress)
-        copies.refuse_changed()
-    return refs
+        return run(steps, outputs, staging, progress)
 
 
 @contextlib.contextmanager
@@ -158,8 +155,9 @@ try:
 except ImportError:
     pass  # Without pandas and pyarrow there are still arrays, bags and delayed calls.
 else:
-    from treadle._dask import shuffle
+    from treadle._dask import overwrites, shuffle
 
+    overwrites.install(_wants_our_shuffle)
     shuffle.install(_wants_our_shuffle)
 
 ray_dask_get, enable_dask_on_ray, disable_dask_on_ray = get, enable_dask_on_treadle, disable_dask_on_treadle

@@ -1,6 +1,6 @@
 """One delayed call gives both the data and an object, which another call wraps in a target of the user's own class.
 
-`da.store` must fill the target, or raise. It used to fill a copy. `--control` picks the target by its index.
+`da.store` must fill the target, or raise. It used to fill a copy. `--control` passes the target itself.
 """
 
 import sys
@@ -31,7 +31,7 @@ class Wrapper:
 
 total = Total()
 both = dask.delayed(lambda: (np.ones(4), total))()
-target = both[1] if "--control" in sys.argv else dask.delayed(Wrapper)(both)
+target = total if "--control" in sys.argv else dask.delayed(Wrapper)(both)
 with treadle.init(num_cpus=2, object_store_memory=128 << 20), enable_dask_on_treadle():
     try:
         da.store(da.from_delayed(both[0], (4,), float), target)

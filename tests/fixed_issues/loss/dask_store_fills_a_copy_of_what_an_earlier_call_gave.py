@@ -4,8 +4,7 @@
 The store succeeds, and the program's `dict` is empty. With `--database` the call picks a handle that connects at its first use: the
 program commits, and the table has no rows. With `--buffer` it picks a `bytearray`, which stays zero.
 
-docs/dataframes.md: "The target may be an array in your memory".
-`--control` picks and creates in one call.
+It must be filled or refused. `--control` passes the target itself.
 """
 
 import sqlite3
@@ -41,7 +40,7 @@ class Table:
 def store(output, create):
     pick = {"sales": output}.get
     if "--control" in sys.argv:
-        target = dask.delayed(lambda name: create(pick(name)))("sales")
+        target = create(pick("sales"))
     else:
         target = dask.delayed(create)(dask.delayed(pick)("sales"))
     da.store(da.arange(1, 5, chunks=2), target)

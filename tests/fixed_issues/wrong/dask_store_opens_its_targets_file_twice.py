@@ -3,7 +3,7 @@
 With no fault, the file gets two headers. With `--exclusive` the mode is "x", and the store raises `FileExistsError`.
 The same happens with `h5py.File(path, "x")`, and a call that adds a group for each run adds an empty one too.
 
-The output must equal a direct write's. `--control` opens the file in the target's own call.
+The file must be opened once, and be filled unless the store is refused. `--control` passes the target itself.
 """
 
 import sys
@@ -14,6 +14,7 @@ import dask
 import dask.array as da
 
 import treadle
+from treadle.exceptions import SerializationError, UnsupportedError
 from treadle.util.dask import enable_dask_on_treadle
 
 
@@ -35,11 +36,16 @@ with tempfile.TemporaryDirectory() as top, treadle.init(num_cpus=2, object_store
     enable_dask_on_treadle()
     path, mode = Path(top, "rows"), "x" if "--exclusive" in sys.argv else "a"
     if "--control" in sys.argv:
-        target = dask.delayed(lambda: Rows(begin(path, mode)))()
+        target = Rows(begin(path, mode))
     else:
         target = dask.delayed(Rows)(dask.delayed(begin)(path, mode))
     try:
         da.store(da.arange(2), target)
+        found = path.read_text()
+    except (SerializationError, UnsupportedError):
+        assert path.read_text() in ("", "header\n")
+        path.unlink()
+        da.store(da.arange(2), Rows(begin(path, mode)))
         found = path.read_text()
     except FileExistsError as error:
         found = error

@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 import os
 import posixpath
 import uuid
@@ -27,15 +28,17 @@ from treadle._as_ray.daft.readers import changed_files, escaped, local_outputs
 from treadle._as_ray.daft.spools import Checkpoint, Spool
 from treadle._as_ray.daft.workers import Handover, Writing, writing
 from treadle._output.attempt import Staged
-from treadle._output.folder import Folder, absolute, concurrently
+from treadle._output.folder import Folder, absolute, arrow_folder, concurrently
+from treadle._output.markers import Entry
+from treadle._output.marking import Marking
 from treadle._output.staging import Batch, Staging
 
 # The saved partitions of each write that is under way. Daft may pickle a source, which would keep its refs for good.
 _inputs: dict[str, list[Any]] = {}
 # The checkpoints that this process has described, by their paths.
 _checkpoints: dict[str, Checkpoint] = {}
-# What is to be sealed once the data sink that this thread is writing has been finalized.
-_after_finalizing: ContextVar[list[Callable[[], None]] | None] = ContextVar("after_finalizing", default=None)
+# This is closed once the data sink that this thread is writing has been finalized.
+_until_finalized: ContextVar[contextlib.ExitStack | None] = ContextVar("until_finalized", default=None)
 
 
 def _adapt_checkpoints(module: Any) -> None:
@@ -53,14 +56,9 @@ def _adapt_frames(module: Any) -> None:
 
     @functools.wraps(write_sink)
     def write_and_seal(frame: Any, sink: Any) -> Any:
-        token = _after_finalizing.set(postponed := list[Callable[[], None]]())
-        try:
-            result = write_sink(frame, sink)
-        finally:
-            _after_finalizing.reset(token)
-        for seal in postponed:
-            seal()
-        return result
+        with contextlib.ExitStack() as stack:
+            stack.callback(_until_finalized.reset, _until_finalized.set(stack))
+            return write_sink(frame, sink)
 
     module.DataFrame.write_sink = write_and_seal
 
@@ -94,7 +92,7 @@ def _adapt_runner(module: Any) -> None:
                 return _write_on_workers(runner, functools.partial(add_write, query), options, staging, folder)
         # Another sink may keep nothing until it is finalized.
         is_sql = any(type(it).__module__ == "daft.io._sql" for it in arguments)
-        return _write_here(runner, query, add_write, keeps_each_part=is_sql or _is_append(options))
+        return _write_here(runner, query, add_write, options, keeps_each_part=is_sql or _is_append(options))
 
     module.RayRunner.run = run
 
@@ -135,16 +133,27 @@ def _write_on_workers(
         local_outputs.add(os.path.realpath(folder.path))
     plan = plan_write(root_dir=spool.path, write_mode=WriteMode.Append, write_success_file=False)
     committed: list[str] = []
+    mode, marking = options["write_mode"], staging.marking(folder)
+    if mode == WriteMode.Append:
+        marking.will_add()  # Its names are new, so this is known before the query has run.
 
     def commit(tasks: list[Handover]) -> None:
-        files = _files_of(tasks)
-        committed.extend(paths := [file.target for file in files])
+        committed.extend(paths := [file.target for file in _files_of(tasks)])
         _note_changes(folder, paths)
-        if spool.checkpoints and any(treadle.get(task.seals) for task in tasks):
-            _commit_and_seal(staging, spool, tasks)
-        else:
-            with staging.adding_once(files):
-                staging.commit(map(_batch_of, tasks))
+        if mode == WriteMode.Overwrite:
+            marking.overwrite()
+        elif mode == WriteMode.OverwritePartitions:
+            partitions = tuple({f"{posixpath.dirname(path)}/" for path in committed})
+            marking.will_add(lambda path: path.startswith(partitions), is_lasting=bool(spool.checkpoints))
+            marking.enter(Entry("overwrite"))
+        elif paths:
+            marking.will_add()
+        staging.commit(list(map(_batch_of, tasks)))
+        if spool.checkpoints and any(seals := treadle.get([task.seals for task in tasks])):
+            marking.enter(Entry("seal"))
+            concurrently(spool.copy_to_checkpoints, seals)
+            if mode == WriteMode.Append:
+                marking.finish()
 
     def commit_checkpointed() -> None:
         """A checkpoint is there to keep the work of the tasks that have finished, if their keys are known."""
@@ -169,13 +178,15 @@ def _write_on_workers(
     targets = listed.value._get_merged_micropartition(plan.schema()).get_column(0).to_pylist()
     uncommitted = [file.target for file in _files_of(handovers)]
     assert sorted(committed + uncommitted) == sorted(targets), "Daft lists the files of the tasks that count"
-    if options["write_mode"] == WriteMode.Overwrite:
+    if mode == WriteMode.Overwrite:
         staging.shut_out_all_others(folder)
     commit(handovers)
-    if options["write_mode"] == WriteMode.Overwrite:
-        _remove_old_files(folder, {folder.path}, set(targets), options["io_config"])
-    elif options["write_mode"] == WriteMode.OverwritePartitions:
-        _remove_old_files(folder, set(map(posixpath.dirname, targets)), set(targets), options["io_config"])
+    if mode != WriteMode.Append:
+        overwritten = {folder.path} if mode == WriteMode.Overwrite else set(map(posixpath.dirname, targets))
+        old = _files_in(folder, overwritten, options["io_config"]) - set(targets)
+        marking.check()  # A write that has taken this one's place had added nothing when those were listed.
+        _note_changes(folder, old)
+        concurrently(folder.fs.rm_file, list(old))
     if options.get("write_success_file"):
         folder.fs.pipe_file(f"{folder.path}/_SUCCESS", b"")
     return listed, metadata
@@ -202,39 +213,15 @@ def _batch_of(task: Handover) -> Batch:
     return Batch(treadle.get(task.files), task.contents)
 
 
-def _commit_and_seal(staging: Staging, spool: Spool, tasks: list[Handover]) -> None:
-    """Commits each task's files, and then its seals. Those whose rows may be in any task's files come last."""
-    tasks = sorted(tasks, key=lambda task: task.seals_early)
-    batches, unsealed = list(map(_batch_of, tasks)), list[contextlib.ExitStack]()
-    with contextlib.ExitStack() as whole:
-        intents = [whole.enter_context(contextlib.ExitStack()) for _ in tasks]
-        for intent, batch in zip(intents, batches, strict=True):
-            intent.enter_context(staging.adding_once(batch.files, has_checkpoint=True))
-        in_order = zip(tasks, intents, strict=True)
-
-        def seal_next() -> None:
-            task, intent = next(in_order)
-            unsealed.append(intent)
-            seals = treadle.get(task.seals)
-            # A rerun skips sealed rows, so it must not take their file for a repeat of one that happens to be equal.
-            while seals and unsealed:
-                unsealed.pop().close()
-            spool.copy_to_checkpoints(seals)
-
-        staging.commit(batches, after_each=seal_next)
-
-
-def _remove_old_files(folder: Folder, overwritten: set[str], new: set[str], io_config: Any) -> None:
-    """Daft lists the files, since it spares some, such as `_SUCCESS`."""
+def _files_in(folder: Folder, overwritten: set[str], io_config: Any) -> set[str]:
+    """Daft lists the files, since it spares some, such as `_SUCCESS` and markers."""
     from daft.daft import io_glob
 
     def files_in(path: str) -> list[str]:
         pattern = folder.fs.unstrip_protocol(escaped(path)) + "/**"
         return [file["path"].partition("://")[2] for file in io_glob(pattern, io_config=io_config)]
 
-    old = {path for paths in concurrently(files_in, list(overwritten)) for path in paths} - new
-    _note_changes(folder, old)
-    concurrently(folder.fs.rm_file, list(old))
+    return {path for paths in concurrently(files_in, list(overwritten)) for path in paths}
 
 
 def _is_append(options: dict[str, Any]) -> bool:
@@ -243,7 +230,9 @@ def _is_append(options: dict[str, Any]) -> bool:
     return bool(options.get("write_mode") == WriteMode.Append and not options.get("write_success_file"))
 
 
-def _write_here(runner: Any, query: Any, add_write: Callable[[Any], Any], *, keeps_each_part: bool) -> Any:
+def _write_here(
+    runner: Any, query: Any, add_write: Callable[[Any], Any], options: dict[str, Any], *, keeps_each_part: bool
+) -> Any:
     """Under a checkpoint, each task's rows are written and sealed by themselves if the output allows that."""
     from daft.runners.partitioning import LocalPartitionSet
 
@@ -254,22 +243,51 @@ def _write_here(runner: Any, query: Any, add_write: Callable[[Any], Any], *, kee
     for partition in partitions if unsealed and keeps_each_part else ():
         parts.setdefault(partition.partition().task_id(), []).append(partition)
     results = LocalPartitionSet()
-    for call, part in (parts or {b"": partitions}).items():
-        written, metadata = _stream_to_output(part, query.schema(), add_write)
-        for result in written.value.values():
-            results.set_partition(results.num_partitions(), result)
-        if call in unsealed:
-            spool.copy_to_checkpoints(treadle.get(unsealed.pop(call)))
+    with contextlib.ExitStack() as own:
+        (_until_finalized.get() or own).enter_context(_marking_and_sealing(spool, unsealed, options))
+        for call, part in (parts or {b"": partitions}).items():
+            written, metadata = _stream_to_output(part, query.schema(), add_write)
+            for result in written.value.values():
+                results.set_partition(results.num_partitions(), result)
+            if call in unsealed:
+                spool.copy_to_checkpoints(treadle.get(unsealed.pop(call)))
+    return runner.put_partition_set_into_cache(results), metadata
 
-    def seal_the_rest() -> None:
+
+@contextlib.contextmanager
+def _marking_and_sealing(spool: Spool, unsealed: dict[bytes, Any], options: dict[str, Any]) -> Iterator[None]:
+    """Surrounds a write by Daft's local engine. A data sink has no folder, so its marker is in the checkpoint's."""
+    from daft.daft import WriteMode
+
+    used = {number for seals in treadle.get([*unsealed.values()]) for number, _ in seals}
+    with contextlib.ExitStack() as stack:
+        places = [spool.checkpoints[number] for number in used]
+        of_checkpoints = [stack.enter_context(Marking(it)) for it in itertools.starmap(_folder_at, places) if it]
+        for marking in of_checkpoints:
+            marking.will_add(is_lasting=True)
+        if "root_dir" in options and (output := _folder_at(str(options["root_dir"]), options["io_config"])):
+            marking = stack.enter_context(Marking(output))
+            marking.overwrite() if options["write_mode"] == WriteMode.Overwrite else marking.will_add()
+            marking.enter(Entry("lasting"), Entry("direct"), *[Entry("seal")] * bool(used))
+        for marking in of_checkpoints:
+            marking.enter(Entry("seal"))
+        yield
         for seals in unsealed.values():
             spool.copy_to_checkpoints(treadle.get(seals))
 
-    if (postponed := _after_finalizing.get()) is None:
-        seal_the_rest()
-    else:
-        postponed.append(seal_the_rest)
-    return runner.put_partition_set_into_cache(results), metadata
+
+def _folder_at(path: str, io_config: Any) -> Folder | None:
+    """Returns nothing in a store that only Daft's engine can reach, since that cannot delete a marker."""
+    from daft.filesystem import _resolve_paths_and_filesystem
+
+    protocol, _, rest = path.rpartition("://")
+    if protocol.lower() in ("", "file"):
+        return Folder(fsspec.filesystem("file"), absolute(os.path.expanduser(rest)))
+    try:
+        (resolved,), fs = _resolve_paths_and_filesystem(f"{protocol.lower()}://{rest}", io_config)
+    except NotImplementedError:
+        return None
+    return arrow_folder(fs, resolved)
 
 
 def _stream_to_output(partitions: list[Any], schema: Any, add_write: Callable[[Any], Any]) -> Any:

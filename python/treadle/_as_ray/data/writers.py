@@ -6,8 +6,8 @@ repeat does no harm there. In a folder, an attempt that wakes late would cut sho
 If a task writes several files, their names depend on the rows. So such a write, unless it is staged, is a task of its
 own, whose every attempt is given the same saved blocks.
 
-A commit that is killed may leave a file in its permit. Data's readers skip a hidden folder only at the top of what they
-read, so they are taught to skip these at any depth.
+Data's readers skip a hidden name only at the top of what they read, so they are taught to skip markers and permits at
+any depth.
 """
 
 from __future__ import annotations
@@ -16,18 +16,25 @@ import contextlib
 import copy
 import dataclasses
 import os
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable
+from contextvars import ContextVar
 from functools import partial
 from types import SimpleNamespace
 from typing import Any
+from unittest import mock
 
 from fsspec.implementations.local import LocalFileSystem
 
 import treadle
 from treadle._output.attempt import Attempt, Staged
 from treadle._output.errands import Errands, call_under, current_umask
-from treadle._output.folder import Folder, absolute, is_hidden
+from treadle._output.folder import Folder, absolute, arrow_folder, is_hidden
+from treadle._output.markers import Entry
+from treadle._output.marking import Marking
 from treadle._output.staging import Batch, Staging
+
+# That of the write which this thread has left to Data.
+_marking: ContextVar[Marking] = ContextVar("marking")
 
 
 class _Files(SimpleNamespace):
@@ -61,7 +68,7 @@ def _contents_of(block: Any) -> Any:
     return block["write_return"][0].contents
 
 
-def _commit(staging: Staging, blocks: Iterable[Any]) -> tuple[int, int, list[None]]:
+def _commit(staging: Staging, marking: Marking, blocks: Iterable[Any]) -> tuple[int, int, list[None]]:
     """Returns the fields of Data's `WriteResult`."""
     errands, waiting = Errands(), list[Batch]()
     all_rows = all_bytes = tasks = 0
@@ -69,22 +76,47 @@ def _commit(staging: Staging, blocks: Iterable[Any]) -> tuple[int, int, list[Non
         rows, size, files, staged_bytes = treadle.get(errands.start(_summary_of, block))
         all_rows, all_bytes, tasks = all_rows + rows, all_bytes + size, tasks + 1
         waiting.append(staging.hold(Batch(files, block, _contents_of), staged_bytes))
-    with staging.adding_once(file for batch in waiting for file in batch.files):
-        staging.commit(waiting)
+    marking.will_add({file.target for batch in waiting for file in batch.files}.__contains__)
+    staging.commit(waiting)
     return all_rows, all_bytes, [None] * tasks
 
 
-def _can_be_staged(dataset: Any, sink: Any) -> bool:
+def _folder_of(sink: Any) -> Folder:
     from pyarrow import fs
-    from ray.data.datasource.file_datasink import _FileDatasink
 
+    if isinstance(sink.filesystem.unwrap(), fs.LocalFileSystem):
+        return Folder(LocalFileSystem(), absolute(sink.path))
+    return arrow_folder(sink.filesystem.unwrap(), sink.path)
+
+
+def _can_be_staged(dataset: Any, sink: Any, folder: Folder) -> bool:
     return (
-        isinstance(sink, _FileDatasink)
-        and type(sink).__module__.startswith("ray.data.")  # A program's own sink may use its path in any way.
-        and isinstance(sink.filesystem.unwrap(), fs.LocalFileSystem)
+        type(sink).__module__.startswith("ray.data.")  # A program's own sink may use its path in any way.
+        and folder.is_local
         and sink.supports_distributed_writes
         and dataset.context.checkpoint_config is None  # A checkpoint says that a task's files are in place.
     )
+
+
+def _write_directly(write: Callable[[], None], dataset: Any, sink: Any, folder: Folder) -> None:
+    with Marking(folder) as marking:
+        marking.will_add(is_lasting=True)
+        # Data's own checkpoints note each file before it is written, and remove it in a rerun.
+        has_files = not sink._skip_write and (not folder.is_local or os.path.isdir(folder.path))
+        if has_files and dataset.context.checkpoint_config is None:
+            marking.enter(Entry("direct"))
+        token = _marking.set(marking)
+        try:
+            with mock.patch.object(sink, "on_write_complete", partial(_finish_and_call, sink.on_write_complete)):
+                write()
+        finally:
+            _marking.reset(token)
+
+
+def _finish_and_call(on_write_complete: Callable[[Any], None], result: Any) -> None:
+    """A sink may list, move or remove its folder when the write is complete."""
+    _marking.get().finish()
+    on_write_complete(result)
 
 
 def _patch_dataset(module: Any) -> None:
@@ -114,17 +146,31 @@ def _patch_dataset(module: Any) -> None:
         dataset._write_ds = SimpleNamespace(_has_computed_output=lambda: True, get_stats_summary=lambda **_: summary)
 
     def write_and_commit(dataset: Any, datasink: Any, **options: Any) -> None:
-        if is_staged := _can_be_staged(dataset, datasink):
-            datasink.on_write_start()  # This applies the `mode`, only once.
-        if not is_staged or datasink._skip_write:
+        from ray.data import SaveMode
+        from ray.data.datasource import FilenameProvider
+        from ray.data.datasource.file_datasink import _FileDatasink
+
+        if not isinstance(datasink, _FileDatasink):
             write(dataset, datasink, **options)
             return
+        folder = _folder_of(datasink)
+        if overwrites := datasink.mode == SaveMode.OVERWRITE:
+            Marking(folder).stop_others()
+        datasink.on_write_start()  # This applies the `mode`, only once.
+        if datasink._skip_write or not _can_be_staged(dataset, datasink, folder):
+            _write_directly(partial(write, dataset, datasink, **options), dataset, datasink, folder)
+            return
         with Staging() as staging:
+            marking = staging.marking(folder := staging.folder(folder.fs, folder.path))
+            if type(datasink.filename_provider) is FilenameProvider:
+                marking.will_add()  # Its names are new, so this is known before the query has run.
+            if overwrites:  # Its old files have gone already, so a later overwrite must find it from now on.
+                marking.enter(Entry("lasting"), Entry("overwrite"))
             staged = copy.copy(datasink)
-            staged.write = partial(_stage, datasink, staging.folder(LocalFileSystem(), absolute(datasink.path)))
+            staged.write = partial(_stage, datasink, folder)
             staged._is_staged = True
             with contextlib.closing(run_tasks(dataset, staged, **options)) as blocks:
-                result = module.WriteResult(*_commit(staging, blocks))
+                result = module.WriteResult(*_commit(staging, marking, blocks))
         module.logger.info("Data sink %s finished. %d rows written.", datasink.get_name(), result.num_rows)
         datasink.on_write_complete(result)
 
@@ -166,7 +212,8 @@ def _patch_listing_by_level(module: Any) -> None:
 
     def expand_committed(path: str, *args: Any, **kwargs: Any) -> Any:
         found = expand(path, *args, **kwargs)
-        return dataclasses.replace(found, subdirs=[it for it in found.subdirs if not is_hidden(it)])
+        files = [it for it in found.files if not is_hidden(it.path)]
+        return dataclasses.replace(found, files=files, subdirs=[it for it in found.subdirs if not is_hidden(it)])
 
     module._expand_directory = expand_committed
 

@@ -12,18 +12,22 @@ from __future__ import annotations
 import collections
 import contextlib
 import itertools
+import os
 import posixpath
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from types import SimpleNamespace
 from typing import Any
 
+from fsspec import AbstractFileSystem
 from fsspec.core import url_to_fs
 
 import treadle
 from treadle._native import ObjectRef
 from treadle._output.attempt import Attempt, Staged
-from treadle._output.folder import Folder
+from treadle._output.folder import Folder, arrow_folder
+from treadle._output.markers import Entry
+from treadle._output.marking import Marking
 from treadle._output.staging import Batch, Staging
 
 _WRITERS = ("to_csv", "to_parquet", "to_sql", "to_json_glob", "to_parquet_glob", "to_pickle_glob", "to_xml_glob")
@@ -50,9 +54,25 @@ def _adapt_io(module: Any) -> None:
 
 
 def _write(modins_writer: Callable[..., Any], method: str, /, qc: Any, **options: Any) -> Any:
-    if not hasattr(qc, "_modin_frame"):  # Modin passes a series as it is, and then writes it here by itself.
+    if hasattr(qc, "_modin_frame"):  # Modin passes a series as it is, and then writes it here by itself.
+        qc = type(qc)(_LocalFrame(qc._modin_frame, method))
+    with contextlib.ExitStack() as stack:
+        if "a" in options.get("mode", "") and isinstance(path := options.get("path_or_buf"), str | os.PathLike):
+            stack.enter_context(_appending_to(os.fspath(path), options, qc))
         return modins_writer(qc, **options)
-    return modins_writer(type(qc)(_LocalFrame(qc._modin_frame, method)), **options)
+
+
+@contextlib.contextmanager
+def _appending_to(path: str, options: dict[str, Any], qc: Any) -> Iterator[None]:
+    """A `*` in the path of a writer other than `to_csv` stands for each partition's number."""
+    fs, target = url_to_fs(path, **options.get("storage_options") or {})
+    frame: Any = getattr(qc, "_modin_frame", None)
+    is_pattern = "*" in target and getattr(frame, "_method", "to_csv") != "to_csv"
+    targets = [target.replace("*", str(it)) for it in range(len(frame._partitions))] if is_pattern else [target]
+    with Marking(Folder(fs, posixpath.dirname(target.partition("*")[0] if is_pattern else target))) as marking:
+        marking.will_append(targets)
+        marking.enter()
+        yield
 
 
 class _LocalFrame:
@@ -78,7 +98,7 @@ class _LocalFrame:
                 frame = _joined(*treadle.get(row)) if self._method == "to_sql" else _having(self._method, write)
                 map_func(frame, **{"partition_idx": number} if enumerate_partitions else {})
             files.collect(len(files.results))
-            staging.commit(files.finished)
+            files.commit()
         return []
 
     def apply_full_axis(self, _axis: int, func: Any, enumerate_partitions: bool = False, **_: Any) -> Any:
@@ -96,15 +116,23 @@ class _Files:
     def __init__(self, method: str, staging: Staging) -> None:
         self._method, self._staging = method, staging
         self.results: list[list[ObjectRef[Any]]] = []
-        self.finished: list[Batch] = []
+        self._finished: list[Batch] = []
+        self._direct: Marking | None = None
         self._cpus = max(1, int(treadle.cluster_resources().get("CPU", 0)))
 
     def collect(self, count: int) -> None:
         """Waits for the oldest results, and has them held until the commit."""
         for staged, contents in self.results[:count]:
             files, size = treadle.get(staged)
-            self.finished.append(self._staging.hold(Batch(files, contents), size))
+            self._finished.append(self._staging.hold(Batch(files, contents), size))
         del self.results[:count]
+
+    def commit(self) -> None:
+        """Only Parquet's folder is a table, whose files may get other names in a rerun."""
+        files = [file for batch in self._finished for file in batch.files]
+        for folder in {file.folder for file in files} if self._method == "to_parquet" else ():
+            self._staging.marking(folder).will_add({file.target for file in files}.__contains__)
+        self._staging.commit(self._finished)
 
     def close(self) -> None:
         for staged, _ in self.results:
@@ -123,6 +151,10 @@ class _Files:
                 return
             if folder:
                 self._staging.shut_out_others(folder, [target])
+        if self._method == "to_parquet" and self._direct is None:
+            self._direct = self._staging.marking(_folder_of(path, options))
+            self._direct.will_add(is_lasting=True)
+            self._direct.enter(Entry("direct"))
         getattr(_joined(*treadle.get(row)), self._method)(path, **options)
 
 
@@ -139,6 +171,13 @@ class _Texts:
             own_options = options | {"header": False} if number else options
             self._ahead.append(_FORMAT.remote(type(path_or_buf), own_options, *row))
         path_or_buf.write(treadle.get(self._ahead.popleft()))
+
+
+def _folder_of(path: str, options: dict[str, Any]) -> Folder:
+    if (fs := options.get("filesystem")) is None:
+        fs, path = url_to_fs(path, **options.get("storage_options") or {})
+    folder = posixpath.dirname(path)
+    return Folder(fs, fs._strip_protocol(folder)) if isinstance(fs, AbstractFileSystem) else arrow_folder(fs, folder)
 
 
 def _having(method: str, function: Callable[..., None]) -> Any:

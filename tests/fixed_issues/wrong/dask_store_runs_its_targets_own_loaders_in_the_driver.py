@@ -1,9 +1,7 @@
 """A delayed target of `da.store` takes its fill value from a disk that only the nodes mount. This needs root.
 
-The cell that is not stored must hold that value. It holds 0, since the call ran in the driver, and found no files.
+The cell that is not stored must hold that value. It held 0, since the call ran in the driver, and found no files.
 `--control` takes the value from a call that also makes the data.
-
-Cause: `keep` in python/treadle/_dask/targets.py cannot tell that the target is no part of that call's result.
 """
 
 import subprocess

@@ -1,0 +1,79 @@
+# A commit has a marker, and nothing is repaired
+
+## The problem
+
+A commit of many files cannot be atomic in a folder or a bucket. b26e5de2 tried to repair one that was cut short. An *intent*
+named its files, a failed write undid them, and a rerun removed those whose bytes it had written again. Each step guessed
+whether a writer was dead, and whose a file was. After six rounds of fixes the known issues still had eight lines on it, and
+in two of them Treadle deleted a good file. A woken writer left 119 of 60 rows. In an object store nothing was repaired.
+
+## The rule
+
+A write that returns has added each row once. One that does not leaves a marker, which stops later appends with an error that
+lists its files. Treadle removes no file of an output except for an overwrite. So a wrong guess about a death costs an error.
+
+## The options
+
+Only the first and the last were built. The others were refused by reasoning, and have no figures.
+
+| Option | Why not |
+|---|---|
+| Repair, as in b26e5de2 | See above. |
+| Leave the files, as Ray does | A rerun on Ray gave 14 of 12 rows, in silence. |
+| A log of the files that count | That is Delta Lake or Iceberg, and readers of a plain folder ignore it. |
+| On S3, an open upload as the marker | A user can neither see nor delete it, and MinIO cannot find it. |
+| Renew the marker by writing it again | A late request would bring back one that an overwrite had removed. So the pulse is a second file. |
+| Markers in a subfolder, which is cheap to list | Users would have to share it, and pyarrow leaves an object for it on S3. |
+| **An ordinary file, made when the commit begins** | Chosen. |
+
+- **The name** starts with `_started`, since Daft skips only that. pyarrow, Dask and Ray Data skip every `_`.
+- **An overwrite voids the other markers first, and removes them last.** If it is killed in between, all of them remain. It makes its own
+  marker before it looks, so two overwrites cannot both miss each other.
+- **A marker stops nothing once its files are gone, or if the write replaces them all by name.** Otherwise Dask's plain rerun
+  after a bug in one partition would fail.
+- **Under a checkpoint, files are placed first and sealed afterwards.** Until the seals begin, deleting the files loses nothing. From
+  then on the marker says so, and the error gives other advice. Listing a sealed file for deletion would lose its rows for good.
+- **A library that writes by itself,** as Ray Data does to S3, does not tell its names. Its error lists the files that are no older than the marker.
+
+## Uploads on three kinds of server
+
+On MinIO a killed job's delayed request replaced a later job's file, and a good write of 20 files left 20 uploads. Both came from
+listing uploads by a folder. The three kinds of server have no listing in common:
+
+| The prefix is | AWS | Its directory buckets | MinIO |
+|---|---|---|---|
+| A folder | Yes | Yes | Lists nothing |
+| A whole key | Yes | Refused | Yes |
+
+| Option | Why not |
+|---|---|
+| Note the ids of uploads in objects, and list none | Readers would see the notes for the whole query, and Dask's and Zarr's overwrites delete them. |
+| Complete an upload only if the object's ETag is unchanged | A rerun that writes the earlier bytes again lets the late request in. |
+| **Use the listing that shows the write's own upload** | Chosen. Neither is trusted until it has, and a server with neither is refused. |
+
+A marker also has its uploads' ids, so an overwrite aborts those of other keys without a listing. MinIO is tested for real. Directory
+buckets are tested only on a mock that follows AWS's reference.
+
+## A file in a permit
+
+`rename` needs a source with a name on the same mount, and `link` cannot replace. So a file that replaces another has a second
+name for a moment, and on NFS, which has no unnamed files, for its whole copy. Removing the old file and then linking the new one
+would avoid that. But a late repeat could remove the file and lose its permit before the link, which loses confirmed data. Any other
+folder may be inside some table too. So the name cannot be avoided, and it is now one that readers of a folder skip or refuse. A
+pattern that asks for every file at any depth, hidden or not, gets it, as it would the half-written file of any killed program.
+
+## What it costs
+
+Dask's `to_parquet` of 2,000 rows on four CPUs, alternately with the marker switched off and on. The machine's load was 160, so the
+times are rough. They are the medians of five runs in a folder, and the requests are to a mock of S3.
+
+| Files | Without a marker | With one |
+|---|---|---|
+| 1 | 0.05 s, 12 requests | 0.06 s, 25 requests |
+| 200 | 1.6 s (at most 2.6), 1,206 requests | 1.9 s (at most 2.4), 1,648 requests |
+
+Dask commits as its tasks end, so it extends the marker for each group of them. The other libraries enter all their files at once.
+
+- Each append lists its folder once or twice. On S3 that is a request for each 1,000 entries at the folder's top.
+- After a kill, the next append waits for 20 s to be sure that the marker is still. After an error it does not wait.
+- A rerun that used to repair a killed commit now raises.
