@@ -54,7 +54,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [job-history](job-history.md) | Three nodes keep the history of jobs, and any node that has a record offers it to them. | No rival was built. It adds 0.2 cores to 400 idle nodes, and listing takes 0.1 s. |
 | [job-profiles](job-profiles.md) | Reports carry what an attempt used, and the driver keeps a bounded summary in the history. | No rival was built. A hot key, a slow machine, a straggler and spilling in one job are each named. |
 | [submit-once](submit-once.md) | A node notes that it will start a job, and then asks every other. Three standbys start a lost job again. | No rival was built. Nine submissions of one id through four nodes at once run one command. |
-| [job-endings](job-endings.md) | A submitted job ends with its last process, and fails if a file that it wrote is deleted. | Four rounds of guessing from `/proc` left two silent losses. |
+| [job-endings](job-endings.md) | A submitted job ends with its last process, and fails if it leaves a file in a copy of its folder. | Four rounds of guessing from `/proc` left two silent losses. |
 | [debts](debts.md) | A worker ends as a Python program before its job does, and the driver keeps its last word on what would be lost with it. | Guesses about pools, threads and files left ten silent losses. |
 | [actor-endings](actor-endings.md) | Siblings run their hooks in turn and stay, and a last call that may be lost fails its job. | Five rounds of guessing who calls whom left three silent losses. |
 
@@ -171,6 +171,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [module-editions](module-editions.md) | A task runs the code that its driver had loaded when it was submitted. | A batch after a reload gives one answer, where it gave two. |
 | [preloading](preloading.md) | A node imports pyarrow and pandas once. | A later job starts in 0.03 s, against 0.54 s. |
 | [package-environments](package-environments.md) | A worker with no slot installs a job's packages. | When the first task installed them, it held a CPU and could not be cancelled. |
+| [kept-files](kept-files.md) | A node deletes only what it has unpacked, and keeps what a job wrote. | Four silent losses ended without a wider watch. |
 | [job-copies](job-copies.md) | Each job has its own copy of its archives and its packages. | With one shared copy, a job read what another had written. A repeated job starts 0.2 to 0.6 s later. |
 | [worker-output](worker-output.md) | A worker reads its own output pipes. | No rival was built. An empty task takes 10.6 µs, against 10.5 µs. |
 | [function-ids](function-ids.md) | A function's id includes a digest of its pickle. | A mutual recursion takes 1.0 s, against 9.4 s with the first version. |

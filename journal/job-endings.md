@@ -28,6 +28,8 @@ Two things followed that were not foreseen.
 
 ## Files
 
+These files were deleted up to b26e5de2, and are now [kept](kept-files.md).
+
 | Option | Why not |
 |---|---|
 | Keep the folder if the job wrote in it | Every job with a log file would leak a copy of up to 256 MiB, on a node that its user may not be able to reach. |

@@ -105,6 +105,7 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
             return _SIGNAL_BASE + signal.SIGTERM
         for name, descriptor in {"TREADLE_JOB_FAILURES": notices.fileno(), "TREADLE_JOB_STOPS": stop}.items():
             variables[name] = f"/proc/{os.readlink('/proc/self')}/fd/{descriptor}"
+        variables[submitted_env.DISCARDS_FILES] = "1" if submission.discard_files else ""
         # The command's `python` must be the node's own, because a driver and its workers need the same one.
         os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", os.defpath)])
         if submission.runtime_env is not None:
@@ -122,8 +123,6 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
             _end_descendants(tenure)
         elif not _wait_for_descendants(status, sleep, notices):
             return _SIGNAL_BASE + signal.SIGTERM
-        if not submission.discard_files and (written := _native.written_file(scratch)):
-            print(f"error: {_describe_deletion(written, submission)}", file=notices)
         return status
     except (OSError, RuntimeEnvSetupError) as error:
         print(f"treadle: cannot run {command[0]} at {os.environ['TREADLE_ADDRESS']}: {error}", file=sys.stderr)
@@ -131,17 +130,23 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
     finally:
         # A stopped driver raises nothing while this is a pipe, so that it cannot exit ahead of its SIGTERM.
         _end_descendants(tenure, after_sigterm=lambda: os.dup2(os.open(os.devnull, os.O_WRONLY), stop))
-        for folder in (scratch, submitted_env.packages_folder(scratch)):
-            shutil.rmtree(folder, ignore_errors=True)
+        kept = _native.clear_copy(scratch, os.path.basename(scratch))
+        shutil.rmtree(submitted_env.packages_folder(scratch), ignore_errors=True)
+        if kept is not None:
+            with contextlib.suppress(OSError):  # The node may be gone.
+                print(_describe_kept(*kept, submission), file=notices, flush=True)
 
 
-def _describe_deletion(written: str, submission: Submission) -> str:
+def _describe_kept(kept_in: str, example: str | None, submission: Submission) -> str:
+    where = f"kept in {kept_in!r} on the machine of {os.environ['TREADLE_ADDRESS']}"
+    if example is None:
+        return f"The links that the job made in its folder are {where}."
     folder = "a copy of its --working-dir"
     if not submission.archive_bytes:
         folder = f"an empty folder, as it could not run in {submission.client_folder!r}"
     return (
-        f"The job ran in {folder}, and the files that it wrote there, such as {written!r}, are deleted. Write results "
-        "by absolute paths, or submit with --discard-files if those files are not needed."
+        f"error: The job ran in {folder}, and wrote files there, such as {example!r}. They are not in your folder, but "
+        f"are {where}. Write results by absolute paths, or submit with --discard-files if those files are not needed."
     )
 
 
@@ -155,15 +160,22 @@ def _shell_status(wait_status: int) -> int:
     return code if code >= 0 else _SIGNAL_BASE - code
 
 
+def _note_discarding(enclosure: str, submission: Submission) -> None:
+    if submission.discard_files:
+        _native.discard_files_of(enclosure)
+
+
 def _enter_folder(enclosure: str, archive: bytes, submission: Submission, notices: TextIO) -> dict[str, str]:
     """Changes to the folder in which the command is to run, and returns the variables that describe that folder."""
     scratch = _native.copy_within(enclosure)
     if archive:
         # The node waits for one of these two lines, so that it can still leave the job to another.
         try:
+            _note_discarding(enclosure, submission)
             archives.unpack(archive, scratch)
             _native.seal_copy(enclosure)
         except OSError as error:
+            shutil.rmtree(enclosure, ignore_errors=True)  # The command has not begun.
             print(f"cannot unpack: {error.strerror}", file=notices)
             raise
         print(file=notices)
@@ -180,6 +192,7 @@ def _enter_folder(enclosure: str, archive: bytes, submission: Submission, notice
     except OSError as error:
         if isinstance(error, PermissionError):
             print(f"treadle: not running in {folder}, as the node may not enter it. Use --working-dir", file=sys.stderr)
+        _note_discarding(enclosure, submission)
         os.makedirs(scratch)
         os.chdir(scratch)
     return {"PWD": os.getcwd()}

@@ -911,16 +911,20 @@ class PrintedLinesReceiver:
 # ---- Other users of this machine
 
 def unpacked_time(path_in_copy: str, size: int) -> int:
-    """Returns the time to give a file as it is unpacked, by which `written_file` knows it."""
+    """Returns the time to give a file as it is unpacked, by which `clear_copy` knows it."""
 
 def copy_within(enclosure: str) -> str:
     """Returns where a copy of a job's folder belongs. The enclosure catches what the job writes beside the copy."""
 
 def seal_copy(enclosure: str) -> None:
-    """Notes the contents of a copy that is complete, for `written_file`."""
+    """Notes the contents of a copy that is complete, for `clear_copy`."""
 
-def written_file(enclosure: str) -> str | None:
-    """Returns the path from the copy to a file that is not as it was unpacked, apart from cached bytecode."""
+def discard_files_of(enclosure: str) -> None:
+    """Lets whoever clears this enclosure delete what the job has written in it."""
+
+def has_files_to_keep(enclosure: str) -> bool: ...
+def clear_copy(enclosure: str, job: str) -> tuple[str, str | None] | None:
+    """Removes an enclosure. If the job wrote in it, returns where that is kept, and a file unless it is all links."""
 
 def weak_spot(path: str, job_user: str | None, *, trust_owners: bool = False) -> str | None:
     """Returns the first place on the way to `path` through which an untrusted user could change what is there.

@@ -253,7 +253,7 @@ def test_a_job_cannot_change_the_files_of_another_that_has_sent_the_same(shared_
         assert treadle.get(look.remote()) == as_sent
         assert treadle.get([on("a", answer_of).remote(name) for name in ("mine", "other")]) == ["sent", "sent"]
         other.resume()
-    eventually(lambda: "are deleted" in run("logs", "--address", shared_cluster.address, "--job", job))
+    eventually(lambda: "are kept in" in run("logs", "--address", shared_cluster.address, "--job", job))
 
 
 def test_a_copy_in_which_tasks_have_written_is_kept_while_its_job_runs(tmp_path):

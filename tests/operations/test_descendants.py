@@ -94,7 +94,10 @@ def test_a_driver_is_told_what_was_destroyed_as_its_job_ended(has_own_node, clus
         print(treadle.get(treadle.remote(lambda: os.popen("setsid sleep 300 > result & echo $!").read()).remote()))
     """
     done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, check=True)
-    assert f"(pid {int(done.stdout)})" in done.stderr and '"result", are deleted' in done.stderr
+    assert (
+        f"(pid {int(done.stdout)})" in done.stderr
+        and '"result". They are not in your folder, but are kept' in done.stderr
+    )
     assert done.stderr.count("(pid ") == 1  # The helper that `multiprocessing` has started is no loss.
 
 

@@ -250,7 +250,7 @@ def test_leftovers_are_ended_and_named_if_the_user_asks_for_that():
         ("echo 1 > t; rm t data; mkdir out; mkfifo pipe; env -u PYTHONDONTWRITEBYTECODE python -c 'import m'", None),
     ],
 )
-def test_a_job_does_not_succeed_if_a_file_that_it_wrote_is_deleted(script, lost, home, tmp_path):
+def test_a_job_does_not_succeed_if_it_leaves_a_file_in_its_copy(script, lost, home, tmp_path):
     up()
     (project := tmp_path / "project").mkdir()
     for name, text in {"data": "1\n", "m.py": "", ".gitignore": "ignored"}.items():

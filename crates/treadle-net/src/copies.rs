@@ -13,14 +13,17 @@ use std::time::{Duration, UNIX_EPOCH};
 /// The path of the copy in its enclosure. It is deep, so that a path such as `../../results` stays within that.
 pub const COPY: &str = "_/_/_/_/_/_/_/job-folder";
 const SEAL: &str = ".treadle-seal";
+/// The job's user has said that what is written in this enclosure may be deleted. It is on the disk, so that it outlives a node.
+pub const DISCARD: &str = ".treadle-discard";
+pub const BYTECODE: &str = "__pycache__";
 /// `_runtime_env/uv_inputs.py` puts the last two beside a copy, to end uv's search for settings.
-const OWN_EMPTY_FILES: [&str; 3] = [SEAL, "uv.toml", "pyproject.toml"];
+const OWN_EMPTY_FILES: [&str; 4] = [SEAL, DISCARD, "uv.toml", "pyproject.toml"];
 const LONGEST_TICK_MS: u32 = 20;
 const START_OF_2001: u64 = 978_307_200;
 const SECONDS_IN_TEN_YEARS: u64 = 3652 * 86_400;
 
 /// The time that a file is given as it is unpacked. It depends on the file's path in the copy and on its size, because `cp -p`,
-/// `mv` and `gzip` give their output their input's time. A file that a named run's keys do not cover is dated one second later.
+/// `mv` and `gzip` give their output their input's time.
 pub fn unpacked_time(path_in_copy: &Path, size: u64) -> i64 {
     let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((path_in_copy, size));
     (START_OF_2001 + hash % SECONDS_IN_TEN_YEARS) as i64
@@ -46,32 +49,36 @@ pub fn seal(enclosure: &Path) -> io::Result<()> {
         }
         thread::sleep(Duration::from_millis(1));
     }
-    let time_of_folders = UNIX_EPOCH + Duration::from_secs(unpacked_time(Path::new(""), 0) as u64);
-    let mut above = Path::new(COPY).ancestors().skip(1);
-    above.try_for_each(|folder| File::open(enclosure.join(folder))?.set_modified(time_of_folders))
+    Ok(())
 }
 
 /// Returns the path from the copy to a file that is not as it was unpacked, apart from Python's cache of bytecode. `on_folder` is
 /// called just before each folder is listed.
+///
+/// This reads only the files whose inodes have changed. That is quick, and misses a write through a mapping on a tmpfs.
 pub fn written_file(enclosure: &Path, on_folder: impl FnMut(&Path)) -> Option<PathBuf> {
     let sealed_at = enclosure.join(SEAL).metadata().ok().map(|it| changed_at(&it));
     find_in_files(enclosure, on_folder, |path, status| {
-        let Ok(in_copy) = path.strip_prefix(COPY) else {
-            let is_own = status.len() == 0 && OWN_EMPTY_FILES.iter().any(|name| path.ends_with(name));
-            return path_from_copy(path).filter(|_| !is_own);
-        };
-        let has_its_time = matches!(status.mtime().wrapping_sub(unpacked_time(in_copy, status.len())), 0 | 1);
-        // Some file systems keep only whole seconds.
-        let needs_reading = Some(changed_at(status)) >= sealed_at && status.mtime_nsec() != 0;
-        let has_its_contents = || {
-            let nanos = File::open(enclosure.join(path)).and_then(|file| nanos_for_contents(&file));
-            nanos.is_ok_and(|it| i64::from(it) == status.mtime_nsec())
-        };
-        (!has_its_time || (needs_reading && !has_its_contents())).then(|| in_copy.to_owned())
+        let is_own = is_own(enclosure, path, status, Some(changed_at(status)) >= sealed_at);
+        if is_own { None } else { path_from_copy(path) }
     })
 }
 
-fn path_from_copy(in_enclosure: &Path) -> Option<PathBuf> {
+/// Whether a regular file, given by its path in the enclosure, is as Treadle put it there.
+pub(crate) fn is_own(enclosure: &Path, path: &Path, status: &Metadata, may_be_read: bool) -> bool {
+    let Ok(in_copy) = path.strip_prefix(COPY) else {
+        return status.len() == 0 && OWN_EMPTY_FILES.iter().any(|name| path.ends_with(name));
+    };
+    let has_its_contents = || {
+        let nanos = File::open(enclosure.join(path)).and_then(|file| nanos_for_contents(&file));
+        nanos.is_ok_and(|it| i64::from(it) == status.mtime_nsec())
+    };
+    // Some file systems keep only whole seconds.
+    let needs_reading = may_be_read && status.mtime_nsec() != 0;
+    status.mtime() == unpacked_time(in_copy, status.len()) && (!needs_reading || has_its_contents())
+}
+
+pub(crate) fn path_from_copy(in_enclosure: &Path) -> Option<PathBuf> {
     let mut above = Path::new(COPY).ancestors().enumerate();
     above
         .find_map(|(steps, folder)| Some(Path::new(&"../".repeat(steps)).join(in_enclosure.strip_prefix(folder).ok()?)))
@@ -88,7 +95,7 @@ fn find_in_files<T>(
         for entry in fs::read_dir(top.join(&folder)).into_iter().flatten().flatten() {
             let path = folder.join(entry.file_name());
             let Ok(status) = entry.metadata() else { continue };
-            if status.is_dir() && entry.file_name() != "__pycache__" {
+            if status.is_dir() && entry.file_name() != BYTECODE {
                 folders.push(path);
             } else if status.is_file()
                 && let Some(found) = look_at(&path, &status)

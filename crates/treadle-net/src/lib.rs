@@ -14,6 +14,7 @@ mod error;
 pub mod framing;
 mod handshake;
 pub mod heartbeat;
+pub mod kept_files;
 mod key;
 mod link;
 pub mod loss_notices;

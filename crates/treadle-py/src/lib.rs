@@ -47,7 +47,7 @@ mod _native {
         actors::{actor_names, await_endings, find_actor, kill_actor, mark_actor},
         cluster::{census, check_label, membership, reports},
         completion_queue::CompletionQueue,
-        copies::{copy_within, seal_copy, unpacked_time, written_file},
+        copies::{clear_copy, copy_within, discard_files_of, has_files_to_keep, seal_copy, unpacked_time},
         failure::Failure,
         get::get,
         groups::{create_group, describe_groups, find_group, id_of_current_group, remove_group, when_group_is_ready},

@@ -76,10 +76,7 @@ def unpack(archive: bytes, folder: str) -> None:
                     shutil.copyfileobj(source, copy)
                 target.chmod(_mode(entry.external_attr >> 16))
                 time = _native.unpacked_time(str(target.relative_to(folder)), entry.file_size)
-                os.utime(target, (time + is_ignored(entry),) * 2)
-        of_ignored = folders_of_ignored(opened.infolist())
-    for parent, _, _ in os.walk(folder):
-        os.utime(parent, (_native.unpacked_time("", 0) + (os.path.relpath(parent, folder) in of_ignored),) * 2)
+                os.utime(target, (time, time))
 
 
 def withholds_files(archive: bytes) -> bool:
@@ -88,12 +85,11 @@ def withholds_files(archive: bytes) -> bool:
 
 
 def is_ignored(entry: zipfile.ZipInfo) -> bool:
-    """Such a file is dated a second later, so a named run's worker takes it for new. Keys then need not cover it."""
     return entry.comment in (_IGNORED, _WITHHELD)
 
 
 def folders_of_ignored(entries: Sequence[zipfile.ZipInfo]) -> set[str]:
-    """Returns the subfolders whose own files are all ignored. They are dated as those files are."""
+    """Returns the subfolders whose own files are all ignored."""
     with_others = {os.path.dirname(entry.filename) for entry in entries if not is_ignored(entry)}
     return {os.path.dirname(entry.filename) for entry in entries} - with_others - {""}
 

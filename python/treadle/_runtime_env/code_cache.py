@@ -1,7 +1,7 @@
 """A node's copies of the code that drivers have shipped, and of the packages that they have asked for.
 
-Tasks can write wherever their node can, so no copy is shared between jobs. The node removes a job's copies when the job
-has ended (`daemon/jobs/leftovers.rs`). Until then, this module removes those that are unused and could be made again.
+Tasks can write wherever their node can, so no copy is shared between jobs. The node clears a job's copies when the job
+has ended (`daemon/jobs/job_folders.rs`). Until then, this module removes those that are unused and could be made again.
 """
 
 from __future__ import annotations
@@ -21,13 +21,15 @@ from treadle._runtime_env.folder_cache import FolderCache, is_unfinished
 # Unused code is kept this long, so that a job whose workers come and go still finds it.
 _KEEP_UNUSED_SECONDS = 60.0
 
-# `files` are what tasks work in and import from. What is written in the other kinds is not their output.
-Kind = Literal["files", "build", "packages", "scratch"]
+# `files` are what tasks work in and import from, and `trials` is where Tune and Train work. What is written in the
+# other kinds is not the job's output.
+Kind = Literal["files", "trials", "build", "packages", "scratch"]
 
 
 class CodeCache(FolderCache):
     def __init__(self, node_folder: str) -> None:
         super().__init__(os.path.join(node_folder, "treadle-code"))
+        self.discards_files = False
         self._unused_since: dict[str, float] = {}
         # The pipe from the process that is evicting, if there is one. It sends back `_unused_since` when it is done.
         self._evictor: int | None = None
@@ -37,10 +39,13 @@ class CodeCache(FolderCache):
             copy = _native.copy_within(enclosure)
             os.makedirs(os.path.dirname(copy))
             create(copy)
+            if self.discards_files:
+                _native.discard_files_of(enclosure)
             _native.seal_copy(enclosure)
 
         name = f"{_native.identity()['job_id']}-{kind}-{digest}"
-        return _native.copy_within(self.acquire(name, enclose)) if kind == "files" else self.acquire(name, create)
+        is_enclosed = kind in ("files", "trials")
+        return _native.copy_within(self.acquire(name, enclose)) if is_enclosed else self.acquire(name, create)
 
     def evict_in_background(self) -> None:
         """Has another process call `evict_unused`, unless the last is still at it. Zygotes call this.
@@ -85,5 +90,5 @@ class CodeCache(FolderCache):
                 self._unused_since[name] = before.get(name, now)
 
     def _has_output(self, name: str) -> bool:
-        is_worked_in = "-files-" in name and not is_unfinished(name)
-        return is_worked_in and _native.written_file(os.path.join(self.path, name)) is not None
+        is_worked_in = ("-files-" in name or "-trials-" in name) and not is_unfinished(name)
+        return is_worked_in and _native.has_files_to_keep(os.path.join(self.path, name))

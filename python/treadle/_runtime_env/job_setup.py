@@ -93,6 +93,7 @@ class JobSetup(NamedTuple):
     places: Places  # What `folder` and `module_path` are on the driver's machine.
     hash_seed: int | None = None  # The seed of the driver's node, which every worker of the job must have.
     is_submitted: bool = False  # Whether the driver is part of a submitted command.
+    discards_files: bool = False  # Whether what tasks write in their copies may be deleted.
     submitted_folder: str | None = None  # The command's own copy of its `--working-dir`, if that is the `working_dir`.
     edition: int = 0  # Tasks from before and after a reload of one of the driver's modules never share a worker.
 
@@ -186,6 +187,7 @@ class JobSetup(NamedTuple):
         """
         global _working_copy, _node_folder
         _node_folder = _node_folder or current_folder()
+        code_cache.discards_files = self.discards_files
         self._check_python(_native.identity()["address"], _python_version())
         self._check_start_up()
         self._check_hash_seed()
@@ -257,7 +259,7 @@ class JobSetup(NamedTuple):
     def _stand_in(self, code_cache: CodeCache) -> str:
         """Returns an empty folder that stands for `folder` on this node. `leftovers.rs` clears up after it.
 
-        A driver that was not submitted cannot be failed if what its tasks write is deleted, so their files are kept.
+        A driver that was not submitted cannot be failed for what its tasks write, so that goes where its user may look.
         """
         import hashlib
 

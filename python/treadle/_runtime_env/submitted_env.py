@@ -22,6 +22,8 @@ from treadle._runtime_env.requirements import Requirements
 if TYPE_CHECKING:
     from treadle._runtime_env.packages import PackedArchive
 
+# This tells the drivers of a command that was submitted with `--discard-files`, which tell their workers.
+DISCARDS_FILES = "TREADLE_DISCARD_FILES"
 _VARIABLE = "TREADLE_RUNTIME_ENV"
 # The subfolder of the archive that has the `py_modules`.
 _MODULES = ".py_modules"

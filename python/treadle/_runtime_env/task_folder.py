@@ -32,6 +32,11 @@ def scratch_folder() -> str | None:
     return None if _code_cache is None else _code_cache.copy_for_this_job("scratch", "shared", os.mkdir)
 
 
+def trials_folder() -> str | None:
+    """The same for a library that runs the user's code there, so the node keeps whatever is left in it."""
+    return None if _code_cache is None else _code_cache.copy_for_this_job("trials", "shared", os.mkdir)
+
+
 def describe_folder(path: str) -> bytes:
     """Implements `Hooks.describe_folder`."""
     return _entered if path in (_path, "") else json.dumps([path, Places.of_this_process([path])]).encode()

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import Any
 
 # A withheld file is a link to this. No name may be so long, so libraries raise, where they would skip a missing file.
+# `kept_files.rs` knows the first sentence.
 NOWHERE = "This ignored file was too large to send. Pass it with put() or through shared storage.".ljust(256, ".")
 
 

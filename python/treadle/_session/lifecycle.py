@@ -189,6 +189,7 @@ def init(
                 setup = JobSetup.of_this_process(entries, namespace, bool(log_to_driver), _as_ray, search_first)
                 setup = setup._replace(
                     is_submitted="TREADLE_SUBMISSION" in os.environ,
+                    discards_files=os.environ.get(submitted_env.DISCARDS_FILES) == "1",
                     submitted_folder=submitted_env.commands_folder(runtime_env),
                 )
                 key_path = None if key_file is None else os.fspath(key_file)

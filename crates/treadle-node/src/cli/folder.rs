@@ -2,13 +2,13 @@
 //! that folder, the key is in a second one, inside the state folder.
 
 use std::fs::{self, File, TryLockError};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use rustix::io::Errno;
 use treadle_net::discovery::{DiscoveryError, Home, private_folder};
-use treadle_node::daemon::CODE;
+use treadle_net::kept_files::{self, NODE_FOLDER_PREFIX};
+use treadle_node::daemon::job_folders::{self, remove_patiently};
 use treadle_node::logs::Log;
 
 use super::Error;
@@ -16,8 +16,6 @@ use super::Error;
 pub const SOCKET: &str = "node.sock";
 pub const KEY: &str = "node.key";
 pub const SPILL: &str = "spill";
-/// The subfolder for the files of submitted jobs, which is emptied without asking.
-pub const SUBMITTED: &str = "treadle-submitted";
 /// The default subfolder for the job history. It stays in a folder that the user chose, for the next node to read.
 pub const HISTORY: &str = "job-history";
 
@@ -36,9 +34,6 @@ const FAULTS_OF_A_DISK: [Errno; 9] = [
     Errno::NODEV,
     Errno::NOTCONN,
 ];
-const PREFIX: &str = "node-";
-const KEEP_REMOVING_FOR: Duration = Duration::from_secs(10);
-const PAUSE: Duration = Duration::from_millis(20);
 
 /// An exclusive lock on a folder, held by its node or by the command that cleans up after the node. Dropping the lock
 /// removes the node's files.
@@ -59,15 +54,14 @@ pub struct Folder {
 impl Folder {
     /// Locks the folder `chosen`, and creates it if necessary. Without `chosen`, creates a new folder in `home`.
     pub fn create(home: &Home, chosen: Option<&Path>) -> Result<Self, Error> {
-        let fresh = home.path().join(format!("{PREFIX}{:012x}", u64::from_ne_bytes(treadle_net::random()) >> 16));
+        let fresh =
+            home.path().join(format!("{NODE_FOLDER_PREFIX}{:012x}", u64::from_ne_bytes(treadle_net::random()) >> 16));
         let path = private_folder(chosen.unwrap_or(&fresh))?;
         let mut folder = Self::claim(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))?;
         let has_logs = folder.logs().any(|file| file.exists());
         folder.keeps_logs = has_logs;
         // An earlier node may have lost power before the code that it unpacked had reached the disk.
-        for code in [CODE, SUBMITTED].map(|name| folder.path.join(name)).iter().filter(|path| path.exists()) {
-            remove_leftovers(code).map_err(Error::file(code))?;
-        }
+        folder.clear_jobs_folders().map_err(Error::file(&folder.path))?;
         Ok(folder)
     }
 
@@ -89,7 +83,7 @@ impl Folder {
         let path = private_folder(chosen)?;
         let spill = path.join(SPILL);
         let folder = Self::claim_spills(home, &path).map_err(Error::file(&path))?.ok_or(Error::FolderInUse(path))?;
-        remove_leftovers(&spill).and_then(|()| fs::create_dir(&spill)).map_err(Error::file(&spill))?;
+        remove_patiently(&spill).and_then(|()| fs::create_dir(&spill)).map_err(Error::file(&spill))?;
         Ok(folder)
     }
 
@@ -135,6 +129,10 @@ impl Folder {
         self.has_output_log = true;
     }
 
+    fn clear_jobs_folders(&self) -> io::Result<()> {
+        job_folders::clear_all(&self.path).map(|kept| kept.iter().for_each(|it| tell_of_kept(&it.folder)))
+    }
+
     fn logs(&self) -> impl Iterator<Item = PathBuf> {
         Log::ALL
             .into_iter()
@@ -145,17 +143,26 @@ impl Folder {
 
 impl Drop for Folder {
     fn drop(&mut self) {
-        let logs = self.logs().filter(|_| !self.keeps_logs);
-        let files = logs.chain([self.path.join(SOCKET)]).filter(|_| !self.has_only_spills);
-        let files: Vec<_> = files.map(fs::remove_file).collect();
-        let rest = if self.made_by_us {
-            vec![self.path.clone()]
-        } else if self.has_only_spills {
-            vec![self.path.join(SPILL)]
-        } else {
-            [SPILL, CODE, SUBMITTED].map(|name| self.path.join(name)).into()
-        };
-        for error in files.into_iter().chain(rest.iter().map(fs::remove_dir_all)).filter_map(Result::err) {
+        let mut outcomes = Vec::new();
+        if !self.has_only_spills {
+            outcomes.push(self.clear_jobs_folders());
+            let logs = self.logs().filter(|_| !self.keeps_logs);
+            outcomes.extend(logs.chain([self.path.join(SOCKET)]).map(fs::remove_file));
+        }
+        outcomes.push(fs::remove_dir_all(self.path.join(SPILL)));
+        if self.made_by_us {
+            outcomes.push(fs::remove_dir_all(self.path.join(HISTORY)));
+            let logs = Log::ALL.into_iter().flat_map(|log| log.files(&self.path));
+            outcomes.extend(logs.chain([self.path.join(KEY)]).map(fs::remove_file));
+            // Anything else is a job's, which has written far above its copy.
+            match fs::remove_dir(&self.path) {
+                Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {
+                    kept_files::set_aside(&self.path, &self.path, "node").iter().for_each(|it| tell_of_kept(it));
+                }
+                outcome => outcomes.push(outcome),
+            }
+        }
+        for error in outcomes.into_iter().filter_map(Result::err) {
             if error.kind() != io::ErrorKind::NotFound {
                 tell!("warning: cannot clear {}: {error}", self.path.display());
             }
@@ -163,22 +170,10 @@ impl Drop for Folder {
     }
 }
 
-/// The processes of a node that has just been killed may still be unpacking files in the folder, or removing them.
-fn remove_leftovers(folder: &Path) -> io::Result<()> {
-    let give_up = Instant::now() + KEEP_REMOVING_FOR;
-    loop {
-        match fs::remove_dir_all(folder) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty && Instant::now() < give_up => {
-                thread::sleep(PAUSE)
-            }
-            outcome => return outcome,
-        }
-    }
+fn tell_of_kept(folder: &Path) {
+    tell!("warning: files that a job wrote are kept in {}. Delete them once you do not need them", folder.display());
 }
 
 fn is_made_by_us(home: &Home, path: &Path) -> bool {
-    let suffix = path.file_name().and_then(|name| name.to_str()?.strip_prefix(PREFIX));
-    let is_random = |suffix: &str| suffix.len() == 12 && suffix.bytes().all(|byte| byte.is_ascii_hexdigit());
-    path.parent() == Some(home.path()) && suffix.is_some_and(is_random)
+    path.parent() == Some(home.path()) && kept_files::has_generated_name(path)
 }

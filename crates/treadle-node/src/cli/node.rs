@@ -177,7 +177,7 @@ impl Node {
             logs: folder.to_owned(),
             history: self.history_dir(folder),
             is_history_lasting: options.history_dir.is_some(),
-            submitted: folder.join(folder::SUBMITTED),
+            submitted: folder.join(treadle_node::daemon::job_folders::SUBMITTED),
             python: python.ok_or_else(|| Error::NoPython(options.python.clone()))?,
             environment,
         })

@@ -71,7 +71,7 @@ pub struct Submit {
     /// succeed although processes that its tasks have left running are killed
     #[arg(long)]
     kill_leftovers: bool,
-    /// Let the job succeed although files that it wrote in the copy of its folder are deleted
+    /// Delete the files that the job writes in the copies of its folder. Otherwise they are kept there, and the job fails
     #[arg(long)]
     discard_files: bool,
     /// The Python that packs --working-dir.

@@ -14,7 +14,7 @@ def _drivers_folder() -> tempfile.TemporaryDirectory[str]:
 
 def _staging_folder() -> str:
     """Trials work here, and the driver gathers their results here before it copies them to `storage_path`."""
-    return task_folder.scratch_folder() or _drivers_folder().name
+    return task_folder.trials_folder() or _drivers_folder().name
 
 
 def _replace_session_folder(constants: Any) -> None:

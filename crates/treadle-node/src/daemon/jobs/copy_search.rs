@@ -1,9 +1,6 @@
-//! Finds a job's copies of its folder on this node, and a file that its tasks have written in one.
-//!
-//! `_runtime_env/code_cache.py` makes the copies, and names them `JOB-KIND-DIGEST`.
+//! Finds a file that a running job's tasks have written in one of its copies on this node.
 
 use std::ffi::OsStr;
-use std::fs;
 use std::io::ErrorKind;
 use std::mem::{self, MaybeUninit};
 use std::os::fd::OwnedFd;
@@ -14,6 +11,8 @@ use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use treadle_core::protocol::ids::JobId;
 use treadle_core::{Map, Set};
 use treadle_net::copies::written_file;
+
+use super::job_folders::{self, Kind};
 
 /// A search that is repeated only if a copy has changed, since that may have 50,000 files and a task may take microseconds.
 #[derive(Debug, Default)]
@@ -91,22 +90,15 @@ impl CopySearch {
     }
 }
 
-pub fn names_of_copies(code: &Path, job: JobId) -> Vec<String> {
-    let names = fs::read_dir(code).into_iter().flatten().flatten().filter_map(|it| it.file_name().into_string().ok());
-    let own = format!("{job}-");
-    names.filter(|name| name.starts_with(&own)).collect()
-}
-
-pub fn find_written(code: &Path, job: JobId, mut on_folder: impl FnMut(&Path)) -> Option<String> {
-    let worked_in = format!("{job}-files-");
-    // A name with a dot is that of a copy which was never finished.
-    let mut searched =
-        names_of_copies(code, job).into_iter().filter(|it| it.starts_with(&worked_in) && !it.contains('.'));
-    searched.find_map(|name| written_file(&code.join(name), &mut on_folder)).map(|path| path.display().to_string())
+fn find_written(code: &Path, job: JobId, mut on_folder: impl FnMut(&Path)) -> Option<String> {
+    let mut copies = job_folders::list(code).filter(|it| it.job == job && it.kind == Kind::Copy);
+    copies.find_map(|it| written_file(&code.join(it.name), &mut on_folder)).map(|path| path.display().to_string())
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use treadle_core::protocol::ids::{NodeId, OwnerId};
     use treadle_net::copies::COPY;
 

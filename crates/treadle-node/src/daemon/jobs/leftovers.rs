@@ -21,17 +21,15 @@ use treadle_core::job_history::choose_replicas;
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
+use treadle_net::kept_files::{self, Kept};
 use treadle_net::loss_notices::{self, LOSS_PREFIX};
 
-use super::copy_search::{find_written, names_of_copies};
+use super::job_folders::{self, CODE};
 use super::receipts::Custodian;
 use super::{Config, Context, JobReply, JobRequest, LONGEST_WAIT_FOR_DISK, TIME_FOR_LAST_PUSH, routed};
 use crate::daemon::admin::{self, Request};
 use crate::daemon::inbox::Inbox;
 
-/// The subfolder of a node's folder in which workers unpack the code that drivers send. It is emptied without asking, so it
-/// has a name that no user would choose.
-pub const CODE: &str = "treadle-code";
 const MOST_KEPT: usize = 1024;
 const MOST_KEPT_OF_A_KIND: usize = 8;
 
@@ -42,14 +40,18 @@ pub struct Loss {
     /// The submitted command that started the job's driver.
     command: Option<JobId>,
     address: String,
+    /// Where that node keeps files.
+    kept_in: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lost {
-    /// One of the files, by its path in the copy.
-    Files(String),
-    /// Such a file in a copy that has not been removed yet. It is lost unless a task removes it first.
+    /// Tasks wrote files in a copy. This has one of them, by its path there, and the folder in which they are kept.
+    Files(String, String),
+    /// The same for a copy that has not been cleared yet, from which a task may still remove them.
     AtRisk(String),
+    /// Tasks made links in a copy, or files in the folder of a trial, and those are kept in this folder. That fails no job.
+    Kept(String),
     /// The copies could not be searched.
     Unknown,
     Processes(String),
@@ -72,19 +74,27 @@ impl fmt::Display for Loss {
                 "A worker at {address} has ended, so what its tasks had left running was killed: {names}. Have the task wait \
                  for such a process."
             ),
-            Lost::Files(name) => write!(
+            Lost::Files(name, folder) => write!(
                 f,
-                "The files that tasks wrote in the job's copy of its folder at {address}, such as {name:?}, are deleted. Write \
-                 results by absolute paths."
+                "Tasks wrote files in the job's copy of its folder at {address}, such as {name:?}. They are not in your folder, \
+                 but are kept in {folder:?} on that machine. Write results by absolute paths."
             ),
             Lost::AtRisk(name) => write!(
                 f,
-                "The files that tasks wrote in the job's copy of its folder at {address}, such as {name:?}, are lost with that \
-                 copy. Write results by absolute paths."
+                "Tasks wrote files in the job's copy of its folder at {address}, such as {name:?}. They are not in your folder. If \
+                 that node's disk survives, they go to {:?} there once the node has ended the job or been cleared up. Write \
+                 results by absolute paths.",
+                self.kept_in
+            ),
+            Lost::Kept(folder) => write!(
+                f,
+                "What tasks left in the folder that they ran in at {address} is kept in {folder:?} on that machine."
             ),
             Lost::Unknown => write!(
                 f,
-                "The node at {address} could not search the job's copy of its folder, so files that tasks wrote there may be lost."
+                "The node at {address} could not search the job's copy of its folder, so tasks may have written files there. \
+                 If that node's disk survives, they go to {:?} on it.",
+                self.kept_in
             ),
             Lost::Elsewhere(folder) => write!(
                 f,
@@ -202,14 +212,14 @@ impl Leftovers {
         let is_complete = timeout(time, self.state.subscribe().wait_for(are_cleared)).await.is_ok();
         // A worker that is stuck must not hide what the others have written.
         custodians.retain(|&job, _| self.custodian_of(job).is_some());
-        let (mut losses, deadline) = (self.recorded(ids), Instant::now() + LONGEST_WAIT_FOR_DISK);
+        let (mut losses, deadline) = (Vec::new(), Instant::now() + LONGEST_WAIT_FOR_DISK);
         for (job, custodian) in custodians {
             // The search of a large copy goes on after the deadline, so that a later question gets its answer.
             let search = timeout_at(deadline, tokio::spawn(custodian.account_for_files()));
             let found = if let Ok(Ok(found)) = search.await { found } else { Some(Lost::Unknown) };
             losses.extend(found.map(|what| self.loss(job, what)));
         }
-        (losses, is_complete)
+        ([self.recorded(ids), losses].concat(), is_complete)
     }
 
     pub(super) fn recorded(&self, ids: &[JobId]) -> Vec<Loss> {
@@ -218,7 +228,8 @@ impl Leftovers {
     }
 
     pub(super) fn loss(&self, job: JobId, what: Lost) -> Loss {
-        Loss { what, job, command: self.custodian_of(job).map(|it| it.command), address: self.address.clone() }
+        let kept_in = kept_files::folder_for(self.code.parent().unwrap_or(&self.code)).display().to_string();
+        Loss { what, job, kept_in, command: self.custodian_of(job).map(|it| it.command), address: self.address.clone() }
     }
 
     /// Keeps a new loss, and tells the node of its job's command.
@@ -226,7 +237,7 @@ impl Leftovers {
         self.keep(loss.clone());
         if let Some(custodian) = self.custodian_of(loss.job) {
             tokio::spawn(async move { custodian.send(false).await });
-        } else if self.is_embedded && matches!(loss.what, Lost::Files(_)) {
+        } else if self.is_embedded && matches!(loss.what, Lost::Files(..)) {
             loss_notices::pass_on(&loss.as_notice());
         }
     }
@@ -252,23 +263,29 @@ impl Leftovers {
     }
 
     async fn clear(self, job: JobId) -> Option<()> {
-        let code = self.code.clone();
-        let (copies, written) =
-            spawn_blocking(move || (names_of_copies(&code, job), find_written(&code, job, |_| {}))).await.ok()?;
-        if let Some(name) = written {
-            self.record(job, Lost::Files(name)).await;
+        let (code, custodian) = (self.code.clone(), self.custodian_of(job));
+        // Files that are being moved must not be taken for removed ones.
+        let searches = if let Some(custodian) = &custodian { Some(custodian.hold_searches().await) } else { None };
+        for Kept { folder, example } in spawn_blocking(move || job_folders::keep_files(&code, job)).await.ok()? {
+            let folder = folder.display().to_string();
+            let what = match example {
+                Some(name) => Lost::Files(name.display().to_string(), folder),
+                None => Lost::Kept(folder),
+            };
+            self.record(job, what).await;
         }
+        drop(searches);
         // `_runtime_env/job_setup.py` makes this in the node's current folder, for a driver that was not submitted.
         let stand_in = PathBuf::from(format!("treadle-{job}-{}", self.node));
         let if_written = move || has_files_after_pruning(&stand_in).then(|| path::absolute(stand_in).ok())?;
         if let Some(folder) = spawn_blocking(if_written).await.ok()? {
             self.record(job, Lost::Elsewhere(folder.display().to_string())).await;
         }
-        if let Some(custodian) = self.custodian_of(job) {
+        if let Some(custodian) = custodian {
             tokio::spawn(async move { custodian.send(true).await });
         }
         self.state.send_modify(|state| _ = (state.jobs.remove(&job), state.custodians.remove(&job)));
-        spawn_blocking(move || copies.iter().for_each(|name| drop(fs::remove_dir_all(self.code.join(name))))).await.ok()
+        spawn_blocking(move || job_folders::clear(&self.code, job)).await.ok()
     }
 
     async fn record(&self, job: JobId, what: Lost) -> Loss {
@@ -318,7 +335,7 @@ pub async fn losses_for_driver(
     let line = |loss: &Loss| if command.is_some() { loss.as_notice() } else { loss.to_string() };
     // Only the first few lines are sent, so those that fail no job go last.
     let (minor, major): (Vec<_>, Vec<_>) =
-        losses.iter().partition(|it| matches!(it.what, Lost::Processes(_) | Lost::Elsewhere(_)));
+        losses.iter().partition(|it| matches!(it.what, Lost::Processes(_) | Lost::Kept(_) | Lost::Elsewhere(_)));
     major.into_iter().chain(minor).map(line).collect()
 }
 

@@ -13,6 +13,7 @@ mod copy_search;
 mod database;
 mod empty_files;
 mod id_facts;
+pub mod job_folders;
 mod leftovers;
 mod lives;
 mod once;
@@ -49,7 +50,6 @@ use treadle_net::courier::TIME_TO_COPY;
 
 pub use self::census::Subject;
 use self::census::{Intents, Sighting};
-pub use self::leftovers::CODE;
 pub(super) use self::leftovers::{Leftovers, leave_losses};
 use self::leftovers::{Loss, losses_for_driver};
 use self::lives::Standbys;

@@ -87,6 +87,10 @@ impl Custodian {
         Some(())
     }
 
+    pub async fn hold_searches(&self) -> tokio::sync::MutexGuard<'_, CopySearch> {
+        self.search.lock().await
+    }
+
     async fn repeat(&self, search: &mut CopySearch) -> Option<()> {
         let (last, code, job) = (mem::take(search), self.context.jobs.leftovers.code.clone(), self.job);
         *search = spawn_blocking(move || last.repeat(&code, job)).await.ok()?;

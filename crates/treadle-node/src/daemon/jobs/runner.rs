@@ -10,7 +10,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
-use std::{fs, io, mem};
+use std::{io, mem};
 
 use bytes::Bytes;
 use rustix::process::Signal;
@@ -24,8 +24,8 @@ use treadle_core::job_history::Life;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::time::Time;
 
-use super::Config;
 use super::submission::{Submission, SubmitError};
+use super::{Config, job_folders};
 use crate::daemon::descendants::Mark;
 use crate::processes::{self, Process};
 
@@ -73,7 +73,8 @@ pub struct RunnerProcess {
     /// What is still to be sent of the command and the job's files.
     input: Bytes,
     mark: Mark,
-    scratch: PathBuf,
+    /// The folder that has those of all commands.
+    folder: PathBuf,
 }
 
 pub struct Notices {
@@ -152,7 +153,13 @@ impl Runner {
         let lines = BufReader::new(child.stderr.take().expect("it was made a pipe")).split(b'\n');
         Ok(Self {
             job,
-            process: RunnerProcess { job, child, input: submission.runner_input(), mark, scratch },
+            process: RunnerProcess {
+                job,
+                child,
+                input: submission.runner_input(),
+                mark,
+                folder: settings.folder.clone(),
+            },
             output: pipe::Receiver::from_owned_fd(output.into())?,
             notices: Notices { early: Vec::new(), lines },
         })
@@ -208,12 +215,12 @@ impl RunnerProcess {
         128 + status.and_then(|status| status.signal()).unwrap_or(libc::SIGKILL)
     }
 
-    /// Kills the runner and all that it has started, and removes the folders that the runner would have.
+    /// Kills the runner and all that it has started, and clears the folders that the runner would have.
     async fn kill(&self) {
-        let (job, mark, scratch) = (self.job.to_string(), self.mark, self.scratch.clone());
+        let (job, mark, folder) = (self.job, self.mark, self.folder.clone());
         let kill = move || {
-            kill_processes_of(&job, mark);
-            [scratch.with_extension("packages"), scratch].iter().for_each(|folder| drop(fs::remove_dir_all(folder)));
+            kill_processes_of(&job.to_string(), mark);
+            job_folders::clear(&folder, job);
         };
         let _ = spawn_blocking(kill).await;
     }

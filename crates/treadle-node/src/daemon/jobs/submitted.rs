@@ -450,8 +450,8 @@ impl Supervisor {
 
     fn notice_loss(&self, loss: &Loss) {
         let (is_accepted, advice) = match loss.what {
-            Lost::Processes(_) | Lost::Elsewhere(_) => return self.add_notice(loss.to_string()),
-            Lost::Files(_) | Lost::AtRisk(_) | Lost::Unknown => {
+            Lost::Processes(_) | Lost::Kept(_) | Lost::Elsewhere(_) => return self.add_notice(loss.to_string()),
+            Lost::Files(..) | Lost::AtRisk(_) | Lost::Unknown => {
                 (self.discard_files, "If they are not needed, submit with --discard-files.")
             }
         };

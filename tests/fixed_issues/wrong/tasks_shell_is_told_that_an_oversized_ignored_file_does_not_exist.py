@@ -1,8 +1,5 @@
-"""A submitted command makes an ignored file of 300 MiB, for which the archive has no room. `init` warns, and a task
-that opens it fails, but one that asks `test -e` is told no. With `--control` the file has 1 MiB.
-
-Cause: `unpack` in python/treadle/_runtime_env/archives.py makes a link that cannot be followed, and `test -e`
-hides every error.
+"""A submitted command makes an ignored file of 300 MiB, for which the archive has no room. As docs/sharing.md says,
+`init` warns, a task that opens it fails, and `test -e` finds it missing. With `--control` the file has 1 MiB, and is sent.
 """
 
 import contextlib
@@ -38,12 +35,14 @@ def main():
         os.mkdir("cache")
         open("cache/input", "w").truncate({1 if CONTROL else 300} << 20)
         treadle.init()
-        print(treadle.get(treadle.remote(lambda: not os.system("test -e cache/input")).remote()))
+        print("test", treadle.get(treadle.remote(lambda: not os.system("test -e cache/input")).remote()))
+        print("cat", treadle.get(treadle.remote(lambda: not os.system("cat cache/input >/dev/null")).remote()))
         shutil.rmtree("cache")
     """
     write({".gitignore": "cache/", ".rayignore": "cache/", "job.py": script})
     succeeded, output = submit("python job.py", {"working_dir": "."})
-    return "the task did not find its driver's file" if succeeded and "False" in output else None
+    is_as_said = f"test {CONTROL}" in output and f"cat {CONTROL}" in output and ("no room" in output) != CONTROL
+    return None if succeeded and is_as_said else output
 
 
 with (

@@ -1,14 +1,15 @@
-# shows: sometimes
 """A task leaves a daemon thread that writes in the copy of the job's folder after the task has returned.
-Its node is then killed before any other task ends there, and the job succeeds.
+Its node is then killed before any other task ends there. The job may succeed, but the file must outlast the clearing up.
 With `--control` the node lives.
 """
 
+import os
 import sys
 import tempfile
+from pathlib import Path
 
 from faultkit import Fleet
-from support.command import attempt
+from support.command import attempt, run
 
 PROGRAM = """
 import os, sys, threading, time, treadle
@@ -31,6 +32,10 @@ with Fleet() as fleet, tempfile.TemporaryDirectory() as project:
     [far] = fleet.start(resources="far=1")
     victim = [] if "--control" in sys.argv else [str(far.pid)]
     done = attempt("submit", "--address", home.address, "--", "python", "-c", PROGRAM, project, *victim)
-assert done.returncode in (0, 75), done
-print("ok: the job has failed" if done.returncode else "BUG: the job succeeded, and its thread's file is gone")
-sys.exit(int(not done.returncode))
+    assert done.returncode in (0, 75), done
+    folder, node_home = far.folder, Path(os.environ["TREADLE_HOME"])
+    fleet.kill(far)
+    run("down")
+    kept = [it.read_text() for top in (folder, node_home) for it in top.glob("treadle-kept/**/result")]
+print("ok: the file is kept" if kept == ["1\n"] else "BUG: the thread's file is gone")
+sys.exit(int(kept != ["1\n"]))
