@@ -1,7 +1,8 @@
-"""No file that a job wrote in a copy of its folder is deleted unless its user has said so, whatever becomes of the node."""
+"""No file that a job wrote in a copy of its folder is deleted unless its user says so, whatever befalls the node."""
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -10,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from support import eventually
-from support.command import attempt, run, up
+from support.command import attempt, foreground, run, up
 
 pytestmark = pytest.mark.treadle_only("Treadle's own command line")
 
@@ -63,6 +64,7 @@ def test_a_file_above_all_of_its_jobs_folders_is_kept_when_the_node_stops(writer
     assert submit(project, writer, f"echo far > {'../' * steps}result").returncode == 0
     run("down")
     assert files_in(home) == files_in(home / "treadle-kept") == {"result": "far\n"}
+    shutil.rmtree(home / "treadle-kept")
 
 
 @pytest.mark.parametrize("writer", WRITERS)
@@ -71,9 +73,7 @@ def test_a_file_above_all_of_its_jobs_folders_is_kept_when_the_node_stops(writer
 def test_the_files_of_a_job_that_is_cut_short_are_kept(writer, discards, ending, project, home, tmp_path):
     options = ["--dir", tmp_path / "node"] if ending == "crash and restart" else []
     kept = (tmp_path / "node" if options else home) / "treadle-kept"
-    with subprocess.Popen(
-        [Path(sys.executable).with_name("treadle"), "node", *options], stdout=subprocess.PIPE
-    ) as node:
+    with foreground(*options) as node:
         try:
             node.stdout.readline()
             script = f"{WRITES}; touch {tmp_path}/written; sleep 600"
@@ -86,7 +86,7 @@ def test_the_files_of_a_job_that_is_cut_short_are_kept(writer, discards, ending,
                 os.kill(node.pid, signal.SIGKILL)
                 node.wait()
             if options:
-                with subprocess.Popen([*node.args], stdout=subprocess.PIPE) as successor:
+                with foreground(*options) as successor:
                     successor.stdout.readline()
                     successor.terminate()
             run("down")

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import time
 from pathlib import Path
@@ -10,6 +11,8 @@ import psutil
 
 HOME = Path(os.environ["TREADLE_HOME"])
 SETTLE_S = 10
+# What a known job wrote is kept for its user. Whatever else a node sets aside counts as left behind.
+_A_JOBS_OUTPUT = re.compile(r"treadle-kept(/[0-9a-f]{24}(/.*)?)?", re.DOTALL)
 
 
 def processes() -> list[psutil.Process]:
@@ -25,6 +28,7 @@ def processes() -> list[psutil.Process]:
 def leftovers() -> list[str]:
     # Unlike rglob, walk carries on when a node removes its folder meanwhile.
     found = [os.path.join(parent, name) for parent, folders, files in os.walk(HOME) for name in folders + files]
+    found = [path for path in found if not _A_JOBS_OUTPUT.fullmatch(os.path.relpath(path, HOME))]
     for process in processes():
         with contextlib.suppress(psutil.Error):
             found.append(f"process {process.pid}: {' '.join(process.cmdline())}")
@@ -36,6 +40,7 @@ def assert_none() -> None:
     deadline = time.monotonic() + SETTLE_S
     while (leaked := leftovers()) and time.monotonic() < deadline:
         time.sleep(0.05)
+    shutil.rmtree(HOME / "treadle-kept", ignore_errors=True)
     if leaked:
         for process in processes():
             with contextlib.suppress(psutil.Error):

@@ -33,9 +33,8 @@ with Fleet() as fleet, tempfile.TemporaryDirectory() as project:
     victim = [] if "--control" in sys.argv else [str(far.pid)]
     done = attempt("submit", "--address", home.address, "--", "python", "-c", PROGRAM, project, *victim)
     assert done.returncode in (0, 75), done
-    folder, node_home = far.folder, Path(os.environ["TREADLE_HOME"])
     fleet.kill(far)
     run("down")
-    kept = [it.read_text() for top in (folder, node_home) for it in top.glob("treadle-kept/**/result")]
+    kept = [it.read_text() for it in Path(os.environ["TREADLE_HOME"]).glob("treadle-kept/**/result")]
 print("ok: the file is kept" if kept == ["1\n"] else "BUG: the thread's file is gone")
 sys.exit(int(kept != ["1\n"]))

@@ -17,8 +17,7 @@ with Fleet() as fleet, tempfile.TemporaryDirectory() as folder:
     Path(folder, "job.py").write_text(SCRIPT)
     done = attempt("submit", "--address", node.address, "--working-dir", folder, "python", "job.py")
     assert done.returncode in (0, 75), done
-    tops = node.folder, Path(os.environ["TREADLE_HOME"])
     run("down")
-    kept = [it.read_text() for top in tops for it in top.glob("treadle-kept/**/result")]
+    kept = [it.read_text() for it in Path(os.environ["TREADLE_HOME"]).glob("treadle-kept/**/result")]
 print("ok: the file is kept" if kept == ["1"] else "BUG: the file has gone with the node")
 sys.exit(int(kept != ["1"]))

@@ -94,10 +94,13 @@ pub fn clear_all(node_folder: &Path) -> io::Result<Vec<Kept>> {
         if parent.join(LOCKS).symlink_metadata().is_ok_and(|it| it.len() == 0) {
             let _ = fs::remove_file(parent.join(LOCKS));
         }
-        // What is left was written above an enclosure, by a job that cannot be known.
-        if fs::remove_dir(&parent).is_err_and(|it| it.kind() == ErrorKind::DirectoryNotEmpty) {
+        // Anything else was written above an enclosure, by a job that cannot be known.
+        let is_own = |it: &fs::DirEntry| it.file_name() == LOCKS && it.metadata().is_ok_and(|it| it.len() == 0);
+        let others = fs::read_dir(&parent).into_iter().flatten().flatten().filter(|it| !is_own(it)).count();
+        if others > list(&parent).count() {
             kept.extend(kept_files::set_aside(&parent, node_folder, name).map(|folder| Kept { folder, example: None }));
         }
+        let _ = fs::remove_dir(&parent);
     }
     Ok(kept)
 }
