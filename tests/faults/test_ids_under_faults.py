@@ -125,6 +125,7 @@ def test_a_job_that_may_run_anywhere_passes_over_a_node_that_cannot_write_its_fi
         socket.with_name("treadle-submitted").touch()
         run("submit", "--no-wait", "--address", healthy.address, "sleep", "600")
         assert run("submit", "--address", healthy.address, "--working-dir", tmp_path, "cat", "greeting") == "hello"
+        socket.with_name("treadle-submitted").unlink()
 
 
 def start_with_folders(fleet, count):

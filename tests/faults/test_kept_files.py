@@ -13,7 +13,7 @@ import pytest
 from support import eventually
 from support.command import attempt, foreground, run, up
 
-pytestmark = pytest.mark.treadle_only("Treadle's own command line")
+pytestmark = [pytest.mark.treadle_only("Treadle's own command line"), pytest.mark.usefixtures("down")]
 
 IN_TASK = "import os, sys, treadle; treadle.get(treadle.remote(lambda it: os.system(it)).remote(sys.argv[1]))"
 WRITERS = {"command": ["sh", "-c"], "task": ["python", "-c", IN_TASK]}

@@ -46,12 +46,11 @@ def test_a_node_restarts_while_its_predecessors_processes_still_change_the_code_
         until = time.monotonic() + 1
         while time.monotonic() < until:
             with contextlib.suppress(FileNotFoundError):
-                (folder / "unfinished" / os.urandom(8).hex()).touch()
+                (folder / os.urandom(8).hex()).touch()
 
     with Fleet() as fleet, ThreadPoolExecutor() as pool:
         [node] = fleet.start()
-        (folder := node.folder / "treadle-code").mkdir(exist_ok=True)
-        (folder / "unfinished").mkdir()
+        (folder := node.folder / "treadle-code" / f"{'0' * 24}-files-digest.{'0' * 16}").mkdir(parents=True)
         fleet.kill(node)
         pool.submit(unpack_for_a_second, folder)
         time.sleep(0.3)

@@ -15,7 +15,8 @@ use treadle_net::kept_files::{self, Kept};
 pub const CODE: &str = "treadle-code";
 /// The subfolder in which commands run.
 pub const SUBMITTED: &str = "treadle-submitted";
-const LOCKS: &str = "locks";
+/// `_runtime_env` keeps these beside the folders, for its locks and to end uv's search for settings.
+const OWN_EMPTY_FILES: [&str; 3] = ["locks", "uv.toml", "pyproject.toml"];
 const KINDS: [(&str, Kind); 5] = [
     ("-files-", Kind::Copy),
     ("-trials-", Kind::Trials),
@@ -91,13 +92,17 @@ pub fn clear_all(node_folder: &Path) -> io::Result<Vec<Kept>> {
         for folder in Vec::from_iter(list(&parent)) {
             kept.extend(folder.clear(&parent)?);
         }
-        if parent.join(LOCKS).symlink_metadata().is_ok_and(|it| it.len() == 0) {
-            let _ = fs::remove_file(parent.join(LOCKS));
+        let mut has_others = false;
+        for entry in fs::read_dir(&parent).into_iter().flatten().flatten() {
+            let (name, status) = (entry.file_name().to_string_lossy().into_owned(), entry.metadata());
+            if OWN_EMPTY_FILES.contains(&&*name) && status.as_ref().is_ok_and(|it| it.len() == 0) {
+                let _ = fs::remove_file(entry.path());
+            } else {
+                has_others |= status.is_ok_and(|it| !it.is_dir() || JobFolder::named(name).is_none());
+            }
         }
-        // Anything else was written above an enclosure, by a job that cannot be known.
-        let is_own = |it: &fs::DirEntry| it.file_name() == LOCKS && it.metadata().is_ok_and(|it| it.len() == 0);
-        let others = fs::read_dir(&parent).into_iter().flatten().flatten().filter(|it| !is_own(it)).count();
-        if others > list(&parent).count() {
+        // Those were written above an enclosure, by a job that cannot be known.
+        if has_others {
             kept.extend(kept_files::set_aside(&parent, node_folder, name).map(|folder| Kept { folder, example: None }));
         }
         let _ = fs::remove_dir(&parent);
