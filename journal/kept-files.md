@@ -25,7 +25,12 @@ The watch stays as it is, since a job whose result is on some node should still 
 - **Nothing limits the kept bytes,** since any limit would delete. They are on the spill folder's disk, whose free space the node measures.
 - **Tune's and Train's working folders are kept too,** as Ray keeps them. They fail no job.
 
-TIMES
+From a submitted job's last line to its status, in seconds, in three runs on a machine with a load of 160:
+
+| `--working-dir` | b26e5de2 | Now |
+|---|---|---|
+| 10 files | 0.21 to 0.23 | 0.15 to 0.18 |
+| 10,000 files of 20 KB | 0.50 to 0.65 | 0.59 to 0.67 |
 
 ## An ignored file that is too large to send
 

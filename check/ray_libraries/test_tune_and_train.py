@@ -68,11 +68,12 @@ def test_training_goes_on_without_a_failed_node(fault: str, gate: Gate, tmp_path
     run_with_fault(partial(boost, tmp_path), fault, 10, gate)
 
 
-def test_a_trials_tasks_run_in_its_group_or_are_refused_and_its_folder_ends_with_the_job(
-    cluster: Cluster, tmp_path: Path
+def test_a_trials_tasks_run_in_its_group_or_are_refused_and_what_it_wrote_is_kept(
+    cluster: Cluster, tmp_path: Path, home: Path
 ) -> None:
     def trial(_config: Any) -> dict[str, Any]:
         group_of_task = ray.get(ray.remote(lambda: ray.util.get_current_placement_group()).remote())
+        Path("model").write_text("weights")
         return {"captured": group_of_task == ray.util.get_current_placement_group(), "folder": os.getcwd()}
 
     def run(bundles: int) -> Any:
@@ -86,6 +87,7 @@ def test_a_trials_tasks_run_in_its_group_or_are_refused_and_its_folder_ends_with
         assert metrics["captured"]
         eventually(all_is_free)
     eventually(lambda: not os.path.exists(metrics["folder"]))
+    assert [it.read_text() for it in home.glob("treadle-kept/**/model")] == ["weights"]
 
 
 def test_a_search_whose_parameters_have_a_ref_is_restored_on_another_cluster(tmp_path: Path) -> None:
