@@ -36,7 +36,7 @@ and not when they are called, since the first would otherwise have been adopted 
 ## Dask
 
 A stage's key must be the same in each life. It was not: the order of a node's inputs came from a set of strings, and its pickle had the stage's
-turn and a prefix that depends on which sibling came first. Inputs now go by their order of use, and a stage is described by its calls and constants.
+turn and a prefix that depends on which sibling came first. Inputs now go by their order of use, within fused tasks too, whose arguments Dask takes from a set. And a stage is described by its calls and constants.
 
 ## The needless rerun
 

@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
-from dask._task_spec import Alias, Dict, List, Task, TaskRef
+from dask._task_spec import Alias, Dict, List, Task, TaskRef, _execute_subgraph
 from dask.dataframe.core import _concat
 from dask.dataframe.dask_expr._shuffle import AssignPartitioningIndex
 from dask.dataframe.dispatch import group_split_dispatch
@@ -260,3 +260,11 @@ def test_a_shuffle_keeps_a_nan_that_is_a_value_of_a_level():
     for frames in ([frame], [frame.iloc[:2], frame.iloc[2:]]):
         [part, *_], _ = shuffled(frames, frame.iloc[:0])
         assert len(part.index.dropna()) == len(_concat(frames).index.dropna())
+
+
+@pytest.mark.parametrize("names", ["abc", "cab", "bca"])
+def test_a_stages_inputs_have_one_order_however_dask_has_listed_those_of_a_fused_task(names):
+    inner = {"x": Task("x", max, TaskRef("b"), TaskRef("a")), "y": Task("y", min, TaskRef("x"), TaskRef("c"))}
+    graph = {name: Task(name, int) for name in names}
+    graph["y"] = Task("y", _execute_subgraph, inner, "y", tuple(names), *map(TaskRef, names))
+    assert [stage.inputs for stage in plan(graph, ["y"], {}, ()) if stage.key == "y"] == [["c", "a", "b"]]

@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any, NamedTuple
 
-from dask._task_spec import DataNode, GraphNode, Task, TaskRef
+from dask._task_spec import DataNode, GraphNode, Task, TaskRef, _execute_subgraph
 from dask.order import order
 
 from treadle._dask.nodes import Exchange, Gather, InDriver, Key, Persisted, Split, Write
@@ -111,7 +111,13 @@ def _in_order_of_use(node: Any) -> dict[Key, None]:
     if not isinstance(node, Task):
         return dict.fromkeys(node.dependencies)
     keys: dict[Key, None] = {}
-    for argument in (*node.args, *node.kwargs.values()):
+    arguments = *node.args, *node.kwargs.values()
+    if node.func is _execute_subgraph and type(node.args[0]) is dict:  # Dask took these arguments from a set.
+        inner, last, names, *values = node.args
+        given = dict(zip(names, values, strict=True))
+        used = (key for part in needed(inner, [last], given).values() for key in _in_order_of_use(part))
+        arguments = tuple(given[key] for key in used if key in given)
+    for argument in arguments:
         if isinstance(argument, TaskRef):
             keys[argument.key] = None
         elif isinstance(argument, GraphNode):
