@@ -3,7 +3,7 @@
 `python -m treadle._job_runner pack FOLDER` writes an archive of a job's working folder to standard output.
 
 `serve_node(SCRATCH)` is how a node runs a submitted job. The runner reads a `Submission` and
-the archive from its standard input, and runs the command once the node has given it tenure. When the last of the job's
+the archive from its standard input, and runs the command while the node gives it a lease. When the last of the job's
 processes has exited, it removes the folder SCRATCH, and exits with the command's status. If its standard input closes
 first, because the job was stopped or the node is gone, it ends those processes.
 
@@ -41,6 +41,8 @@ _PR_SET_CHILD_SUBREAPER = 36
 _SECONDS_BEFORE_KILL = 3.0
 _SECONDS_BEFORE_NOTICE = 3.0
 _POLL_SECONDS = 0.02
+# A sleep does not count the time for which the machine is suspended, and a lease does.
+_LONGEST_SLEEP_UNDER_LEASE_SECONDS = 0.1
 # These are the statuses that a shell gives.
 _CANNOT_RUN, _NOT_FOUND, _SIGNAL_BASE = 126, 127, 128
 
@@ -59,19 +61,48 @@ class Submission(NamedTuple):
     runtime_env: str | None
 
 
-class _Tenure:
-    """The time until which no other command can have taken this one's place. See `daemon/jobs/tenure.rs`."""
+class _Lease:
+    """The time until which no other command can have taken this one's place. The command is suspended beyond it."""
 
-    def __init__(self, submission: Submission) -> None:
+    def __init__(self, submission: Submission, notices: TextIO) -> None:
         self._ends_at = -math.inf if submission.may_be_replaced else math.inf
+        self._notices = notices
+        self._suspended: set[int] = set()
+        self.has_begun = False
+        self.group_of_command: int | None = None
 
     def extend(self, lines: bytes) -> bool:
         """Takes what was read from the node, and returns whether the node still wants the job."""
         self._ends_at = max([self._ends_at, *(int(microseconds) / 1e6 for microseconds in lines.split())])
         return bool(lines)
 
-    def holds(self) -> bool:
-        return time.clock_gettime(time.CLOCK_BOOTTIME) < self._ends_at
+    def seconds_left(self) -> float:
+        return max(0.0, self._ends_at - time.clock_gettime(time.CLOCK_BOOTTIME))
+
+    def enforce(self) -> float | None:
+        """Suspends or resumes the job's processes. Returns the time after which this must be called again, if any."""
+        if not (left := self.seconds_left()):
+            if self.has_begun and not self._suspended:
+                self._suspend()
+            return None
+        if self._suspended:
+            while self._suspended:
+                _signal_group(self._suspended.pop(), signal.SIGCONT)
+            print("The command goes on.", file=self._notices)
+        return None if left == math.inf else min(left, _LONGEST_SLEEP_UNDER_LEASE_SECONDS)
+
+    def _suspend(self) -> None:
+        # The search takes a while, so the group that is known stops first. A process may make a new one meanwhile.
+        _signal_group(self.group_of_command or 0, signal.SIGSTOP)
+        while groups := {group for _, group in _descendants()} - self._suspended:
+            for group in groups:
+                _signal_group(group, signal.SIGSTOP)
+            self._suspended |= groups
+        print(
+            "The command is suspended until its node is in touch with half of the cluster again. If the silent nodes "
+            "are gone for good, give them to `treadle forget`.",
+            file=self._notices,
+        )
 
 
 def pack(folder: str) -> None:
@@ -84,7 +115,7 @@ def pack(folder: str) -> None:
 
 
 def run(scratch: str, submission: Submission, notices: TextIO) -> int:
-    command, tenure = submission.command, _Tenure(submission)
+    command, lease = submission.command, _Lease(submission, notices)
     # A process that signals its parent must not end the runner. Unlike SIG_IGN, a handler is not inherited.
     for number in (signal.SIGCHLD, signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda _number, _frame: None)
@@ -101,7 +132,7 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         woken, wake_up = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wake_up, warn_on_full_buffer=False)
         variables = _enter_folder(scratch, sys.stdin.buffer.read(submission.archive_bytes), submission, notices)
-        if not tenure.extend(sys.stdin.buffer.readline()):
+        if not lease.extend(sys.stdin.buffer.readline()):
             return _SIGNAL_BASE + signal.SIGTERM
         for name, descriptor in {"TREADLE_JOB_FAILURES": notices.fileno(), "TREADLE_JOB_STOPS": stop}.items():
             variables[name] = f"/proc/{os.readlink('/proc/self')}/fd/{descriptor}"
@@ -110,17 +141,19 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         os.environ["PATH"] = os.pathsep.join([os.path.dirname(sys.executable), os.environ.get("PATH", os.defpath)])
         if submission.runtime_env is not None:
             submitted_env.apply(submission.runtime_env, scratch, Places(submission.client_user, {}))
-        sleep = functools.partial(_sleep_while_wanted, woken, parent_gone, stopped, tenure, notices)
-        while not tenure.holds():  # The node may have been paused since it gave the word to begin.
+        sleep = functools.partial(_sleep_while_wanted, woken, parent_gone, stopped, lease, notices)
+        while not lease.seconds_left():  # The node may have been paused since it gave the word to begin.
             if not sleep(None):
                 return _SIGNAL_BASE + signal.SIGTERM
-        status = _wait(_spawn(command, variables), sleep)
+        lease.has_begun, lease.group_of_command = True, _new_process_group()
+        status = _wait(_spawn(command, variables, lease.group_of_command), sleep)
+        lease.group_of_command = None
         if status is None:
             return _SIGNAL_BASE + signal.SIGTERM
         if submission.kill_leftovers:
             if names := _name_descendants():
                 print(f"Ending what the command has left running: {names}.", file=notices)
-            _end_descendants(tenure)
+            _end_descendants(lease)
         elif not _wait_for_descendants(status, sleep, notices):
             return _SIGNAL_BASE + signal.SIGTERM
         return status
@@ -129,7 +162,7 @@ def run(scratch: str, submission: Submission, notices: TextIO) -> int:
         return _NOT_FOUND if isinstance(error, FileNotFoundError) else _CANNOT_RUN
     finally:
         # A stopped driver raises nothing while this is a pipe, so that it cannot exit ahead of its SIGTERM.
-        _end_descendants(tenure, after_sigterm=lambda: os.dup2(os.open(os.devnull, os.O_WRONLY), stop))
+        _end_descendants(lease, after_sigterm=lambda: os.dup2(os.open(os.devnull, os.O_WRONLY), stop))
         kept = _native.clear_copy(scratch, os.path.basename(scratch))
         shutil.rmtree(submitted_env.packages_folder(scratch), ignore_errors=True)
         if kept is not None:
@@ -198,14 +231,14 @@ def _enter_folder(enclosure: str, archive: bytes, submission: Submission, notice
     return {"PWD": os.getcwd()}
 
 
-def _spawn(command: list[str], variables: dict[str, str]) -> int:
+def _spawn(command: list[str], variables: dict[str, str], group: int) -> int:
     os.environ.pop("TREADLE_WORKING_DIR", None)
     return os.posix_spawnp(
         command[0],
         command,
         os.environ | variables | {"PYTHONUNBUFFERED": "1"},
         file_actions=[(os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0)],
-        setpgroup=_new_process_group(),
+        setpgroup=group,
         setsigdef=[signal.SIGPIPE, signal.SIGXFSZ],  # Python ignores these two, and the command would inherit that.
     )
 
@@ -236,16 +269,17 @@ def _wait(command: int, sleep_while_wanted: Callable[[float | None], bool]) -> i
 
 
 def _sleep_while_wanted(
-    woken: int, parent_gone: int, stopped: int, tenure: _Tenure, notices: TextIO, seconds: float | None
+    woken: int, parent_gone: int, stopped: int, lease: _Lease, notices: TextIO, seconds: float | None
 ) -> bool:
     """Sleeps until a signal comes or the time is up, and returns whether the job is still wanted."""
-    ready = select.select([sys.stdin, parent_gone, stopped, woken], [], [], seconds)[0]
+    limits = [limit for limit in (seconds, lease.enforce()) if limit is not None]
+    ready = select.select([sys.stdin, parent_gone, stopped, woken], [], [], min(limits, default=None))[0]
     if stopped in ready:
         print("stopped", file=notices)
         return False
     if woken in ready:
         os.read(woken, 4096)
-    return parent_gone not in ready and (sys.stdin not in ready or tenure.extend(os.read(sys.stdin.fileno(), 1 << 20)))
+    return parent_gone not in ready and (sys.stdin not in ready or lease.extend(os.read(sys.stdin.fileno(), 1 << 20)))
 
 
 def _wait_for_descendants(status: int, sleep_while_wanted: Callable[[float | None], bool], notices: TextIO) -> bool:
@@ -272,13 +306,13 @@ def _name_descendants() -> str:
     return name_processes([pid for pid, _ in _descendants()]) if _has_children() else ""
 
 
-def _end_descendants(tenure: _Tenure, after_sigterm: Callable[[], object] = lambda: None) -> None:
+def _end_descendants(lease: _Lease, after_sigterm: Callable[[], object] = lambda: None) -> None:
     """Sends every descendant SIGTERM, and SIGKILL a few seconds later. Returns when none is left.
 
     Whole process groups are signalled as soon as they are found, because a busy job leaves this process very little
-    time on a CPU. Without tenure there is no SIGTERM, since a handler might clear up what a successor has written.
+    time on a CPU. Without a lease there is no SIGTERM, since a handler might clear up what a successor has written.
     """
-    grace = _SECONDS_BEFORE_KILL if tenure.holds() else 0
+    grace = min(_SECONDS_BEFORE_KILL, lease.seconds_left())
     kill_at, groups = time.monotonic() + grace, set()
     for _, group in _descendants() if grace and _has_children() else ():
         if group not in groups:

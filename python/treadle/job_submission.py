@@ -13,7 +13,6 @@ import json
 import secrets
 import shlex
 import subprocess
-import time
 import warnings
 from collections.abc import AsyncIterator, Mapping
 from dataclasses import dataclass
@@ -29,7 +28,6 @@ __all__ = ["JobDetails", "JobInfo", "JobStatus", "JobSubmissionClient", "JobType
 
 _SHELL = ["sh", "-c"]
 _ALL_LINES = f"--lines={2**31}"
-_STANDBYS_GIVE_UP_AFTER_SECONDS = 1800
 _READ_BYTES = 1 << 16
 _MOST_METADATA_BYTES = 16 << 10
 # Linux takes no longer string as one argument or one variable.
@@ -149,8 +147,8 @@ class JobSubmissionClient:
         _check_length("metadata", json.dumps(metadata), _MOST_METADATA_BYTES)
         _check_length("entrypoint", entrypoint, _MOST_TEXT_BYTES)
         _check_length("runtime_env", fields, _MOST_TEXT_BYTES)
+        header = json.dumps({"runtime_env": fields, "metadata": metadata, "is_id_new": not (submission_id or job_id)})
         submission_id = submission_id or job_id or f"job-{secrets.token_hex(8)}"
-        header = json.dumps({"runtime_env": fields, "metadata": metadata})
         options = ["--no-wait", "--from-client", f"--id={submission_id}", f"--retries={retries}"]
         options += ["--discard-files"] if discard_files else []
         options += ["--kill-leftovers"] if kill_leftovers else []
@@ -236,7 +234,7 @@ def _details_of(job: Mapping[str, Any]) -> JobDetails:
     outcome, command = job["outcome"], job["command"] or []
     if outcome != "lost":
         status = JobStatus(outcome.upper())
-    elif job["retries_left"] and time.time() - job["last_seen"] < _STANDBYS_GIVE_UP_AFTER_SECONDS:
+    elif job["retries_left"]:
         status = JobStatus.PENDING
     else:
         status = JobStatus.FAILED

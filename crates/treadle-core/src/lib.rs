@@ -6,13 +6,15 @@
 //!
 //! The two machines share only what is below them: [`protocol`] has the ids and messages, and `transport` delivers the
 //! messages exactly once. `layers.txt` gives the order of the modules, and a test enforces that order.
-//! [`job_history`] stands beside the machines, and has the rules by which daemons remember past jobs.
+//! [`job_history`] and [`job_starts`] stand beside the machines. They have the rules by which daemons remember past jobs, and
+//! by which they start a submitted job once.
 
 #![forbid(unsafe_code)]
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
 mod collections;
 pub mod job_history;
+pub mod job_starts;
 pub mod node;
 pub mod owner;
 pub mod protocol;

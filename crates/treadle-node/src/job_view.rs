@@ -35,9 +35,6 @@ pub struct JobView {
     /// The job's node is dead, or is no member of this cluster.
     #[serde(skip)]
     pub is_node_gone: bool,
-    /// One of the job's lives has succeeded. If a later one has replaced it, that is not the job's outcome.
-    #[serde(skip)]
-    pub has_successful_life: bool,
     pub job_id: String,
     /// What the job was given as `--id`.
     pub submission_id: Option<String>,
@@ -136,7 +133,6 @@ impl JobView {
             node: main.node,
             may_be_running: !has_ended,
             is_node_gone,
-            has_successful_life: lives.iter().any(|life| life.state == JobState::Succeeded),
             job_id: id.to_string(),
             submission_id: main.submission_id.clone(),
             lives: main.life.map_or(1, |life| life.number),

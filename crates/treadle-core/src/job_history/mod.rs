@@ -6,7 +6,7 @@
 //! [`choose_replicas`] picks. A job is never recorded as lost because its *node* is silent. Readers work that out from
 //! the membership, so there is nothing to undo when the node returns.
 //!
-//! No task or object depends on the history. The daemon moves the records, saves them, and supplies the time of day.
+//! No task, object or start of a job depends on the history. The daemon moves the records, saves them, and supplies the time of day.
 
 mod clock;
 mod record;
@@ -15,7 +15,7 @@ mod replicas;
 mod table;
 
 pub use self::clock::Stamp;
-pub use self::record::{JobRecord, JobState, Life, Version, digest_of_id};
+pub use self::record::{JobRecord, JobState, Life, Version};
 pub use self::recorder::{CHECKPOINT_EVERY, Milestone, Query, Recorder};
 pub use self::replicas::{REPLICAS, choose_replicas};
 pub use self::table::Table;

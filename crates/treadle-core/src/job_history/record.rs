@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_64;
 
 use super::clock::Stamp;
 use crate::protocol::ids::{JobId, NodeId};
@@ -108,11 +107,6 @@ impl Version {
     }
 }
 
-/// Stands for a [`JobRecord::submission_id`] in the names of files, so it must stay the same in every version.
-pub fn digest_of_id(id: &str) -> u64 {
-    XxHash3_64::oneshot(id.as_bytes())
-}
-
 impl JobRecord {
     /// Returns the record of a job that `node` has just heard of.
     pub fn new(id: JobId, origin: JobOrigin, node: NodeId) -> Self {
@@ -158,7 +152,7 @@ impl JobRecord {
         self.life.map_or(self.id, |life| life.job)
     }
 
-    /// The life with the greatest rank counts. The two sides of a partition may each start one with the same number.
+    /// The life with the greatest rank counts. In an earlier version, two could have the same number.
     pub fn rank_among_lives(&self) -> (u32, JobId) {
         (self.life.map_or(0, |life| life.number), self.id)
     }

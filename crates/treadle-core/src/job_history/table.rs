@@ -35,19 +35,6 @@ impl Table {
         self.records.get(&job)
     }
 
-    /// If the table is about full, returns the time before which it may have dropped records. Unlike `horizon`, this holds for a
-    /// table that was filled from a disk or from another node. The earliest record does not tell that time, since a small one from
-    /// an old disk may have fitted into the room that was left.
-    pub fn is_full_since(&self) -> Option<Stamp> {
-        let mut sizes = Vec::from_iter(self.records().map(|record| (record.last_seen_at, record.bytes())));
-        sizes.sort_unstable();
-        let mut total = 0;
-        sizes.into_iter().rev().zip(1..).find_map(|((at, bytes), count)| {
-            total += bytes;
-            (count >= MOST_RECORDS / 10 * 9 || total >= MOST_BYTES / 10 * 9).then_some(at)
-        })
-    }
-
     /// Whether this version of the job's record is later than the one in the table.
     pub fn lacks(&self, job: JobId, version: Version) -> bool {
         self.get(job).is_none_or(|known| known.version() < version)
@@ -116,19 +103,6 @@ mod tests {
             });
             prop_assert_eq!(merged(records.clone()), merged(records.clone().rev().chain(records)));
         }
-    }
-
-    #[test]
-    fn an_old_record_that_fits_into_a_full_table_does_not_hide_that_later_ones_were_dropped() {
-        let mut table = Table::default();
-        for (nth, bytes) in (10..100).map(|nth| (nth, 1 << 20)).chain([(1, 0)]) {
-            let mut record = JobRecord { state: JobState::Failed, last_seen_at: Stamp(nth.into()), ..record(nth) };
-            record.output.text = "x".repeat(bytes);
-            table.merge(record.into());
-            assert!(nth != 20 || table.is_full_since().is_none());
-        }
-        assert!(table.get(record(1).id).is_some() && table.get(record(68).id).is_none());
-        assert_eq!(table.is_full_since(), Some(Stamp(71)));
     }
 
     #[test]

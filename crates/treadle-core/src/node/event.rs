@@ -165,6 +165,8 @@ pub struct JobRecordCopies {
     pub is_reading_disk: bool,
     /// The records as they are now have been saved in a folder that is meant to outlive the node.
     pub is_on_lasting_disk: bool,
+    /// This node knows of ids or stops, and no node that is staying has said since the drain began that it has them all.
+    pub has_facts_to_hand_over: bool,
 }
 
 #[derive(Debug)]

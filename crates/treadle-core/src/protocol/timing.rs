@@ -454,6 +454,28 @@ pub const AVOID_SINK_FOR: Duration = Duration::from_secs(5);
 /// How long the first few such nodes are left out. The stage hardly misses them, and each trial of a slow one stalls every maker.
 pub const DISMISS_SINK_FOR: Duration = Duration::from_secs(30);
 
+// Starting a submitted job once.
+
+/// A life may run for this long after it asked the voters, if half of them agree.
+pub const LIFE_LEASE: Duration = Duration::from_secs(10);
+pub const ASK_VOTERS_EVERY: Duration = Duration::from_secs(2);
+/// A voter lets no other life begin for this long. The rest is for suspending the command, and for clocks that run unevenly.
+pub const LEASE_IS_HONOURED_FOR: Duration = Duration::from_secs(12);
+const _: () = assert!(fit_within(&[LIFE_LEASE, ASK_VOTERS_EVERY], GIVE_UP_AFTER));
+/// A runner gives its command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
+pub const COMMAND_ENDS_WITHIN: Duration = Duration::from_millis(3500);
+/// A node that has voted for this long when another is given up on was a member before that silence began, or very nearly.
+pub const VOTE_IS_FIRM_AFTER: Duration = Duration::from_secs(13);
+/// A refusal may be due only to news that is on its way, such as that of a node's restart, until it has lasted this long.
+pub const REFUSAL_IS_FIRM_AFTER: Duration = Duration::from_secs(4);
+/// The longest pause of a claim that has been outbid.
+pub const CLAIM_PAUSES_FOR: Duration = Duration::from_millis(300);
+pub const WAKE_CLAIMS_EVERY: Duration = Duration::from_millis(50);
+/// While facts keep changing, this is how often they are compared with each partner's. The membership is read as often.
+pub const COMPARE_FACTS_EVERY: Duration = Duration::from_millis(500);
+/// Nobody waits longer than this for the history's disk, so a stalled one costs only its own copy.
+pub const LONGEST_WAIT_FOR_HISTORY_DISK: Duration = Duration::from_secs(1);
+
 // Sharing a node's CPUs between jobs.
 
 /// The longest that a function which is known to be short may take to get past other jobs' long tasks.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use treadle_core::Map;
 use treadle_core::job_history::Query;
+use treadle_core::job_starts::LatestLife;
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::report::DrainReport;
@@ -14,8 +15,7 @@ use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
 use treadle_node::daemon::admin::{
-    Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Records, Reply, Request, Subject, Submission, Submitted,
-    UnsavedStop,
+    Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Records, Reply, Request, Submission, Submitted, UnsavedStop,
 };
 use treadle_node::logs::{Log, LogCursor, Tail};
 use treadle_node::overview::Overview;
@@ -206,7 +206,7 @@ impl Admin {
 
     pub fn submit(&mut self, submission: Arc<Submission>) -> Result<Submitted, Error> {
         // The node may have to wait for others, to ask about the id and to find one that stands by.
-        let waits = 1 + u32::from(submission.id.is_some()) + u32::from(submission.retries > 0);
+        let waits = 1 + 2 * u32::from(submission.id.is_some() || submission.retries > 0);
         self.time_limit =
             if submission.working_dir.is_empty() { waits * PROMISED_LIMIT } else { TIMEOUT_FOR_SUBMISSION };
         let reply = self.ask(Request::Jobs(JobRequest::Submit(submission)));
@@ -226,9 +226,15 @@ impl Admin {
         if let Ok(Reply::Jobs(JobReply::Output(output))) = reply { output } else { None }
     }
 
-    pub fn knows_success_of(&mut self, id: &str) -> bool {
-        let reply = self.ask(Request::Jobs(JobRequest::Look(Subject::Id(id.to_owned()), None)));
-        matches!(reply, Ok(Reply::Jobs(JobReply::Sighting(sighting))) if sighting.has_succeeded)
+    pub fn latest_life_of(&mut self, id: &str) -> Option<LatestLife> {
+        let reply = self.ask(Request::Jobs(JobRequest::Latest(id.to_owned())));
+        if let Ok(Reply::Jobs(JobReply::Latest(latest))) = reply { latest } else { None }
+    }
+
+    /// Returns how many nodes there were.
+    pub fn forget_absent(&mut self) -> Result<usize, Error> {
+        let reply = self.ask(Request::Jobs(JobRequest::ForgetAbsent))?;
+        if let Reply::Jobs(JobReply::Forgotten(count)) = reply { Ok(count) } else { Err(self.wrong_reply()) }
     }
 
     pub fn job_records(&mut self, query: Query) -> Result<Records, Error> {

@@ -13,8 +13,12 @@ const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
 #[derive(Debug, clap::Args)]
 pub struct Forget {
     /// Each node's address or id, as `treadle status` lists them
-    #[arg(value_name = "NODE", required = true)]
+    #[arg(value_name = "NODE", required_unless_present = "absent")]
     nodes: Vec<String>,
+    /// Forget the nodes that have not come back since the cluster's restart, or that died while they were silent. An --id that
+    /// only they knew of can then run again
+    #[arg(long, conflicts_with = "nodes")]
+    absent: bool,
     /// Do not check first that the nodes have stopped answering, which takes a second
     #[arg(long)]
     force: bool,
@@ -25,6 +29,9 @@ pub struct Forget {
 impl Forget {
     pub fn run(self) -> Result<(), Error> {
         let mut first = self.cluster.connect_to_cluster()?;
+        if self.absent {
+            return say(format_args!("Forgot {}.", count_nodes(first.forget_absent()?)));
+        }
         let (membership, directory) = (first.membership()?, self.cluster.directory()?);
         if let Some(unknown) = self.nodes.iter().find(|name| !membership.iter().any(|it| is_called(it, name))) {
             return Err(Error::NoSuchNode(unknown.clone()));

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use treadle_core::job_history::{JobState, Query};
+use treadle_core::job_starts::LatestLife;
 use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
 use treadle_node::daemon::admin::Gap;
@@ -80,23 +81,34 @@ impl History {
         let jobs = self.all_jobs();
         let named = || jobs.iter().filter(|job| job.name == id_or_name);
         let running: Vec<&JobView> = named().filter(|job| job.outcome == JobState::Running).collect();
-        let has_succeeded = || self.reconnect_to_any().is_some_and(|mut node| node.knows_success_of(id_or_name));
-        let is_earlier_try = |job: &JobView| {
-            job.submission_id.as_deref() == Some(id_or_name)
-                && matches!(job.outcome, JobState::Failed | JobState::Stopped)
-                && !jobs.iter().any(|it| it.submission_id == job.submission_id && it.has_successful_life)
-                && has_succeeded()
-        };
-        let job = match with_id(&jobs, id_or_name) {
-            // A failed try's own node may keep its record for longer than the history keeps that of the later success.
-            Some(job) if is_earlier_try(job) => None,
+        let job = match self.with_id(&jobs, id_or_name) {
             Some(job) => Some(job),
+            None if self.latest_life_of(id_or_name).is_some() => None,
             None if running.len() > 1 => {
                 return Err(Error::SeveralJobs { name: id_or_name.into(), count: running.len() });
             }
             None => running.first().copied().or_else(|| named().next_back()),
         };
         job.and_then(|job| self.ask(Query::Job(job.id), |_| true).0.pop()).ok_or(Error::NoSuchJob(id_or_name.into()))
+    }
+
+    /// Returns the job that has this id of Treadle's, or else the last that had it as its `--id`. A node may keep the record of
+    /// an earlier such job for longer than the history keeps that of the last.
+    pub fn with_id<'j>(&self, jobs: &'j [JobView], id: &str) -> Option<&'j JobView> {
+        let with_own_id = |own: JobId| jobs.iter().find(|job| job.ids().any(|its| its == own));
+        JobId::parse(id).and_then(with_own_id).or_else(|| {
+            let last = jobs.iter().rfind(|job| job.submission_id.as_deref() == Some(id))?;
+            match self.latest_life_of(id) {
+                Some(latest) if last.outcome != JobState::Running => {
+                    with_own_id(latest.job).or_else(|| with_own_id(latest.life))
+                }
+                _ => Some(last),
+            }
+        })
+    }
+
+    pub fn latest_life_of(&self, id: &str) -> Option<LatestLife> {
+        self.reconnect_to_any()?.latest_life_of(id)
     }
 
     /// Reads a job again, from its own node if that node is still running the job, and otherwise from all nodes.
@@ -134,12 +146,13 @@ impl History {
     fn ask(&self, query: Query, is_asked: impl Fn(&Member) -> bool) -> (Vec<JobView>, Vec<Option<Gap>>) {
         let asked: Vec<&Member> = self.running().filter(|member| is_asked(member)).collect();
         let mut answers = in_parallel(&asked, |member| self.directory.connect_to(member)?.job_records(query).ok());
-        let living = self.membership.iter().filter(|state| state.status != MemberStatus::Dead).count();
-        let have_all_answered = answers.iter().flatten().count() == living;
+        let members = self.membership.iter().filter(|state| state.status < MemberStatus::Expired).count();
+        let mut have_all_answered = answers.iter().flatten().count() == members;
         // Through a tunnel, no node answers at the address that it advertises.
         if answers.iter().all(Option::is_none) && asked.len() == self.running().count() {
             let first = self.directory.reconnect(&self.first_address);
             answers.push(first.and_then(|mut node| node.job_records_of_replicas(query).ok()));
+            have_all_answered = answers.iter().flatten().any(|answer| answer.has_all_standbys);
         }
         let records = answers.iter_mut().flatten().flat_map(|answer| answer.records.drain(..));
         let mut jobs = JobView::list(records, &self.membership);
@@ -156,14 +169,6 @@ impl History {
     fn running(&self) -> impl Iterator<Item = &Member> {
         self.membership.iter().filter(|state| state.status.is_running()).map(|state| &*state.member)
     }
-}
-
-/// Returns the job that has this id of Treadle's, or else the one that holds it as its `--id`, or else the last that did.
-pub fn with_id<'j>(jobs: &'j [JobView], id: &str) -> Option<&'j JobView> {
-    let (parsed, is_submitted_as) = (JobId::parse(id), |job: &&JobView| job.submission_id.as_deref() == Some(id));
-    let holds_it = |job: &&JobView| matches!(job.outcome, JobState::Running | JobState::Succeeded);
-    let by_own_id = jobs.iter().find(|job| job.ids().any(|its| Some(its) == parsed));
-    by_own_id.or_else(|| jobs.iter().filter(is_submitted_as).max_by_key(holds_it))
 }
 
 pub fn warn_of_silence(nodes: usize) {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use treadle_core::job_history::JobState;
+use treadle_core::job_starts::Outcome;
 use treadle_core::protocol::ids::JobId;
 use treadle_node::daemon::admin::UnsavedStop;
 use treadle_node::job_view::JobView;
@@ -226,7 +227,8 @@ impl Stop {
         let (ids, job) = match runs::find(&overview, &self.job)? {
             Some(run) => {
                 // The word may mean the run's job too, and a job with retries would start the run again.
-                let history = History::connect(&self.cluster)?.all_jobs();
+                let reader = History::connect(&self.cluster)?;
+                let history = reader.all_jobs();
                 let is_its = |job: &&JobView| {
                     let (has_run, has_name) =
                         (job.ids().any(|id| id == run.id), job.name == self.job && job.user == run.user);
@@ -236,7 +238,7 @@ impl Stop {
                         has_run && job.awaits_next_life()
                     }
                 };
-                let mut jobs = history::with_id(&history, &self.job).into_iter().chain(history.iter().filter(is_its));
+                let mut jobs = reader.with_id(&history, &self.job).into_iter().chain(history.iter().filter(is_its));
                 let its_job = jobs.find(|job| !job.outcome.is_final());
                 (
                     [run.id].into_iter().chain(its_job.into_iter().flat_map(JobView::ids)).collect(),
@@ -289,9 +291,14 @@ impl Stop {
         if let Some(job) = running.iter().find(|job| is_meant(job.id) || job.drivers.iter().copied().any(is_meant)) {
             return of_row(job);
         }
-        let history = History::connect(&self.cluster)?.all_jobs();
-        if let Some(job) = history::with_id(&history, &self.job) {
+        let reader = History::connect(&self.cluster)?;
+        let history = reader.all_jobs();
+        if let Some(job) = reader.with_id(&history, &self.job) {
             return of_view(job);
+        }
+        // An id stays taken after the history has dropped its job.
+        if let Some(latest) = reader.latest_life_of(&self.job).filter(|it| it.outcome <= Some(Outcome::Lost)) {
+            return Ok((vec![latest.job, latest.life], serde_json::json!({ "job_id": latest.job.to_string() })));
         }
         // A job whose node does not answer is known only to the history, and is the likeliest one to be meant.
         running.retain(|job| job.driver.as_ref().is_some_and(|driver| driver.name == self.job));

@@ -89,6 +89,7 @@ pub struct Submit {
 struct FromClient {
     runtime_env: Option<String>,
     metadata: BTreeMap<String, String>,
+    is_id_new: bool,
     #[serde(skip)]
     archive: Vec<u8>,
 }
@@ -114,13 +115,14 @@ impl Submit {
         processes::hide_arguments_after("submit");
         let working_dir = self.working_dir.as_deref().map(|folder| self.pack(folder)).transpose()?;
         let from_client = self.from_client.then(FromClient::read).transpose().map_err(Error::FromClient)?;
-        let FromClient { runtime_env, metadata, archive } = from_client.unwrap_or_default();
+        let FromClient { runtime_env, metadata, is_id_new, archive } = from_client.unwrap_or_default();
         let working_dir = working_dir.or((!archive.is_empty()).then_some(archive));
         let stop_signals = self.stop_on_signal.then(StopSignals::hold_back);
         let history = History::connect(&self.cluster)?;
         let may_run_anywhere = working_dir.is_some();
         let submission = Arc::new(Submission {
             id: self.id,
+            is_id_new,
             retries: self.retries,
             runtime_env,
             metadata,
@@ -139,7 +141,7 @@ impl Submit {
         });
         let mut others = may_run_anywhere.then(|| least_busy_nodes(&history)).into_iter().flatten();
         let mut node = others.next().map_or_else(|| self.cluster.connect_to_cluster(), Ok)?;
-        let Submitted { job, life, node: node_id, how } = loop {
+        let Submitted { job, life, node: node_id, life_number, how } = loop {
             stop_signals.iter().for_each(StopSignals::obey_those_held_back);
             let outcome = node.submit(submission.clone());
             match &outcome {
@@ -160,12 +162,23 @@ impl Submit {
             return write_out(format!("{job}\n").as_bytes()).map_err(|cause| Error::OutputLost { job, cause });
         }
         let follower = if let Acceptance::Started { .. } = how { Follower::Submitter } else { Follower::Onlooker };
-        let mut streamer =
-            OutputStreamer { job, life, node_id, follower, history, position: 0, is_exact: true, write_error: None };
+        let has_succeeded = matches!(how, Acceptance::Attached { has_succeeded: true, .. });
+        let mut streamer = OutputStreamer {
+            job,
+            life,
+            life_number,
+            node_id,
+            has_succeeded,
+            follower,
+            history,
+            position: 0,
+            is_exact: true,
+            write_error: None,
+        };
         match streamer.follow(Some(node).filter(|node| node.member().id == node_id))? {
             (JobState::Succeeded, _) => match streamer.write_error {
                 Some(cause) => Err(Error::OutputLost { job, cause }),
-                None if streamer.is_exact || matches!(how, Acceptance::Attached { has_succeeded: true, .. }) => Ok(()),
+                None if streamer.is_exact || has_succeeded => Ok(()),
                 None => Err(Error::OutputMissed(job)),
             },
             (JobState::Failed, status) => Err(Error::JobFailed { job, status: status.unwrap_or(1) as u8 }),
@@ -247,7 +260,10 @@ struct OutputStreamer {
     job: JobId,
     /// The life that is being followed, and its node.
     life: JobId,
+    life_number: u32,
     node_id: NodeId,
+    /// The job had succeeded before it was followed, whatever the history may say.
+    has_succeeded: bool,
     follower: Follower,
     history: History,
     /// The number of bytes of the job's output that have been printed or missed.
@@ -273,6 +289,7 @@ impl OutputStreamer {
                 notices_shown = live.notices.len();
                 last_answer = Instant::now();
                 match live.ending {
+                    Some(_) if self.has_succeeded => return Ok((JobState::Succeeded, Some(0))),
                     Some(ending) if self.life == self.job => return Ok(ending),
                     // The life's own node may not know that there is a later one.
                     Some(_) => break,
@@ -280,13 +297,21 @@ impl OutputStreamer {
                 }
             }
             match self.history.reread(self.job, self.node_id) {
-                Some(job) if job.life_id != self.life => {
+                job if self.has_succeeded => {
+                    job.iter()
+                        .flat_map(|job| &job.details)
+                        .for_each(|details| self.print_from_history(&details.output));
+                    return Ok((JobState::Succeeded, Some(0)));
+                }
+                // The history has yet to hear of the life that is being followed.
+                Some(job) if job.lives < self.life_number && last_answer.elapsed() < KEEP_TRYING_FOR => sleep(POLL),
+                Some(job) if job.lives > self.life_number => {
                     tell!(
                         "The job's node was lost, so its command has been started again. This is start {}.",
                         job.lives
                     );
                     (self.life, self.node_id, self.position, self.is_exact) = (job.life_id, job.node, 0, true);
-                    (last_answer, notices_shown) = (Instant::now(), 0);
+                    (self.life_number, last_answer, notices_shown) = (job.lives, Instant::now(), 0);
                 }
                 Some(job) if job.outcome == JobState::Running => {
                     last_answer = Instant::now();

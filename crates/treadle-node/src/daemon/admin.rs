@@ -17,7 +17,7 @@ use treadle_net::{Hello, Link};
 
 use super::accept::with_handshake_timeout;
 pub use super::jobs::{
-    Acceptance, Follower, Gap, JobReply, JobRequest, LiveOutput, Records, Subject, Submission, SubmitError, Submitted,
+    Acceptance, Follower, Gap, JobReply, JobRequest, LiveOutput, Records, Submission, SubmitError, Submitted,
     UnsavedStop,
 };
 use super::{Context, jobs};

@@ -90,7 +90,7 @@ impl CoreLoop {
             ),
             memory_brake: MemoryBrake::new(config.resources.cpu / UNIT),
             incidents: Incidents::default(),
-            job_record_copies: context.jobs.copies(),
+            job_record_copies: context.jobs.history.copies(),
             logs: config.logs.clone(),
             joined: Some(joined),
             left: false,
@@ -172,7 +172,7 @@ impl CoreLoop {
             Input::Event(Event::WorkerStopped(worker)) if self.memory_brake.has_paused(worker) => None,
             Input::Event(event) => Some(event),
             Input::PeerLinked { member, connection, called_at, link } => {
-                self.context.jobs.review_replicas();
+                self.context.jobs.history.review_replicas();
                 self.peers.adopt(&member, connection, called_at, *link);
                 Some(Event::HandshakeCompleted(member))
             }
@@ -211,7 +211,7 @@ impl CoreLoop {
             if let Event::Exited { owner, .. } = &event {
                 self.owners.forget(*owner);
                 if owner.is_driver() {
-                    self.context.jobs.update(|recorder| recorder.on_driver_exited(JobId { driver: *owner }));
+                    self.context.jobs.history.update(|recorder| recorder.on_driver_exited(JobId { driver: *owner }));
                 } else {
                     self.context.jobs.leftovers.on_worker_ended(*owner);
                 }
@@ -234,12 +234,15 @@ impl CoreLoop {
             Request::Drain(timeout) => (Reply::Accepted, Some(Event::DrainWithin(timeout))),
             Request::DrainIfSpare { may_be_busy } => {
                 let load = self.node.report().load;
-                let must_stay = load.has_residents || !self.context.jobs.running_commands().is_empty();
+                let must_stay = load.has_residents || !self.context.jobs.history.running_commands().is_empty();
                 let is_spare = !must_stay && (may_be_busy || load.tasks == 0);
                 (Reply::Accepted, is_spare.then_some(Event::DrainWithin(Duration::from_secs(u32::MAX.into()))))
             }
             Request::LeaveWithin(notice) => (Reply::Accepted, Some(Event::LeaveWithin(notice))),
-            Request::Forget(nodes) => (Reply::Accepted, Some(Event::Forget(nodes))),
+            Request::Forget(nodes) => {
+                self.context.jobs.starts.change(|arbiter, _| arbiter.see_off(nodes.iter().copied()));
+                (Reply::Accepted, Some(Event::Forget(nodes)))
+            }
             Request::Jobs(_) | Request::Dial(_) | Request::AwaitJoin => {
                 unreachable!("the task that serves the link answers these requests itself")
             }
@@ -251,10 +254,10 @@ impl CoreLoop {
     fn node_status(&self, now: Time) -> NodeStatus {
         NodeStatus {
             report: self.node.report(),
-            job_stats: self.context.jobs.name_silent_jobs(self.node.job_stats()),
+            job_stats: self.context.jobs.history.name_silent_jobs(self.node.job_stats()),
             jobs_with_replicas: self.node.jobs_with_replicas(),
-            lives: self.context.jobs.running_lives(),
-            commands: self.context.jobs.running_commands(),
+            lives: self.context.jobs.history.running_lives(),
+            commands: self.context.jobs.history.running_commands(),
             incidents: self.incidents.recent(now),
             slowest_heartbeat: self.context.heartbeats.slowest.get(now),
         }
@@ -282,11 +285,11 @@ impl CoreLoop {
                 if matches!(event, JobEvent::Ended { .. }) {
                     self.context.program_metrics.on_job_ended(job);
                 }
-                jobs::Jobs::on_event(&self.context, job, event)
+                jobs::on_event(&self.context, job, event)
             }
             Effect::Metrics { job, changes } => self.context.program_metrics.apply(job, changes),
             Effect::EndSubmittedJobs => self.context.jobs.end_commands(),
-            Effect::ConfirmJobRecords => self.context.jobs.confirm_copies(),
+            Effect::ConfirmJobRecords => self.context.jobs.history.confirm_copies(),
             Effect::JobHistory { from, message } => {
                 drop(tokio::spawn(jobs::receive(self.context.clone(), from, message)))
             }

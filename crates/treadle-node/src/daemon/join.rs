@@ -187,16 +187,16 @@ fn host_of(address: &str) -> &str {
 
 /// Returns the members of the cluster at the address, without joining it. This node also takes that cluster's
 /// reading of the job history's clock, so that it has the reading before any other node can send it a job, and
-/// learns which ids have been started.
+/// copies its facts about ids and stops.
 async fn members_at(address: &str, context: &Context) -> Result<Vec<MemberState>, treadle_net::Error> {
     let (link, welcome) = context.connector.dial(address, &Hello::Admin).await?;
     let mut link = Some(link);
     let clock = admin::ask_peer(context, &welcome.member, &mut link, Request::Jobs(JobRequest::Clock)).await;
     let Some(Reply::Jobs(JobReply::Clock(reading))) = clock else { return Err(treadle_net::Error::Closed) };
-    context.jobs.update(|recorder| recorder.set_clock(reading));
-    let starts = admin::ask_peer(context, &welcome.member, &mut link, Request::Jobs(JobRequest::Starts)).await;
-    let Some(Reply::Jobs(JobReply::Starts(starts))) = starts else { return Err(treadle_net::Error::Closed) };
-    context.jobs.starts.add_those_of_seed(starts);
+    context.jobs.history.update(|recorder| recorder.set_clock(reading));
+    let briefing = admin::ask_peer(context, &welcome.member, &mut link, Request::Jobs(JobRequest::Briefing)).await;
+    let Some(Reply::Jobs(JobReply::Briefing(briefing))) = briefing else { return Err(treadle_net::Error::Closed) };
+    context.jobs.starts.change(|arbiter, now| arbiter.take_briefing(now, briefing));
     match admin::ask_peer(context, &welcome.member, &mut link, Request::Membership).await {
         Some(Reply::Membership(states)) => Ok(states),
         _ => Err(treadle_net::Error::Closed),

@@ -32,10 +32,11 @@ impl JobRecords {
         ctx.emit(Effect::ConfirmJobRecords);
     }
 
-    /// Returns whether the node can leave without taking any record away, including those that are still on its disk.
+    /// Returns whether the node can leave without taking away any record, id or stop, including those still on its disk.
     pub fn are_handed_over(&self, ctx: &Context, peers: &Peers, since: Time) -> bool {
         let is_cluster_ending = peers.membership().others().next().is_none();
-        (!self.copies.is_reading_disk || is_cluster_ending) && self.are_copied(ctx, peers, since)
+        let has_more = self.copies.is_reading_disk || self.copies.has_facts_to_hand_over;
+        (!has_more || is_cluster_ending) && self.are_copied(ctx, peers, since)
     }
 
     /// Returns whether no running node could take the records, and this node's successor will find them on its disk.

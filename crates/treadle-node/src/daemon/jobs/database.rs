@@ -22,8 +22,9 @@ use treadle_core::protocol::ids::JobId;
 use treadle_core::{Map, Set};
 use treadle_net::discovery::private_folder;
 
-use super::{Context, salvage};
-use crate::daemon::catch_panic;
+use super::empty_files::Error;
+use super::{earlier_ids, salvage};
+use crate::daemon::{Context, catch_panic};
 
 /// Maps a job's id to its record as JSON.
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("job_records");
@@ -34,10 +35,8 @@ const CACHE_BYTES: usize = 1 << 20;
 const PAUSE_AFTER_WRITE: Duration = Duration::from_millis(100);
 pub const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
-pub type Error = Box<dyn std::error::Error + Send + Sync>;
-
 pub async fn keep_saved(folder: PathBuf, is_lasting: bool, context: Arc<Context>) -> Option<()> {
-    let (jobs, mut recorder) = (&context.jobs, context.jobs.recorder.subscribe());
+    let (jobs, mut recorder) = (&context.jobs, context.jobs.history.recorder.subscribe());
     let (mut database, mut own, mut is_failing) = (None, None::<PathBuf>, false);
     loop {
         let (generation, records): (u64, Vec<_>) = {
@@ -45,7 +44,7 @@ pub async fn keep_saved(folder: PathBuf, is_lasting: bool, context: Arc<Context>
             (recorder.table().generation(), recorder.table().records().cloned().collect())
         };
         let (folder, last_used) = (folder.clone(), own.clone());
-        let had_damage = jobs.has_damaged_file.load(Ordering::Acquire);
+        let had_damage = jobs.history.has_damaged_file.load(Ordering::Acquire);
         // If a file is damaged while it is open, redb may panic. The file is checked when it is next opened.
         let work = move || {
             let outcome = catch_panic(|| step(&folder, database, last_used.as_deref(), &records));
@@ -53,26 +52,26 @@ pub async fn keep_saved(folder: PathBuf, is_lasting: bool, context: Arc<Context>
             (outcome, (had_damage || has_opened) && !salvage::files_in(&folder).is_empty())
         };
         let (outcome, has_damage) = spawn_blocking(work).await.ok()?;
-        jobs.has_damaged_file.store(has_damage, Ordering::Release);
+        jobs.history.has_damaged_file.store(has_damage, Ordering::Release);
         match outcome.unwrap_or_else(|| Err("the file is damaged".into())) {
             Ok(Step::Opened(opened, found)) => {
-                super::announce_stops(&context, &found).await;
-                jobs.update(|recorder| recorder.merge(found));
-                jobs.has_read_disk.store(!opened.has_unread_neighbour, Ordering::Release);
-                jobs.on_disk_answered();
+                jobs.starts.change(|arbiter, _| arbiter.add_facts(earlier_ids::in_records(&found)));
+                jobs.history.update(|recorder| recorder.merge(found));
+                jobs.history.has_read_disk.store(!opened.has_unread_neighbour, Ordering::Release);
+                jobs.history.on_disk_answered();
                 own = Some(opened.path.clone());
                 database = Some(opened);
             }
             Ok(Step::Saved(used)) => {
                 let has_read_all = used.as_ref().is_none_or(|used| !used.has_unread_neighbour);
                 (database, is_failing) = (used, false);
-                jobs.has_read_disk.store(has_read_all, Ordering::Release);
-                jobs.on_disk_answered();
-                jobs.saved.send_replace(Some(generation));
+                jobs.history.has_read_disk.store(has_read_all, Ordering::Release);
+                jobs.history.on_disk_answered();
+                jobs.history.saved.send_replace(Some(generation));
                 if is_lasting {
-                    jobs.on_saved_to_lasting_disk(generation);
+                    jobs.history.on_saved_to_lasting_disk(generation);
                 }
-                let _ = timeout(PAUSE_AFTER_WRITE, jobs.save_is_awaited.notified()).await;
+                let _ = timeout(PAUSE_AFTER_WRITE, jobs.history.save_is_awaited.notified()).await;
                 if has_read_all && !has_damage {
                     recorder.changed().await.ok()?;
                 } else {
@@ -84,8 +83,8 @@ pub async fn keep_saved(folder: PathBuf, is_lasting: bool, context: Arc<Context>
                     tracing::warn!(%error, "cannot save the job history. This node keeps it in memory, and tries again");
                 }
                 database = None;
-                jobs.on_disk_answered();
-                jobs.saved.send_replace(Some(u64::MAX));
+                jobs.history.on_disk_answered();
+                jobs.history.saved.send_replace(Some(u64::MAX));
                 sleep(PAUSE_AFTER_FAILURE).await;
             }
         }

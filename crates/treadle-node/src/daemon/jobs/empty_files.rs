@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use treadle_net::discovery::private_folder;
 
-use super::database::Error;
+pub type Error = Box<dyn std::error::Error + Send + Sync>;
 
 /// Durably adds a file for each of the new names, and returns what the names of all files with the prefix then stand for.
 pub fn add_and_list<T>(

@@ -21,14 +21,17 @@ use treadle_core::job_history::choose_replicas;
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
+use treadle_core::protocol::timing::LONGEST_WAIT_FOR_HISTORY_DISK;
 use treadle_net::kept_files::{self, Kept};
 use treadle_net::loss_notices::{self, LOSS_PREFIX};
 
 use super::job_folders::{self, CODE};
+use super::messages::{JobReply, JobRequest};
 use super::receipts::Custodian;
-use super::{Config, Context, JobReply, JobRequest, LONGEST_WAIT_FOR_DISK, TIME_FOR_LAST_PUSH, routed};
+use super::routed::{self, TIME_FOR_LAST_PUSH};
 use crate::daemon::admin::{self, Request};
 use crate::daemon::inbox::Inbox;
+use crate::daemon::{Config, Context};
 
 const MOST_KEPT: usize = 1024;
 const MOST_KEPT_OF_A_KIND: usize = 8;
@@ -212,7 +215,7 @@ impl Leftovers {
         let is_complete = timeout(time, self.state.subscribe().wait_for(are_cleared)).await.is_ok();
         // A worker that is stuck must not hide what the others have written.
         custodians.retain(|&job, _| self.custodian_of(job).is_some());
-        let (mut losses, deadline) = (Vec::new(), Instant::now() + LONGEST_WAIT_FOR_DISK);
+        let (mut losses, deadline) = (Vec::new(), Instant::now() + LONGEST_WAIT_FOR_HISTORY_DISK);
         for (job, custodian) in custodians {
             // The search of a large copy goes on after the deadline, so that a later question gets its answer.
             let search = timeout_at(deadline, tokio::spawn(custodian.account_for_files()));
@@ -248,7 +251,7 @@ impl Leftovers {
         jobs.iter().for_each(|&job| {
             self.advance(job, |it| if it == Stage::Clearing { it } else { Stage::Ended { workers: 0 } })
         });
-        self.losses_of(&jobs, LONGEST_WAIT_FOR_DISK).await.0
+        self.losses_of(&jobs, LONGEST_WAIT_FOR_HISTORY_DISK).await.0
     }
 
     fn advance(&self, job: JobId, next: impl FnOnce(Stage) -> Stage) {
@@ -295,7 +298,8 @@ impl Leftovers {
         if self.is_embedded {
             let line = format!("(treadle) {loss}\n");
             // Nobody may be reading the driver's standard error.
-            let _ = timeout(LONGEST_WAIT_FOR_DISK, spawn_blocking(move || stderr().write_all(line.as_bytes()))).await;
+            let _ = timeout(LONGEST_WAIT_FOR_HISTORY_DISK, spawn_blocking(move || stderr().write_all(line.as_bytes())))
+                .await;
         }
         loss
     }

@@ -18,11 +18,12 @@ use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::time::Time;
 
-use super::census::status_of;
 use super::copy_search::CopySearch;
 use super::leftovers::{Loss, Lost, ask_for_losses};
+use super::members::status_of;
+use super::messages::JobRequest;
 use super::routed::{self, TIME_TO_ANSWER};
-use super::{Context, JobRequest};
+use crate::daemon::Context;
 
 /// A job's workers are killed when it ends, so one that outlasts this is stuck.
 const LONGEST_WAIT_FOR_WORKERS: Duration = Duration::from_secs(30);

@@ -13,11 +13,13 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use treadle_core::job_history::{JobRecord, Query, REPLICAS, Version, choose_replicas};
 use treadle_core::protocol::ids::{JobId, NodeId};
-use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
+use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::{Map, Set};
 use treadle_net::Link;
 
-use super::{Context, Gap, JobReply, JobRequest, routed};
+use super::messages::{Gap, JobReply, JobRequest};
+use super::routed;
+use crate::daemon::Context;
 use crate::daemon::admin::{self, Reply, Request};
 
 const CHECK_MEMBERSHIP_EVERY: Duration = Duration::from_secs(1);
@@ -30,23 +32,20 @@ const BYTES_IN_A_REQUEST: usize = 1 << 20;
 
 /// Runs one task for each replica, from when this node first has a record. A slow replica therefore delays no other.
 pub async fn keep_replicated(context: Arc<Context>) -> Option<()> {
-    context.jobs.recorder.subscribe().wait_for(|recorder| recorder.table().generation() > 0).await.ok()?;
+    context.jobs.history.recorder.subscribe().wait_for(|recorder| recorder.table().generation() > 0).await.ok()?;
     let (mut tasks, mut pushers) = (JoinSet::new(), Map::<NodeId, AbortHandle>::default());
-    let mut members = Set::default();
     loop {
-        let must_confirm = context.jobs.must_confirm.swap(false, Ordering::AcqRel);
+        let must_confirm = context.jobs.history.must_confirm.swap(false, Ordering::AcqRel);
         let membership = context.inbox.membership().await?;
-        let living = membership.iter().filter(|it| it.status != MemberStatus::Dead).map(|it| it.member.id).collect();
-        let earlier = std::mem::replace(&mut members, living);
-        earlier.difference(&members).for_each(|&node| context.jobs.starts.on_node_gone(node));
         let replicas = other_replicas(&context, &membership);
         let is_replica = |node: &NodeId| replicas.iter().any(|replica| replica.id == *node);
         context
             .jobs
+            .history
             .copies
             .send_if_modified(|copies| copies.complete_at.extract_if(|node, _| !is_replica(node)).count() > 0);
-        context.jobs.update(|recorder| {
-            let copies = context.jobs.copies.borrow();
+        context.jobs.history.update(|recorder| {
+            let copies = context.jobs.history.copies.borrow();
             // Only other nodes are listed, so a node that is itself a replica never counts this many.
             if copies.complete_at.values().filter(|&&at| Some(at) >= copies.changed_at).count() == REPLICAS {
                 recorder.forget_unfinished_copies();
@@ -58,7 +57,7 @@ pub async fn keep_replicated(context: Arc<Context>) -> Option<()> {
         for replica in replicas {
             pushers.entry(replica.id).or_insert_with(|| tasks.spawn(Peer::new(&context, replica).keep_up_to_date()));
         }
-        let _ = timeout(CHECK_MEMBERSHIP_EVERY, context.jobs.review.notified()).await;
+        let _ = timeout(CHECK_MEMBERSHIP_EVERY, context.jobs.history.review.notified()).await;
     }
 }
 
@@ -86,8 +85,8 @@ pub async fn read_from_replicas(
     query: Query,
 ) -> (Vec<JobRecord>, Option<Gap>) {
     let (mut records, mut gap) = read_from(context, other_replicas(context, membership), query).await;
-    gap = gap.max(context.jobs.gap());
-    records.extend(context.jobs.recorder.borrow().query(query));
+    gap = gap.max(context.jobs.history.gap());
+    records.extend(context.jobs.history.recorder.borrow().query(query));
     if let Query::Job(_) = query {
         let writers: Set<NodeId> = records.iter().filter(|it| !it.state.is_final()).map(|it| it.node).collect();
         let running = membership.iter().filter(|state| state.status.is_running()).map(|state| state.member.clone());
@@ -134,7 +133,7 @@ impl Peer {
 
     /// After each failure it changes between the link and the router, since a partial partition stops only the link.
     async fn keep_up_to_date(mut self) -> Option<()> {
-        let mut recorder = self.context.jobs.recorder.subscribe();
+        let mut recorder = self.context.jobs.history.recorder.subscribe();
         loop {
             let began_at = treadle_net::now();
             if self.push(None).await.is_none() {
@@ -142,7 +141,11 @@ impl Peer {
                 sleep(PAUSE_AFTER_FAILURE).await;
                 continue;
             }
-            self.context.jobs.copies.send_modify(|copies| _ = copies.complete_at.insert(self.member.id, began_at));
+            self.context
+                .jobs
+                .history
+                .copies
+                .send_modify(|copies| _ = copies.complete_at.insert(self.member.id, began_at));
             if timeout(CLOSE_IDLE_LINK_AFTER, recorder.changed()).await.is_err() {
                 (self.link, self.is_routed) = (None, false);
                 recorder.changed().await.ok()?;
@@ -153,7 +156,7 @@ impl Peer {
     /// Returns `None` if the peer did not answer, or is leaving.
     async fn push(&mut self, only: Option<JobId>) -> Option<()> {
         let news: Map<JobId, Arc<JobRecord>> = {
-            let recorder = self.context.jobs.recorder.borrow();
+            let recorder = self.context.jobs.history.recorder.borrow();
             self.offered.retain(|&job, _| recorder.table().get(job).is_some());
             let selected = recorder.table().records().filter(|record| only.is_none_or(|job| record.listed_id() == job));
             let is_new = |record: &&Arc<JobRecord>| self.offered.get(&record.id) != Some(&record.version());
@@ -174,7 +177,7 @@ impl Peer {
                 batch.push(record);
             }
             let JobReply::Stored(reading) = self.ask(JobRequest::Store(batch)).await? else { return None };
-            self.context.jobs.update(|recorder| recorder.observe_clock(reading));
+            self.context.jobs.history.update(|recorder| recorder.observe_clock(reading));
         }
         self.offered.extend(versions());
         Some(())

@@ -1,4 +1,4 @@
-//! Carries requests about job records over the core's channels, which get round a partial partition as no dial can.
+//! Carries requests about jobs over the core's channels, which get round a partial partition as no dial can.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -7,22 +7,26 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use treadle_core::Map;
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::member::MemberState;
-use treadle_core::protocol::wire::{self, Blob};
+use treadle_core::protocol::wire;
+use treadle_core::{Map, job_starts};
 use treadle_net::random;
 
-use super::{Context, JobReply, JobRequest, answer};
+use super::messages::{JobReply, JobRequest};
+use crate::daemon::Context;
 
 /// A node that has not finished says so after a second. The rest is for the way there and back.
 pub const TIME_TO_ANSWER: Duration = Duration::from_secs(3);
+/// A node that has left spends this long on telling others what only it knows.
+pub const TIME_FOR_LAST_PUSH: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Serialize, Deserialize)]
-enum Message {
+pub enum Routed {
     Request(u64, JobRequest),
     Reply(u64, JobReply),
+    Starts(job_starts::Message),
 }
 
 /// The requests that await their replies. Each has its own id, so a late reply is never taken for that of another.
@@ -30,6 +34,10 @@ enum Message {
 pub struct RoutedRequests(Mutex<Map<u64, oneshot::Sender<JobReply>>>);
 
 impl RoutedRequests {
+    pub fn on_reply(&self, id: u64, reply: JobReply) {
+        self.awaited().remove(&id).map(|to| to.send(reply).ok());
+    }
+
     fn awaited(&self) -> MutexGuard<'_, Map<u64, oneshot::Sender<JobReply>>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -40,7 +48,7 @@ pub async fn ask(context: &Context, node: NodeId, request: JobRequest) -> Option
     let (id, (reply, replied)) = (u64::from_le_bytes(random()), oneshot::channel());
     context.jobs.routed.awaited().retain(|_, reply| !reply.is_closed());
     context.jobs.routed.awaited().insert(id, reply);
-    send(context, node, Message::Request(id, request)).await;
+    send(context, node, Routed::Request(id, request)).await;
     replied.await.ok()
 }
 
@@ -72,17 +80,6 @@ pub async fn ask_all_others(
     members.filter(|it| it.member.id != context.member.id).map(ask_one).collect::<JoinSet<_>>().join_all().await
 }
 
-pub async fn receive(context: Arc<Context>, from: NodeId, message: Blob) {
-    match wire::from_bytes(&message) {
-        Ok(Message::Request(id, request)) => {
-            let reply = answer(&context, request).await;
-            send(&context, from, Message::Reply(id, reply)).await;
-        }
-        Ok(Message::Reply(id, reply)) => _ = context.jobs.routed.awaited().remove(&id).map(|to| to.send(reply).ok()),
-        Err(error) => tracing::warn!(node = %from, %error, "cannot read a message about job records"),
-    }
-}
-
-async fn send(context: &Context, to: NodeId, message: Message) {
+pub async fn send(context: &Context, to: NodeId, message: Routed) {
     context.inbox.send(Event::SendJobHistory { to, message: wire::to_bytes(&message).into() }).await;
 }

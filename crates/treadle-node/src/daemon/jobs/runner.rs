@@ -1,7 +1,7 @@
 //! The process under which a submitted command runs, which is the Python module `treadle._job_runner`.
 //!
-//! The runner reads the command and the job's files from its standard input, and then the ends of the command's `tenure`, one
-//! to a line. The first of those lets the command begin. When that input closes, the runner ends the command and all its
+//! The runner reads the command and the job's files from its standard input, and then the ends of the command's lease, one
+//! to a line. The command runs only until the latest of those. When that input closes, the runner ends the command and all its
 //! descendants. A command therefore never outlives its node.
 
 use std::collections::HashSet;
@@ -23,9 +23,11 @@ use tokio::time::{sleep, timeout};
 use treadle_core::job_history::Life;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::COMMAND_ENDS_WITHIN;
 
+use super::job_folders;
 use super::submission::{Submission, SubmitError};
-use super::{Config, job_folders};
+use crate::daemon::Config;
 use crate::daemon::descendants::Mark;
 use crate::processes::{self, Process};
 
@@ -33,8 +35,6 @@ use crate::processes::{self, Process};
 const PROGRAM: &str = "import sys, treadle._job_runner as runner; \
     sys.exit(runner.serve_node(sys.argv[1]) if hasattr(runner, 'serve_node') else \
     f'error: {sys.executable} has an older release of Treadle than its node. Install one release for both.')";
-/// The runner gives a command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
-pub const TIME_TO_STOP: Duration = Duration::from_millis(3500);
 /// A disk that is only slow is no reason to refuse a job, so after this time the job is taken on trust.
 const LONGEST_WAIT_FOR_UNPACKING: Duration = Duration::from_secs(15);
 /// The runner and the processes that the command starts have the job's id in this environment variable.
@@ -172,9 +172,9 @@ impl RunnerProcess {
     }
 
     /// Lets the command begin, and waits for the runner to exit. Returns the exit status as a shell would report it.
-    pub async fn run(
+    pub async fn await_exit(
         mut self,
-        mut tenure: watch::Receiver<Time>,
+        mut lease_ends_at: watch::Receiver<Time>,
         must_end: impl Future<Output = ()>,
         must_be_killed: impl Future<Output = ()>,
     ) -> i32 {
@@ -183,9 +183,9 @@ impl RunnerProcess {
             stdin.as_mut()?.write_all(&input).await.ok()?;
             drop(input);
             loop {
-                let line = format!("{}\n", tenure.borrow_and_update().0);
+                let line = format!("{}\n", lease_ends_at.borrow_and_update().0);
                 stdin.as_mut()?.write_all(line.as_bytes()).await.ok()?;
-                if tenure.changed().await.is_err() {
+                if lease_ends_at.changed().await.is_err() {
                     return pending::<Option<()>>().await;
                 }
             }
@@ -197,7 +197,7 @@ impl RunnerProcess {
                 Some(()) = feed => {}
             }
             // Dropping `feed` has closed the runner's standard input.
-            sleep(TIME_TO_STOP).await;
+            sleep(COMMAND_ENDS_WITHIN).await;
         };
         // The input stays open during a kill, or the runner might get a SIGTERM in first.
         tokio::pin!(interrupted);
@@ -236,7 +236,7 @@ fn kill_processes_of(job: &str, mark: Mark) {
             return;
         }
         let killed = Process::with_descendants(victims);
-        let survivors = processes::end(killed.clone(), Signal::KILL, TIME_TO_STOP);
+        let survivors = processes::end(killed.clone(), Signal::KILL, COMMAND_ENDS_WITHIN);
         // A process that this user may not signal, or that is stuck on a disk, must not keep the job running for ever.
         if survivors.len() == killed.len() {
             return tracing::warn!(job, pid = survivors[0].pid, "a process of the job survived SIGKILL");

@@ -1,256 +1,202 @@
-//! Has every node remember that a command with an `--id` was started, and that it succeeded, in memory and as empty files in
-//! the history's folder.
-//!
-//! Only a few nodes have the job's record, and no membership can say whether those are present: after a restart of the whole
-//! cluster it lists only the nodes that are back. So a census knows that it lacks a record if it finds a start without one.
+//! Gives this node's [`Arbiter`] the time and the membership, and carries out what it decides.
 
-use std::collections::BTreeSet;
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::mem;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
-use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::timeout;
 use treadle_core::Map;
-use treadle_core::job_history::{JobRecord, JobState, Stamp, digest_of_id};
-use treadle_core::protocol::ids::{JobId, NodeId};
-use treadle_core::protocol::member::MemberStatus;
+use treadle_core::job_starts::{Arbiter, Effect, Fact, News, Outcome, Request};
+use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::member::Member;
+use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::{COMPARE_FACTS_EVERY, WAKE_CLAIMS_EVERY};
 
-use super::census::status_of;
-use super::database::{Error, PAUSE_AFTER_FAILURE};
-use super::id_facts::{self, Fact};
-use super::routed::{self, TIME_TO_ANSWER};
-use super::{Context, JobRequest, LONGEST_WAIT_FOR_DISK, empty_files};
-
-const PREFIX: &str = "started-";
-/// This is two for each record that the history has room for.
-const MOST_STARTS: usize = 4000;
-const LOOK_FOR_RETURN_EVERY: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Start {
-    pub at: Stamp,
-    pub record: JobId,
-    digest_of_id: u64,
-    /// A start is noted a second time when it succeeds, since a copy of its record from before that proves nothing.
-    pub has_succeeded: bool,
-}
-
-impl Start {
-    pub fn of(record: &JobRecord) -> Option<Self> {
-        let digest_of_id = digest_of_id(record.submission_id.as_ref()?);
-        Some(Self {
-            at: record.started_at,
-            record: record.id,
-            digest_of_id,
-            has_succeeded: record.state == JobState::Succeeded,
-        })
-    }
-
-    fn name(&self) -> String {
-        format!("{}-{}-{}-{}", self.at.0, self.record, self.digest_of_id, self.has_succeeded)
-    }
-
-    fn parse(name: &str) -> Option<Self> {
-        let [at, record, digest, has_succeeded] = Vec::from_iter(name.split('-')).try_into().ok()?;
-        Some(Self {
-            at: Stamp(at.parse().ok()?),
-            record: JobId::parse(record)?,
-            digest_of_id: digest.parse().ok()?,
-            has_succeeded: has_succeeded.parse().ok()?,
-        })
-    }
-}
-
-/// What one node knows of ids. Nodes share all of it, and each keeps the union.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Notes {
-    latest: BTreeSet<Start>,
-    lasting: BTreeSet<Fact>,
-}
-
-impl Notes {
-    fn of(starts: impl IntoIterator<Item = Start>) -> Self {
-        let latest = BTreeSet::from_iter(starts);
-        let lasting = latest.iter().filter(|it| it.has_succeeded).map(|it| Fact::Succeeded(it.digest_of_id)).collect();
-        Self { latest, lasting }
-    }
-
-    /// Returns whether anything was new.
-    fn add(&mut self, other: &Self) -> bool {
-        let added = other.latest.iter().filter(|&&start| self.latest.insert(start)).count()
-            + other.lasting.iter().filter(|&&fact| self.lasting.insert(fact)).count();
-        while self.latest.len() > MOST_STARTS {
-            self.latest.pop_first();
-        }
-        added > 0
-    }
-
-    fn without(&self, other: &Self) -> Self {
-        Self { latest: &self.latest - &other.latest, lasting: &self.lasting - &other.lasting }
-    }
-}
+use super::routed::{self, Routed};
+use crate::daemon::Context;
 
 #[derive(Debug)]
 pub struct Starts {
-    has_disk: bool,
-    known: watch::Sender<Notes>,
-    /// This is `None` until the disk has answered.
-    saved: watch::Sender<Option<Notes>>,
-    /// What this node was told as it joined.
-    of_seeds: Mutex<Option<Notes>>,
-    /// What has yet to reach the nodes that did not answer.
-    owed: Mutex<Map<NodeId, Notes>>,
+    state: Mutex<State>,
+    has_changed: Notify,
+    pub(super) has_read_file: watch::Sender<bool>,
+    /// The facts that the disk has yet to be given, and the arbiter's serial after the last of them.
+    pub(super) unsaved: watch::Sender<(Vec<Fact>, u64)>,
+    saved: watch::Sender<u64>,
+}
+
+#[derive(Debug)]
+struct State {
+    arbiter: Arbiter,
+    listeners: Map<JobId, mpsc::UnboundedSender<News>>,
+    /// This is `None` until the node has joined.
+    observed_at: Option<Time>,
 }
 
 impl Starts {
-    pub fn new(has_disk: bool) -> Self {
-        let (known, of_seeds, owed) = Default::default();
-        Self { has_disk, known, saved: watch::Sender::new((!has_disk).then(Notes::default)), of_seeds, owed }
-    }
-
-    fn add(&self, notes: &Notes) {
-        self.known.send_if_modified(|known| known.add(notes));
-    }
-
-    pub fn add_those_of_seed(&self, notes: Notes) {
-        self.add(&notes);
-        lock(&self.of_seeds).get_or_insert(notes);
-    }
-
-    /// The job's own node may crash or leave before it has told this one, and the record will be dropped in the end.
-    pub fn note_successes(&self, records: &[Arc<JobRecord>]) {
-        let Notes { lasting, .. } = Notes::of(records.iter().filter_map(|record| Start::of(record)));
-        self.add(&Notes { lasting, ..Notes::default() });
-    }
-
-    pub fn all(&self) -> Notes {
-        self.known.borrow().clone()
-    }
-
-    pub fn with_id(&self, id: &str) -> Vec<Start> {
-        let digest = digest_of_id(id);
-        self.known.borrow().latest.iter().filter(|start| start.digest_of_id == digest).copied().collect()
-    }
-
-    pub fn knows(&self, fact: Fact) -> bool {
-        self.known.borrow().lasting.contains(&fact)
-    }
-
-    pub fn on_node_gone(&self, node: NodeId) {
-        if self.known.borrow().latest.iter().any(|start| start.record.driver.home == node) {
-            self.add(&Notes { lasting: [Fact::HeardToItsEnd(node)].into(), ..Notes::default() });
+    pub(super) fn new(member: &Member, has_disk: bool) -> Self {
+        let arbiter = Arbiter::new(member.id, member.address(), has_disk);
+        Self {
+            state: Mutex::new(State { arbiter, listeners: Map::default(), observed_at: None }),
+            has_changed: Notify::new(),
+            has_read_file: watch::Sender::new(!has_disk),
+            unsaved: watch::Sender::default(),
+            saved: watch::Sender::new(if has_disk { 0 } else { u64::MAX }),
         }
     }
 
-    /// Returns once the latest of these starts is on the disk, or the disk has proved too slow.
-    pub async fn save(&self, notes: &Notes) {
-        self.add(notes);
-        let Some(latest) = notes.latest.last().filter(|_| self.has_disk) else { return };
-        let is_done = |saved: &Option<Notes>| saved.as_ref().is_some_and(|it| it.latest.contains(latest));
-        let _ = timeout(LONGEST_WAIT_FOR_DISK, self.saved.subscribe().wait_for(is_done)).await;
+    pub fn change<T>(&self, change: impl FnOnce(&mut Arbiter, Time) -> T) -> T {
+        self.has_changed.notify_one();
+        change(&mut self.lock().arbiter, treadle_net::now())
     }
 
-    /// Returns whether the disk has been read in time.
-    pub async fn await_loaded(&self) -> bool {
-        timeout(LONGEST_WAIT_FOR_DISK, self.saved.subscribe().wait_for(Option::is_some)).await.is_ok()
+    pub fn read<T>(&self, read: impl FnOnce(&Arbiter) -> T) -> T {
+        read(&self.lock().arbiter)
+    }
+
+    pub(super) fn on_saved(&self, serial: u64) {
+        self.change(|arbiter, _| arbiter.on_saved(serial));
+        self.saved.send_replace(serial);
+    }
+
+    /// Returns whether the disk has got all the facts that this node has now, within the time.
+    pub(super) async fn await_saved(&self, time: Duration) -> bool {
+        let serial = self.read(Arbiter::serial);
+        timeout(time, self.saved.subscribe().wait_for(|&saved| saved >= serial)).await.is_ok()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the daemon")
     }
 }
 
-/// Tells every node what this node's record of the command says now, if that has an id.
-pub async fn publish(context: &Arc<Context>, command: JobId) {
-    let start = context.jobs.recorder.borrow().table().get(command).and_then(|record| Start::of(record));
-    if let Some(start) = start {
-        save_everywhere(context, Notes::of([start])).await;
-    }
+/// Until this is called, the node looks like a cluster of one, so it must not vote.
+pub async fn on_joined(context: &Context) {
+    observe(context).await;
+    context.jobs.starts.has_changed.notify_one();
 }
 
-async fn save_everywhere(context: &Arc<Context>, notes: Notes) {
-    let others = routed::ask_all_others(context, JobRequest::SaveStarts(notes.clone()), TIME_TO_ANSWER);
-    let ((), replies) = tokio::join!(context.jobs.starts.save(&notes), others);
-    for (state, _) in replies.iter().filter(|(state, reply)| reply.is_none() && state.status != MemberStatus::Dead) {
-        let begin = || {
-            tokio::spawn(tell_when_back(context.clone(), state.member.id));
-            Notes::default()
-        };
-        lock(&context.jobs.starts.owed).entry(state.member.id).or_insert_with(begin).add(&notes);
-    }
-}
-
-async fn tell_when_back(context: Arc<Context>, node: NodeId) -> Option<()> {
-    loop {
-        sleep(LOOK_FOR_RETURN_EVERY).await;
-        let status = status_of(&context.inbox.membership().await?, node);
-        let notes = lock(&context.jobs.starts.owed).get(&node)?.clone();
-        let told = timeout(TIME_TO_ANSWER, routed::ask(&context, node, JobRequest::SaveStarts(notes.clone())));
-        let has_answered = status.is_running() && matches!(told.await, Ok(Some(_)));
-        let mut owed = lock(&context.jobs.starts.owed);
-        if status == MemberStatus::Dead || (has_answered && owed.get(&node) == Some(&notes)) {
-            return owed.remove(&node).map(drop);
-        }
-    }
-}
-
-/// Tells every node what only this node's disk shows. That includes the starts that only its records show, as after a backup of its
-/// file was restored.
-pub async fn publish_those_of_old_disk(context: Arc<Context>) -> Option<()> {
-    let starts = &context.jobs.starts;
-    starts.saved.subscribe().wait_for(Option::is_some).await.ok()?;
-    let known =
-        BTreeSet::from_iter(starts.known.borrow().latest.iter().map(|start| (start.record, start.has_succeeded)));
-    let mut found = Vec::from_iter(context.jobs.recorder.borrow().table().records().filter_map(|it| Start::of(it)));
-    found.retain(|start| !known.contains(&(start.record, start.has_succeeded)));
-    starts.add(&Notes::of(found));
-    let news = starts.all().without(&lock(&starts.of_seeds).replace(Notes::default()).unwrap_or_default());
-    if news != Notes::default() {
-        save_everywhere(&context, news).await;
-    }
+async fn observe(context: &Context) -> Option<()> {
+    let membership = context.inbox.membership().await?;
+    let (mut state, now) = (context.jobs.starts.lock(), treadle_net::now());
+    state.arbiter.observe(now, &membership);
+    state.observed_at = Some(now);
     Some(())
 }
 
-pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
-    let (starts, mut known, me) = (&context.jobs.starts, context.jobs.starts.known.subscribe(), context.member.id);
+pub async fn keep_deciding(context: Arc<Context>, on_stop: fn(&Arc<Context>, JobId)) {
+    let (starts, history) = (&context.jobs.starts, &context.jobs.history);
+    let period = || if starts.read(Arbiter::has_claims) { WAKE_CLAIMS_EVERY } else { COMPARE_FACTS_EVERY };
+    let since_observed = || starts.lock().observed_at.map(|at| treadle_net::now() - at);
     loop {
-        // The disk is read before anything is written, since a full one can still be read.
-        let earlier = starts.saved.borrow().clone();
-        let mut new = earlier.as_ref().map(|saved| known.borrow_and_update().without(saved)).unwrap_or_default();
-        // Whoever reads this disk next has all that this node has said. Until then it is no fact, so it is not shared.
-        new.lasting.extend(new.latest.iter().any(|it| it.record.driver.home == me).then_some(Fact::HeardToItsEnd(me)));
-        let (folder, is_first) = (folder.clone(), earlier.is_none());
-        match spawn_blocking(move || save(&folder, earlier, &new)).await.ok()? {
-            Ok(saved) => {
-                starts.add(&Notes::of(saved.latest.iter().copied()));
-                if is_first {
-                    starts.add(&saved);
-                }
-                if starts.saved.send_replace(Some(saved)).is_some() {
-                    known.changed().await.ok()?;
-                }
+        let is_observing = !context.inbox.is_closed();
+        let wait = period().saturating_sub(since_observed().filter(|_| is_observing).unwrap_or_default());
+        let _ = timeout(wait, starts.has_changed.notified()).await;
+        // The ids that an earlier version started are only in its records.
+        if *starts.has_read_file.borrow() && history.has_read_disk.load(Ordering::Acquire) {
+            starts.lock().arbiter.on_disk_read();
+        }
+        if since_observed() >= Some(period()) {
+            observe(&context).await;
+        }
+        let effects = starts.lock().arbiter.poll(treadle_net::now());
+        let must_stay = !starts.read(Arbiter::may_leave);
+        history.copies.send_if_modified(|it| mem::replace(&mut it.has_facts_to_hand_over, must_stay) != must_stay);
+        for effect in effects {
+            match effect {
+                Effect::Send(to, message) => routed::send(&context, to, Routed::Starts(message)).await,
+                Effect::Tell(life, news) => _ = starts.lock().listeners.get(&life).map(|to| to.send(news)),
+                Effect::Stop(job) => on_stop(&context, job),
+                Effect::Save(facts, serial) => starts.unsaved.send_modify(|(unsaved, last)| {
+                    unsaved.extend(facts);
+                    *last = serial;
+                }),
             }
-            Err(error) => {
-                tracing::debug!(%error, "cannot save which ids were started. This node tries again");
-                sleep(PAUSE_AFTER_FAILURE).await;
-            }
+        }
+        if !is_observing {
+            // No claim can be decided now. This tells those who wait for one.
+            starts.lock().listeners.clear();
         }
     }
 }
 
-/// Adds these notes to the folder, removes the earliest starts if there are too many, and returns what it then has.
-fn save(folder: &Path, earlier: Option<Notes>, new: &Notes) -> Result<Notes, Error> {
-    let mut lasting = earlier.map_or_else(|| id_facts::read(folder), |it| Ok(it.lasting))?;
-    let names = new.latest.iter().map(Start::name).collect();
-    let mut found = empty_files::add_and_list(folder, PREFIX, names, Start::parse)?;
-    id_facts::append(folder, new.lasting.difference(&lasting))?;
-    lasting.extend(&new.lasting);
-    found.sort_unstable();
-    // Another node that shares the folder may have removed a file already.
-    found.drain(..found.len().saturating_sub(MOST_STARTS)).for_each(|(_, path)| drop(fs::remove_file(path)));
-    Ok(Notes { latest: found.into_iter().map(|(start, _)| start).collect(), lasting })
+/// One try to start a life. To drop it is to withdraw it.
+pub struct Claim {
+    life: OwnLife,
+    news: mpsc::UnboundedReceiver<News>,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic ends the daemon")
+struct OwnLife {
+    context: Arc<Context>,
+    id: JobId,
+}
+
+impl OwnLife {
+    fn end(&self, outcome: Outcome) {
+        self.context.jobs.starts.change(|arbiter, now| arbiter.end(now, self.id, outcome));
+    }
+}
+
+impl Drop for OwnLife {
+    fn drop(&mut self) {
+        self.end(Outcome::Lost);
+        self.context.jobs.starts.lock().listeners.remove(&self.id);
+    }
+}
+
+impl Claim {
+    pub fn new(context: &Arc<Context>, id: JobId, request: Request) -> Self {
+        let (listener, news) = mpsc::unbounded_channel();
+        context.jobs.starts.lock().listeners.insert(id, listener);
+        context.jobs.starts.change(|arbiter, now| arbiter.claim(now, id, request));
+        Self { life: OwnLife { context: context.clone(), id }, news }
+    }
+
+    /// Returns `None` if the node has left.
+    pub async fn next(&mut self) -> Option<News> {
+        self.news.recv().await
+    }
+
+    pub fn on_staged(&self) {
+        self.life.context.jobs.starts.change(|arbiter, now| arbiter.on_staged(now, self.life.id));
+    }
+
+    pub fn into_lease(mut self, ends_at: Time) -> Lease {
+        let ((extend, ends_at), (conclude, counts)) = (watch::channel(ends_at), watch::channel(None));
+        tokio::spawn(async move {
+            while let Some(news) = self.news.recv().await {
+                match news {
+                    News::Extended(until) => _ = extend.send_replace(until),
+                    last => _ = conclude.send_replace(Some(last == News::Confirmed)),
+                }
+            }
+        });
+        Lease { life: self.life, ends_at, counts }
+    }
+}
+
+/// The right of a life to run. A life whose lease is dropped without an outcome is lost.
+pub struct Lease {
+    life: OwnLife,
+    ends_at: watch::Receiver<Time>,
+    counts: watch::Receiver<Option<bool>>,
+}
+
+impl Lease {
+    pub fn ends_at(&self) -> watch::Receiver<Time> {
+        self.ends_at.clone()
+    }
+
+    /// Call this once the life has no process left. Only the first outcome is taken.
+    pub fn end(&self, outcome: Outcome) {
+        self.life.end(outcome);
+    }
+
+    /// The future says whether the life's outcome is the job's, or it has been replaced. `None` means that nobody will say.
+    pub fn counts(&self) -> impl Future<Output = Option<bool>> + use<> {
+        let mut counts = self.counts.clone();
+        async move { *counts.wait_for(Option::is_some).await.ok()? }
+    }
 }

@@ -6,28 +6,29 @@ use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use treadle_core::Map;
 use treadle_core::job_history::{JobRecord, JobState, Life, Query};
+use treadle_core::job_starts::Outcome;
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::job::{JobEnding, JobOrigin};
-use treadle_core::protocol::output_tail::OutputTail;
 use treadle_core::protocol::time::Time;
+use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::loss_notices::{LEFT_WORK_PREFIX, LOSS_PREFIX};
 
-use super::census::Subject;
+use super::history::now_ms;
 use super::leftovers::{Loss, Lost};
+use super::members::is_leaving;
 use super::receipts::{Receipts, Statement};
+use super::replication;
 use super::runner::{self, Notices, Runner};
-use super::starts;
-use super::submission::{MOST_RUNNING, Submission, SubmitError};
-use super::tenure::Tenure;
-use super::{Config, Context, is_leaving, now_ms, replication};
+use super::starts::Lease;
+use super::submission::{Follower, LiveOutput, MOST_RUNNING, Submission, SubmitError};
+use crate::daemon::{Config, Context};
 use crate::exact_text;
 
 /// A follower that falls further behind than this misses some output.
@@ -43,30 +44,15 @@ const KEEP_OUTPUT_AFTER_END: Duration = Duration::from_secs(30);
 /// A submitter that has not asked for output in this time may have hung up.
 const LONGEST_WAIT_FOR_SUBMITTER: Duration = Duration::from_secs(30);
 const NODE_LEFT: &str = "The job was ended because its node left the cluster.";
-const SUPERSEDED: &str = "The command was killed, because it had been started again on another node.";
+const SUPERSEDED: &str =
+    "The command was killed, or its outcome does not count, because it had been started again on another node.";
+const UNCONFIRMED: &str = "The command has ended, but the job cannot end until this node is in touch with half of the others. \
+    If they are gone for good, give them to `treadle forget`.";
 /// A notice that begins like this fails its job, with this status if the command's own was 0.
 const ERROR_PREFIX: &str = "error: ";
 const STATUS_OF_LOST_WORK: i32 = 75;
 const MOST_NOTICES: usize = 32;
 const TRACEBACK_HEADING: &str = "Traceback (most recent call last):\n";
-
-/// Who asks for a command's output.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Follower {
-    /// The command waits for its submitter, as it would for the reader of a pipe.
-    Submitter,
-    Onlooker,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct LiveOutput {
-    /// The text stands for exactly the bytes that the command printed. See [`exact_text`].
-    pub output: OutputTail,
-    /// All that Treadle has had to say about the job. It is kept out of the output, which may be data.
-    pub notices: Vec<String>,
-    /// The job's state and exit status. They are set once the job has ended, and no output follows `output`.
-    pub ending: Option<(JobState, Option<i32>)>,
-}
 
 #[derive(Debug)]
 pub struct SubmittedJobs {
@@ -202,7 +188,7 @@ async fn check_room(context: &Context) -> Result<(), SubmitError> {
     if is_leaving(context).await {
         return Err(SubmitError::Leaving);
     }
-    if context.jobs.running_commands().len() >= MOST_RUNNING { Err(SubmitError::Full) } else { Ok(()) }
+    if context.jobs.history.running_commands().len() >= MOST_RUNNING { Err(SubmitError::Full) } else { Ok(()) }
 }
 
 /// A command whose files are in place. Nothing is known of it elsewhere, so it may still be dropped.
@@ -213,22 +199,21 @@ pub struct Staged {
 }
 
 impl Staged {
-    pub async fn new(context: &Context, submission: Arc<Submission>, life: Option<Life>) -> Result<Self, SubmitError> {
+    pub async fn new(
+        context: &Context,
+        submission: Arc<Submission>,
+        job: JobId,
+        life: Option<Life>,
+    ) -> Result<Self, SubmitError> {
         check_room(context).await?;
-        let (job, settings) = (JobId { driver: context.new_driver_id() }, &context.jobs.submitted.runners);
+        let settings = &context.jobs.submitted.runners;
         let runner = Runner::start(settings, job, life, &context.member.address(), &submission).await?;
         Ok(Self { submission, life, runner })
-    }
-
-    pub fn life(&self) -> Option<Life> {
-        self.life
     }
 }
 
 /// A job that has a record and a runner, but whose command has not begun.
 pub struct Launch {
-    pub submission: Arc<Submission>,
-    pub life: Option<Life>,
     supervisor: Supervisor,
     runner: Runner,
 }
@@ -274,7 +259,10 @@ impl Launch {
             handle.note_submitter_at(0);
         }
         jobs.submitted.handles().insert(job, handle.clone());
-        jobs.update(|recorder| recorder.on_command_started(now_ms(), record));
+        if jobs.starts.read(|arbiter| arbiter.is_stopped(handle.whole_job)) {
+            handle.interrupt(Interruption::Stopped);
+        }
+        jobs.history.update(|recorder| recorder.on_command_started(now_ms(), record));
         let Submission { discard_files, kill_leftovers, .. } = *submission;
         let supervisor = Supervisor {
             context: context.clone(),
@@ -285,11 +273,7 @@ impl Launch {
             left_work: Default::default(),
         };
         supervisor.report_running_count().await;
-        Ok(Self { submission, life, supervisor, runner })
-    }
-
-    pub fn id(&self) -> JobId {
-        self.supervisor.job
+        Ok(Self { supervisor, runner })
     }
 
     /// Returns a future that is ready when the command has ended.
@@ -299,34 +283,21 @@ impl Launch {
     }
 
     /// Starts the command, and returns once the replicas know of its job.
-    pub async fn run(self) {
-        let (context, job) = (self.supervisor.context.clone(), self.id());
-        let (ends_at, tenure_for_runner) = watch::channel(Time(u64::MAX));
-        let Some(subject) = Subject::of(&self.submission, self.life) else {
-            tokio::spawn(self.supervisor.run(self.runner, tenure_for_runner));
+    pub async fn begin(self, lease: Option<Lease>) {
+        let (context, job) = (self.supervisor.context.clone(), self.supervisor.job);
+        if lease.is_none() {
+            tokio::spawn(self.supervisor.supervise(self.runner, None));
             return await_durable(&context, job).await;
-        };
-        // A census must find the record even if the command takes its machine down.
-        await_durable(&context, job).await;
-        starts::publish(&context, job).await;
-        let (mut tenure, ended) = (Tenure::new(&context, subject, job, self.life), self.ended());
-        match tenure.begin().await {
-            Some(first_end) => _ = ends_at.send_replace(first_end),
-            None => self.supervisor.handle.interrupt(Interruption::Superseded),
         }
-        tokio::spawn(self.supervisor.run(self.runner, tenure_for_runner));
-        tokio::spawn(async move {
-            tokio::select! {
-                () = ended => {}
-                _ = tenure.keep(ends_at) => {}
-            }
-        });
+        // Whoever attaches to the job must find its record, even if the command takes its machine down.
+        await_durable(&context, job).await;
+        tokio::spawn(self.supervisor.supervise(self.runner, lease));
     }
 }
 
 /// Waits until the job's records are on this node's disk and at the replicas, or until those have proved too slow.
 async fn await_durable(context: &Arc<Context>, job: JobId) {
-    tokio::join!(replication::push_with_timeout(context, Some(job)), context.jobs.await_saved());
+    tokio::join!(replication::push_with_timeout(context, Some(job)), context.jobs.history.await_saved());
 }
 
 struct Supervisor {
@@ -340,7 +311,14 @@ struct Supervisor {
 }
 
 impl Supervisor {
-    async fn run(self, Runner { process, output, notices, .. }: Runner, tenure: watch::Receiver<Time>) {
+    async fn supervise(self, Runner { process, output, notices, .. }: Runner, lease: Option<Lease>) {
+        if let Some(lease) = &lease {
+            let (counts, handle) = (lease.counts(), self.handle.clone());
+            tokio::spawn(
+                async move { (counts.await == Some(false)).then(|| handle.interrupt(Interruption::Superseded)) },
+            );
+        }
+        let lease_ends_at = lease.as_ref().map_or_else(|| watch::channel(Time(u64::MAX)).1, Lease::ends_at);
         let (exit_status, has_failed_by_itself) = {
             let has_exited = watch::Sender::new(false);
             let (output, notices) = (self.relay_output(output, has_exited.subscribe()), self.relay_notices(notices));
@@ -348,7 +326,7 @@ impl Supervisor {
             let (must_end, must_be_killed) =
                 (self.handle.await_interruption(Interruption::NodeLeft), self.handle.await_kill());
             let exit = async {
-                let status = process.run(tenure, must_end, must_be_killed).await;
+                let status = process.await_exit(lease_ends_at, must_end, must_be_killed).await;
                 (status, status != 0 && self.handle.interruption.borrow().is_none())
             };
             tokio::pin!(exit);
@@ -362,12 +340,37 @@ impl Supervisor {
                 }
             }
         };
-        let mut interrupted = self.handle.interruption.subscribe();
+        let conclude = || self.conclude(exit_status, has_failed_by_itself);
+        // A command that has failed must not be started again if this node is lost while it waits for the workers.
+        if let (Some(lease), (JobState::Failed, _)) = (lease.as_ref().filter(|_| has_failed_by_itself), conclude()) {
+            lease.end(Outcome::Failed);
+        }
         tokio::select! {
             biased;
-            _ = interrupted.wait_for(Option::is_some) => {}
+            () = self.handle.await_interruption(Interruption::NodeLeft) => {}
             () = self.notice_losses_of_workers() => {}
         }
+        let (mut state, mut ending) = conclude();
+        if let Some(lease) = lease
+            && !self.is_confirmed(&lease, state).await
+        {
+            (state, ending) = conclude();
+        }
+        let (jobs, exit_status) = (&self.context.jobs, ending.exit_status);
+        jobs.history.update(|recorder| recorder.on_command_ended(now_ms(), self.job, state, ending));
+        await_durable(&self.context, self.job).await;
+        self.handle.live.send_modify(|live| live.ending = Some((state, exit_status)));
+        tokio::select! {
+            () = self.handle.await_submitter(0) => {}
+            () = self.handle.await_interruption(Interruption::NodeLeft) => {}
+        }
+        jobs.submitted.handles().entry(self.job).and_modify(|handle| handle.is_delivered = true);
+        self.report_running_count().await;
+        tokio::join!(sleep(KEEP_OUTPUT_AFTER_END), self.handle.await_submitter(0));
+        jobs.submitted.handles().remove(&self.job);
+    }
+
+    fn conclude(&self, exit_status: i32, has_failed_by_itself: bool) -> (JobState, JobEnding) {
         // A job whose losses were not all heard of must not succeed. One that had failed must not be started again.
         let interruption =
             self.handle.interruption.borrow().filter(|&it| it != Interruption::NodeLeft || !has_failed_by_itself);
@@ -386,21 +389,28 @@ impl Supervisor {
             Some(Interruption::NodeLeft | Interruption::Superseded) => JobState::Lost,
             None => JobState::after(&ending),
         };
-        let (jobs, exit_status) = (&self.context.jobs, ending.exit_status);
-        jobs.update(|recorder| recorder.on_command_ended(now_ms(), self.job, state, ending));
-        await_durable(&self.context, self.job).await;
-        if state == JobState::Succeeded {
-            starts::publish(&self.context, self.job).await;
-        }
-        self.handle.live.send_modify(|live| live.ending = Some((state, exit_status)));
+        (state, ending)
+    }
+
+    /// Has the voters agree on the outcome. Returns false only if the job has been interrupted.
+    async fn is_confirmed(&self, lease: &Lease, state: JobState) -> bool {
+        lease.end(match state {
+            JobState::Succeeded => Outcome::Succeeded,
+            JobState::Failed => Outcome::Failed,
+            JobState::Stopped => Outcome::Stopped,
+            JobState::Running | JobState::Lost => Outcome::Lost,
+        });
+        let explain_delay = async {
+            sleep(PROMISED_LIMIT).await;
+            self.add_notice(UNCONFIRMED.to_owned());
+            self.handle.await_interruption(Interruption::NodeLeft).await;
+        };
         tokio::select! {
-            () = self.handle.await_submitter(0) => {}
-            () = self.handle.await_interruption(Interruption::NodeLeft) => {}
+            biased;
+            Some(true) = lease.counts() => true,
+            () = self.handle.await_interruption(Interruption::NodeLeft) => false,
+            () = explain_delay => false,
         }
-        jobs.submitted.handles().entry(self.job).and_modify(|handle| handle.is_delivered = true);
-        self.report_running_count().await;
-        tokio::join!(sleep(KEEP_OUTPUT_AFTER_END), self.handle.await_submitter(0));
-        jobs.submitted.handles().remove(&self.job);
     }
 
     /// Tells the node how many commands a drain must wait for.
@@ -473,13 +483,13 @@ impl Supervisor {
     fn add_output(&self, bytes: &[u8]) {
         let text = exact_text::encode(bytes);
         let readable = exact_text::readable(&text);
-        self.context.jobs.update(|recorder| recorder.on_command_output(now_ms(), self.job, &readable));
+        self.context.jobs.history.update(|recorder| recorder.on_command_output(now_ms(), self.job, &readable));
         self.handle.live.send_modify(|live| live.output.push(&text, LIVE_OUTPUT_BYTES));
     }
 
     /// Finds the error of a Python program that failed while it was not a driver, for example in an import.
     fn last_traceback(&self) -> Option<String> {
-        let records = self.context.jobs.recorder.borrow().query(Query::Job(self.job));
+        let records = self.context.jobs.history.recorder.borrow().query(Query::Job(self.job));
         let mut text = records.into_iter().find(|record| record.id == self.job)?.output.text;
         text.rfind(TRACEBACK_HEADING).map(|start| text.split_off(start))
     }

@@ -1,0 +1,76 @@
+//! Keeps the lease of a life that has begun, and has the voters agree on its outcome.
+
+use super::facts::{Fact, Facts, LatestLife, Outcome};
+use super::messages::{News, Question};
+use super::roster::Roster;
+use super::round::Round;
+use crate::protocol::time::Time;
+use crate::protocol::timing::GIVE_UP_AFTER;
+
+#[derive(Debug)]
+pub(super) struct Lease {
+    pub round: Round,
+    pub own: LatestLife,
+    ends_at: Time,
+    has_lapsed: bool,
+    ended_at: Time,
+}
+
+impl Lease {
+    /// `round` is the one in which `own` was accepted.
+    pub fn new(round: Round, own: LatestLife, ends_at: Time) -> Self {
+        Self { round, own, ends_at, has_lapsed: false, ended_at: Time(0) }
+    }
+
+    pub fn end(&mut self, now: Time, outcome: Outcome, facts: &mut Facts) {
+        if self.own.outcome.is_none() {
+            (self.own.outcome, self.ended_at) = (Some(outcome), now);
+            facts.add(Fact::Life(self.own.clone()));
+            self.round.ask(now, Question::Accept(self.own.clone()));
+        }
+    }
+
+    /// The lease is over unless this returns `None` or `Extended`.
+    pub fn advance(&mut self, now: Time, facts: &mut Facts, roster: &mut Roster) -> Option<News> {
+        let latest = facts.latest(self.own.subject)?;
+        if latest.life != self.own.life {
+            // The next job with the id may begin as soon as a failure is known anywhere.
+            let has_freed_id = latest.job != self.own.job && self.own.outcome == Some(Outcome::Failed);
+            return Some(if has_freed_id { News::Confirmed } else { News::Replaced });
+        } else if latest.is_settled {
+            return Some(News::Confirmed);
+        }
+        let has_lapsed = now >= self.ends_at;
+        if has_lapsed && !self.has_lapsed {
+            roster.fall_behind(now);
+        }
+        self.has_lapsed = has_lapsed;
+
+        if let Question::Prepare(_, ballot) = self.round.question {
+            if self.round.has_majority(roster) {
+                self.own.ballot = ballot;
+                self.round.ask(now, Question::Accept(self.own.clone()));
+            } else if self.round.is_repeat_due(now) {
+                self.round.prepare(now, facts);
+            }
+            return None;
+        }
+        if self.round.is_outvoted(roster) {
+            // A claim has been promised a higher ballot, and has not used it.
+            self.round.prepare(now, facts);
+            return None;
+        }
+        let ends_at = self.round.lease(roster)?;
+        let Some(outcome) = self.own.outcome else {
+            return (ends_at > self.ends_at).then(|| {
+                self.ends_at = ends_at;
+                News::Extended(ends_at)
+            });
+        };
+        // Bad disks must not keep a job that has ended from saying so.
+        let is_saved = self.round.answers().any(|it| it.has_saved) || now - self.ended_at >= GIVE_UP_AFTER;
+        (is_saved && self.round.is_complete(now, roster)).then_some(())?;
+        facts.add(Fact::Life(LatestLife { is_settled: outcome == Outcome::Succeeded, ..self.own.clone() }));
+        Some(News::Confirmed)
+    }
+}

@@ -1,0 +1,109 @@
+//! One question after another, each of which goes to every running node and is repeated until the next.
+
+use super::facts::{Ballot, Facts};
+use super::messages::{Answer, Effect, Message, Question, Tag};
+use super::roster::Roster;
+use crate::protocol::ids::{JobId, NodeId};
+use crate::protocol::member::MemberStatus;
+use crate::protocol::time::Time;
+use crate::protocol::timing::{ASK_VOTERS_EVERY, GIVE_UP_AFTER, LIFE_LEASE};
+use crate::{Map, Set};
+
+#[derive(Debug)]
+pub(super) struct Round {
+    tag: Tag,
+    pub question: Question,
+    asked: Set<NodeId>,
+    /// Each node's last answer to this question.
+    answers: Map<NodeId, Answer>,
+    /// When the last repeat was sent to which each node has agreed.
+    agreed_at: Map<NodeId, Time>,
+    /// When each node was first asked something that it has not answered.
+    unanswered_since: Map<NodeId, Time>,
+    highest_promise: u64,
+}
+
+impl Round {
+    pub fn new(now: Time, life: JobId, question: Question) -> Self {
+        let (asked, answers, agreed_at, unanswered_since, highest_promise) = Default::default();
+        let tag = Tag { life, round: 0, asked_at: now };
+        Self { tag, question, asked, answers, agreed_at, unanswered_since, highest_promise }
+    }
+
+    pub fn life(&self) -> JobId {
+        self.tag.life
+    }
+
+    pub fn ask(&mut self, now: Time, question: Question) {
+        (self.tag.round, self.tag.asked_at, self.question) = (self.tag.round + 1, now, question);
+        (self.asked, self.answers, self.agreed_at) = Default::default();
+    }
+
+    /// Asks for a promise, with a ballot that is higher than any that is known.
+    pub fn prepare(&mut self, now: Time, facts: &Facts) {
+        let subject = self.question.subject();
+        let written = facts.latest(subject).map_or(0, |latest| latest.ballot.number());
+        self.highest_promise = self.highest_promise.max(written) + 1;
+        self.ask(now, Question::Prepare(subject, Ballot::Cast(self.highest_promise, self.tag.life)));
+    }
+
+    pub fn is_repeat_due(&self, now: Time) -> bool {
+        now - self.tag.asked_at >= ASK_VOTERS_EVERY
+    }
+
+    pub fn send(&mut self, now: Time, roster: &Roster, effects: &mut Vec<Effect>) {
+        // This node's own pause is no silence of the others.
+        if now - self.tag.asked_at > LIFE_LEASE {
+            self.unanswered_since.clear();
+        }
+        if self.is_repeat_due(now) {
+            (self.tag.asked_at, self.asked) = (now, Set::default());
+            self.unanswered_since.retain(|&node, _| roster.is_running(node));
+        }
+        for (node, _) in roster.running().filter(|&(node, _)| self.asked.insert(node)) {
+            self.unanswered_since.entry(node).or_insert(now);
+            effects.push(Effect::Send(node, Message::Ask(self.tag, self.question.clone())));
+        }
+    }
+
+    pub fn on_answer(&mut self, from: NodeId, tag: Tag, answer: Answer) {
+        self.highest_promise = self.highest_promise.max(answer.promised);
+        if tag.round == self.tag.round {
+            self.unanswered_since.remove(&from);
+            if answer.agrees {
+                self.agreed_at.entry(from).and_modify(|at| *at = tag.asked_at.max(*at)).or_insert(tag.asked_at);
+            }
+            self.answers.insert(from, answer);
+        }
+    }
+
+    /// Whether every running node has answered. One whose heartbeats pass while its messages do not is never given up on, so
+    /// it is waited for only as long as a silent one.
+    pub fn is_complete(&self, now: Time, roster: &Roster) -> bool {
+        let is_mute = |node| self.unanswered_since.get(&node).is_some_and(|&since| now - since >= GIVE_UP_AFTER);
+        let is_excused = |node, status| node != roster.me && (status == MemberStatus::Degraded || is_mute(node));
+        roster.running().all(|(node, status)| self.answers.contains_key(&node) || is_excused(node, status))
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = &Answer> {
+        self.answers.values()
+    }
+
+    pub fn has_majority(&self, roster: &Roster) -> bool {
+        roster.is_majority(|node| self.agreed_at.contains_key(&node))
+    }
+
+    /// If half of the voters have agreed, returns the end of the lease that they would have granted with that.
+    pub fn lease(&self, roster: &Roster) -> Option<Time> {
+        let mut times = Vec::from_iter(roster.voters().filter_map(|node| self.agreed_at.get(&node).copied()));
+        times.sort_unstable();
+        times.into_iter().nth_back(roster.half() - 1).map(|asked_at| asked_at + LIFE_LEASE)
+    }
+
+    /// Whether the refusals leave too few running voters to make up half.
+    pub fn is_outvoted(&self, roster: &Roster) -> bool {
+        let has_refused = |node: &NodeId| self.answers.get(node).is_some_and(|answer| !answer.agrees);
+        let others = roster.voters().filter(|node| roster.is_running(*node) && !has_refused(node));
+        self.answers().any(|answer| !answer.agrees) && others.count() < roster.half()
+    }
+}
