@@ -57,14 +57,13 @@ def _may_silence(history: History, fault: Fault, host: str) -> bool:
 
 
 def earlier_lives_end(history: History) -> Findings:
-    """Two lives run at once only while a pause or a partition of the earlier one's host lasts."""
-    silences = [fault for fault in history.faults if fault.kind == "freeze" or fault.breaks_links]
+    """An earlier life does nothing once a later has begun, except in the instant at which its machine wakes."""
     for name, lives in _lives(history).items():
-        for (*_, last), (later, *_) in pairwise(lives):
-            at = last["time"]
-            own = (fault for fault in silences if _may_silence(history, fault, last["host"]))
-            if at > later["time"] and not any(fault.overlaps(at, at, lingering=HEAL_S) for fault in own):
-                yield f"{name} was still running on {last['host']} at {at:.2f}, beside a later life"
+        for earlier, (later, *_) in pairwise(lives):
+            host, late = earlier[0]["host"], [each["time"] for each in earlier if each["time"] > later["time"]]
+            pauses = (fault for fault in history.faults if fault.kind == "freeze" and host in fault.nodes)
+            if late and (late[1:] or not any(fault.overlaps(late[0], late[0], lingering=HEAL_S) for fault in pauses)):
+                yield f"{name} was still running on {host} at {late[-1]:.2f}, beside a later life"
 
 
 def lost_jobs_start_again(history: History) -> Findings:

@@ -18,4 +18,4 @@ None is known. One case stays open: the job has no note of success, and its node
 
 ## The test
 
-`tests/fixed_issues/standby_starts_a_succeeded_id_again_once_the_history_is_full.py`, also with `--fail`. The open case is `tests/known_issues/promise/paused_standby_starts_an_ended_job_again.py`.
+`tests/fixed_issues/standby_starts_a_succeeded_id_again_once_the_history_is_full.py`, also with `--fail`. The open case is `tests/fixed_issues/paused_standby_starts_an_ended_job_again.py`.

@@ -116,6 +116,11 @@ STARTS: Cases = {
 OVERLAPS: Cases = {
     "a life goes on after its pause": (lives(41, PAUSED), lives(50, PAUSED)),
     "a life goes on during another node's pause": (lives(41, PAUSED), lives(41, fault("freeze", 5, 40, "n0"))),
+    "a life goes on behind a partition": (lives(14, fault("cut", 5, 40, "n1")), lives(35, fault("cut", 5, 40, "n1"))),
+    "a life takes two steps after its pause": (
+        lives(41, PAUSED),
+        lives(41, PAUSED, event("living", 42, "n1", name="nightly", life="first")),
+    ),
     "a life outlives its node": (lives(8, KILLED), lives(31, KILLED)),
 }
 LOSSES: Cases = {

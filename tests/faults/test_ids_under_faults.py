@@ -1,4 +1,4 @@
-"""An `--id` starts if, and only if, there is fresh word that its history has no job in its way."""
+"""An `--id` starts only if a majority knows of no job in its way, and no node that might know of one is absent."""
 
 import subprocess
 
@@ -12,6 +12,7 @@ pytestmark = pytest.mark.treadle_only("Treadle's own command line")
 
 if not ON_RAY:
     from faultkit import Fleet
+    from treadle.job_submission import JobStatus, JobSubmissionClient
 
 WITHIN_S = 90
 
@@ -41,23 +42,84 @@ def keepers_and_others(fleet, folder):
         run(*payment(nodes[nth], folder, f"probe-{nth}"))
     keepers = eventually(lambda: len(it := having("probe-0") & having("probe-1")) == 3 and list(it), WITHIN_S)
     run(*payment(keepers[0], folder, "old"))
-    others = [node for node in nodes if node not in keepers]
-    eventually(lambda: all(len(list(it.folder.glob("job-history/started-*"))) == 6 for it in others), WITHIN_S)
-    return keepers, others
+    return keepers, [node for node in nodes if node not in keepers]
+
+
+def await_settled(node, count):
+    """Waits until the node's disk says that this many ids have succeeded for good."""
+    facts = node.folder / "job-history/facts.jsonl"
+    eventually(lambda: facts.read_text().count('"is_settled":true') >= count, WITHIN_S)
 
 
 def test_an_id_does_not_run_again_before_its_history_is_back_after_a_restart(tmp_path):
     with Fleet() as fleet:
         keepers, others = keepers_and_others(fleet, tmp_path)
-        for node in [*others, *keepers]:
-            fleet.kill(node)
+        await_settled(others[0], 3)
+        fleet.kill(*others, *keepers)
         first, *_ = [fleet.restart(node) for node in others[:2]]
-        refused = attempt(*payment(first, tmp_path, "old"))
-        assert refused.returncode == 75 and "what became of it" in refused.stderr
+        again = attempt(*payment(first, tmp_path, "old"))
+        assert again.returncode == 0 and "already succeeded" in again.stderr
+        refused = attempt(*payment(first, tmp_path, "new"))
+        assert refused.returncode == 75 and "treadle forget --absent" in refused.stderr
+        run("forget", "--absent", "--address", first.address)
         run(*payment(first, tmp_path, "new"))
         fleet.restart(keepers[0])
-        eventually(lambda: attempt(*payment(first, tmp_path, "old")).returncode == 0, WITHIN_S)
+        run(*payment(first, tmp_path, "old"))
     assert (tmp_path / "old").read_text() == (tmp_path / "new").read_text() == "paid\n"
+
+
+def test_nodes_that_never_heard_of_an_id_do_not_run_it_after_a_restart_even_as_a_majority(tmp_path):
+    with Fleet() as fleet:
+        last, *early = start_with_folders(fleet, 3)
+        fleet.kill(*early)
+        run(*payment(last, tmp_path, "pay"))
+        fleet.kill(last)
+        first, _ = [fleet.restart(node) for node in early]
+        refused = attempt(*payment(first, tmp_path, "pay"))
+        assert refused.returncode == 75 and last.address in refused.stderr
+        # No absent node can know of an id that the client has just made up.
+        client = JobSubmissionClient(first.address)
+        job = client.submit_job(entrypoint="true")
+        eventually(lambda: client.get_job_status(job) == JobStatus.SUCCEEDED, WITHIN_S)
+        fleet.restart(last)
+        assert "already succeeded" in attempt(*payment(first, tmp_path, "pay")).stderr
+    assert (tmp_path / "pay").read_text() == "paid\n"
+
+
+def test_a_node_with_an_empty_folder_that_starts_alone_is_a_new_cluster(tmp_path):
+    with Fleet() as fleet:
+        [node] = start_with_folders(fleet, 1)
+        run(*payment(node, tmp_path, "pay"))
+        run(*payment(fleet.restart(node, "none"), tmp_path, "pay"))
+    assert (tmp_path / "pay").read_text() == "paid\n" * 2
+
+
+def test_a_node_that_wakes_to_find_the_others_dead_does_not_run_an_id_that_it_missed(tmp_path):
+    with Fleet() as fleet:
+        paused, *others = start_with_folders(fleet, 3)
+        paused.freeze()
+        eventually(lambda: state_of(paused, others[0]) == "silent", WITHIN_S)
+        run(*payment(others[0], tmp_path, "pay"))
+        fleet.kill(*others)
+        paused.thaw()
+        assert attempt(*payment(paused, tmp_path, "pay")).returncode in (0, 75)
+        fleet.restart(others[0])
+        eventually(lambda: attempt(*payment(paused, tmp_path, "pay")).returncode == 0, WITHIN_S)
+    assert (tmp_path / "pay").read_text() == "paid\n"
+
+
+def test_an_id_that_no_disk_can_note_does_not_start(tmp_path):
+    need(disk=True)
+    with Fleet() as fleet:
+        disk = fleet.add_disk(32 << 20)
+        [node] = fleet.start(history_dir=disk.path / "history")
+        run(*payment(node, tmp_path, "first"))
+        disk.stall()
+        refused = attempt(*payment(node, tmp_path, "pay"))
+        assert refused.returncode == 75 and "no node could note" in refused.stderr
+        disk.resume()
+        run(*payment(node, tmp_path, "pay"))
+    assert (tmp_path / "pay").read_text() == "paid\n"
 
 
 def test_an_old_copy_of_a_record_does_not_let_an_id_run_again_after_a_restart(tmp_path):
@@ -69,7 +131,6 @@ def test_an_old_copy_of_a_record_does_not_let_an_id_run_again_after_a_restart(tm
         (tmp_path / "go").touch()
         run(*payment(writer, tmp_path, "pay"))
         witness = next(node for node in others if not has_record(node, "pay"))
-        eventually(lambda: len(list(witness.folder.glob("job-history/started-*"))) == 8, WITHIN_S)
         for node in [*others, writer, third]:
             node.freeze()
         for node in [*others, writer, third]:
@@ -86,16 +147,16 @@ def test_a_new_id_starts_although_the_first_keepers_of_the_history_are_silent(tm
             node.freeze()
         eventually(lambda: all(state_of(node, other) == "silent" for node in keepers), WITHIN_S)
         run(*payment(other, tmp_path, "new"))
-        assert attempt(*payment(other, tmp_path, "old")).returncode == 75
+        assert "already succeeded" in attempt(*payment(other, tmp_path, "old")).stderr
     assert (tmp_path / "old").read_text() == (tmp_path / "new").read_text() == "paid\n"
 
 
-def test_a_node_that_was_paused_during_its_census_does_not_start_an_id_that_has_since_succeeded(tmp_path):
+def test_a_node_that_was_paused_during_its_claim_does_not_start_an_id_that_has_since_succeeded(tmp_path):
     with Fleet() as fleet:
         paused, slow, healthy = fleet.start(3)
         slow.freeze()
         with subprocess.Popen([COMMAND, *payment(paused, tmp_path, "pay")]) as first_try:
-            # Nothing shows that the census is waiting for the slow node. The outcome must be the same if it is not.
+            # Nothing shows that the claim is waiting for the slow node. The outcome must be the same if it is not.
             with pytest.raises(subprocess.TimeoutExpired):
                 first_try.wait(1)
             paused.freeze()
@@ -134,14 +195,14 @@ def start_with_folders(fleet, count):
     return nodes
 
 
-def assert_that_notes_alone_refuse_the_id(fleet, node, folder):
+def assert_that_facts_alone_keep_the_id(fleet, node, folder):
     """Removes all that later jobs would push out of the node's history."""
-    history = node.folder / "job-history"
-    eventually(lambda: any("Succeeded" in file.read_text() for file in history.glob("ids.jsonl")), WITHIN_S)
+    await_settled(node, 1)
     fleet.kill(*fleet.answering())
-    for file in [*history.glob("*.redb"), *history.glob("started-*")]:
+    for file in node.folder.glob("job-history/*.redb"):
         file.unlink()
-    assert attempt(*payment(fleet.restart(node), folder, "pay")).returncode == 75
+    again = attempt(*payment(fleet.restart(node), folder, "pay"))
+    assert again.returncode == 0 and "already succeeded" in again.stderr
     assert (folder / "pay").read_text() == "paid\n"
 
 
@@ -152,17 +213,17 @@ def test_a_node_that_was_silent_hears_of_a_success_and_never_forgets_it(tmp_path
         eventually(lambda: state_of(silent, writer) == "silent", WITHIN_S)
         run(*payment(writer, tmp_path, "pay"))
         silent.thaw()
-        assert_that_notes_alone_refuse_the_id(fleet, silent, tmp_path)
+        assert_that_facts_alone_keep_the_id(fleet, silent, tmp_path)
 
 
 def test_a_new_node_that_starts_first_hears_of_earlier_ids(tmp_path):
     with Fleet() as fleet:
         old, renewed = start_with_folders(fleet, 2)
         run(*payment(old, tmp_path, "pay"))
-        eventually(lambda: len(list(old.folder.glob("job-history/started-*"))) == 2, WITHIN_S)
+        await_settled(old, 1)
         fleet.kill(old, renewed)
         first, _ = fleet.restart(renewed, "none"), fleet.restart(old)
-        assert_that_notes_alone_refuse_the_id(fleet, first, tmp_path)
+        assert_that_facts_alone_keep_the_id(fleet, first, tmp_path)
 
 
 @pytest.mark.parametrize("has_succeeded", [False, True])
@@ -175,7 +236,7 @@ def test_an_id_that_was_running_as_a_node_stopped_waits_for_its_own_nodes_disk(t
     with Fleet() as fleet:
         early, writer = start_with_folders(fleet, 2)
         assert pay(writer, "--no-wait") == 0
-        eventually(lambda: has_record(early, "pay") and (writer.folder / "job-history/ids.jsonl").exists(), WITHIN_S)
+        eventually(lambda: has_record(early, "pay"), WITHIN_S)
         fleet.kill(early)
         if has_succeeded:
             go.touch()

@@ -74,7 +74,7 @@ def test_the_history_is_on_few_nodes_and_outlives_each_of_them_in_turn():
         nodes = fleet.start(8)
         run_jobs(nodes[0])
         fleet.kill(nodes[0])
-        assert len([node for node in nodes if (node.folder / "job-history").exists()]) <= 4
+        assert len([node for node in nodes if any(history_folder(node).glob("*.redb"))]) <= 4
 
         def holders():
             return [node for node in fleet.answering() if has_saved(node, "the result") and has_saved(node, "Zero")]
@@ -217,7 +217,7 @@ def test_a_bad_disk_stops_no_job_and_catches_up_afterwards(fault):
 
 
 def saved_outcomes(nodes):
-    folders = (history_folder(node) for node in nodes if history_folder(node).exists())
+    folders = (history_folder(node) for node in nodes if any(history_folder(node).glob("*.redb")))
     return (committed_history(folder).get("runaway") for folder in folders)
 
 
@@ -297,6 +297,38 @@ def test_after_a_restart_a_node_with_no_history_refuses_a_stopped_job_although_t
                     fleet.restart(nodes[-1], seeds=None)
             runaway.resume()
             assert runaway.hear() == "stopped"
+
+
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_after_a_restart_a_driver_waits_for_the_nodes_that_may_know_of_its_stop(is_stopped):
+    program = """
+        treadle.init({address!r})
+        say(treadle.get_runtime_context().get_job_id())
+        input()
+        while True:
+            try:
+                say(treadle.get(treadle.remote(lambda: "ran").remote()))
+            except treadle.exceptions.JobStoppedError:
+                say("stopped")
+            except treadle.exceptions.RayError:
+                continue
+            break
+    """
+    with Fleet() as fleet:
+        early, late = fleet.start(2)
+        with driver(program.format(address=early.address), fleet.remote_environment()) as runaway:
+            job = runaway.hear()
+            eventually(lambda: history_at(late))
+            with paused(runaway.process):
+                fleet.kill(early)
+                if is_stopped:
+                    run("stop", job, "--address", late.address)
+                fleet.kill(late)
+                early = fleet.restart(early)
+            runaway.resume()
+            eventually(lambda: "forget --absent" in (early.folder / "node.log").read_text(), WITHIN_S)
+            fleet.restart(late) if is_stopped else run("forget", "--absent", "--address", early.address)
+            assert runaway.hear() == ("stopped" if is_stopped else "ran")
 
 
 def test_stop_waits_for_every_disk_and_names_the_nodes_that_do_not_answer():

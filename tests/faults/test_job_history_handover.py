@@ -104,7 +104,7 @@ def test_a_file_that_cannot_be_read_hides_only_its_own_jobs_and_only_until_it_ca
         run("submit", "--name", nth, "--address", address, "--", "true")
     run("down")
     # A folder is a file that not even root can read.
-    file = min(folder.iterdir()).rename(tmp_path / "aside")
+    file = min(folder.glob("*.redb")).rename(tmp_path / "aside")
     (stand_in := folder / "jobs-old.redb").mkdir()
     os.utime(stand_in, (0, 0))
     up(SMALL, "--history-dir", folder)
@@ -191,7 +191,7 @@ def test_a_node_that_is_a_replica_no_more_does_not_bring_back_a_job_that_has_lef
         # A replica is chosen by its address, and each of these is as likely to be chosen as any other node.
         for new in (fleet.start()[0] for _ in range(60)):
             run("submit", f"--address={nodes[0].address}", "--", "true")
-            if any(new.folder.glob("job-history/*")):
+            if any(new.folder.glob("job-history/*.redb")):
                 break
             new.drain()
         at = f"--address={new.address}"

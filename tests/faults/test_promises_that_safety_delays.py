@@ -6,8 +6,6 @@ import pytest
 
 import treadle
 from support import ON_RAY, OPEN_BUGS_MAY_PASS, eventually
-from support.command import attempt, run
-from support.processes import is_gone
 from treadle.util import placement_group, remove_placement_group
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy, PlacementGroupSchedulingStrategy
 
@@ -57,17 +55,3 @@ def test_removing_a_group_frees_the_bundle_of_a_busy_actor_that_still_has_a_hand
         treadle.get(treadle.remote(resources={"licence": 1})(lambda: None).remote())
         if time.monotonic() - began > 3:
             raise BrokenPromiseError
-
-
-def test_a_stop_sends_sigterm_to_a_command_with_retries_whose_node_is_out_of_touch(tmp_path):
-    program = f"trap 'touch {tmp_path}/told; exit' TERM; echo $$ > {tmp_path}/pid; sleep 600 & wait"
-    with connected_fleet(2) as fleet:
-        (node, other), pid = fleet.members, tmp_path / "pid"
-        run("submit", "--no-wait", "--id=job", "--retries=1", "--address", node.address, "sh", "-c", program)
-        eventually(lambda: pid.exists() and pid.read_text(), 60)
-        other.freeze()
-        eventually(lambda: sum(it["Alive"] for it in treadle.nodes()) == 1, 60)
-        attempt("stop", "job", "--address", node.address)
-        eventually(lambda: is_gone(int(pid.read_text())), 60)
-    if not (tmp_path / "told").exists():
-        raise BrokenPromiseError

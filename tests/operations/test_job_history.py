@@ -11,7 +11,7 @@ import pytest
 
 import treadle
 from support import eventually
-from support.command import ask, past_job, refusal, run, submit, up
+from support.command import ask, attempt, past_job, refusal, run, submit, up
 
 pytestmark = [pytest.mark.treadle_only("Treadle's own command line"), pytest.mark.usefixtures("down")]
 
@@ -102,6 +102,11 @@ def test_a_cluster_that_is_started_again_with_its_key_has_its_history(tmp_path):
     assert run("logs", "--job=nightly", "--output") == "result\n"
 
 
+def unpack_sample(name, folder):
+    sample = Path(__file__).parent / f"samples/{name}.tar.gz"
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", sample], cwd=folder, check=True)
+
+
 def covers(new, old):
     """Whether one JSON value has all that another has."""
     if isinstance(old, dict):
@@ -109,17 +114,45 @@ def covers(new, old):
     return len(new) == len(old) and all(map(covers, new, old)) if isinstance(old, list) else new == old
 
 
-@pytest.mark.parametrize("build", ["a92818d", "d757a03a", "0.1.0", "9677b56d"])
+@pytest.mark.parametrize("build", ["a92818d", "d757a03a", "0.1.0", "9677b56d", "b26e5de2"])
 def test_a_history_that_an_earlier_build_wrote_opens_whole_and_survives_being_added_to(build, tmp_path):
     # The sample has that build's folder, and what its own `treadle jobs JOB --json` said of each job.
-    sample = Path(__file__).parent / f"samples/history-{build}.tar.gz"
-    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", sample], cwd=tmp_path, check=True)
+    unpack_sample(f"history-{build}", tmp_path)
     old_jobs = json.loads((tmp_path / "jobs.json").read_text())
     assert [job["outcome"] for job in old_jobs] == ["succeeded", "failed", "stopped", "failed"]
     for restarts in range(2):
         up("--history-dir", tmp_path / "history")
         eventually(lambda: len(ask("jobs", "--all")["jobs"]) == len(old_jobs) + restarts)  # noqa: B023
         assert [old["name"] for old in old_jobs if not covers(past_job(old["job_id"]), old)] == []
-        assert ("parse" if build == "9677b56d" else "has no profile") in run("jobs", "nightly", "--profile")
+        assert ("parse" if build in ("9677b56d", "b26e5de2") else "has no profile") in run(
+            "jobs", "nightly", "--profile"
+        )
         run("submit", "true")
         run("down")
+
+
+@pytest.mark.parametrize(
+    ("sample", "dropped", "succeeded", "free"),
+    [
+        ("history-9677b56d", [], ["nightly-1"], []),
+        ("ids-b26e5de2", [], ["succeeded", "second-try"], ["failed", "stopped", "unfinished"]),
+        ("ids-b26e5de2", ["*.redb"], ["succeeded", "second-try"], ["failed", "stopped", "unfinished"]),
+        ("ids-b26e5de2", ["*.redb", "started-*"], ["succeeded", "second-try"], ["failed"]),
+    ],
+)
+def test_of_an_earlier_builds_ids_only_those_that_have_not_succeeded_run_again(
+    sample, dropped, succeeded, free, tmp_path, monkeypatch
+):
+    # What is dropped is what later jobs would have pushed out. Only a record says whose a job was.
+    unpack_sample(sample, tmp_path)
+    for pattern in dropped:
+        for file in (tmp_path / "history").glob(pattern):
+            file.unlink()
+    monkeypatch.setenv("TREADLE_USER", "root")
+    for _ in range(2):
+        up("--history-dir", tmp_path / "history")
+        for name in succeeded + free:
+            done = attempt("submit", f"--id={name}", "sh", "-c", f"echo {name} >> {tmp_path}/runs")
+            assert done.returncode == (75 if dropped and name in succeeded else 0), done.stderr
+        run("down")
+    assert (tmp_path / "runs").read_text().split() == free if free else not (tmp_path / "runs").exists()

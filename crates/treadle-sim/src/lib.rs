@@ -16,6 +16,7 @@
 //!   that a program observes against `docs/promises.md`.
 //! - `event_queue` and `rng` are the only clock and the only source of randomness. `trace` is the log that a replay
 //!   prints.
+//! - `job_starts` runs the rules by which a submitted job starts once, under faults and with an oracle of their own.
 //! - `lockstep` is a second, simpler simulator with no random faults. It measures what thousands of nodes cost, and
 //!   runs hand-written scenarios on large clusters.
 //!
@@ -34,6 +35,7 @@
 #![forbid(unsafe_code)]
 
 mod event_queue;
+mod job_starts;
 mod lockstep;
 mod oracle;
 mod plan;
@@ -44,6 +46,7 @@ mod world;
 
 use std::panic::{self, AssertUnwindSafe};
 
+pub use job_starts::{StartStats, job_starts};
 pub use lockstep::{Growth, Night, NightReport, Shuffled, grow, night, shuffle};
 pub use oracle::{AllowedError, AllowedErrorCounts, RunStats};
 pub use plan::{Fault, FaultProfile};

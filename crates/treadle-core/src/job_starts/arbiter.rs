@@ -147,7 +147,11 @@ impl Arbiter {
         self.facts.present().filter(|it| self.roster.status(it.node).is_none())
     }
 
-    /// Lists those nodes, and the dead ones that still count as voters.
+    pub fn has_absent_nodes(&self) -> bool {
+        self.absent().next().is_some()
+    }
+
+    /// Lists the absent nodes, and the dead ones that still count as voters.
     pub fn awaited(&self) -> Set<NodeId> {
         let nodes = self.facts.present().map(|it| it.node).chain(self.roster.voters());
         nodes.filter(|&node| matches!(self.roster.status(node), None | Some(MemberStatus::Dead))).collect()

@@ -202,8 +202,7 @@ pub fn begin_to_stop(node: &mut Admin, ids: &[JobId]) -> Result<UnsavedStop, Err
 fn warn_of_unsaved_stop(addresses: &[String], reason: &str) {
     if !addresses.is_empty() {
         tell!(
-            "warning: the stop may not be saved at {}, which {reason}. If you restart the whole cluster while the job's \
-             driver lives, start another node first",
+            "warning: the stop may not be saved at {}, which {reason}. The other nodes pass it on when they can",
             text::escape_controls(&addresses.join(", "))
         );
     }

@@ -118,6 +118,17 @@ impl Acceptor {
             self.context.jobs.stop_command(submission);
         }
         let owner_identity = self.owner_identity(&hello);
+        if let Some((driver, 1..)) = owner_identity
+            && jobs::may_be_stopped(&self.context, JobId { driver }).await
+        {
+            if self.may_warn() {
+                tracing::warn!(
+                    "a driver from before the cluster's restart must wait until the other nodes are back, since it may have been \
+                 stopped. If they are gone for good, run `treadle forget --absent`"
+                );
+            }
+            return Err(Error::Closed);
+        }
         let welcome = Welcome { member: us.clone(), owner: owner_identity.map(|(owner, _)| owner) };
         let link = Box::new(caller.welcome(&welcome).await?);
         match (hello, owner_identity) {

@@ -47,7 +47,7 @@ pub(super) use self::requests::{answer, receive};
 use self::routed::{RoutedRequests, TIME_FOR_LAST_PUSH};
 use self::standbys::Standbys;
 use self::starts::Starts;
-pub(super) use self::stops::stop_if_revived;
+pub(super) use self::stops::{may_be_stopped, stop_if_revived};
 pub use self::submission::{Acceptance, Follower, LiveOutput, Submission, SubmitError, Submitted};
 use self::submitted::SubmittedJobs;
 use super::{Config, Context};

@@ -26,16 +26,19 @@ pub fn carry_out(context: &Arc<Context>, job: JobId) {
     }
 }
 
-/// Call this before a driver is attached. One from before a restart waits until the stops have been read from the disk.
-pub async fn stop_if_revived(context: &Context, job: JobId) {
+/// Whether the driver is from before a restart of the cluster, and a disk that has not been read yet may have its stop.
+pub async fn may_be_stopped(context: &Context, job: JobId) -> bool {
     let starts = &context.jobs.starts;
-    if !*starts.has_read_file.borrow() {
-        let membership = context.inbox.membership().await.unwrap_or_default();
-        if membership.iter().all(|state| state.member.id != job.driver.home) {
-            let _ = starts.has_read_file.subscribe().wait_for(|&has_read| has_read).await;
-        }
+    let is_unsure = !*starts.has_read_file.borrow() || starts.read(|arbiter| arbiter.has_absent_nodes());
+    if !is_unsure || starts.read(|arbiter| arbiter.is_stopped(job)) {
+        return false;
     }
-    if starts.read(|arbiter| arbiter.is_stopped(job)) {
+    let membership = context.inbox.membership().await.unwrap_or_default();
+    membership.iter().all(|state| state.member.id != job.driver.home)
+}
+
+pub async fn stop_if_revived(context: &Context, job: JobId) {
+    if context.jobs.starts.read(|arbiter| arbiter.is_stopped(job)) {
         context.inbox.send(Event::StopJobAgain(job)).await;
     }
 }

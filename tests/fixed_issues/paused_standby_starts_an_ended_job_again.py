@@ -1,10 +1,5 @@
-# shows: sometimes
 """A job with `--retries` and no `--id` succeeds while one of its standbys is paused. The history drops its record, and its node is drained,
-before the standby wakes. That runs the command again, although `--retries` starts only a command whose node was lost under it (J5).
-With `--control` the other jobs print nothing.
-
-Cause: no node that is left knows that the job has ended. To `next_step` in daemon/jobs/lives.rs it looks like one whose node was lost
-while it ran, since a full history drops that record too. Only the success of an id has a lasting note.
+before the standby wakes. The command must not run again (J5). With `--control` the other jobs print nothing.
 """
 
 import sys, tempfile, time

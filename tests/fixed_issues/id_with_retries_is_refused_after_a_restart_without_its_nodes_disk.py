@@ -1,8 +1,5 @@
-"""All nodes crash under a job with `--id` and `--retries`. All come back, the job's own with a new disk. The id is refused with 75 until
-somebody stops the job (J4; docs/sharing.md starts a new job if it "was on a node that has died", and refuses only one that "has no retries").
+"""All nodes crash under a job with `--id` and `--retries`. All come back, the job's own with a new disk. The id must then start a new job (J4).
 With `--control` that node keeps its disk.
-
-Cause: `bearing_of` gives `Unheard` unless `knows_end_of` the node, whatever the retries. The lost disk may have recorded a success.
 """
 
 import sys, tempfile, time

@@ -1,11 +1,6 @@
 """A second node starts on the machine of a running job with `--id`, and so shares its history folder. The cluster then stops, that machine
-last, after the job has succeeded. The other machines come back first, and the id runs again. docs/sharing.md: if the job "has no retries,
-and is on a node that ... is not back after a restart of the whole cluster", `submit` "starts nothing, and exits with 75". The nodes that are
-back have all heard of the job. With `--control` the second node starts before the job does.
-
-Cause: `keep_saved` in daemon/jobs/starts.rs writes `HeardToItsEnd(me)` to ids.jsonl as the job starts, for whoever reads the disk after
-this node's end. A neighbour that starts reads it while the node lives, and `publish_those_of_old_disk` tells every node. So
-`Census::knows_end_of` holds on disks that will never hear of the success.
+last, after the job has succeeded. The other machines come back first, and the id must not run again (J4). With `--control` the second node
+starts before the job does.
 """
 
 import sys, tempfile, time
