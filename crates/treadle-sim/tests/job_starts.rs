@@ -1,4 +1,4 @@
-//! Ids, retries and leases under seeded faults. `JOB_START_SEEDS` sets the number of seeds.
+//! Ids, retries and leases under seeded faults. `JOB_START_SEEDS` sets the number of seeds, and `JOB_START_SEED` traces one.
 
 use std::{env, panic};
 
@@ -7,9 +7,14 @@ use treadle_sim::{StartStats, job_starts};
 
 #[test]
 fn no_two_lives_overlap_none_follows_an_end_and_every_id_succeeds_at_last() {
+    if let Ok(seed) = env::var("JOB_START_SEED") {
+        return println!("{:?}", job_starts(seed.parse().unwrap(), true));
+    }
     let seeds = env::var("JOB_START_SEEDS").map_or(1000, |count| count.parse().unwrap());
-    let runs: Vec<_> =
-        (0..seeds).into_par_iter().map(|seed: u64| panic::catch_unwind(|| job_starts(seed)).or(Err(seed))).collect();
+    let runs: Vec<_> = (0..seeds)
+        .into_par_iter()
+        .map(|seed: u64| panic::catch_unwind(|| job_starts(seed, false)).or(Err(seed)))
+        .collect();
     assert_eq!(Vec::from_iter(runs.iter().filter_map(|run| run.err())), [], "these seeds fail");
     let total = |count: fn(&StartStats) -> usize| runs.iter().flatten().map(count).sum::<usize>();
     let totals = [

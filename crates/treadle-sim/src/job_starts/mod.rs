@@ -7,8 +7,8 @@
 mod node;
 mod oracle;
 
-use std::mem;
 use std::time::Duration;
+use std::{fmt, mem};
 
 use treadle_core::job_starts::{
     Effect, Fact, LatestLife, Message, News, Outcome, Purpose, Refusal, Request, Subject, Submitter,
@@ -62,13 +62,23 @@ struct World {
     /// Ids are submitted from a window that moves on as they succeed.
     ids: u64,
     oracle: Oracle,
+    is_traced: bool,
 }
 
 /// Panics if a promise is broken.
-pub fn job_starts(seed: u64) -> StartStats {
+pub fn job_starts(seed: u64, is_traced: bool) -> StartStats {
     let (machines, nodes, held, cut_at, oracle) = Default::default();
-    let mut world =
-        World { rng: Rng::new(seed), queue: EventQueue::new(), machines, nodes, held, cut_at, ids: 3, oracle };
+    let mut world = World {
+        rng: Rng::new(seed),
+        queue: EventQueue::new(),
+        machines,
+        nodes,
+        held,
+        cut_at,
+        ids: 3,
+        oracle,
+        is_traced,
+    };
     for _ in 0..world.rng.within(1..7) {
         world.add_machine();
     }
@@ -95,6 +105,12 @@ impl World {
         self.queue.now()
     }
 
+    fn trace(&self, what: fmt::Arguments) {
+        if self.is_traced {
+            println!("{:8.3} {what}", self.now().0 as f64 / 1e6);
+        }
+    }
+
     fn has_faults(&self) -> bool {
         self.now() < Time(0) + FAULTS_LAST
     }
@@ -119,7 +135,15 @@ impl World {
         let now = self.now();
         let (node, sender) = match &happening {
             Happening::Tick => return self.tick(),
-            Happening::Fault => return self.inject_fault(),
+            Happening::Fault => {
+                self.inject_fault();
+                let state = |node: usize| {
+                    let Node { id, machine, paused_until, is_draining, .. } = self.nodes[node];
+                    (id, machine, self.machines[machine].is_cut_off, is_draining, paused_until - now)
+                };
+                let states = Vec::from_iter(self.living().into_iter().map(state));
+                return self.trace(format_args!("node, machine, cut off, draining, pause: {states:?}"));
+            }
             Happening::Submit => return self.submit(),
             &Happening::Deliver { from, to, .. } => (to, from),
             &(Happening::Saved { node, .. } | Happening::ReadDisk(node) | Happening::Staged(node, _)) => (node, node),
@@ -230,6 +254,7 @@ impl World {
 
     fn tell(&mut self, node: usize, life: JobId, news: News) {
         let now = self.now();
+        self.trace(format_args!("{:?}: {news:?}", life.driver));
         match news {
             News::Stage { .. } => return self.queue.after(self.rng.millis(1..3000), Happening::Staged(node, life)),
             News::Begin(own, until) => self.begin(node, own, until),
@@ -324,6 +349,7 @@ impl World {
     }
 
     fn kill(&mut self, node: usize) {
+        self.trace(format_args!("{:?} ends", self.nodes[node].id));
         self.nodes[node].is_alive = false;
         for life in mem::take(&mut self.nodes[node].commands).into_keys() {
             self.oracle.on_exited(self.queue.now() + GRACE, life, Outcome::Lost);
