@@ -53,7 +53,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [borrow-barrier](borrow-barrier.md) | A dead process's references are released after a job-wide barrier. | 14 of 20,000 simulated runs failed before, and none after. |
 | [job-history](job-history.md) | Three nodes keep the history of jobs, and any node that has a record offers it to them. | No rival was built. It adds 0.2 cores to 400 idle nodes, and listing takes 0.1 s. |
 | [job-profiles](job-profiles.md) | Reports carry what an attempt used, and the driver keeps a bounded summary in the history. | No rival was built. A hot key, a slow machine, a straggler and spilling in one job are each named. |
-| [submit-once](submit-once.md) | An id's latest life is a Paxos register whose leader's lease is the life's right to run. The history decides nothing. | The census that it replaced left nine known bugs. |
+| [submit-once](submit-once.md) | An id's latest life is a Paxos register whose leader's lease is the life's right to run. The history decides nothing. | The census that it replaced left ten known bugs. Votes that went by time failed 14 of 1,000 seeds, and greetings none of 10,000. |
 | [job-endings](job-endings.md) | A submitted job ends with its last process, and fails if it leaves a file in a copy of its folder. | Four rounds of guessing from `/proc` left two silent losses. |
 | [debts](debts.md) | A worker ends as a Python program before its job does, and the driver keeps its last word on what would be lost with it. | Guesses about pools, threads and files left ten silent losses. |
 | [actor-endings](actor-endings.md) | Siblings run their hooks in turn and stay, and a last call that may be lost fails its job. | Five rounds of guessing who calls whom left three silent losses. |

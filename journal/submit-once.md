@@ -1,49 +1,66 @@
-# A node announces that it will start a job, and then asks every other
+# An id's latest life is a register, and its leader's lease is the right to run
 
 ## The problem
 
-A tester sent `treadle submit` SIGTERM, as Airflow does at a timeout, and ran it again. Both jobs ran to the end, each stage ran 32 tasks
-instead of 16, and `treadle stop nightly` refused because two jobs had that name. And a job whose node died stayed lost until a person noticed.
-Both need one node, and only one, to decide to start a command, in a cluster with no head and no vote.
+A tester sent `treadle submit` SIGTERM, as Airflow does at a timeout, and ran it again. Both jobs ran to the end. And a job whose node died stayed lost until
+a person noticed. Both need one node, and only one, to decide to start a command, in a cluster with no head.
+
+The first answer, which b26e5de2 holds, was a *census*: a node noted its intent, asked every running node for its records of the id, and started if it saw no
+obstacle. The history drops records, so the census had to guess what a missing one meant. It came to have five kinds of notes and excuses, and each fix of one made
+a bug in another: see `bugs/id-ran-again-once-the-history-was-full.md` and its neighbours. Ten lines of the known issues were left. It was in the daemon, so no simulation ran it.
 
 ## The options
 
-Only the last was built.
-
 | Option | Verdict |
 |---|---|
-| The client looks in the history, and then submits | Two clients in the same second both find nothing. |
-| Hash the id to one node, which decides | That node changes whenever one joins or is degraded, and two clients may disagree on it. |
-| Take a lock at the history's three replicas | A lock needs a lease or a release, and each has its own failures. |
-| Note the intent locally, and then ask every running node | **Chosen.** Of two nodes, one must see the other's intent or its record. No node keeps state for another, so there is nothing to expire. |
+| The census (b26e5de2) | Two lives overlapped for as long as a partition lasted, and an id ran again after drains, restarts or 540 other jobs. |
+| Raft | Not built again. It fences no command, and a member with an empty disk forgets what it has promised. |
+| A log of `Started` and `Ended` on a majority | Given up on paper. A life that ends as it is cut off races with its successor's start, and each further fact that was meant to settle that had the same race. |
+| One Paxos register for each id, whose value is the latest life | **Chosen.** The life's outcome and its successor are two values for one place, so exactly one counts. |
 
-It costs one small message to each node, and only with `--id` or when a life is lost. A node that has just frozen holds up such a submission until it is
-given up on, which takes 15 s. Asking only the replicas would avoid most of those waits, but would miss a record that has not reached a new replica.
+A claim needs a strict majority, and a write only half, since those two always meet. So on two machines a job outlives the idle one, which was the reason
+that the census had no lease. The price is that a retry after a *silent* loss of one of two machines waits for `treadle forget`.
 
-## Lives
+A voter that has accepted a running life promises nothing to others for 12 s, and the life runs for 10 s after it asked. Its runner suspends it then, and does not kill it,
+because nobody may be left to replace it.
 
-Each life has a record of its own, and the lives share a further id that no record has. We first meant to reuse one record, as a driver does that moves between
-nodes. But there an outcome beats any later version, so a life that failed because it was cut off would have overwritten its running successor.
-Nor can the first life's id stand for all: a life whose driver is fenced is recorded as stopped, and the news of that would stop the others.
+## Who votes
 
-A life does not end itself when it hears nobody. With a lease, lives could not overlap in a partition. But then a healthy job would die with its
-standbys, as on two machines of which the idle one is powered off. So a life is killed only when it has seen a later one, and the manual says when two can overlap.
+The membership changes with no agreement, so this is where the mistakes were. `treadle-sim`'s `job_starts` found each of them. A seed has about 53 lives.
 
-A standby that is itself cut off sees the job's node as silent. It would start a second life, which on healing would kill the healthy first. So it needs answers from
-half of the members, none of which may list that node as running. Exactly half is enough, or a cluster of two could never retry. A new `--id` needs more than half.
+| Rule | Seeds that broke a promise |
+|---|---|
+| A node votes once it is listed while a majority runs, and loses that if another is given up on within 13 s. The simulation had to keep joins out of a partition's first 3 s. The parent of the commit "Give a new node its vote only once a majority knows of it" holds this. | 14 of 1,000 |
+| A node votes once a majority has welcomed it. Until then it counts only against a quorum. Joins come at any time. | 7 of 10,000 |
+| The same, with the three fixes below | 0 of 10,000 |
 
-A runner gives its command 3 s to end when its node dies. The next life waits 3.5 s for that, which is most of what a kill costs. A pause or a cut costs 15 s.
+- Nodes with empty disks joined one that had not yet read its own, and took the cluster for new. That disk now counts as an absent node.
+- A node died before its disk had the newcomer that it had welcomed, and each later ran alone. A welcome now waits for the disk.
+- News that a node had left arrived without what that node had known. Facts are now only fetched, and those about nodes come last.
 
-A command with an id or retries begins only when the replicas have its record, or have had 2 s to take it. At first every command did, which on a busy disk can
-add a second to a job that gains nothing by it.
+In the first row, a drained node was dropped from the count even by those who had not got its facts, which made two of five into half.
 
-## What was tried on it
+## After a restart of all nodes
 
-`tests/faults/test_generated_job_faults.py` submits ids through several nodes at once, and kills, drains or pauses one of them a few milliseconds later. `JOB_FAULT_SEEDS` sets
-the number of schedules. None of 40 broke a rule. In at least two, a node died after it had recorded a job and before it had a standby, and a client that had attached waited two minutes for its 75.
+A majority of the old nodes is not enough. Nodes that are proved dead stop counting, so one node may have gone on alone, and only its disk has what it did.
+So a node waits for all that it has not seen leave, as in Skeen's way to find the last process to fail. A node is back when another has read its folder after
+its end, which a lock shows, or has its address. A node that died before its first write, and comes back at another address, needs `treadle forget --absent`.
+That happened in 4% of the seeds, whose faults come milliseconds after starts.
 
-The black-box check's first workload had lives of 15 s, and in ten faults none was struck, since faults are about 25 s apart. Its jobs now last for four faults. In
-ten kills, drains and partitions, ten jobs had 17 lives. Two pairs overlapped, each in a partition of 38 s, and the earlier life was last seen about 1 s after the heal.
+Ids that the client makes up, and jobs with only retries, do not wait, since no absent node can know of them.
+
+## What no design can do
+
+**A node with an empty folder that joins no other** has the same state, to the bit, as the first node of a new cluster, which must run the id. So it runs an id that a lost
+or absent disk knows. That is also the state, at the first start after an upgrade, of a node that kept no history under 9677b56d. No earlier version stored who its peers were,
+so there is nobody to wait for. `test_a_node_with_an_empty_folder_that_starts_alone_is_a_new_cluster` keeps this.
+
+**A machine that was paused as a whole** wakes the command together with the runner that must stop it, and a write that has been issued cannot be recalled. Only its receiver can refuse it.
+
+## Lives and standbys
+
+Each life has a record of its own, and the lives share a further id that no record has. With one record, a life that failed because it was cut off would have overwritten
+its running successor. A runner gives its command 3 s to end when its node dies, and the next life waits 3.5 s for that. A pause or a cut costs 15 s.
 
 The real `PipesRayJobClient` of dagster-ray ran an asset through `JobSubmissionClient`. It showed that we had missed `get_address`, which Ray's class inherits.
 Of Airflow's operators we only read Astronomer's.

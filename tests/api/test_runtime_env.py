@@ -350,7 +350,7 @@ def test_a_node_leaves_no_code_in_a_folder_that_it_was_given(cluster, tmp_path):
         assert treadle.get(answer_of.remote("a")) == 1
     cluster.remove_node(node)
     assert [path.name for path in (tmp_path / "n").iterdir()] == ["job-history"]
-    assert sorted(path.name[:4] for path in (tmp_path / "n/job-history").iterdir()) == ["fact", "jobs", "node"]
+    assert [path.suffix for path in (tmp_path / "n/job-history").iterdir()] == [".redb"]
 
 
 def test_a_node_on_another_python_is_an_error_at_init(cluster, tmp_path):

@@ -134,7 +134,7 @@ def test_a_node_outlives_damage_to_the_history_file_that_it_has_open():
         nodes = fleet.start(3, history_dir=fleet.folder / "history")
         submit_at_each_node(20, "yes | head -c 60000")  # This is more than the database keeps in memory.
         time.sleep(1)
-        file = min(fleet.folder.glob("history/*"))
+        file = min(fleet.folder.glob("history/*.redb"))
         before = file.stat()
         with file.open("r+b") as damaged:
             for at in range(4096, before.st_size, 4096):
@@ -142,7 +142,11 @@ def test_a_node_outlives_damage_to_the_history_file_that_it_has_open():
         os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
         submit_at_each_node(5, "true")
         eventually(lambda: submit_at_each_node(1, "true") or not file.exists())
-        eventually(lambda: len(list(file.parent.iterdir())) == 3)
+        eventually(
+            lambda: (
+                len([it for it in file.parent.iterdir() if not it.match("node-*") and it.name != "facts.jsonl"]) == 3
+            )
+        )
         assert fleet.answering() == nodes
 
 

@@ -157,9 +157,7 @@ def test_a_foreground_node_clears_only_its_own_files_from_a_chosen_folder(home, 
     assert node.returncode == 0
     assert output.read_text() == "last week's results"
     output.unlink()
-    facts, history, lock = sorted(chosen.glob("job-history/*"))
-    facts.unlink()
-    lock.unlink()
+    [history] = chosen.glob("job-history/*")
     for file in [history, *reversed(theirs)]:
         file.unlink()
         file.parent.rmdir()

@@ -24,6 +24,7 @@ fn no_two_lives_overlap_none_follows_an_end_and_every_id_succeeds_at_last() {
         total(|it| it.resumed),
         total(|it| it.refused_for_absence),
     ];
+    println!("seeds that needed forgetting: {}", total(|it| it.needed_forgetting));
     println!("lives, retries, replaced, resumed, refused for absence: {totals:?}");
     assert!(totals.iter().all(|&total| total as u64 >= seeds / 10), "{totals:?}");
 }

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 use std::mem;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::claim::Claim;
 use super::facts::{Fact, Facts, LatestLife, Outcome, Presence, Subject};
+use super::greeting::Greeting;
 use super::lease::Lease;
 use super::messages::{Absence, Answer, Effect, Message, News, Question, Tag};
 use super::roster::Roster;
@@ -24,15 +24,16 @@ use crate::{Map, Set};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Briefing {
     facts: Vec<Fact>,
-    voters: Vec<(NodeId, Duration)>,
+    members: Vec<NodeId>,
     is_behind: bool,
 }
 
 #[derive(Debug)]
 pub struct Arbiter {
-    address: String,
+    greeting: Greeting,
     has_disk: bool,
     has_read_disk: bool,
+    was_briefed: bool,
     /// The disk has the facts up to this serial.
     saved: u64,
     facts: Facts,
@@ -53,8 +54,7 @@ pub struct Arbiter {
 #[derive(Debug)]
 struct UnsavedAnswer {
     to: NodeId,
-    tag: Tag,
-    answer: Answer,
+    message: Message,
     serial: u64,
     due_at: Time,
 }
@@ -63,9 +63,10 @@ impl Arbiter {
     pub fn new(me: NodeId, address: String, has_disk: bool) -> Self {
         let (voter, spreading, claims, leases, woken, standing_by, unsaved_answers, effects) = Default::default();
         Self {
-            address,
+            greeting: Greeting::new(address),
             has_disk,
             has_read_disk: !has_disk,
+            was_briefed: false,
             saved: if has_disk { 0 } else { u64::MAX },
             facts: Facts::new(),
             roster: Roster::new(me),
@@ -83,16 +84,32 @@ impl Arbiter {
 
     pub fn briefing(&mut self, now: Time) -> Briefing {
         self.roster.notice_pause(now);
-        let voters = if self.roster.has_joined() { self.roster.ages_of_voters(now) } else { Vec::new() };
-        let is_behind = self.roster.behind_at().is_some();
-        Briefing { facts: self.facts.all().cloned().collect(), voters, is_behind }
+        if !self.has_read_disk && !self.was_briefed {
+            // All that is known of the cluster's past may be on that disk, so it counts as an absent node until it is read.
+            let (node, address) = (NodeId::from_bits(!self.roster.me.bits()), self.greeting.address.clone());
+            self.facts.add(Fact::Node(Presence { node, turn: 0, has_left: false, has_vote: false, address }));
+        }
+        let (members, is_behind) = (self.roster.members().collect(), self.roster.behind_at().is_some());
+        Briefing { facts: self.facts.all().cloned().collect(), members, is_behind }
     }
 
     pub fn take_briefing(&mut self, now: Time, briefing: Briefing) {
+        self.was_briefed |= briefing.members != [self.roster.me];
         self.add_facts(briefing.facts);
-        if !self.roster.has_joined() && !briefing.voters.is_empty() {
-            self.roster.inherit(now, &briefing.voters, briefing.is_behind);
+        self.hear_of(briefing.members);
+        if briefing.is_behind {
+            self.roster.fall_behind(now);
         }
+    }
+
+    fn hear_of(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        nodes.into_iter().for_each(|node| self.roster.hear_of(node, &self.facts));
+    }
+
+    /// Whether this node has yet to get its vote, and the nodes that could give it that are running.
+    pub fn awaits_vote(&self) -> bool {
+        let has_vote = self.facts.presence(self.roster.me).is_some_and(|own| own.has_vote);
+        !has_vote && self.roster.is_majority(|node| self.roster.is_running(node))
     }
 
     pub fn facts(&self) -> impl Iterator<Item = &Fact> {
@@ -120,18 +137,16 @@ impl Arbiter {
     /// Gives the membership. Call this from when the node has joined, at least once a second, and more often while
     /// there are claims.
     pub fn observe(&mut self, now: Time, members: &[MemberState]) {
-        let me = self.roster.me;
         self.roster.observe(now, members, &mut self.facts, |node| self.spreading.heard_at(node));
         self.spreading.choose_partners(now, &self.roster);
         self.voter.drop_what_binds_no_more(now, &self.facts);
-        let turn = self.facts.presence(me).map_or(0, |known| known.turn + u32::from(known.has_left));
-        if self.has_disk && self.roster.is_running(me) {
-            self.facts.add(Fact::Node(Presence { node: me, turn, has_left: false, address: self.address.clone() }));
-        }
+        self.greeting.poll(&mut self.facts, &mut self.roster, &mut self.effects);
         // Whatever is left of the disk of an earlier node at this address, this node has it.
         if self.has_read_disk {
-            let earlier =
-                self.facts.present().filter(|it| it.address == self.address && !self.roster.is_running(it.node));
+            let earlier = self
+                .facts
+                .present()
+                .filter(|it| it.address == self.greeting.address && !self.roster.is_running(it.node));
             self.see_off(Vec::from_iter(earlier.map(|it| it.node)));
         }
         self.woken.extend(self.claims.keys().chain(self.leases.keys()));
@@ -151,9 +166,9 @@ impl Arbiter {
         self.absent().next().is_some()
     }
 
-    /// Lists the absent nodes, and the dead ones that still count as voters.
+    /// Lists the absent nodes, and the dead ones that still count.
     pub fn awaited(&self) -> Set<NodeId> {
-        let nodes = self.facts.present().map(|it| it.node).chain(self.roster.voters());
+        let nodes = self.facts.present().map(|it| it.node).chain(self.roster.members());
         nodes.filter(|&node| matches!(self.roster.status(node), None | Some(MemberStatus::Dead))).collect()
     }
 
@@ -205,28 +220,41 @@ impl Arbiter {
 
     pub fn handle(&mut self, now: Time, from: NodeId, message: Message) {
         match message {
-            Message::Ask(tag, question) => self.answer(now, from, tag, question),
+            Message::Greeting(presence) => {
+                self.add_facts(presence);
+                self.hear_of([from]);
+                let welcome = Message::Welcome(self.roster.members().collect(), self.facts.presence_of(self.roster.me));
+                self.send_once_saved(now, from, welcome);
+            }
+            Message::Welcome(members, presence) => {
+                self.add_facts(presence);
+                self.hear_of(members);
+                self.greeting.welcomed_by.insert(from);
+                self.greeting.poll(&mut self.facts, &mut self.roster, &mut self.effects);
+            }
+            Message::Ask(tag, question, digest) => self.answer(now, from, tag, question, digest),
             Message::Answer(tag, mut answer) => {
                 self.add_facts(mem::take(&mut answer.facts));
+                self.hear_of(mem::take(&mut answer.members).into_iter().chain([from]));
                 let of_claim = self.claims.get_mut(&tag.life).map(|claim| &mut claim.round);
                 if let Some(round) = of_claim.or(self.leases.get_mut(&tag.life).map(|lease| &mut lease.round)) {
                     round.on_answer(from, tag, answer);
                     self.woken.insert(tag.life);
                 }
             }
-            Message::Facts(facts) => self.add_facts(facts),
+            Message::Settled(latest) => self.facts.add(Fact::Life(latest)),
             Message::Compare(comparison, digests) => {
-                let differences = Spreading::differences(comparison, &digests, &self.facts, &self.roster);
-                self.effects.push(Effect::Send(from, differences));
+                if comparison.is_draining && digests == self.facts.digests() {
+                    self.roster.inherit_from(from);
+                }
+                let answers = Spreading::answer(now, comparison, &digests, &self.facts, &self.roster);
+                self.effects.extend(answers.into_iter().map(|answer| Effect::Send(from, answer)));
             }
-            Message::Differences { .. } => {
-                let lacking = self.spreading.on_differences(from, message, &mut self.facts);
-                self.effects.extend((!lacking.is_empty()).then_some(Effect::Send(from, Message::Facts(lacking))));
-            }
+            Message::Differences(differences) => self.spreading.on_differences(from, differences, &mut self.facts),
         }
     }
 
-    fn answer(&mut self, now: Time, to: NodeId, tag: Tag, question: Question) {
+    fn answer(&mut self, now: Time, to: NodeId, tag: Tag, question: Question, digest: u64) {
         let (subject, is_write) = (question.subject(), matches!(question, Question::Accept(_)));
         let may_vote =
             is_write || (self.roster.has_joined() && (self.has_read_disk || matches!(subject, Subject::Job(_))));
@@ -236,18 +264,23 @@ impl Arbiter {
         let answer = Answer {
             agrees,
             promised: self.voter.promised(subject, &self.facts).map_or(0, |ballot| ballot.number()),
-            facts: self.facts.about(subject),
+            facts: self.facts.about(subject).into_iter().chain(self.facts.presence_of(self.roster.me)).collect(),
+            members: if digest == self.roster.digest() { Vec::new() } else { self.roster.members().collect() },
             has_saved: false,
             runs_it: latest.and_then(|it| self.leases.get(&it.life)).is_some_and(|it| it.own.outcome.is_none()),
             stands_by: latest.is_some_and(|latest| self.standing_by.contains(&latest.job)),
             absence: (!is_write && self.roster.has_joined()).then(|| self.absent().next().map(absence)).flatten(),
         };
         if is_write {
-            let (serial, due_at) = (self.facts.serial(), now + LONGEST_WAIT_FOR_HISTORY_DISK);
-            self.unsaved_answers.push_back(UnsavedAnswer { to, tag, answer, serial, due_at });
+            self.send_once_saved(now, to, Message::Answer(tag, answer));
         } else {
             self.effects.push(Effect::Send(to, Message::Answer(tag, answer)));
         }
+    }
+
+    fn send_once_saved(&mut self, now: Time, to: NodeId, message: Message) {
+        let (serial, due_at) = (self.facts.serial(), now + LONGEST_WAIT_FOR_HISTORY_DISK);
+        self.unsaved_answers.push_back(UnsavedAnswer { to, message, serial, due_at });
     }
 
     pub fn poll(&mut self, now: Time) -> Vec<Effect> {
@@ -256,8 +289,10 @@ impl Arbiter {
         loop {
             while let Some(mut it) = self.unsaved_answers.pop_front_if(|it| it.serial <= self.saved || now >= it.due_at)
             {
-                it.answer.has_saved = it.serial <= self.saved;
-                self.effects.push(Effect::Send(it.to, Message::Answer(it.tag, it.answer)));
+                if let Message::Answer(_, answer) = &mut it.message {
+                    answer.has_saved = it.serial <= self.saved;
+                }
+                self.effects.push(Effect::Send(it.to, it.message));
             }
             if self.roster.has_joined() {
                 mem::take(&mut self.woken).into_iter().for_each(|life| self.advance(now, life));
@@ -308,7 +343,7 @@ impl Arbiter {
                 // With this, any one node can say that the id has succeeded.
                 let settled = self.facts.latest(subject).filter(|latest| latest.is_settled);
                 for (latest, (node, _)) in settled.into_iter().cycle().zip(self.roster.running()) {
-                    self.effects.push(Effect::Send(node, Message::Facts(vec![Fact::Life(latest.clone())])));
+                    self.effects.push(Effect::Send(node, Message::Settled(latest.clone())));
                 }
             }
         }

@@ -12,6 +12,7 @@ use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::wire;
 
 const BUCKETS: usize = 1 << u8::BITS;
+const BUCKETS_OF_NODES: usize = 32;
 
 /// What must not run twice at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,6 +103,7 @@ pub struct Presence {
     /// A node raises this if it hears that it has left.
     pub turn: u32,
     pub has_left: bool,
+    pub has_vote: bool,
     pub address: String,
 }
 
@@ -130,8 +132,14 @@ impl Topic {
         }
     }
 
+    /// Buckets are fetched in order, so whoever hears that a node has left has what that node knew of jobs.
     fn bucket(self) -> usize {
-        digest(&wire::to_bytes(&self)) as usize % BUCKETS
+        let digest = digest(&wire::to_bytes(&self)) as usize;
+        if let Self::Node(_) = self {
+            BUCKETS - 1 - digest % BUCKETS_OF_NODES
+        } else {
+            digest % (BUCKETS - BUCKETS_OF_NODES)
+        }
     }
 }
 
@@ -174,7 +182,7 @@ impl Facts {
     pub fn see_off(&mut self, node: NodeId) {
         let known = self.presence(node).cloned();
         let (turn, address) = known.map(|known| (known.turn, known.address)).unwrap_or_default();
-        self.add(Fact::Node(Presence { node, turn, has_left: true, address }));
+        self.add(Fact::Node(Presence { node, turn, has_left: true, has_vote: false, address }));
     }
 
     fn get(&self, topic: Topic) -> Option<&Fact> {
@@ -195,6 +203,10 @@ impl Facts {
 
     pub fn presence(&self, node: NodeId) -> Option<&Presence> {
         if let Fact::Node(presence) = self.get(Topic::Node(node))? { Some(presence) } else { None }
+    }
+
+    pub fn presence_of(&self, node: NodeId) -> Option<Fact> {
+        self.get(Topic::Node(node)).cloned()
     }
 
     pub fn has_left(&self, node: NodeId) -> bool {

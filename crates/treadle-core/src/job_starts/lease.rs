@@ -43,6 +43,7 @@ impl Lease {
         let has_lapsed = now >= self.ends_at;
         if has_lapsed && !self.has_lapsed {
             roster.fall_behind(now);
+            self.round.ask(now, self.round.question.clone());
         }
         self.has_lapsed = has_lapsed;
 
@@ -60,7 +61,8 @@ impl Lease {
             self.round.prepare(now, facts);
             return None;
         }
-        let ends_at = self.round.lease(roster)?;
+        // Whoever has come back into touch may know of a successor.
+        let ends_at = self.round.lease(roster).filter(|_| !has_lapsed || self.round.is_complete(now, roster))?;
         let Some(outcome) = self.own.outcome else {
             return (ends_at > self.ends_at).then(|| {
                 self.ends_at = ends_at;

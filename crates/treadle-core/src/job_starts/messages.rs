@@ -8,19 +8,27 @@ use crate::protocol::time::Time;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    Ask(Tag, Question),
+    /// From a node that has no vote yet, with its presence. Answered by `Welcome`.
+    Greeting(Option<Fact>),
+    /// Has the sender's members, and its presence.
+    Welcome(Vec<NodeId>, Option<Fact>),
+    /// Has the digest of the sender's members.
+    Ask(Tag, Question, u64),
     Answer(Tag, Answer),
-    Facts(Vec<Fact>),
+    Settled(LatestLife),
     /// Has the digests of the sender's buckets. Answered by `Differences`.
     Compare(Comparison, Vec<u64>),
-    /// Names some of the buckets that differ, or all of them if `is_all`, with the facts that the sender has in those.
-    Differences {
-        to: Comparison,
-        buckets: Vec<u8>,
-        facts: Vec<Fact>,
-        is_all: bool,
-        is_leaving: bool,
-    },
+    Differences(Differences),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Differences {
+    pub to: Comparison,
+    pub are_none: bool,
+    /// What the sender has in the first buckets that differ, or in all of them if `is_all`.
+    pub facts: Vec<Fact>,
+    pub is_all: bool,
+    pub is_leaving: bool,
 }
 
 /// When the asking node compared, by its own clock, and how many facts had been news to it by then.
@@ -28,6 +36,9 @@ pub enum Message {
 pub struct Comparison {
     pub at: Time,
     pub serial: u64,
+    pub is_draining: bool,
+    /// The sender compares only because the receiver has, and may know more.
+    pub is_in_return: bool,
 }
 
 /// Says which question an answer is for. The time is by the asking node's clock.
@@ -63,6 +74,8 @@ pub struct Answer {
     /// The number of the highest ballot that the node knows of.
     pub promised: u64,
     pub facts: Vec<Fact>,
+    /// The node's members, unless the asker has the same.
+    pub members: Vec<NodeId>,
     /// Those facts are on the node's disk, if it has one.
     pub has_saved: bool,
     /// The node has the command of the subject's latest life.

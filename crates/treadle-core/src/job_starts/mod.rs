@@ -8,7 +8,7 @@
 //! - An id's latest life changes as a register does in Paxos. A `claim` has a strict majority promise it a ballot, applies the
 //!   `rules` to what they know, and writes its own life. A `lease` writes that again every few seconds, and at last its outcome,
 //!   for which half of the voters are enough. A `voter` promises nothing to others while a lease lasts.
-//! - The voters change with the membership, and with no agreement. So each `round` also waits for every node that is running.
+//! - A new node gets its vote by a `greeting`. A dead one loses it with no agreement, so a `round` also waits for every running node.
 //! - `spreading` brings the facts to the nodes that missed them.
 //!
 //! `arbiter` connects these for one node. journal/submit-once.md has the reasons, and `treadle-sim` runs all of it under faults.
@@ -16,6 +16,7 @@
 mod arbiter;
 mod claim;
 mod facts;
+mod greeting;
 mod lease;
 mod messages;
 mod roster;

@@ -1,5 +1,7 @@
 //! One question after another, each of which goes to every running node and is repeated until the next.
 
+use std::collections::BTreeSet;
+
 use super::facts::{Ballot, Facts};
 use super::messages::{Answer, Effect, Message, Question, Tag};
 use super::roster::Roster;
@@ -60,9 +62,10 @@ impl Round {
             (self.tag.asked_at, self.asked) = (now, Set::default());
             self.unanswered_since.retain(|&node, _| roster.is_running(node));
         }
+        let digest = roster.digest();
         for (node, _) in roster.running().filter(|&(node, _)| self.asked.insert(node)) {
             self.unanswered_since.entry(node).or_insert(now);
-            effects.push(Effect::Send(node, Message::Ask(self.tag, self.question.clone())));
+            effects.push(Effect::Send(node, Message::Ask(self.tag, self.question.clone(), digest)));
         }
     }
 
@@ -95,15 +98,14 @@ impl Round {
 
     /// If half of the voters have agreed, returns the end of the lease that they would have granted with that.
     pub fn lease(&self, roster: &Roster) -> Option<Time> {
-        let mut times = Vec::from_iter(roster.voters().filter_map(|node| self.agreed_at.get(&node).copied()));
-        times.sort_unstable();
-        times.into_iter().nth_back(roster.half() - 1).map(|asked_at| asked_at + LIFE_LEASE)
+        let times = BTreeSet::from_iter(self.agreed_at.values().copied());
+        let has_half = |&since: &Time| roster.is_half(|node| self.agreed_at.get(&node).is_some_and(|&at| at >= since));
+        times.into_iter().rfind(has_half).map(|asked_at| asked_at + LIFE_LEASE)
     }
 
     /// Whether the refusals leave too few running voters to make up half.
     pub fn is_outvoted(&self, roster: &Roster) -> bool {
-        let has_refused = |node: &NodeId| self.answers.get(node).is_some_and(|answer| !answer.agrees);
-        let others = roster.voters().filter(|node| roster.is_running(*node) && !has_refused(node));
-        self.answers().any(|answer| !answer.agrees) && others.count() < roster.half()
+        let may_agree = |node| roster.is_running(node) && self.answers.get(&node).is_none_or(|answer| answer.agrees);
+        self.answers().any(|answer| !answer.agrees) && !roster.is_half(may_agree)
     }
 }

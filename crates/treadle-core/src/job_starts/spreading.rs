@@ -3,8 +3,8 @@
 
 use std::iter;
 
-use super::facts::{Fact, Facts};
-use super::messages::{Comparison, Effect, Message};
+use super::facts::Facts;
+use super::messages::{Comparison, Differences, Effect, Message};
 use super::roster::Roster;
 use crate::protocol::ids::NodeId;
 use crate::protocol::member::MemberStatus;
@@ -33,7 +33,7 @@ struct Partner {
 
 impl Spreading {
     /// The partners are the running nodes at distances of 1, 2, 4 and so on in the order of ids. A node that is catching up
-    /// takes all the voters.
+    /// takes them all.
     pub fn choose_partners(&mut self, now: Time, roster: &Roster) {
         if roster.status(roster.me) == Some(MemberStatus::Draining) {
             self.leaving_since.get_or_insert(now);
@@ -45,7 +45,7 @@ impl Spreading {
         let distances = iter::successors(Some(1), |distance| Some(distance * 2));
         let mut chosen = Set::from_iter(distances.map_while(|distance| ring.get(distance - 1).copied()));
         if roster.behind_at().is_some() && roster.is_majority(|node| roster.is_running(node)) {
-            chosen.extend(roster.voters().filter(|&node| node != roster.me && roster.is_running(node)));
+            chosen.extend(roster.members().filter(|&node| node != roster.me && roster.is_running(node)));
         }
         self.partners.retain(|node, _| chosen.contains(node));
         chosen.into_iter().for_each(|node| _ = self.partners.entry(node).or_default());
@@ -57,37 +57,42 @@ impl Spreading {
         for (&node, partner) in self.partners.iter_mut().filter(|(_, partner)| now >= partner.next_comparison) {
             if !partner.agrees_since(needed_since, facts) {
                 partner.next_comparison = now + ASK_VOTERS_EVERY;
-                let comparison = Comparison { at: now, serial: facts.serial() };
+                let comparison = Comparison {
+                    at: now,
+                    serial: facts.serial(),
+                    is_draining: self.leaving_since.is_some(),
+                    is_in_return: false,
+                };
                 effects.push(Effect::Send(node, Message::Compare(comparison, facts.digests().to_vec())));
             }
         }
     }
 
-    pub fn differences(to: Comparison, digests: &[u64], facts: &Facts, roster: &Roster) -> Message {
+    /// Facts are only ever fetched, so that a node gets all that another knows, and not some of it.
+    pub fn answer(now: Time, to: Comparison, digests: &[u64], facts: &Facts, roster: &Roster) -> Vec<Message> {
         let pairs = (0..=u8::MAX).zip(digests.iter().zip(facts.digests()));
-        let mut buckets = Vec::from_iter(pairs.filter(|(_, (theirs, own))| theirs != own).map(|(bucket, _)| bucket));
-        let is_all = buckets.len() <= BUCKETS_IN_A_MESSAGE;
-        buckets.truncate(BUCKETS_IN_A_MESSAGE);
-        let facts = buckets.iter().flat_map(|&bucket| facts.in_bucket(bucket)).cloned().collect();
-        let is_leaving = roster.status(roster.me).is_none_or(|status| status >= MemberStatus::Draining);
-        Message::Differences { to, buckets, facts, is_all, is_leaving }
+        let buckets = Vec::from_iter(pairs.filter(|(_, (theirs, own))| theirs != own).map(|(bucket, _)| bucket));
+        let differences = Differences {
+            to,
+            are_none: buckets.is_empty(),
+            facts: buckets.iter().take(BUCKETS_IN_A_MESSAGE).flat_map(|&it| facts.in_bucket(it)).cloned().collect(),
+            is_all: buckets.len() <= BUCKETS_IN_A_MESSAGE,
+            is_leaving: roster.status(roster.me).is_none_or(|status| status >= MemberStatus::Draining),
+        };
+        let own = Comparison { at: now, serial: facts.serial(), is_draining: false, is_in_return: true };
+        let in_return =
+            (!buckets.is_empty() && !to.is_in_return).then(|| Message::Compare(own, facts.digests().to_vec()));
+        in_return.into_iter().chain([Message::Differences(differences)]).collect()
     }
 
-    /// Takes a `Differences`, and returns the facts that its sender lacks.
-    pub fn on_differences(&mut self, from: NodeId, message: Message, facts: &mut Facts) -> Vec<Fact> {
-        let Message::Differences { to, buckets, facts: mut theirs, is_all, is_leaving } = message else {
-            return Vec::new();
-        };
-        if let Some(partner) = self.partners.get_mut(&from) {
+    pub fn on_differences(&mut self, from: NodeId, differences: Differences, facts: &mut Facts) {
+        let Differences { to, are_none, facts: theirs, is_all, is_leaving } = differences;
+        theirs.into_iter().for_each(|fact| facts.add(fact));
+        if let Some(partner) = self.partners.get_mut(&from).filter(|_| !to.is_in_return) {
             partner.heard_at = partner.heard_at.max(is_all.then_some(to.at));
             partner.next_comparison = if is_all { to.at + COMPARE_FACTS_EVERY } else { to.at };
-            partner.agreed = buckets.is_empty().then_some(to);
-            partner.is_leaving = is_leaving;
+            (partner.agreed, partner.is_leaving) = (are_none.then_some(to), is_leaving);
         }
-        theirs.iter().for_each(|fact| facts.add(fact.clone()));
-        theirs.sort_unstable();
-        let own = buckets.iter().flat_map(|&bucket| facts.in_bucket(bucket));
-        own.filter(|fact| theirs.binary_search(fact).is_err()).cloned().collect()
     }
 
     pub fn heard_at(&self, node: NodeId) -> Option<Time> {

@@ -464,13 +464,13 @@ pub const LEASE_IS_HONOURED_FOR: Duration = Duration::from_secs(12);
 const _: () = assert!(fit_within(&[LIFE_LEASE, ASK_VOTERS_EVERY], GIVE_UP_AFTER));
 /// A runner gives its command three seconds between SIGTERM and SIGKILL, so it has exited by then unless it is stuck.
 pub const COMMAND_ENDS_WITHIN: Duration = Duration::from_millis(3500);
-/// A node that has voted for this long when another is given up on was a member before that silence began, or very nearly.
-pub const VOTE_IS_FIRM_AFTER: Duration = Duration::from_secs(13);
 /// A refusal may be due only to news that is on its way, such as that of a node's restart, until it has lasted this long.
 pub const REFUSAL_IS_FIRM_AFTER: Duration = Duration::from_secs(4);
 /// The longest pause of a claim that has been outbid.
 pub const CLAIM_PAUSES_FOR: Duration = Duration::from_millis(300);
 pub const WAKE_CLAIMS_EVERY: Duration = Duration::from_millis(50);
+/// A node says that it has started only once it has its vote, so it looks for that often.
+pub const LOOK_FOR_VOTE_EVERY: Duration = Duration::from_millis(10);
 /// While facts keep changing, this is how often they are compared with each partner's. The membership is read as often.
 pub const COMPARE_FACTS_EVERY: Duration = Duration::from_millis(500);
 /// Nobody waits longer than this for the history's disk, so a stalled one costs only its own copy.

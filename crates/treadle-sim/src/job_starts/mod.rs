@@ -26,11 +26,10 @@ use crate::rng::Rng;
 
 const TICK: Duration = Duration::from_millis(250);
 const FAULTS_LAST: Duration = Duration::from_secs(400);
-const TIME_TO_FINISH: Duration = Duration::from_secs(200);
+const FORGET_ABSENT_AFTER: Duration = Duration::from_secs(200);
+const TIME_TO_FINISH: Duration = Duration::from_secs(400);
 /// A runner ends its command within this time of its node's death.
 const GRACE: Duration = Duration::from_secs(3);
-/// Nodes that join sooner than this after a partition has begun can outvote the other side. The README lists that.
-const JOINS_ARE_SAFE_AFTER: Duration = Duration::from_secs(3);
 const MOST_MACHINES: usize = 9;
 
 enum Happening {
@@ -58,7 +57,6 @@ struct World {
     nodes: Vec<Node>,
     /// What waits for a pause or a partition to end.
     held: Vec<Happening>,
-    cut_at: Time,
     /// Ids are submitted from a window that moves on as they succeed.
     ids: u64,
     oracle: Oracle,
@@ -67,18 +65,9 @@ struct World {
 
 /// Panics if a promise is broken.
 pub fn job_starts(seed: u64, is_traced: bool) -> StartStats {
-    let (machines, nodes, held, cut_at, oracle) = Default::default();
-    let mut world = World {
-        rng: Rng::new(seed),
-        queue: EventQueue::new(),
-        machines,
-        nodes,
-        held,
-        cut_at,
-        ids: 3,
-        oracle,
-        is_traced,
-    };
+    let (machines, nodes, held, oracle) = Default::default();
+    let mut world =
+        World { rng: Rng::new(seed), queue: EventQueue::new(), machines, nodes, held, ids: 3, oracle, is_traced };
     for _ in 0..world.rng.within(1..7) {
         world.add_machine();
     }
@@ -93,7 +82,10 @@ pub fn job_starts(seed: u64, is_traced: bool) -> StartStats {
         let happening = world.queue.advance().expect("the ticks go on");
         world.take(happening);
     }
-    world.oracle.stats
+    StartStats {
+        needed_forgetting: usize::from(world.now() > Time(0) + FAULTS_LAST + FORGET_ABSENT_AFTER),
+        ..world.oracle.stats
+    }
 }
 
 fn place_of(node: NodeId) -> usize {
@@ -154,8 +146,9 @@ impl World {
             return self.held.push(happening);
         }
         let machine = self.nodes[node].machine;
-        let ended =
-            Vec::from_iter(self.nodes.iter().filter(|it| it.machine == machine && !it.is_alive).map(|it| it.id));
+        let has_left_lock = |it: &&Node| it.machine == machine && !it.is_alive && it.has_saved;
+        let ended = Vec::from_iter(self.nodes.iter().filter(has_left_lock).map(|it| it.id));
+        self.nodes[node].has_saved |= matches!(happening, Happening::Saved { .. });
         let (sender, arbiter, disk) =
             (self.nodes[sender].id, &mut self.nodes[node].arbiter, &mut self.machines[machine].disk);
         match happening {
@@ -335,7 +328,6 @@ impl World {
             }
             (7 | 8, _) if !is_cut => {
                 self.machines.iter_mut().for_each(|machine| machine.is_cut_off = self.rng.one_in(3));
-                self.cut_at = now;
             }
             (7 | 8, _) => self.machines.iter_mut().for_each(|machine| machine.is_cut_off = false),
             (9, Some(_)) => (0..self.rng.within(1..4)).for_each(|_| self.add_machine()),
@@ -343,6 +335,13 @@ impl World {
                 self.machines.iter_mut().for_each(|machine| machine.is_cut_off = false);
                 self.nodes.iter_mut().for_each(|node| node.is_draining = false);
                 idle.into_iter().for_each(|machine| _ = self.start_node(machine));
+                // A node that died before it had saved anything has left no sign that its disk is back.
+                if let Some(node) = victim.filter(|_| now > Time(0) + FAULTS_LAST + FORGET_ABSENT_AFTER) {
+                    let awaited = self.nodes[node].arbiter.awaited();
+                    let has_saved = |id: &NodeId| self.nodes.get(place_of(*id)).is_some_and(|it| it.has_saved);
+                    assert!(!awaited.iter().any(has_saved), "a node is awaited although its disk is back");
+                    self.nodes[node].arbiter.see_off(awaited);
+                }
             }
             _ => self.rng.some(idle, 9).into_iter().for_each(|machine| _ = self.start_node(machine)),
         }
@@ -372,11 +371,9 @@ impl World {
         let is_near =
             |node: &usize| self.machines[self.nodes[*node].machine].is_cut_off == self.machines[machine].is_cut_off;
         let seeds = Vec::from_iter(self.running().into_iter().filter(is_near));
-        let is_cut = self.machines.iter().any(|machine| machine.is_cut_off);
-        let is_too_soon = is_cut && now - self.cut_at < JOINS_ARE_SAFE_AFTER;
         let seed = self.rng.pick(&seeds);
         let is_new_cluster = self.machines[machine].disk.is_empty() && !self.nodes.is_empty();
-        if is_too_soon || (seed.is_none() && (!self.living().is_empty() || is_new_cluster)) {
+        if seed.is_none() && (!self.living().is_empty() || is_new_cluster) {
             return false;
         }
         // A machine may come back under another address.

@@ -14,6 +14,7 @@ pub struct Node {
     pub is_alive: bool,
     pub is_draining: bool,
     pub has_drained: bool,
+    pub has_saved: bool,
     pub paused_until: Time,
     /// Each member's status, and when it was last heard.
     pub view: Map<NodeId, (MemberStatus, Time)>,
@@ -41,6 +42,7 @@ impl Node {
             machine,
             arbiter,
             is_alive: true,
+            has_saved: false,
             is_draining,
             has_drained,
             paused_until,

@@ -13,6 +13,7 @@ pub struct StartStats {
     pub replaced: usize,
     pub resumed: usize,
     pub refused_for_absence: usize,
+    pub needed_forgetting: usize,
 }
 
 #[derive(Debug, Default)]

@@ -57,7 +57,7 @@ pub fn in_folder(folder: &Path) -> Result<Vec<Fact>, Error> {
             Some(Fact::Life(life(Subject::Id(digest), u64::MAX, unknown, Some(Outcome::Succeeded))))
         }
         Line::HeardToItsEnd(node) => {
-            Some(Fact::Node(Presence { node, turn: 0, has_left: true, address: String::new() }))
+            Some(Fact::Node(Presence { node, turn: 0, has_left: true, has_vote: false, address: String::new() }))
         }
     };
     let lines = lines.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());

@@ -84,6 +84,8 @@ struct FactFile {
     folder: PathBuf,
     me: NodeId,
     lock: Option<File>,
+    /// This node's own presence, from before there was anything else to save.
+    deferred: Vec<Fact>,
     has_read: bool,
     /// Where the file's last line began when it was read.
     position: u64,
@@ -93,11 +95,17 @@ struct FactFile {
 
 impl FactFile {
     fn new(folder: PathBuf, me: NodeId) -> Self {
-        Self { folder, me, lock: None, has_read: false, position: 0, known: Set::default() }
+        Self { folder, me, lock: None, deferred: Vec::new(), has_read: false, position: 0, known: Set::default() }
     }
 
     /// Saves those of the facts that the folder lacks, and returns what is new in the folder.
     fn exchange(&mut self, facts: &[Fact]) -> Result<Found, Error> {
+        // A node that has known no other, and no job, leaves nothing behind.
+        let is_own = |fact: &Fact| matches!(fact, Fact::Node(presence) if presence.node == self.me);
+        let mut facts = [&self.deferred, facts].concat();
+        if self.lock.is_none() && facts.iter().all(is_own) {
+            self.deferred = mem::take(&mut facts);
+        }
         if facts.is_empty() && !self.folder.try_exists()? {
             self.has_read = true;
             return Ok(Found::default());
@@ -204,7 +212,7 @@ mod tests {
     use super::*;
 
     fn presence(node: NodeId, has_left: bool) -> Fact {
-        Fact::Node(Presence { node, turn: 0, has_left, address: String::new() })
+        Fact::Node(Presence { node, turn: 0, has_left, has_vote: false, address: String::new() })
     }
 
     #[test]
@@ -212,8 +220,10 @@ mod tests {
         let (folder, [first, second]) = (tempfile::tempdir().unwrap(), [1, 2].map(NodeId::from_bits));
         let [mut ending, mut staying] = [first, second].map(|node| FactFile::new(folder.path().to_owned(), node));
         ending.exchange(&[presence(first, false)]).unwrap();
+        assert!(!folder.path().join(FILE).exists());
+        ending.exchange(&[presence(second, false)]).unwrap();
         let found = staying.exchange(&[presence(first, false), presence(second, false)]).unwrap();
-        assert_eq!((found.facts, found.ended), (vec![presence(first, false)], vec![]));
+        assert_eq!((found.facts, found.ended), (vec![presence(first, false), presence(second, false)], vec![]));
         drop(ending);
         assert_eq!(staying.exchange(&[]).unwrap().ended, [first]);
         staying.exchange(&[presence(first, true)]).unwrap();
@@ -225,7 +235,7 @@ mod tests {
     fn a_line_that_was_cut_short_spoils_no_other_and_a_deleted_file_is_noticed() {
         let (folder, node) = (tempfile::tempdir().unwrap(), NodeId::from_bits(1));
         fs::write(folder.path().join(FILE), "\n{\"Node\":{\"no").unwrap();
-        let mut file = FactFile::new(folder.path().to_owned(), node);
+        let mut file = FactFile::new(folder.path().to_owned(), NodeId::from_bits(2));
         assert!(!file.exchange(&[presence(node, false)]).unwrap().has_shrunk);
         assert_eq!(FactFile::new(folder.path().to_owned(), node).exchange(&[]).unwrap().facts, [presence(node, false)]);
         fs::remove_file(folder.path().join(FILE)).unwrap();

@@ -35,6 +35,10 @@ pub async fn submit(context: &Arc<Context>, submission: Arc<Submission>) -> Resu
     let (submitter, life) = (submitter_of(&submission), if retries > 0 { new_id(context) } else { job });
     let (latest, how) = match claim(context, &submission, life, Request { subject, job, submitter, purpose }).await? {
         Claimed::Won(own, launch, lease) => {
+            if retries > 0 {
+                // This node may be drained before any other could stand by, and must then hand the submission over.
+                stand_by(context, submission.clone(), own.clone());
+            }
             let lacks_standby = !begin(context, submission, own.clone(), *launch, lease).await;
             (own, Acceptance::Started { lacks_standby })
         }
@@ -112,26 +116,25 @@ pub fn stand_by(context: &Arc<Context>, submission: Arc<Submission>, latest: Lat
 
 async fn start_again_if_lost(context: Arc<Context>, submission: Arc<Submission>, request: Request) {
     let (jobs, Request { subject, job, .. }, mut has_warned) = (&context.jobs, request, false);
-    let next_life = loop {
+    loop {
         sleep(COMPARE_FACTS_EVERY).await;
         match jobs.starts.read(|arbiter| arbiter.duty(subject, job)) {
             // A node that has left keeps the submission, to hand it over.
             _ if context.inbox.is_closed() => return,
             Duty::Wait => {}
-            Duty::Retire => break None,
+            Duty::Retire => break,
             Duty::Claim => match claim(&context, &submission, new_id(&context), request).await {
-                Ok(Claimed::Won(own, launch, lease)) => break Some((own, launch, lease)),
+                Ok(Claimed::Won(own, launch, lease)) => {
+                    _ = begin(&context, submission.clone(), own, *launch, lease).await
+                }
                 Ok(Claimed::Taken(_)) | Err(SubmitError::Undecided(Refusal::Needless)) => {}
                 Err(_) if std::mem::replace(&mut has_warned, true) => {}
                 Err(error) => tracing::warn!(%job, "this node cannot start the job again, because {error}"),
             },
         }
-    };
+    }
     jobs.standbys.remove(job);
     jobs.starts.change(|arbiter, _| arbiter.set_standing_by(job, false));
-    if let Some((own, launch, lease)) = next_life {
-        begin(&context, submission, own, *launch, lease).await;
-    }
 }
 
 fn new_id(context: &Context) -> JobId {

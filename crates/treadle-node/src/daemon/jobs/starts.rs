@@ -6,15 +6,15 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use treadle_core::Map;
 use treadle_core::job_starts::{Arbiter, Effect, Fact, News, Outcome, Request};
 use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::time::Time;
-use treadle_core::protocol::timing::{COMPARE_FACTS_EVERY, WAKE_CLAIMS_EVERY};
+use treadle_core::protocol::timing::{COMPARE_FACTS_EVERY, LOOK_FOR_VOTE_EVERY, WAKE_CLAIMS_EVERY};
 
-use super::routed::{self, Routed};
+use super::routed::{self, Routed, TIME_TO_ANSWER};
 use crate::daemon::Context;
 
 #[derive(Debug)]
@@ -72,10 +72,17 @@ impl Starts {
     }
 }
 
-/// Until this is called, the node looks like a cluster of one, so it must not vote.
+/// Until this is called, the node looks like a cluster of one, so it must not vote. Returns once it has its vote, if that is quick.
 pub async fn on_joined(context: &Context) {
+    let starts = &context.jobs.starts;
+    let await_vote = async {
+        while observe(context).await.is_some() && starts.change(|arbiter, _| arbiter.awaits_vote()) {
+            sleep(LOOK_FOR_VOTE_EVERY).await;
+        }
+    };
+    let _ = timeout(TIME_TO_ANSWER, await_vote).await;
     observe(context).await;
-    context.jobs.starts.has_changed.notify_one();
+    starts.has_changed.notify_one();
 }
 
 async fn observe(context: &Context) -> Option<()> {
@@ -107,7 +114,7 @@ pub async fn keep_deciding(context: Arc<Context>, on_stop: fn(&Arc<Context>, Job
         for effect in effects {
             match effect {
                 Effect::Send(to, message) => routed::send(&context, to, Routed::Starts(message)).await,
-                Effect::Tell(life, news) => _ = starts.lock().listeners.get(&life).map(|to| to.send(news)),
+                Effect::Tell(life, news) => _ = starts.lock().listeners.get(&life).map(|to| to.send(news).is_ok()),
                 Effect::Stop(job) => on_stop(&context, job),
                 Effect::Save(facts, serial) => starts.unsaved.send_modify(|(unsaved, last)| {
                     unsaved.extend(facts);
