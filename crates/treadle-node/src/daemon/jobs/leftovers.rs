@@ -2,17 +2,15 @@
 //! have written in the job's copies of its code. Those copies are removed when the job and its last worker here have ended.
 //!
 //! Each loss is logged, and is kept for a while for the node that sees the job's driver or command end. A command's node is also
-//! told as things happen, by `receipts`.
+//! told as things happen, by a `custodian`.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
+use std::fs;
 use std::io::{Write, stderr};
-use std::mem::discriminant;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, fs};
 
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -22,97 +20,23 @@ use treadle_core::node::Event;
 use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::timing::LONGEST_WAIT_FOR_HISTORY_DISK;
-use treadle_net::kept_files::{self, Kept};
-use treadle_net::loss_notices::{self, LOSS_PREFIX};
+use treadle_net::kept_files::Kept;
+use treadle_net::loss_notices;
 
+use super::custodian::Custodian;
 use super::job_folders::{self, CODE};
+use super::losses::{Loss, Losses, Lost};
 use super::messages::{JobReply, JobRequest};
-use super::receipts::Custodian;
 use super::routed::{self, TIME_FOR_LAST_PUSH};
 use crate::daemon::admin::{self, Request};
 use crate::daemon::inbox::Inbox;
 use crate::daemon::{Config, Context};
 
-const MOST_KEPT: usize = 1024;
-const MOST_KEPT_OF_A_KIND: usize = 8;
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Loss {
-    pub what: Lost,
-    job: JobId,
-    /// The submitted command that started the job's driver.
-    command: Option<JobId>,
-    address: String,
-    /// Where that node keeps files.
-    kept_in: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Lost {
-    /// Tasks wrote files in a copy. This has one of them, by its path there, and the folder in which they are kept.
-    Files(String, String),
-    /// The same for a copy that has not been cleared yet, from which a task may still remove them.
-    AtRisk(String),
-    /// Tasks made links in a copy, or files in the folder of a trial, and those are kept in this folder. That fails no job.
-    Kept(String),
-    /// The copies could not be searched.
-    Unknown,
-    Processes(String),
-    /// Nothing is lost, but the files in this folder are not where the driver would look for them.
-    Elsewhere(String),
-}
-
-impl Loss {
-    fn as_notice(&self) -> String {
-        format!("{LOSS_PREFIX}{}", serde_json::json!(self))
-    }
-}
-
-impl fmt::Display for Loss {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let address = &self.address;
-        match &self.what {
-            Lost::Processes(names) => write!(
-                f,
-                "A worker at {address} has ended, so what its tasks had left running was killed: {names}. Have the task wait \
-                 for such a process."
-            ),
-            Lost::Files(name, folder) => write!(
-                f,
-                "Tasks wrote files in the job's copy of its folder at {address}, such as {name:?}. They are not in your folder, \
-                 but are kept in {folder:?} on that machine. Write results by absolute paths."
-            ),
-            Lost::AtRisk(name) => write!(
-                f,
-                "Tasks wrote files in the job's copy of its folder at {address}, such as {name:?}. They are not in your folder. If \
-                 that node's disk survives, they go to {:?} there once the node has ended the job or been cleared up. Write \
-                 results by absolute paths.",
-                self.kept_in
-            ),
-            Lost::Kept(folder) => write!(
-                f,
-                "What tasks left in the folder that they ran in at {address} is kept in {folder:?} on that machine."
-            ),
-            Lost::Unknown => write!(
-                f,
-                "The node at {address} could not search the job's copy of its folder, so tasks may have written files there. \
-                 If that node's disk survives, they go to {:?} on it.",
-                self.kept_in
-            ),
-            Lost::Elsewhere(folder) => write!(
-                f,
-                "The node at {address} could not use your folder, so the files that tasks wrote by relative paths are in \
-                 {folder:?} on its machine."
-            ),
-        }
-    }
-}
-
 #[derive(Clone, Debug)]
 pub struct Leftovers {
-    pub(super) code: Arc<Path>,
+    code: Arc<Path>,
     node: NodeId,
-    address: String,
+    pub(super) losses: Arc<Losses>,
     /// The node belongs to one driver, and shares its standard error. Nobody will read its log.
     is_embedded: bool,
     state: watch::Sender<State>,
@@ -125,7 +49,6 @@ struct State {
     jobs: Map<JobId, Stage>,
     /// Those of them that are part of a submitted job have one of these.
     custodians: Map<JobId, Arc<Custodian>>,
-    losses: VecDeque<Loss>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,14 +60,15 @@ enum Stage {
 
 impl Leftovers {
     pub fn new(config: &Config, node: NodeId, address: String) -> Self {
-        let code = config.socket.with_file_name(CODE).into();
-        Self { code, node, address, is_embedded: config.history.is_none(), state: Default::default() }
+        let code: Arc<Path> = config.socket.with_file_name(CODE).into();
+        let losses = Arc::new(Losses::new(&code, address));
+        Self { code, node, losses, is_embedded: config.history.is_none(), state: Default::default() }
     }
 
     pub fn on_worker_started(&self, context: &Arc<Context>, worker: OwnerId, job: JobId, command: Option<JobId>) {
         self.state.send_modify(|state| {
             if let Some(command) = command.filter(|_| !self.is_embedded && !state.jobs.contains_key(&job)) {
-                let custodian = Custodian::new(context, command, job);
+                let custodian = Custodian::new(context, command, job, self.code.clone(), self.losses.clone());
                 state.custodians.insert(job, custodian.clone());
                 tokio::spawn(async move { custodian.send(false).await });
             }
@@ -161,7 +85,7 @@ impl Leftovers {
         self.custodian_of(job)
     }
 
-    pub(super) fn custodian_of(&self, job: JobId) -> Option<Arc<Custodian>> {
+    fn custodian_of(&self, job: JobId) -> Option<Arc<Custodian>> {
         self.state.borrow().custodians.get(&job).cloned()
     }
 
@@ -195,16 +119,6 @@ impl Leftovers {
         }
     }
 
-    pub fn keep(&self, loss: Loss) {
-        self.state.send_modify(|state| {
-            let is_alike = |it: &&Loss| it.job == loss.job && discriminant(&it.what) == discriminant(&loss.what);
-            if state.losses.iter().filter(is_alike).count() < MOST_KEPT_OF_A_KIND {
-                state.losses.push_front(loss);
-                state.losses.truncate(MOST_KEPT);
-            }
-        });
-    }
-
     /// Takes word that these jobs or commands have ended. Returns their losses, and whether no more can follow.
     pub async fn losses_of(&self, ids: &[JobId], time: Duration) -> (Vec<Loss>, bool) {
         let mut custodians = self.state.borrow().custodians.clone();
@@ -222,22 +136,16 @@ impl Leftovers {
             let found = if let Ok(Ok(found)) = search.await { found } else { Some(Lost::Unknown) };
             losses.extend(found.map(|what| self.loss(job, what)));
         }
-        ([self.recorded(ids), losses].concat(), is_complete)
+        ([self.losses.recorded(ids), losses].concat(), is_complete)
     }
 
-    pub(super) fn recorded(&self, ids: &[JobId]) -> Vec<Loss> {
-        let is_meant = |loss: &&Loss| ids.iter().any(|&id| loss.job == id || loss.command == Some(id));
-        self.state.borrow().losses.iter().filter(is_meant).cloned().collect()
-    }
-
-    pub(super) fn loss(&self, job: JobId, what: Lost) -> Loss {
-        let kept_in = kept_files::folder_for(self.code.parent().unwrap_or(&self.code)).display().to_string();
-        Loss { what, job, kept_in, command: self.custodian_of(job).map(|it| it.command), address: self.address.clone() }
+    fn loss(&self, job: JobId, what: Lost) -> Loss {
+        self.losses.describe(job, self.custodian_of(job).map(|it| it.command), what)
     }
 
     /// Keeps a new loss, and tells the node of its job's command.
     fn pass_on(&self, loss: Loss) {
-        self.keep(loss.clone());
+        self.losses.keep(loss.clone());
         if let Some(custodian) = self.custodian_of(loss.job) {
             tokio::spawn(async move { custodian.send(false).await });
         } else if self.is_embedded && matches!(loss.what, Lost::Files(..)) {
@@ -285,6 +193,7 @@ impl Leftovers {
             self.record(job, Lost::Elsewhere(folder.display().to_string())).await;
         }
         if let Some(custodian) = custodian {
+            custodian.on_cleared();
             tokio::spawn(async move { custodian.send(true).await });
         }
         self.state.send_modify(|state| _ = (state.jobs.remove(&job), state.custodians.remove(&job)));

@@ -7,8 +7,8 @@ use treadle_core::job_history::{JobRecord, Query, Stamp, Version};
 use treadle_core::job_starts::{Briefing, LatestLife};
 use treadle_core::protocol::ids::JobId;
 
-use super::leftovers::Loss;
-use super::receipts::Statement;
+use super::losses::Loss;
+use super::statements::Statement;
 use super::submission::{Follower, LiveOutput, Submission, SubmitError, Submitted};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

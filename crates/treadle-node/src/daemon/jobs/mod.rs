@@ -3,9 +3,10 @@
 //! [`treadle_core::job_history`] has the rules of the history. `history` holds it, `reports` adds to it, `replication` exchanges
 //! records with other nodes, and `database` saves them. [`treadle_core::job_starts`] decides whether a command starts, and for how
 //! long it may run. `starts` carries that out, `fact_file` saves its facts, `lives` asks it, and `submitted` runs the commands.
-//! `leftovers` clears up after a job's workers, and `receipts` accounts for what that destroys.
+//! `leftovers` clears up after a job's workers, a `custodian` reports the `losses` in `statements`, and `settlement` adds those up.
 
 mod copy_search;
+mod custodian;
 mod database;
 mod earlier_ids;
 mod empty_files;
@@ -14,17 +15,19 @@ mod history;
 pub mod job_folders;
 mod leftovers;
 mod lives;
+mod losses;
 mod members;
 mod messages;
-mod receipts;
 mod replication;
 mod reports;
 mod requests;
 mod routed;
 mod runner;
 mod salvage;
+mod settlement;
 mod standbys;
 mod starts;
+mod statements;
 mod stops;
 mod submission;
 mod submitted;
@@ -37,16 +40,17 @@ use treadle_core::protocol::ids::JobId;
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::timing::LONGEST_WAIT_FOR_HISTORY_DISK;
 
+pub(super) use self::custodian::Custodian;
 use self::history::History;
 pub(super) use self::leftovers::{Leftovers, leave_losses};
 pub use self::messages::{Gap, JobReply, JobRequest, Records, UnsavedStop};
-pub(super) use self::receipts::Custodian;
 pub(super) use self::replication::read_from_replicas;
 pub(super) use self::reports::{on_event, take_last_report};
 pub(super) use self::requests::{answer, receive};
 use self::routed::{RoutedRequests, TIME_FOR_LAST_PUSH};
 use self::standbys::Standbys;
 use self::starts::Starts;
+use self::statements::Statements;
 pub(super) use self::stops::{may_be_stopped, stop_if_revived};
 pub use self::submission::{Acceptance, Follower, LiveOutput, Submission, SubmitError, Submitted};
 use self::submitted::SubmittedJobs;
@@ -59,6 +63,7 @@ pub(super) struct Jobs {
     routed: RoutedRequests,
     standbys: Standbys,
     pub starts: Starts,
+    statements: Statements,
     submitted: SubmittedJobs,
 }
 
@@ -70,6 +75,7 @@ impl Jobs {
             routed: RoutedRequests::default(),
             standbys: Standbys::default(),
             starts: Starts::new(member, config.history.is_some()),
+            statements: Statements::default(),
             submitted: SubmittedJobs::new(config),
         }
     }

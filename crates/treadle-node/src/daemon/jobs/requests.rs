@@ -78,11 +78,11 @@ pub async fn answer(context: &Arc<Context>, request: JobRequest) -> JobReply {
         })),
         JobRequest::SaveStopsEverywhere(ids) => JobReply::StopsSavedExcept(stops::save_everywhere(context, ids).await),
         JobRequest::KeepLosses(losses) => {
-            losses.into_iter().for_each(|loss| jobs.leftovers.keep(loss));
+            losses.into_iter().for_each(|loss| jobs.leftovers.losses.keep(loss));
             JobReply::Losses { losses: Vec::new(), is_complete: true }
         }
         JobRequest::Statement(statement) => {
-            jobs.submitted.take_statement(statement);
+            jobs.statements.take(statement);
             JobReply::Losses { losses: Vec::new(), is_complete: true }
         }
         JobRequest::Losses(ids) => {

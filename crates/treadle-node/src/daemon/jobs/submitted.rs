@@ -21,13 +21,12 @@ use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::loss_notices::{LEFT_WORK_PREFIX, LOSS_PREFIX};
 
 use super::history::now_ms;
-use super::leftovers::{Loss, Lost};
+use super::losses::{Loss, Lost};
 use super::members::is_leaving;
-use super::receipts::{Receipts, Statement};
-use super::replication;
 use super::runner::{self, Notices, Runner};
 use super::starts::Lease;
 use super::submission::{Follower, LiveOutput, MOST_RUNNING, Submission, SubmitError};
+use super::{replication, settlement};
 use crate::daemon::{Config, Context};
 use crate::exact_text;
 
@@ -80,7 +79,6 @@ struct Handle {
     live: watch::Sender<LiveOutput>,
     /// The position from which the submitter last asked for output, and when it stops being waited for.
     submitter: watch::Sender<Option<(u64, Instant)>>,
-    receipts: Arc<Receipts>,
     /// The command has ended, and its submitter no longer needs this node.
     is_delivered: bool,
 }
@@ -135,12 +133,6 @@ impl SubmittedJobs {
     pub fn supersede(&self, life: JobId) {
         if let Some(handle) = self.handles().get(&life) {
             handle.interrupt(Interruption::Superseded);
-        }
-    }
-
-    pub fn take_statement(&self, statement: Statement) {
-        if let Some(handle) = self.handles().get(&statement.command) {
-            handle.receipts.take(statement);
         }
     }
 
@@ -245,19 +237,13 @@ impl Launch {
             metadata: submission.metadata.clone(),
             ..JobRecord::new(job, origin, context.member.id)
         };
-        let (interruption, is_out_of_time, live, submitter, receipts) = Default::default();
-        let handle = Handle {
-            whole_job: record.job(),
-            interruption,
-            is_out_of_time,
-            live,
-            submitter,
-            receipts,
-            is_delivered: false,
-        };
+        let (interruption, is_out_of_time, live, submitter) = Default::default();
+        let handle =
+            Handle { whole_job: record.job(), interruption, is_out_of_time, live, submitter, is_delivered: false };
         if submission.is_followed && later_life.is_none() {
             handle.note_submitter_at(0);
         }
+        jobs.statements.open(job);
         jobs.submitted.handles().insert(job, handle.clone());
         if jobs.starts.read(|arbiter| arbiter.is_stopped(handle.whole_job)) {
             handle.interrupt(Interruption::Stopped);
@@ -368,6 +354,7 @@ impl Supervisor {
         self.report_running_count().await;
         tokio::join!(sleep(KEEP_OUTPUT_AFTER_END), self.handle.await_submitter(0));
         jobs.submitted.handles().remove(&self.job);
+        jobs.statements.close(self.job);
     }
 
     fn conclude(&self, exit_status: i32, has_failed_by_itself: bool) -> (JobState, JobEnding) {
@@ -455,7 +442,7 @@ impl Supervisor {
         if let Some(work) = self.left_work.borrow().values().find(|it| !it.is_empty() && !self.kill_leftovers) {
             self.add_notice(format!("{ERROR_PREFIX}{work} If it may be killed, submit with --kill-leftovers."));
         }
-        self.handle.receipts.settle(&self.context, self.job).await.iter().for_each(|loss| self.notice_loss(loss));
+        settlement::settle(&self.context, self.job).await.iter().for_each(|loss| self.notice_loss(loss));
     }
 
     fn notice_loss(&self, loss: &Loss) {
