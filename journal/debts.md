@@ -31,6 +31,19 @@ files that are open for writing.
 
 ## What it costs
 
+A worker's CPU time for each empty call, in µs, in three alternating runs of the `quick` build on a busy machine:
+
+| Calls | b26e5de2 | Now |
+|---|---|---|
+| Tasks, one at a time | 105, 119, 117 | 127, 113, 121 |
+| Tasks, 20,000 at once | 6.0, 7.2, 7.0 | 7.1, 8.0, 6.7 |
+| An actor's, one at a time | 112, 120, 106 | 144, 145, 126 |
+| An actor's, at once | 5.7, 4.8, 3.9 | 5.3, 6.0, 5.3 |
+| An async actor's, one at a time | 267, 260, 294 | 279, 279, 308 |
+
+An actor lists its descriptors for at most a fiftieth of the time, unless they have plainly changed. `shutdown` took 0.03 s after a plain task and 0.04 s after
+one that imports pandas, as before. With joblib's idle pool it took 0.15 s, against 0.04 s.
+
 - Left work that never ends delays `shutdown` by 20 s for a thread or an executor, and by 2 s for a process.
 - An actor's endless work in an executor fails its job. Python would never exit.
 - While a function runs, a debt can be paid only if nothing at all is at work. So a crash can be blamed on an earlier task's thread that had ended.
@@ -41,6 +54,12 @@ files that are open for writing.
   function: status 0, and no upload. `tests/fixed_issues/daemon_child_ends_as_in_python.py` compares the two.
 - **A crash just after a daemon or an actor's thread has started a process is not reported.** Such a thread may be killed at any time. No result
   depends on it, so no observer outside can tell that crash from one a moment earlier, in which the process was never started.
+
+## Wrong guesses
+
+- A cancelled task's shell was excused, but not its children, which became orphans just after the look. The whole tree is excused now.
+- A process that was exiting was taken for ended, although it had yet to leave its children to the zygote.
+- A worker whose exit had run out of time was asked again, which doubled the wait to a minute.
 
 ## The tests
 

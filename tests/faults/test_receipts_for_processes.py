@@ -391,6 +391,40 @@ run = lambda is_daemon: treadle.get(far(start).remote(is_daemon))
     check(program + f"run({is_daemon}); crash()", status)
 
 
+def test_a_process_that_a_call_has_told_to_end_does_not_count(check):
+    program = """
+class Client:
+    def __init__(self):
+        self.server = subprocess.Popen(["sleep", "600"])
+    def close(self):
+        self.server.terminate()
+it = far(Client).remote()
+treadle.get(it.close.remote())
+treadle.kill(it)
+"""
+    check(program, 0)
+
+
+def test_work_counts_although_its_call_was_one_of_a_run_of_brief_ones(check):
+    program = """
+class Shipper:
+    def __init__(self):
+        self.pool = futures.ThreadPoolExecutor(1)
+        self.pool.submit(int).result()
+    def run(self, step):
+        if step == "give":
+            self.pool.submit(forever)
+        elif step == "serve":
+            touch("began"), forever()
+it = far(Shipper).remote()
+treadle.get([it.run.remote("") for _ in range(1000)])
+refs = [it.run.remote(step) for step in [""] * 100 + ["give", "serve"]]
+wait_for("began")
+treadle.kill(it)
+"""
+    check(HANDING_ON + program, 75)
+
+
 def test_a_process_that_an_actors_thread_starts_between_calls_counts(check):
     program = """
 class Uploader:

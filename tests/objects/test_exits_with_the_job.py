@@ -85,6 +85,37 @@ def test_what_an_actor_has_left_is_finished(name, ending, submit):
     assert submit(f"{function(OF_ANY_WORKER[name])}{use}; {ending}").read_text() == "done"
 
 
+def test_tasks_that_wait_for_their_work_leave_nothing_although_their_workers_crash(submit):
+    program = """
+import joblib
+def kept(kind):
+    return vars(sys).get(kind.__name__) or vars(sys).setdefault(kind.__name__, kind(2))
+def with_pool():
+    with multiprocessing.get_context("fork").Pool(2) as pool:
+        pool.map(abs, range(9))
+USES = [
+    lambda: list(kept(futures.ThreadPoolExecutor).map(abs, range(9))),
+    lambda: list(futures.ThreadPoolExecutor(2).map(abs, range(9))),
+    lambda: list(kept(futures.ProcessPoolExecutor).map(abs, range(9))),
+    lambda: joblib.Parallel(2)(joblib.delayed(abs)(it) for it in range(9)),
+    lambda: joblib.Parallel(2, prefer="threads")(joblib.delayed(abs)(it) for it in range(9)),
+    lambda: subprocess.run("echo row | cat", shell=True, capture_output=True),
+    lambda: asyncio.run(asyncio.to_thread(int)),
+    with_pool,
+]
+@treadle.remote(max_retries=-1)
+def work(number):
+    if number % 25 == 24 and not os.path.exists(mark := f"{path}{number}"):
+        open(mark, "w").close()
+        os._exit(1)
+    USES[number % len(USES)]()
+    return number
+assert treadle.get([work.remote(it) for it in range(200)]) == list(range(200))
+write()
+"""
+    assert submit(program).read_text() == "done"
+
+
 def test_a_parquet_writer_that_a_function_has_kept_is_closed(submit):
     import pyarrow.parquet
 

@@ -22,6 +22,7 @@ _RLIMIT_LOCKS = 10
 _MOST_WORKERS = 1 << 32
 _MOST_LISTINGS = 100
 _PF_EXITING = 4
+_PF_SIGNALED = 0x400
 _LONGEST_EXEC_SECONDS = 1
 _HELPERS = (b"resource_tracker import main", b"forkserver import main")
 
@@ -87,16 +88,21 @@ def of_this_worker() -> dict[int, int | None]:
 
 
 def children_of(pid: int) -> list[int]:
-    return _children(pid, pid)
+    try:
+        return [child for thread in os.listdir(f"/proc/{pid}/task") for child in _children(pid, int(thread))]
+    except OSError:
+        return []
 
 
 def is_running(pid: int) -> bool:
-    """One that is exiting still counts, since it has yet to leave its children to the zygote."""
+    """One that is exiting, or has been killed, counts until it has left its children to the zygote."""
     try:
         fields = _stat_of(pid)
     except OSError as error:
         return isinstance(error, PermissionError)
-    return fields[0] not in b"ZX" or int(fields[17]) > 1  # A program can go on without its main thread.
+    is_killed = int(fields[6]) & _PF_SIGNALED or int(fields[28]) & 1 << (signal.SIGKILL - 1)
+    is_exiting = int(fields[6]) & _PF_EXITING and int(fields[17]) <= 1  # A program can go on without its main thread.
+    return not (is_killed or is_exiting) or bool(children_of(pid))
 
 
 def _children(pid: int, thread: int) -> list[int]:

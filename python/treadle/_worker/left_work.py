@@ -39,6 +39,11 @@ _has_left_futures = False
 def left_work(has_descendants: bool, is_alone: bool, excuses: bool, may_wait: bool) -> tuple[str | None, bool, bool]:
     """Implements `Hooks.left_work`."""
     global _has_left_futures
+    main = threading.main_thread()
+    has_threads = any(it is not main and it.name != ACTORS_THREAD for it in threading.enumerate())
+    if not (has_threads or has_descendants):
+        _has_left_futures = False
+        return None, False, False
     if may_wait:
         _let_threads_move()
     is_beside_calls = not is_alone and current.actor is not None
@@ -56,9 +61,7 @@ def left_work(has_descendants: bool, is_alone: bool, excuses: bool, may_wait: bo
     _has_left_futures = bool(futures) and (_has_left_futures or is_alone)
     names = [f"the thread {thread.name!a}" for thread in threads] + [name for _, name in futures]
     names = names[:_MOST_NAMED] + ([name_processes(processes) or "a process"] if processes else [])
-    main = threading.main_thread()
-    may_change = bool(roots) or any(it is not main and it.name != ACTORS_THREAD for it in threading.enumerate())
-    return ", ".join(names) or None, bool(roots), may_change
+    return ", ".join(names) or None, bool(roots), has_threads or bool(roots)
 
 
 def log_files() -> list[tuple[int, int]]:

@@ -74,6 +74,7 @@ pub struct EndedTask {
     pub took: Duration,
     pub has_finished: bool,
     pub is_actors: bool,
+    /// This is false for an actor, some of whose threads are Treadle's.
     pub has_threads: bool,
     /// No brief task follows, so the result is about to leave.
     pub ends_a_run: bool,
@@ -88,7 +89,8 @@ pub fn note_start(py: Python<'_>) {
 
 /// Returns once the task's result may leave.
 pub fn on_task_ended(py: Python<'_>, session: &Session, task: EndedTask) -> PyResult<()> {
-    if !task.ends_a_run && task.took < LEAST_RUN_TIME && (task.is_actors || !task.has_threads) {
+    // Even the briefest task can give work to an executor that has its threads.
+    if !task.ends_a_run && task.took < LEAST_RUN_TIME && !task.has_threads && !notes(py).may_change {
         return Ok(());
     }
     notes(py).is_actor = task.is_actors;
@@ -199,13 +201,16 @@ fn output(py: Python<'_>, moment: Moment, before: &Debts) -> Option<String> {
 }
 
 fn await_driver(py: Python<'_>, session: &Session) -> PyResult<()> {
+    // News that is not waited for still leaves first.
+    if !session.with(|owner| owner.are_debts_heard())? {
+        session.flush();
+    }
     let Some(deadline) = notes(py).heard_by else { return Ok(()) };
     let mut pause = Duration::from_micros(50);
     while !session.with(|owner| owner.are_debts_heard())? {
         if Instant::now() >= deadline {
             return Ok(());
         }
-        session.flush();
         py.detach(|| thread::sleep(pause));
         pause = (pause * 2).min(TICK);
     }
