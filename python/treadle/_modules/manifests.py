@@ -70,7 +70,16 @@ def _digest(content: bytes) -> bytes:
 
 def digest_of(code: CodeType | None) -> bytes:
     # Later versions of the format record which objects are shared, and that depends on a process's history.
-    return _digest(marshal.dumps(code and in_file(code, ""), 2))
+    return _digest(marshal.dumps(_in_old_format(code), 2))
+
+
+def _in_old_format(constant: Any) -> Any:
+    """Leaves out the names of files, and spells out slices, which are constants from Python 3.14."""
+    if type(constant) is CodeType:
+        return constant.replace(co_filename="", co_consts=_in_old_format(constant.co_consts))
+    if type(constant) is slice:
+        return ("slice", constant.start, constant.stop, constant.step)
+    return tuple(map(_in_old_format, constant)) if type(constant) is tuple else constant
 
 
 def in_file(code: CodeType, file: str) -> CodeType:

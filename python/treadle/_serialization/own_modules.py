@@ -4,11 +4,10 @@ from __future__ import annotations
 
 import os
 import sys
-import sysconfig
 from types import ModuleType
 
 # This is asked at every import, so it must import nothing itself, as `sysconfig.get_path` would.
-_STANDARD_LIBRARY = os.path.dirname(sysconfig.__file__) + "/"
+_STANDARD_LIBRARY = os.path.dirname(os.__file__) + "/"
 
 
 def is_own(name: str) -> bool:
