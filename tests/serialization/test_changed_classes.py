@@ -3,6 +3,7 @@
 import enum
 import itertools
 import random
+import sys
 import threading
 from abc import ABC
 
@@ -172,6 +173,8 @@ SOURCES = {
 @pytest.mark.parametrize("source", SOURCES)
 @pytest.mark.parametrize("place", ["attribute", "closure", "default"])
 def test_a_hook_does_not_draw_twice(source, place):
+    if source in ("count", "method") and sys.version_info >= (3, 14):
+        pytest.skip("Python no longer pickles itertools.count")
     make, draw = SOURCES[source]
     numbers = make()
 
