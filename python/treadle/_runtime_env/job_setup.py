@@ -257,7 +257,7 @@ class JobSetup(NamedTuple):
         moved.enter_folder(code_cache)
 
     def _stand_in(self, code_cache: CodeCache) -> str:
-        """Returns an empty folder that stands for `folder` on this node. `leftovers.rs` clears up after it.
+        """Returns an empty folder that stands for `folder` on this node. `janitor.rs` clears up after it.
 
         A driver that was not submitted cannot be failed for what its tasks write, so that goes where its user may look.
         """

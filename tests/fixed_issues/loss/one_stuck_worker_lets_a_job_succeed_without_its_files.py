@@ -5,7 +5,7 @@ J3: "Files left in a copied folder fail the job with 75, except with `--discard-
 job succeeds without a word after 30 s, and the file is deleted when the disk answers again. `--control` stalls no disk.
 
 Cause: a copy is inspected only once the job's last worker on that node has ended (`Leftovers::advance`), and `losses_everywhere` in
-crates/treadle-node/src/daemon/jobs/leftovers.rs discards `is_complete`, so "not looked yet" is taken for "nothing lost".
+crates/treadle-node/src/daemon/jobs/janitor.rs discards `is_complete`, so "not looked yet" is taken for "nothing lost".
 """
 
 import os

@@ -79,7 +79,7 @@ impl CoreLoop {
             node,
             peers: Peers::new(context.clone()),
             owners: Owners::new(context.inbox.clone()),
-            zygotes: Zygotes::start(config, context.member.id, context.inbox.clone(), context.jobs.leftovers.clone()),
+            zygotes: Zygotes::start(config, context.member.id, context.inbox.clone(), context.jobs.janitor.clone()),
             heartbeat_targets,
             speed_test: SpeedTest::new(&context.member, context.inbox.clone()),
             housekeeping: Housekeeping::new(config.warm_bytes),
@@ -119,15 +119,15 @@ impl CoreLoop {
         }
         self.context.departure.send_replace(departure);
         drop(idle_wait); // This closes the inbox, which releases the tasks that wait for room in it.
-        let leftovers = &self.context.jobs.leftovers;
+        let janitor = &self.context.jobs.janitor;
         // A peer that does not get its goodbye in time learns of the departure from its failure detector.
         let goodbyes = timeout(TIME_FOR_GOODBYES, async { tokio::join!(self.peers.close(), self.owners.close()) });
         let callers = timeout(TIME_FOR_DRAIN_CALLERS, self.context.departure.closed());
         let _ =
             tokio::join!(goodbyes, callers, self.zygotes.stop(), jobs::leave(&self.context, self.node.membership()));
         // With the inbox closed, the ends of the last workers are not heard of.
-        for worker in leftovers.workers() {
-            leftovers.on_worker_ended(worker);
+        for worker in janitor.workers() {
+            janitor.on_worker_ended(worker);
         }
         jobs::leave_losses(&self.context, self.node.membership()).await;
         if self.node.was_declared_dead() {
@@ -177,7 +177,7 @@ impl CoreLoop {
                 Some(Event::HandshakeCompleted(member))
             }
             Input::OwnerLinked { owner, moves, pid, link } => {
-                self.owners.attach(owner, moves, pid, *link, &self.context.jobs.leftovers).inspect(|_| {
+                self.owners.attach(owner, moves, pid, *link, &self.context.jobs.janitor).inspect(|_| {
                     pid.into_iter().filter(|_| !owner.is_driver()).for_each(|pid| self.memory_brake.add(owner, pid));
                 })
             }
@@ -213,7 +213,7 @@ impl CoreLoop {
                 if owner.is_driver() {
                     self.context.jobs.history.update(|recorder| recorder.on_driver_exited(JobId { driver: *owner }));
                 } else {
-                    self.context.jobs.leftovers.on_worker_ended(*owner);
+                    self.context.jobs.janitor.on_worker_ended(*owner);
                 }
             }
             self.node.handle(now, event);
@@ -274,7 +274,7 @@ impl CoreLoop {
             Effect::StallNotices(notices) => self.heartbeat_targets.set_notices(notices),
             Effect::TestSpeed { enough } => self.speed_test.start(enough),
             Effect::StartWorker { worker, job, preload } => {
-                self.context.jobs.leftovers.on_worker_started(&self.context, worker, job, self.node.command_of(job));
+                self.context.jobs.janitor.on_worker_started(&self.context, worker, job, self.node.command_of(job));
                 self.owners.expect(worker);
                 self.zygotes.fork(worker, preload);
             }

@@ -16,7 +16,7 @@ use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 use treadle_net::{Error, Link};
 
 use super::inbox::{Inbox, Input};
-use super::jobs::{Custodian, Leftovers};
+use super::jobs::{Custodian, Janitor};
 use super::sampler::LinkSampler;
 
 /// The channels' flow control keeps the outbox of a working link far below this limit.
@@ -100,8 +100,8 @@ impl LinkIo {
         Self { sampler: Some(sampler), ..self }
     }
 
-    pub fn of_worker(self, worker: OwnerId, leftovers: &Leftovers) -> Self {
-        Self { custodian: leftovers.custodian_of_worker(worker), ..self }
+    pub fn of_worker(self, worker: OwnerId, janitor: &Janitor) -> Self {
+        Self { custodian: janitor.custodian_of_worker(worker), ..self }
     }
 
     pub fn queue(&mut self, frame: &Frame) {

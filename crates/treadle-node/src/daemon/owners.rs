@@ -10,7 +10,7 @@ use treadle_core::{Map, Set};
 use treadle_net::Link;
 
 use super::inbox::Inbox;
-use super::jobs::Leftovers;
+use super::jobs::Janitor;
 use super::link_io::{self, LinkIo, Outbox};
 use super::process_link::ProcessLink;
 use super::sampler::LinkSampler;
@@ -59,7 +59,7 @@ impl Owners {
         moves: u32,
         pid: Option<Pid>,
         mut link: Link,
-        leftovers: &Leftovers,
+        janitor: &Janitor,
     ) -> Option<Event> {
         let is_wanted = if owner.is_driver() {
             self.handles.get(&owner).is_none_or(|handle| handle.moves <= moves)
@@ -75,7 +75,7 @@ impl Owners {
         let link_io = if owner.is_driver() {
             link_io.with_sampler(LinkSampler::new(None))
         } else {
-            link_io.of_worker(owner, leftovers)
+            link_io.of_worker(owner, janitor)
         };
         let process_link = ProcessLink { owner, moves, link_io, outgoing, inbox: self.inbox.clone() };
         let (ended, task) = if owner.is_driver() {

@@ -28,7 +28,7 @@ use treadle_core::protocol::wire::Blob;
 use super::Config;
 use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
-use super::jobs::Leftovers;
+use super::jobs::Janitor;
 
 const REPORTS: RawFd = 3;
 const PRELOAD_VARIABLE: &str = "TREADLE_PRELOAD";
@@ -63,7 +63,7 @@ enum ZygoteCommand {
 
 impl Zygote {
     /// `preload` is a request from [`treadle_core::protocol::task::Template::preload`], which only Python reads.
-    pub fn start(config: &Config, node: NodeId, inbox: Inbox, leftovers: Leftovers, preload: Blob) -> Self {
+    pub fn start(config: &Config, node: NodeId, inbox: Inbox, janitor: Janitor, preload: Blob) -> Self {
         let ((commands, received_commands), unreported) = (mpsc::unbounded_channel(), Arc::default());
         let (config, workers) = (config.clone(), Set::default());
         let supervisor = Supervisor {
@@ -71,7 +71,7 @@ impl Zygote {
             node,
             preload,
             inbox,
-            leftovers,
+            janitor,
             received_commands,
             workers,
             unreported: Arc::clone(&unreported),
@@ -119,7 +119,7 @@ struct Supervisor {
     node: NodeId,
     preload: Blob,
     inbox: Inbox,
-    leftovers: Leftovers,
+    janitor: Janitor,
     received_commands: mpsc::UnboundedReceiver<ZygoteCommand>,
     /// The numbers of the workers that were requested and have not been reported as ended.
     workers: Set<u32>,
@@ -215,7 +215,7 @@ impl Supervisor {
         let (verb, worker) = (words.next()?, OwnerId { home: self.node, number: words.next()?.parse().ok()? });
         match verb {
             "stopped" => self.inbox.send(Event::WorkerStopped(worker)).await,
-            "killed" => self.leftovers.on_processes_killed(worker, words.next()?, &self.inbox).await,
+            "killed" => self.janitor.on_processes_killed(worker, words.next()?, &self.inbox).await,
             "exit" => self.report(worker.number, words.next()?).await,
             _ => return None,
         }
@@ -330,7 +330,7 @@ pub(super) mod tests {
         let folder = tempfile::tempdir().unwrap();
         let config = config_in(folder.path());
         let (node, (inbox, mut inputs)) = (NodeId::from_bits(1), inbox::channel());
-        let zygote = Zygote::start(&config, node, inbox, Leftovers::new(&config, node, String::new()), Blob::default());
+        let zygote = Zygote::start(&config, node, inbox, Janitor::new(&config, node, String::new()), Blob::default());
         let mut expect = async |number, words| match inputs.recv().await.unwrap() {
             Input::WorkerEnded { owner, reason } => {
                 assert!(owner.number == number && reason.contains(words), "{reason}")

@@ -8,7 +8,7 @@ use treadle_core::protocol::wire::Blob;
 
 use super::Config;
 use super::inbox::Inbox;
-use super::jobs::Leftovers;
+use super::jobs::Janitor;
 use super::zygote::Zygote;
 
 /// Each preloading zygote holds about 60 MB, which its workers share.
@@ -18,16 +18,16 @@ pub struct Zygotes {
     config: Config,
     node: NodeId,
     inbox: Inbox,
-    leftovers: Leftovers,
+    janitor: Janitor,
     plain: Zygote,
     /// Each preloading zygote with its distinct request. The least recently used zygote comes first.
     preloading: Vec<(Blob, Zygote)>,
 }
 
 impl Zygotes {
-    pub fn start(config: &Config, node: NodeId, inbox: Inbox, leftovers: Leftovers) -> Self {
-        let plain = Zygote::start(config, node, inbox.clone(), leftovers.clone(), Blob::default());
-        Self { config: config.clone(), node, inbox, leftovers, plain, preloading: Vec::new() }
+    pub fn start(config: &Config, node: NodeId, inbox: Inbox, janitor: Janitor) -> Self {
+        let plain = Zygote::start(config, node, inbox.clone(), janitor.clone(), Blob::default());
+        Self { config: config.clone(), node, inbox, janitor, plain, preloading: Vec::new() }
     }
 
     /// Forks a worker. Preloading only saves time, so the plain zygote serves a request when there is no room for
@@ -53,7 +53,7 @@ impl Zygotes {
             let unused = self.preloading.iter().position(|(_, zygote)| !zygote.has_workers())?;
             self.preloading.remove(unused);
         }
-        Some(Zygote::start(&self.config, self.node, self.inbox.clone(), self.leftovers.clone(), preload.clone()))
+        Some(Zygote::start(&self.config, self.node, self.inbox.clone(), self.janitor.clone(), preload.clone()))
     }
 
     /// Sends the command to every zygote. A zygote ignores a worker that is not its own.
@@ -81,7 +81,7 @@ mod tests {
         let config = config_in(folder.path());
         install_fake_python(&config);
         let (node, (inbox, mut inputs)) = (NodeId::from_bits(1), inbox::channel());
-        let mut zygotes = Zygotes::start(&config, node, inbox, Leftovers::new(&config, node, String::new()));
+        let mut zygotes = Zygotes::start(&config, node, inbox, Janitor::new(&config, node, String::new()));
         let worker = |number: u32| OwnerId { home: node, number: 100 + number };
         let mut request_of_parent = async |zygotes: &Zygotes, number| {
             zygotes.kill(worker(number));

@@ -3,7 +3,7 @@
 //! [`treadle_core::job_history`] has the rules of the history. `history` holds it, `reports` adds to it, `replication` exchanges
 //! records with other nodes, and `database` saves them. [`treadle_core::job_starts`] decides whether a command starts, and for how
 //! long it may run. `starts` carries that out, `fact_file` saves its facts, `lives` asks it, and `submitted` runs the commands.
-//! `leftovers` clears up after a job's workers, a `custodian` reports the `losses` in `statements`, and `settlement` adds those up.
+//! The `janitor` clears up after a job's workers, a `custodian` reports the `losses` in `statements`, and `settlement` adds those up.
 
 mod copy_search;
 mod custodian;
@@ -12,8 +12,8 @@ mod earlier_ids;
 mod empty_files;
 mod fact_file;
 mod history;
+mod janitor;
 pub mod job_folders;
-mod leftovers;
 mod lives;
 mod losses;
 mod members;
@@ -42,7 +42,7 @@ use treadle_core::protocol::timing::LONGEST_WAIT_FOR_HISTORY_DISK;
 
 pub(super) use self::custodian::Custodian;
 use self::history::History;
-pub(super) use self::leftovers::{Leftovers, leave_losses};
+pub(super) use self::janitor::{Janitor, leave_losses};
 pub use self::messages::{Gap, JobReply, JobRequest, Records, UnsavedStop};
 pub(super) use self::replication::read_from_replicas;
 pub(super) use self::reports::{on_event, take_last_report};
@@ -59,7 +59,7 @@ use super::{Config, Context};
 #[derive(Debug)]
 pub(super) struct Jobs {
     pub history: History,
-    pub leftovers: Leftovers,
+    pub janitor: Janitor,
     routed: RoutedRequests,
     standbys: Standbys,
     pub starts: Starts,
@@ -71,7 +71,7 @@ impl Jobs {
     pub fn new(config: &Config, member: &Member) -> Self {
         Self {
             history: History::new(member.id, config.history.is_some()),
-            leftovers: Leftovers::new(config, member.id, member.address()),
+            janitor: Janitor::new(config, member.id, member.address()),
             routed: RoutedRequests::default(),
             standbys: Standbys::default(),
             starts: Starts::new(member, config.history.is_some()),

@@ -15,7 +15,7 @@ use treadle_net::Link;
 use treadle_net::courier::TIME_TO_COPY;
 
 use super::history::{log, now_ms};
-use super::leftovers::losses_for_driver;
+use super::janitor::losses_for_driver;
 use super::members::is_leaving;
 use super::replication::read_from_replicas;
 use super::stops::stop_if_revived;
@@ -26,7 +26,7 @@ const MOST_LAST_WARNINGS: usize = 16;
 pub fn on_event(context: &Arc<Context>, job: JobId, event: JobEvent) {
     let jobs = &context.jobs;
     if let JobEvent::Ended { .. } = event {
-        jobs.leftovers.on_job_ended(job);
+        jobs.janitor.on_job_ended(job);
     }
     // Gossip lists a command as ended only if a later life has replaced it.
     if let JobEvent::Ended { was_stopped: false } = event {

@@ -78,7 +78,7 @@ pub async fn answer(context: &Arc<Context>, request: JobRequest) -> JobReply {
         })),
         JobRequest::SaveStopsEverywhere(ids) => JobReply::StopsSavedExcept(stops::save_everywhere(context, ids).await),
         JobRequest::KeepLosses(losses) => {
-            losses.into_iter().for_each(|loss| jobs.leftovers.losses.keep(loss));
+            losses.into_iter().for_each(|loss| jobs.janitor.losses.keep(loss));
             JobReply::Losses { losses: Vec::new(), is_complete: true }
         }
         JobRequest::Statement(statement) => {
@@ -86,7 +86,7 @@ pub async fn answer(context: &Arc<Context>, request: JobRequest) -> JobReply {
             JobReply::Losses { losses: Vec::new(), is_complete: true }
         }
         JobRequest::Losses(ids) => {
-            let (losses, is_complete) = jobs.leftovers.losses_of(&ids, LONGEST_WAIT_FOR_HISTORY_DISK).await;
+            let (losses, is_complete) = jobs.janitor.losses_of(&ids, LONGEST_WAIT_FOR_HISTORY_DISK).await;
             JobReply::Losses { losses, is_complete }
         }
         JobRequest::SaveStops(ids) => {

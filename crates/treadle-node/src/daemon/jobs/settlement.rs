@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use treadle_core::Map;
 use treadle_core::protocol::ids::{JobId, NodeId};
 
-use super::leftovers::ask_for_losses;
+use super::janitor::ask_for_losses;
 use super::losses::{Loss, Lost};
 use super::members::status_of;
 use super::statements::Statement;

@@ -1,5 +1,5 @@
-//! Says what is destroyed when a job's workers end: the processes that its tasks have left running, and the files that they
-//! have written in the job's copies of its code. Those copies are removed when the job and its last worker here have ended.
+//! Clears up after a job's workers, and says what they left: processes that were killed, and files in the job's copies of its
+//! code. Those copies are cleared when the job and its last worker here have ended.
 //!
 //! Each loss is logged, and is kept for a while for the node that sees the job's driver or command end. A command's node is also
 //! told as things happen, by a `custodian`.
@@ -33,7 +33,7 @@ use crate::daemon::inbox::Inbox;
 use crate::daemon::{Config, Context};
 
 #[derive(Clone, Debug)]
-pub struct Leftovers {
+pub struct Janitor {
     code: Arc<Path>,
     node: NodeId,
     pub(super) losses: Arc<Losses>,
@@ -58,7 +58,7 @@ enum Stage {
     Clearing,
 }
 
-impl Leftovers {
+impl Janitor {
     pub fn new(config: &Config, node: NodeId, address: String) -> Self {
         let code: Arc<Path> = config.socket.with_file_name(CODE).into();
         let losses = Arc::new(Losses::new(&code, address));
@@ -218,7 +218,7 @@ impl Leftovers {
 pub async fn ask_for_losses(context: &Arc<Context>, id: JobId, patience: Duration) -> Map<NodeId, (Vec<Loss>, bool)> {
     let ids = vec![id];
     let (own, others) = tokio::join!(
-        context.jobs.leftovers.losses_of(&ids, patience),
+        context.jobs.janitor.losses_of(&ids, patience),
         routed::ask_all_others(context, JobRequest::Losses(ids.clone()), patience)
     );
     let others = others.into_iter().filter_map(|(state, reply)| match reply? {
@@ -239,7 +239,7 @@ pub async fn losses_for_driver(
 ) -> Vec<String> {
     if let Some(command) = command {
         let membership = context.inbox.membership().await.unwrap_or_default();
-        if context.jobs.leftovers.is_embedded || membership.iter().any(|it| it.member.id == command.driver.home) {
+        if context.jobs.janitor.is_embedded || membership.iter().any(|it| it.member.id == command.driver.home) {
             return Vec::new();
         }
     }
@@ -255,9 +255,9 @@ pub async fn losses_for_driver(
 /// Call this when the node has left, and its workers are gone. Its log goes with it, so the losses of the jobs that go on are
 /// given to their commands' nodes, or else to the history's replicas.
 pub async fn leave_losses(context: &Arc<Context>, mut membership: Vec<MemberState>) {
-    let leftovers = &context.jobs.leftovers;
-    let custodians = leftovers.state.borrow().custodians.clone();
-    let mut losses = leftovers.clear_all().await;
+    let janitor = &context.jobs.janitor;
+    let custodians = janitor.state.borrow().custodians.clone();
+    let mut losses = janitor.clear_all().await;
     losses.retain(|loss| loss.command.is_none());
     membership.retain(|state| state.member.id != context.member.id);
     let mut told = JoinSet::new();
@@ -270,10 +270,7 @@ pub async fn leave_losses(context: &Arc<Context>, mut membership: Vec<MemberStat
     }
     for (job, custodian) in custodians {
         if let Some(home) = membership.iter().find(|state| state.member.id == custodian.command.driver.home) {
-            tell(
-                home.member.clone(),
-                JobRequest::Statement(custodian.statement(leftovers.custodian_of(job).is_none())),
-            );
+            tell(home.member.clone(), JobRequest::Statement(custodian.statement(janitor.custodian_of(job).is_none())));
         }
     }
     let _ = timeout(TIME_FOR_LAST_PUSH, told.join_all()).await;
