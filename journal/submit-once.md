@@ -49,6 +49,17 @@ That happened in 4% of the seeds, whose faults come milliseconds after starts.
 
 Ids that the client makes up, and jobs with only retries, do not wait, since no absent node can know of them.
 
+## What it costs
+
+These are single runs, and three for a new id, of the `quick` profile on a busy machine of 32 cores.
+
+| | b26e5de2, 3 nodes | Now | b26e5de2, 100 nodes | Now |
+|---|---|---|---|---|
+| `treadle up` | 0.22 s | 0.16 s | 1.6 s | 1.8 s |
+| `submit --id NEW true` | 0.8 to 1.0 s | 0.6 to 0.8 s | 1.0 to 1.4 s | 1.0 to 1.2 s |
+| An idle node's share of a core | 0.25% | 0.25% | 0.40% | 0.54% |
+| An idle node's own memory | 2.5 MiB | 2.5 MiB | 2.3 MiB | 3.1 MiB |
+
 ## What no design can do
 
 **A node with an empty folder that joins no other** has the same state, to the bit, as the first node of a new cluster, which must run the id. So it runs an id that a lost

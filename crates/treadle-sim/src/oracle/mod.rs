@@ -76,7 +76,7 @@ pub struct Oracle {
     pub previous_restart_at: Option<Time>,
     /// Each running task, with each object for which it was waiting at the world's last inspection.
     pub awaited_by_tasks: Vec<(RecordId, ObjectId)>,
-    lives: Map<Endpoint, Life>,
+    lives: Map<Endpoint, Lifespan>,
     nodes: Vec<NodeId>,
     tasks: Map<RecordId, Task>,
     puts: Map<ObjectId, Put>,
@@ -119,7 +119,7 @@ pub struct Oracle {
 
 /// The lifetime of one node or process.
 #[derive(Debug)]
-struct Life {
+struct Lifespan {
     site: Site,
     born: Time,
     joined: Option<Time>,
@@ -170,7 +170,7 @@ impl AddAssign for RunStats {
 impl Oracle {
     /// Records that a node or a process has started at this site.
     pub fn born(&mut self, endpoint: Endpoint, site: Site) {
-        let life = Life {
+        let life = Lifespan {
             site,
             born: self.now,
             joined: None,
@@ -284,7 +284,7 @@ impl Oracle {
         self.nodes.iter().copied()
     }
 
-    fn life_mut(&mut self, endpoint: Endpoint) -> &mut Life {
+    fn life_mut(&mut self, endpoint: Endpoint) -> &mut Lifespan {
         self.lives.get_mut(&endpoint).expect("everything is born before it does anything")
     }
 }

@@ -9,7 +9,7 @@ use treadle_core::protocol::ids::{Endpoint, NodeId, ObjectId, OwnerId};
 use treadle_core::protocol::timing::PROMISED_LIMIT;
 
 use super::reachability::{HEALING_TIME, Period};
-use super::{End, Life, Oracle};
+use super::{End, Lifespan, Oracle};
 
 /// The promises allow a job or a borrow to be ended after an hour of silence. No node can tell exactly when a silence
 /// began, so this is a little less.
@@ -55,7 +55,7 @@ impl Oracle {
     /// Whether no fault has killed or silenced anything, so that no node had a reason to give up on a peer.
     pub fn all_have_been_in_touch(&self) -> bool {
         let was_hit =
-            |life: &Life| life.draining_since.is_some() || life.ended.is_some_and(|(_, end)| end == End::Fault);
+            |life: &Lifespan| life.draining_since.is_some() || life.ended.is_some_and(|(_, end)| end == End::Fault);
         self.outages.iter().all(|(_, outage)| outage.is_disk_fault()) && !self.lives.values().any(was_hit)
     }
 
