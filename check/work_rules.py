@@ -94,8 +94,8 @@ def repeats_have_a_cause(history: History) -> Findings:
 def _may_cause_a_repeat(fault: Fault, start: float, end: float) -> bool:
     if not fault.overlaps(start, end, lingering=HEAL_S):
         return False
-    # An attempt is over if it was killed for its memory, or if its result found no room.
-    is_fatal = fault.destroys or fault.kind in ("full", "memory")
+    # An attempt is over if it was killed for its memory. Only a lasting lack of room repeats a rerun.
+    is_fatal = fault.destroys or fault.kind == "memory"
     return is_fatal or (fault.kind != "clock" and min(fault.end, end) - fault.start > PAUSE_S + SKEW_S)
 
 

@@ -12,15 +12,21 @@ A result that found no room was thrown away, and its task retried at once. A pau
 
 ## The fix
 
-The node holds the result of a task that may be retried and is not idempotent, and asks the full nodes again every 2 s for 15 s, as it does for stalled disks. The task's retries do not wait.
+The node holds the result of a task that may be retried, and asks the full nodes again every 2 s for 15 s, as it does for stalled disks. The task then fails, and spends no retry.
+So does one whose result a node has no memory to keep track of.
 
-The first version (1174cbc6) let every result wait. Retries queue behind new tasks, so a stage of 40 that could never fit had its `OutOfDiskError` after 65 s. Now a node that has waited in vain
-lets no result wait until 15 s have passed without a refusal. That version also allowed only one retry, which would have failed programs with `max_retries=-1`.
+| Design | Commit | What was wrong with it |
+|---|---|---|
+| Every result waits, and the task is then retried | 1174cbc6 | Retries queue behind new tasks, so a stage of 40 that could never fit had its error after 65 s. |
+| A node that has waited in vain lets no result wait until 15 s have passed without a refusal, and retries do not wait | b26e5de2 | A task still ran four times with no fault but a full disk. |
+| **The same wait, and no retry** | | Chosen. A retry makes the same bytes, and the wait has already tried every node. |
+
+A rerun that finds no room is still [tried again](rerun-without-room-was-a-final-loss.md). To fail it would lose a saved result, and to hold it without limit would stop the tasks that could free the room.
 
 ## The cost
 
-Such a task's `OutOfDiskError` comes 15 s later. A `put`, a call, and a task that is idempotent or has no retries still fail at once. Nothing changes while there is room.
+A job with `max_retries=-1` no longer outlasts a long shortage by running its tasks again and again. A `put`, a call and a task with no retries fail at once. Nothing changes while there is room.
 
 ## The test
 
-`test_a_task_is_not_repeated_because_the_disks_are_full_for_a_few_seconds`.
+`test_a_task_is_not_repeated_because_the_disks_are_full_for_a_few_seconds` and `test_a_task_is_not_repeated_because_the_disks_stay_full`. The simulator's oracle no longer accepts a full disk as a reason for a retry.

@@ -10,7 +10,7 @@ import time
 import pytest
 
 import treadle
-from support import KIB, MIB, ON_RAY, OPEN_BUGS_MAY_PASS, eventually
+from support import KIB, MIB, ON_RAY, eventually
 from support.needs import need
 from treadle.exceptions import OutOfDiskError
 
@@ -31,7 +31,7 @@ def put_until_refused():
     return kept
 
 
-def has_room_for(count):
+def has_room(count):
     kept = put_until_refused()
     found = len(kept)
     kept.clear()
@@ -73,7 +73,7 @@ def test_spilling_stays_within_its_limit_and_goes_on_once_objects_are_freed():
             assert 10 * MIB <= node.metrics()["store_spilled_bytes"] <= 11 * MIB
             assert treadle.get(kept) == [bytes([number]) * (2 * MIB) for number in range(count)]
             kept.clear()
-            eventually(lambda: has_room_for(count))
+            eventually(lambda: has_room(count))
 
 
 @treadle.remote
@@ -205,10 +205,22 @@ def test_a_task_is_not_repeated_because_the_disks_are_full_for_a_few_seconds(log
         assert len(treadle.get(result)) == 6 * MIB and log.lines() == ["ran"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=not OPEN_BUGS_MAY_PASS, reason="the result is thrown away after 15 s")
-def test_a_task_is_not_repeated_because_the_disks_stay_full(log):
-    with connected_fleet(1, object_store_memory="8MiB", spill_limit="16MiB"):
-        _fillers = fill_the_disks()
-        with pytest.raises(OutOfDiskError):
-            treadle.get(treadle.remote(max_retries=1)(lambda: log.add("ran") and bytes(6 * MIB)).remote())
-        assert log.lines() == ["ran"]
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_task_is_not_repeated_because_the_disks_stay_full(log, nodes):
+    def make(name, **options):
+        return treadle.remote(**options)(lambda: log.add(name) and bytes(6 * MIB)).remote()
+
+    with connected_fleet(nodes, object_store_memory="8MiB", spill_limit="16MiB"):
+        fillers = fill_the_disks()
+        for name, options in [("first", {}), ("endless", {"max_retries": -1}), ("idempotent", {"idempotent": True})]:
+            with pytest.raises(OutOfDiskError, match="Drop refs"):
+                treadle.get(make(name, **options))
+        del fillers
+        eventually(takes_a_large_put, 30)
+        assert len(treadle.get(make("with room"))) == 6 * MIB
+        assert log.lines() == ["first", "endless", "idempotent", "with room"]
+
+
+def takes_a_large_put():
+    with contextlib.suppress(OutOfDiskError):
+        return treadle.get(treadle.put(bytes(6 * MIB)))

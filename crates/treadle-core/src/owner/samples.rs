@@ -74,7 +74,6 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         replaces: None,
         serves_rerun: None,
         refused_nodes: Default::default(),
-        has_lacked_room: false,
         left_bundle: None,
         tenure: None,
         streams_inputs_from: None,

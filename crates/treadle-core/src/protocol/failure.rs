@@ -56,6 +56,8 @@ pub enum Failure {
     ActorUnavailable { actor: RecordId, reason: String },
     /// Too few nodes have room, in their stores or on their disks, for the replicas of the result that `node` made.
     NoRoom { node: NodeId },
+    /// As `NoRoom`, but what is lacking is the memory to keep track of the result. Users see it as `OutOfMemory`.
+    TooManyObjects { reason: String },
     /// The generator had to be run again, and did not repeat the items that its reader had been given.
     StreamDiverged,
     /// An earlier life's result of this function had to be made again, and differed after others had been adopted by it.
@@ -97,7 +99,7 @@ impl Failure {
         let description = match self {
             Self::Raised(_) => return self.exception_text().unwrap_or_default(),
             Self::WorkerCrashed { reason } => format!("WorkerCrashedError: {reason}"),
-            Self::OutOfMemory { reason } => format!("OutOfMemoryError: {reason}"),
+            Self::OutOfMemory { reason } | Self::TooManyObjects { reason } => format!("OutOfMemoryError: {reason}"),
             Self::NodeDied(node) => format!("NodeDiedError: node {node} was lost while it ran the task"),
             Self::Cancelled { .. } | Self::CancelledWhileRunning { .. } => {
                 "TaskCancelledError: the task, or a task that it needed, was cancelled".into()
@@ -116,6 +118,11 @@ impl Failure {
             Self::Lost { object, cause } => format!("ObjectLostError: object {object} is lost ({cause:?})"),
         };
         description.into()
+    }
+
+    /// Whether a value was made, and could not be stored.
+    pub(crate) fn is_lack_of_room(&self) -> bool {
+        matches!(self, Self::NoRoom { .. } | Self::TooManyObjects { .. })
     }
 
     /// Whether this is a loss. Any other failure is a task's recorded outcome, and `wait` counts it as ready.

@@ -59,8 +59,6 @@ pub struct Template {
     pub serves_rerun: Option<AttemptId>,
     /// The nodes for which the first run of this task, or of the rerun that it serves, had descendants refused.
     pub refused_nodes: BTreeSet<NodeId>,
-    /// An earlier attempt's result has waited for room in vain.
-    pub has_lacked_room: bool,
     /// The bundles that a rerun was given, while it runs outside them. Its code is still told that it is in their group.
     pub left_bundle: Option<Box<BundleChoice>>,
     /// The owner sets this for each actor, and for a generator that has more than CPUs.
@@ -104,11 +102,6 @@ impl Constraint {
 }
 
 impl Template {
-    /// Whether a result that finds no room is held until the disks are given up on, since a retry would repeat its effects.
-    pub fn waits_for_room(&self) -> bool {
-        self.may_be_rerun() && !self.is_idempotent && !self.has_lacked_room
-    }
-
     /// Whether a task is run again when its result is lost.
     pub fn may_be_rerun(&self) -> bool {
         self.kind == Kind::Function && self.retries > 0

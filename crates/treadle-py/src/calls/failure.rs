@@ -33,7 +33,7 @@ impl Failure {
         match failure.clone() {
             Raised(error) => Self { payload: Some(error.to_vec()), ..of("raised") },
             WorkerCrashed { reason } => Self { reason: Some(reason), ..of("worker_crashed") },
-            OutOfMemory { reason } => Self { reason: Some(reason), ..of("out_of_memory") },
+            OutOfMemory { reason } | TooManyObjects { reason } => Self { reason: Some(reason), ..of("out_of_memory") },
             NodeDied(node) => Self { node_id: Some(node.to_string()), ..of("node_died") },
             Cancelled { task } => Self { task_id: Some(task.to_string()), ..of("cancelled") },
             CancelledWhileRunning { task } => Self { task_id: Some(task.to_string()), ..of("cancelled_while_running") },

@@ -303,7 +303,6 @@ impl Template {
             replaces: None,
             serves_rerun: None,
             refused_nodes: Default::default(),
-            has_lacked_room: false,
             left_bundle: None,
             tenure: None,
             streams_inputs_from: None,

@@ -139,7 +139,7 @@ impl Oracle {
                 tasks.any(|(id, _)| self.died_with_no_retry_left(id)).then_some(Allowed(AllowedError::NoRetryLeft))
             }
             // The simulator takes no samples of memory, so no worker can run out of it.
-            Failure::OutOfMemory { .. } => None,
+            Failure::OutOfMemory { .. } | Failure::TooManyObjects { .. } => None,
             Failure::NoRoom { .. } => {
                 ancestry.iter().any(|&it| self.found_no_room(it)).then_some(Allowed(AllowedError::NoRoom))
             }

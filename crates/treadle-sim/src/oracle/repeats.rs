@@ -28,7 +28,7 @@ impl Oracle {
         let started = || task.runs.iter().zip(had_started).filter(|(_, is_earlier)| **is_earlier).map(|(run, _)| run);
         // Attempts may start in any order, and an owner that has been cut off may be the one to give up.
         let period = Period { from: task.submitted_at.earlier_by(GIVE_UP_AFTER), until: self.now };
-        let is_over = |run: &Run| self.is_over(id, run, period);
+        let is_over = |run: &Run| self.is_over(id, run);
         let was_given_up_on = |run: &Run| self.was_long(period, |time| self.is_silent(id.owner, run.worker, time));
         let is_allowed =
             started().all(is_over) || task.runs.iter().any(was_given_up_on) || self.has_lost_a_result(id, period);
@@ -36,12 +36,11 @@ impl Oracle {
     }
 
     /// Whether the run is dead, or has ended, and has left no result that is saved or soon will be.
-    fn is_over(&self, id: RecordId, run: &Run, period: Period) -> bool {
+    fn is_over(&self, id: RecordId, run: &Run) -> bool {
         let is_unsaved = !self.was_saved(id, self.now);
         let has_stalled = run.until.is_some_and(|until| self.now - until >= GIVE_UP_AFTER);
-        let lacked_room = self.had_too_little_room(run.worker.home.into(), period);
         run.until.is_some() && !run.has_returned
-            || is_unsaved && (self.had_stopped_work(run.worker.into(), self.now) || has_stalled || lacked_room)
+            || is_unsaved && (self.had_stopped_work(run.worker.into(), self.now) || has_stalled)
     }
 
     /// Whether some saved piece or item of the task has been freed or destroyed, or has long been out of reach.

@@ -43,7 +43,6 @@ impl Oracle {
             was_drained
                 || self.process_may_have_died(attempt.node, period)
                 || self.may_have_been_given_up_on(id.owner, attempt.node, period)
-                || self.had_too_little_room(attempt.node.into(), period)
                 || task.actor.is_some_and(|actor| self.call_met_a_fault(id, actor))
         };
         // All nodes of a machine fail together, so a function's retry that is sent to an already dead node costs

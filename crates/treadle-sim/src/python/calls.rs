@@ -227,7 +227,6 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         replaces: None,
         serves_rerun: None,
         refused_nodes: Default::default(),
-        has_lacked_room: false,
         left_bundle: None,
         tenure: None,
         streams_inputs_from: None,

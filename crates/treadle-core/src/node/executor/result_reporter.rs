@@ -293,5 +293,5 @@ fn lack_of_room(ctx: &Context) -> Failure {
         ctx.member().address(),
         used >> 20
     );
-    Failure::OutOfMemory { reason }
+    Failure::TooManyObjects { reason }
 }

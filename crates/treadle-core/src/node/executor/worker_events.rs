@@ -93,7 +93,7 @@ impl Executor {
             charged_job: Some(job),
             stored_as: task.batch.template.replaces.map(|_| task.batch.template.stored_as(report.attempt_id)),
             is_recomputable: task.batch.template.may_be_rerun(),
-            waits_for_room: task.batch.template.waits_for_room(),
+            waits_for_room: task.batch.template.may_be_rerun(),
             restores: task.batch.restores.clone(),
         };
         if report.attempt_id != attempt_id {

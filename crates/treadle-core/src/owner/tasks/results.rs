@@ -152,13 +152,12 @@ impl Tasks {
                 self.resolve(ctx, objects, id, state);
                 self.finish(ctx, objects, placement, id, true);
             }
-            (AttemptResult::Failed { failure: failure @ Failure::NoRoom { .. }, retryable }, _) => {
-                if task.template.waits_for_room() {
-                    Arc::make_mut(&mut task.template).has_lacked_room = true;
-                }
+            // The task has run to its end, and its result has waited for room. Another attempt would only repeat its effects.
+            (AttemptResult::Failed { failure, .. }, _) if failure.is_lack_of_room() => {
                 self.prefer_other_nodes(ctx, placement, id, node);
-                // A call is not retried, because it has run, and its actor's later calls may have run too.
-                self.retry_or_fail(ctx, objects, placement, id, failure, retryable && kind != Kind::Method);
+                if !self.may_other_attempt_succeed(ctx, id) {
+                    self.retry_or_fail(ctx, objects, placement, id, failure, false);
+                }
             }
             // This attempt is a rerun that has exceeded its timeout. The task ended in time when it first ran, so a
             // slow machine is likelier than a hang. The rerun is therefore tried again, because failing it would lose

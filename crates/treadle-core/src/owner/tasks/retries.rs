@@ -68,7 +68,7 @@ impl Tasks {
         let is_rerun = self.is_wanted_rerun(objects, id);
         if is_rerun && self.is_no_reason_to_lose_result(id, &failure, is_retryable) {
             self.put_off_rerun(ctx, objects, placement, id);
-            if !matches!(failure, Failure::NoRoom { .. } | Failure::OutOfMemory { .. }) {
+            if !failure.is_lack_of_room() && !matches!(failure, Failure::OutOfMemory { .. }) {
                 self.parked.count_excused_failure(id.serial);
             }
             return;
@@ -98,7 +98,7 @@ impl Tasks {
         let stands_in = task.template.replaces.is_some_and(|it| self.inherited.is_standing_in(it.record));
         let may_pass = self.parked.excused_failures(id.serial) < FURTHER_FAILURES;
         match failure {
-            Failure::NoRoom { .. } | Failure::OutOfMemory { .. } => true,
+            Failure::NoRoom { .. } | Failure::TooManyObjects { .. } | Failure::OutOfMemory { .. } => true,
             Failure::WorkerCrashed { .. } => (stands_in || may_pass) && !task.may_retry(),
             Failure::Raised(_) => may_pass && !(is_retryable && task.may_retry()),
             Failure::NodeDied(_) => may_pass && !task.may_retry(),
