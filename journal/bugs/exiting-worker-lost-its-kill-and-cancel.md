@@ -12,21 +12,25 @@ Only its sender sends a message again, and a worker waited for no acknowledgemen
 
 ## The fix
 
-`Message::must_outlive_its_sender` lists the messages that the news of a death does not replace. A worker stays until the transport has none of them left. To wait for every message would keep each worker that had merely borrowed from a silent process.
+A worker gives its node a copy of each kill and cancellation as it sends it, and says when the receiver has acknowledged it. The node sends what is left when the worker exits,
+however it exits, and a drain passes that to a node that stays (`node/left_stops.rs`). For the end of its own actors a worker still stays (`Message::must_outlive_its_sender`).
 
-A worker that cannot stay, because of a drain, its memory or its GPU, has the driver send its kills and cancellations (`leave_stops_to_driver`).
+| Design | Commit | What was wrong with it |
+|---|---|---|
+| The worker stays, and has the driver send them if it must go | b26e5de2 | They were lost if the driver was out of reach too, or if the worker crashed. The cancellation of what a finished task had left was not passed on. |
+| The worker leaves them with its node as it exits | Not built | A worker that owns nothing is killed for memory with no warning. |
+| The node sends them all, in the worker's place | Not built | A call could overtake the `kill` before it. |
+| **The node keeps a copy** | | Chosen. |
 
 ## The cost
 
-Such a worker stays for as long as the silence lasts. One on a draining node still leaves once the peer has been given up on, since a vanished machine would otherwise hold the drain up for an hour.
+Two local messages for each stop that a worker sends, and none for a driver's. A draining node that reaches no other node stays for a stop, as it does for a last copy, and `treadle drain` says so.
 
-So does one whose GPU has been given to other work. A black-box test of this fix found that it otherwise kept the GPU's memory for ever.
-
-Their messages are still lost if the driver is out of reach too. The cancellation of what a finished task has left is not passed on.
+A worker that stays for its actors' ends leaves once their node is given up on, if its own node is draining or its GPU has been given to other work.
 An actor's creator remembers each process's latest `kill` that allowed a restart, so that one which arrives both ways counts once.
 
 ## The test
 
-`test_a_worker_stays_until_its_kill_its_cancellation_and_the_end_of_its_actor_have_arrived` and `test_the_driver_passes_on_the_kill_and_the_cancellation_of_a_worker_that_is_drained`, in `tests/faults/test_endings_in_silence.py`.
+The last three tests of `tests/faults/test_endings_in_silence.py`, and the simulator's `staged_faults/left_stops.rs`.
 
 In `tests/fixed_issues`: `ended_actor_keeps_its_gpu_for_ever_for_a_dead_machine.py` and `drained_worker_loses_a_kill_that_allows_a_restart.py`.

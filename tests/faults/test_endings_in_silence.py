@@ -1,6 +1,7 @@
 """A silence may put off a hook, a kill or a cancellation, but never loses one without a word."""
 
 import os
+import signal
 import time
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 import treadle
 from support import eventually
 from support.fleets import connected_fleet
+from support.processes import is_gone
 from treadle.exceptions import ActorDiedError, TaskCancelledError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -125,7 +127,7 @@ def test_a_worker_stays_until_its_kill_its_cancellation_and_the_end_of_its_actor
         treadle.get(stopping)
 
 
-def test_the_driver_passes_on_the_kill_and_the_cancellation_of_a_worker_that_is_drained(gate):
+def test_another_node_passes_on_the_kill_and_the_cancellation_of_a_worker_that_is_drained(gate):
     def stop(server, tasks):
         gate.hold()
         treadle.kill(server)
@@ -142,6 +144,33 @@ def test_the_driver_passes_on_the_kill_and_the_cancellation_of_a_worker_that_is_
         gate.open()
         treadle.get(stopping)
         leaving.drain()
+        fleet.heal()
+        eventually(lambda: isinstance(server.call.remote(int).future().exception(), ActorDiedError), 60)
+        eventually(lambda: isinstance(endless.future().exception(60), TaskCancelledError), 60)
+
+
+@pytest.mark.parametrize("ending", ["crash", "drain"])
+def test_a_worker_that_is_cut_off_from_its_driver_too_loses_no_kill_and_no_cancellation(gate, log, ending):
+    def stop(server, tasks):
+        gate.hold()
+        treadle.kill(server)
+        treadle.cancel(tasks[0])
+        log.add("stopped")
+
+    with connected_fleet(1, networked=True, resources="home=20") as fleet:
+        [leaving] = fleet.start(resources="leaving=1")
+        server, endless = on("home"), task_on("home", lambda: time.sleep(1000))()
+        task_on("leaving", stop, max_retries=0)(server, [endless])
+        [worker] = gate.wait_for()
+        fleet.cut_off(leaving)
+        # By now the links have been closed, so the network keeps nothing that is sent.
+        eventually(lambda: sum(node["Alive"] for node in treadle.nodes()) == 1, 60)
+        gate.open()
+        log.wait_for(1)
+        time.sleep(1)
+        os.kill(worker, signal.SIGKILL) if ending == "crash" else os.kill(leaving.pid, signal.SIGTERM)
+        eventually(lambda: is_gone(worker), 60)
+        time.sleep(3)
         fleet.heal()
         eventually(lambda: isinstance(server.call.remote(int).future().exception(), ActorDiedError), 60)
         eventually(lambda: isinstance(endless.future().exception(60), TaskCancelledError), 60)

@@ -9,7 +9,7 @@ pub fn lost(report: &DrainReport) -> Option<String> {
         (report.last_copy_bytes > 0).then(|| format!("{} of only copies", ByteSize(report.last_copy_bytes)));
     let exited = report.abandoned_workers.saturating_sub(report.needed_workers);
     let unfinished = counted(exited, "worker", "").map(|it| format!("the unfinished tasks and the actors of {it}"));
-    list([only_copies, needed_workers(report), unfinished].into_iter().flatten())
+    list([only_copies, needed_workers(report), unfinished, undelivered_stops(report)].into_iter().flatten())
 }
 
 /// Adds to [`lost`] what the other nodes can make up for.
@@ -34,6 +34,10 @@ pub fn work(report: &DrainReport) -> impl Iterator<Item = String> {
 
 pub fn undelivered_results(report: &DrainReport) -> Option<String> {
     counted(report.undelivered_results, "result", " that a driver or worker has not acknowledged")
+}
+
+pub fn undelivered_stops(report: &DrainReport) -> Option<String> {
+    counted(report.undelivered_stops, "call", " of kill() or cancel() that no other node has heard of")
 }
 
 pub fn needed_workers(report: &DrainReport) -> Option<String> {

@@ -20,6 +20,7 @@ use crate::node::context::Context;
 use crate::node::event::Effect;
 use crate::node::executor::Executor;
 use crate::node::left_results::LeftResults;
+use crate::node::left_stops;
 use crate::node::replicator::Replicator;
 use crate::node::runs::Runs;
 use crate::protocol::ids::{NodeId, OwnerId};
@@ -225,7 +226,8 @@ impl Drain {
         let has_no_target = cluster.peers().membership().others().next().is_none();
         let is_done = is_idle || (is_out_of_time && executor.attached_worker_count() == 0);
         let are_results_safe = is_done && self.left_results.hand_over(ctx, cluster.peers_mut());
-        let is_ready = is_safe && self.submitted_jobs == 0 && are_results_safe;
+        let are_stops_safe = is_done && left_stops::hand_over(ctx, cluster.peers_mut());
+        let is_ready = is_safe && self.submitted_jobs == 0 && are_results_safe && are_stops_safe;
         if is_ready && draining.ready_since.is_none() {
             replicator.confirm_job_records(ctx);
         }
@@ -331,6 +333,7 @@ impl Drain {
             needed_workers: if is_stopped { executor.attached_worker_count() } else { executor.idle_worker_count() },
             undelivered_results: ctx.undelivered_results().count(),
             are_results_kept: peers.membership().own().has_left_results() && self.left_results.are_all_kept(ctx),
+            undelivered_stops: left_stops::undelivered_count(ctx),
             bytes_to_move: replicator.shortfall().to_move,
             last_copy_bytes: replicator.shortfall().last_copies,
             longest_copy: replicator.longest_promising_push(ctx.now()),

@@ -7,13 +7,14 @@ use super::Node;
 use super::borrow_barrier;
 use super::event::{Effect, Event, JobEvent, MemorySample};
 use super::invitations::Offer;
+use super::left_stops;
 use super::replicator::Replica;
 use super::router::Arrival;
 use super::store::{LivePieces, PartId, StripeId};
 use crate::protocol::frame::{Frame, Packet};
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
 use crate::protocol::message::{
-    FetchStatus, GossipUpdate, Message, NodeToNode, NodeToOwner, OwnerToNode, PushResult, RetirePolicy,
+    FetchStatus, GossipUpdate, LeftStop, Message, NodeToNode, NodeToOwner, OwnerToNode, PushResult, RetirePolicy, Stop,
 };
 use crate::protocol::timing::TICK;
 
@@ -97,7 +98,18 @@ impl Node {
 
     fn on_exited(&mut self, owner: OwnerId, reason: &str) {
         self.executor.on_worker_exited(&mut self.ctx, owner, reason);
+        self.kept_stops.take(owner).for_each(|left| self.on_stop_left(left));
         self.cluster.on_exited(&mut self.ctx, owner);
+    }
+
+    fn on_stop_left(&mut self, left: LeftStop) {
+        match left.stop {
+            _ if self.ctx.is_dead(left.job.driver) => {}
+            Stop::ToNode { node, attempt_id, force, children } if node == self.ctx.me() => {
+                self.executor.cancel(&mut self.ctx, attempt_id, force, children)
+            }
+            _ => left_stops::send_on(&mut self.ctx, left),
+        }
     }
 
     fn on_frame(&mut self, link: Endpoint, frame: Frame) {
@@ -279,6 +291,10 @@ impl Node {
                 let open = self.quarantine_gate.ask(ctx.now(), &wanted);
                 ctx.send_to_owner(owner, NodeToOwner::MayExpose(open))
             }
+            OwnerToNode::KeepStop(stop) => {
+                executor.job_of_worker(owner).into_iter().for_each(|job| self.kept_stops.keep(job, owner, *stop))
+            }
+            OwnerToNode::StopsHeard(receiver) => self.kept_stops.on_heard(owner, receiver),
             OwnerToNode::KeepsLineage => store.add_lineage_keeper(ctx, owner),
             OwnerToNode::MakeSpares { id, stripes, waits_for_room } => {
                 replicator.make_spares(ctx, cluster.peers_mut(), owner, id, stripes, waits_for_room)
@@ -427,6 +443,7 @@ impl Node {
             NodeToNode::KeepResult(left) => {
                 ctx.send_to_owner(left.report.attempt_id.record.owner, NodeToOwner::ResultLeft(left))
             }
+            NodeToNode::StopLeft(left) => self.on_stop_left(*left),
             NodeToNode::JobHistory(message) => ctx.emit(Effect::JobHistory { from: node, message }),
 
             NodeToNode::Fetch { id, pieces, options } => {

@@ -10,6 +10,7 @@
 //! - `router`: which link each frame leaves on and when, and how it gets round a partition.
 //! - `subscriptions`, `borrow_barrier` and `sharing`: three small services for owners.
 //! - `credit`: the bound on the memory that loading from disk may use.
+//! - `left_stops`: delivers the kills and cancellations of workers that have gone.
 //! - `store`: the replicas that this node holds, in memory and on disk.
 //! - `reader`: finds pieces for tasks, for `get` and for other nodes.
 //! - `replicator`: gives each stored result two replicas, and replaces replicas that are lost.
@@ -33,6 +34,7 @@ mod inbox;
 mod incident;
 mod invitations;
 mod left_results;
+mod left_stops;
 mod load_meter;
 mod memory_gauge;
 mod quarantine_gate;
@@ -60,6 +62,7 @@ pub use self::event::{
 use self::executor::Executor;
 pub use self::incident::Incident;
 use self::invitations::Invitations;
+use self::left_stops::KeptStops;
 use self::load_meter::LoadMeter;
 use self::quarantine_gate::QuarantineGate;
 use self::reader::Reader;
@@ -95,6 +98,7 @@ pub struct Node {
     executor: Executor,
     drain: Drain,
     load_meter: LoadMeter,
+    kept_stops: KeptStops,
     quarantine_gate: QuarantineGate,
 }
 
@@ -116,6 +120,7 @@ impl Node {
             executor: Executor::new(&member),
             drain: Drain::default(),
             load_meter: LoadMeter::default(),
+            kept_stops: KeptStops::default(),
             quarantine_gate: QuarantineGate::default(),
             ctx: Context::new(member, seed, now),
         }

@@ -14,7 +14,8 @@ use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::link_quality::DriverLinkSample;
 use crate::protocol::member::{Health, Member, MemberState, MemberStatus};
 use crate::protocol::message::{
-    AttemptReport, AttemptResult, Message, NodeToOwner, OutputBody, OwnerToNode, OwnerToOwner, StreamId, TaskOutput,
+    AttemptReport, AttemptResult, Message, NodeToOwner, OutputBody, OwnerToNode, OwnerToOwner, Stop, StreamId,
+    TaskOutput,
 };
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
@@ -147,6 +148,11 @@ impl Owner {
         match message {
             AttemptEnded(report) => self.on_attempt_ended(node, report),
             ResultLeft(result) => self.on_left_result(*result),
+            StopLeft(left) => {
+                if let Stop::ToOwner(_, stop) = left.stop {
+                    self.on_owner_message(left.worker, stop.into());
+                }
+            }
             Warning(warning) => self.printing.print_warning(ctx, warning),
             TaskBlocked(attempt_id) => tasks.on_slot_released(ctx, placement, attempt_id),
             WorkerFrozen { attempt_id, is_given_up } => {
@@ -377,12 +383,6 @@ impl Owner {
                     ));
                 }
             }
-            PassOnCancel { record, force, children } => {
-                ctx.send_to_owner(record.owner, Cancel { record, force, children })
-            }
-            PassOnKill { actor, restart } => {
-                ctx.send_to_owner(actor.owner, KillActorFor { actor, killer: from, restart })
-            }
             RunsOn(task) => tasks.on_running_on(task),
             SubmittedNothing => tasks.on_submitted_nothing(from),
             TakeTasks(transferred) => self.take_tasks(from, transferred),
@@ -408,11 +408,6 @@ impl Owner {
                     actors.on_kill(ctx, objects, placement, tasks, actor, restart.is_some());
                 }
                 restart.into_iter().for_each(|request| ctx.send_to_owner(from, KillHeard { actor, request }));
-            }
-            KillActorFor { actor, killer, restart } => {
-                if actors.is_new_kill(actor, killer, restart) {
-                    actors.on_kill(ctx, objects, placement, tasks, actor, restart.is_some());
-                }
             }
             KillHeard { actor, request } => tasks.on_kill_heard(actor, request),
             ResolveActorName { operation, name, claim } => {

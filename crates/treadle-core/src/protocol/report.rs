@@ -139,6 +139,8 @@ pub struct DrainReport {
     pub undelivered_results: usize,
     /// The node has left all of those with another node.
     pub are_results_kept: bool,
+    /// The kills and cancellations of this node's workers that neither their receivers nor another node have.
+    pub undelivered_stops: usize,
     /// The bytes of replicas that must still be copied to other nodes.
     pub bytes_to_move: u64,
     /// The part of `bytes_to_move` of which no healthy node that is staying has any replica.

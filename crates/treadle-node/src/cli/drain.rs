@@ -7,7 +7,9 @@ use bytesize::ByteSize;
 use treadle_core::protocol::member::MemberState;
 use treadle_core::protocol::report::DrainReport;
 use treadle_core::protocol::timing::{DEFAULT_DRAIN_TIMEOUT, PROMISED_LIMIT};
-use treadle_node::drain_summary::{list, lost, needed_workers, undelivered_results, unmoved_copies, work};
+use treadle_node::drain_summary::{
+    list, lost, needed_workers, undelivered_results, undelivered_stops, unmoved_copies, work,
+};
 
 use super::cluster::{Admin, ClusterOptions, Directory, TIMEOUT};
 use super::{Error, say, say_meanwhile};
@@ -156,8 +158,8 @@ fn say_what_is_awaited(prefix: &str, report: &DrainReport) {
     if report.is_moving_job_records {
         say_waiting("for the job history to move to other nodes".to_owned());
     }
-    if let Some(workers) = needed_workers(report) {
-        say_waiting(format!("for {workers}"));
+    if let Some(awaited) = list(needed_workers(report).into_iter().chain(undelivered_stops(report))) {
+        say_waiting(format!("for {awaited}"));
     }
     if let Some(work) = list(work(report).chain(undelivered_results(report))).filter(|_| !report.time_left.is_zero()) {
         say_waiting(format!("up to {} s more for {work}", report.time_left.as_secs()));

@@ -14,6 +14,7 @@ mod hours_of_silence;
 mod idle_reads;
 mod known_issues;
 mod late_answers;
+mod left_stops;
 mod lineage_cuts;
 mod lossy_driver_links;
 mod moving_drivers;

@@ -421,6 +421,10 @@ impl Executor {
         self.workers.iter().filter(is_idle).count()
     }
 
+    pub fn job_of_worker(&self, id: OwnerId) -> Option<JobId> {
+        self.workers.get(id).map(|worker| worker.job)
+    }
+
     /// The number of workers that have attached, and so may own something.
     pub fn attached_worker_count(&self) -> usize {
         self.workers.iter().filter(|(_, worker)| worker.is_attached()).count()

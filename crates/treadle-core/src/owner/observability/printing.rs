@@ -91,7 +91,9 @@ impl Printing {
         let mut lines = Vec::new();
         for error in errors.iter().take(MOST_ERRORS_AT_ONCE) {
             let text = match &**error {
-                Failure::OutOfMemory { reason } | Failure::TooManyObjects { reason } => format!("memory ran out: {reason}").into(),
+                Failure::OutOfMemory { reason } | Failure::TooManyObjects { reason } => {
+                    format!("memory ran out: {reason}").into()
+                }
                 Failure::WorkerCrashed { reason } => format!("a task's worker died: {reason}").into(),
                 error => error.describe(),
             };

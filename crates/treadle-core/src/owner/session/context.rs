@@ -270,20 +270,6 @@ impl Context {
         transport.undelivered().filter(must_hear).collect()
     }
 
-    /// Has the driver send the kills and the cancellations that this peer has not acknowledged.
-    pub fn leave_stops_to_driver(&mut self, peer: Endpoint) {
-        use OwnerToOwner::{Cancel, KillActor, PassOnCancel, PassOnKill};
-        let stops = self.outbox.transport().undelivered_to(peer).filter_map(|message| match *message {
-            Message::OwnerToOwner(Cancel { record, force, children }) => Some(PassOnCancel { record, force, children }),
-            Message::OwnerToOwner(KillActor { actor, restart }) => Some(PassOnKill { actor, restart }),
-            _ => None,
-        });
-        for stop in Vec::from_iter(stops) {
-            self.send_to_owner(self.driver_id(), stop);
-            _ = self.request_receipt(Endpoint::Owner(self.driver_id()));
-        }
-    }
-
     /// The attempts that were sent to this node, and that the node has not acknowledged.
     pub fn unacknowledged_attempts(&mut self, node: NodeId) -> Vec<AttemptId> {
         self.outbox.unacknowledged_attempts(node)

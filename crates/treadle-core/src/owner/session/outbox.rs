@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use crate::owner::types::Effect;
 use crate::protocol::frame::Frame;
-use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId};
-use crate::protocol::message::{ActorCall, Batch, LostStripes, Message, OwnerToNode, OwnerToOwner, TaskSpec};
+use crate::protocol::ids::{AttemptId, Endpoint, NodeId, OwnerId, RecordId};
+use crate::protocol::message::{ActorCall, Batch, LostStripes, Message, OwnerToNode, OwnerToOwner, Stop, TaskSpec};
 use crate::protocol::task::Template;
 use crate::protocol::time::Time;
-use crate::transport::Transport;
+use crate::transport::{Receipt, Transport};
 use crate::{Map, Set};
 
 const MOST_TASKS_PER_BATCH: usize = 512;
@@ -55,6 +55,8 @@ pub(super) struct Outbox {
     /// The nodes whose unsent batches include a retry. Each is asked to acknowledge at once, because a retry that is never
     /// acknowledged costs the task nothing, and a task that kills its node must not go on to kill every other node.
     nodes_with_retries: Set<NodeId>,
+    /// A receipt for the latest stop to each receiver, while the node keeps any for it.
+    unheard_stops: Map<Endpoint, Receipt>,
 }
 
 /// Whether a message defines something that later tasks refer to. Such a message is harmless ahead of earlier tasks.
@@ -71,8 +73,9 @@ fn may_overtake_tasks(message: &OwnerToNode) -> bool {
 
 impl Outbox {
     pub fn new(me: OwnerId) -> Self {
-        let (effects, to_self, unsent_batches, nodes_with_retries) = Default::default();
-        Self { me, transport: Transport::new(me.into()), effects, to_self, unsent_batches, nodes_with_retries }
+        let (effects, to_self, unsent_batches, nodes_with_retries, unheard_stops) = Default::default();
+        let transport = Transport::new(me.into());
+        Self { me, transport, effects, to_self, unsent_batches, nodes_with_retries, unheard_stops }
     }
 
     pub fn transport(&self) -> &Transport {
@@ -91,14 +94,30 @@ impl Outbox {
         if !may_overtake_tasks(&message) {
             self.flush_tasks();
         }
-        self.transport.send(node.into(), Message::OwnerToNode(message));
+        self.send(node.into(), Stop::to_node(node, &message), Message::OwnerToNode(message));
     }
 
     pub fn send_to_owner(&mut self, owner: OwnerId, message: OwnerToOwner) {
         if owner == self.me {
             self.to_self.push_back(message);
         } else {
-            self.transport.send(owner.into(), Message::OwnerToOwner(message));
+            self.send(owner.into(), Stop::to_owner(owner, &message), Message::OwnerToOwner(message));
+        }
+    }
+
+    /// A worker can be killed at any moment, so its node has a copy of each stop until the receiver has acknowledged it.
+    #[inline]
+    fn send(&mut self, to: Endpoint, stop: Option<Stop>, message: Message) {
+        let Some(stop) = stop.filter(|_| !self.me.is_driver()) else { return self.transport.send(to, message) };
+        self.transport.send(self.me.home.into(), Message::OwnerToNode(OwnerToNode::KeepStop(stop.into())));
+        self.transport.send(to, message);
+        self.unheard_stops.insert(to, self.transport.request_receipt(to));
+    }
+
+    fn report_heard_stops(&mut self) {
+        let heard = self.unheard_stops.extract_if(|_, receipt| self.transport.is_delivered(*receipt));
+        for (receiver, _) in Vec::from_iter(heard) {
+            self.transport.send(self.me.home.into(), Message::OwnerToNode(OwnerToNode::StopsHeard(receiver)));
         }
     }
 
@@ -150,6 +169,9 @@ impl Outbox {
 
     pub fn flush(&mut self, now: Time, effects: &mut Vec<Effect>) {
         self.flush_tasks();
+        if !self.unheard_stops.is_empty() {
+            self.report_heard_stops();
+        }
         effects.append(&mut self.effects);
         effects.extend(self.transport.flush(now).into_iter().map(|packet| Effect::Send(Frame::Packet(packet))));
     }

@@ -3,7 +3,7 @@
 //! **Guarantees.** The tasks of one concurrency group start in the order in which they arrived.
 //! An actor's call starts only while the actor's lease
 //! lasts. A result is reported only after the refs inside it are pinned. A worker exits only when the values that other
-//! processes need no longer depend on it, and every kill, cancellation and end of an actor that it has sent has been acknowledged.
+//! processes need no longer depend on it, every end of an actor that it has sent has been acknowledged, and its node has its kills and cancellations.
 //!
 //! **Left to others.** The node decides which worker runs what, and stores the results. The extension decodes the
 //! arguments and calls the function. The tasks that a running task submits belong to `tasks`, like any others.
@@ -40,7 +40,7 @@ use super::session::Context;
 use super::types::{Assignment, Backpressure, Effect, Ending, Output, UnreadLimits};
 use crate::protocol::failure::Failure;
 use crate::protocol::frame::Frame;
-use crate::protocol::ids::{Attempt, AttemptId, Endpoint, NodeId, ObjectId, OwnerId, RecordId, Span};
+use crate::protocol::ids::{Attempt, AttemptId, NodeId, ObjectId, OwnerId, RecordId, Span};
 use crate::protocol::member::Health;
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Batch, Caveats, ChildPolicy, Debts, ErrorItem, Execution, NestedRefs, OutputBody,
@@ -102,8 +102,6 @@ pub struct Worker {
     debtor: Debtor,
     /// Only unacknowledged messages have kept this worker from exiting.
     awaits_acknowledgements: bool,
-    /// The peers to which the driver has been asked to pass on this worker's kills and cancellations.
-    left_to_driver: Set<Endpoint>,
     /// Other work needs the GPU memory that only this worker's exit frees.
     is_gpu_given_out: bool,
     unread_items: UnreadItems,
@@ -1054,12 +1052,6 @@ impl Worker {
         }
         // This comes before the handover, since a worker that has begun that confirms no more borrows.
         let must_leave = is_in_a_hurry || self.is_gpu_given_out;
-        for peer in must_leave.then(|| ctx.peers_that_must_hear()).into_iter().flatten() {
-            let is_too_late = policy == RetirePolicy::BeforeItIsKilled || ctx.health(peer) >= Health::GivenUp;
-            if is_too_late && self.left_to_driver.insert(peer) {
-                ctx.leave_stops_to_driver(peer);
-            }
-        }
         let mut unaware = ctx.peers_that_must_hear();
         unaware.retain(|&peer| !must_leave || ctx.health(peer) < Health::GivenUp);
         if !std::mem::replace(&mut self.awaits_acknowledgements, !unaware.is_empty()) {

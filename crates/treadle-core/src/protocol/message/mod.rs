@@ -14,6 +14,7 @@ mod requests;
 mod runs;
 mod sharing;
 mod sources;
+mod stops;
 mod work;
 
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,7 @@ pub use self::requests::OwnerToNode;
 pub use self::runs::IdRuns;
 pub use self::sharing::{DataDemand, Demand, NodeSet};
 pub use self::sources::{InputIndices, Sources};
+pub use self::stops::{LeftStop, OwnersStop, Stop};
 pub use self::work::{
     ActorCall, ActorState, AttemptReport, AttemptResult, Batch, Caveats, ChildPolicy, ErrorItem, Execution,
     LostStripes, NestedRefs, OutputBody, ReadMiss, RefsByPiece, TaskOutput, TaskSpec,
@@ -133,23 +135,20 @@ impl Message {
     /// Whether a process must not exit until this message has been acknowledged. Only its sender would send it again, and the
     /// news of the sender's death does not take its place, as it does for a release, a question or a task.
     pub(crate) fn must_outlive_its_sender(&self) -> bool {
-        use OwnerToOwner::{Cancel, CancelChildrenOf, CancelLeftovers, Ending, KillActor, PassOnCancel, PassOnKill};
+        use OwnerToNode::{CrashActor, KeepStop, StopActor};
+        matches!(
+            self,
+            Self::OwnerToOwner(OwnerToOwner::Ending(_))
+                | Self::OwnerToNode(StopActor { .. } | CrashActor { .. } | KeepStop(_))
+        )
+    }
+
+    pub(crate) fn left_stop(&self) -> Option<LeftStop> {
         match self {
-            Self::OwnerToOwner(message) => matches!(
-                message,
-                KillActor { .. }
-                    | Cancel { .. }
-                    | CancelChildrenOf { .. }
-                    | CancelLeftovers(_)
-                    | Ending(_)
-                    | PassOnCancel { .. }
-                    | PassOnKill { .. }
-            ),
-            Self::OwnerToNode(OwnerToNode::StopActor { .. } | OwnerToNode::CrashActor { .. }) => true,
-            Self::OwnerToNode(OwnerToNode::Cancel { children, .. }) => {
-                matches!(children, ChildPolicy::Cancelled | ChildPolicy::Spared)
+            Self::NodeToNode(NodeToNode::StopLeft(left)) | Self::NodeToOwner(NodeToOwner::StopLeft(left)) => {
+                Some(**left)
             }
-            _ => false,
+            _ => None,
         }
     }
 

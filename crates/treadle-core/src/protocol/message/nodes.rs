@@ -122,6 +122,8 @@ pub enum NodeToNode {
     LeavingNoted(MemberState),
     /// From a draining node to one that stays, which sends it on as `ResultLeft`.
     KeepResult(Box<super::LeftResult>),
+    /// To the stop's receiver, or from a draining node to one that stays, which sends it on.
+    StopLeft(Box<super::LeftStop>),
     /// A request or a reply about job records, between two shells that cannot dial each other. The core never opens it.
     JobHistory(Blob),
     /// From a node that needs these pieces, each given by its attempt and index, to a holder. Answered by `Fetched` or

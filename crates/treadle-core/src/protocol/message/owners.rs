@@ -108,23 +108,6 @@ pub enum OwnerToOwner {
         force: bool,
         children: ChildPolicy,
     },
-    /// From a worker that must exit to the job's driver: has it send the `Cancel` that a silent owner has not acknowledged.
-    PassOnCancel {
-        record: RecordId,
-        force: bool,
-        children: ChildPolicy,
-    },
-    /// As `PassOnCancel`, for a `KillActor`.
-    PassOnKill {
-        actor: RecordId,
-        restart: Option<RequestId>,
-    },
-    /// From the driver to an actor's owner: repeats the `KillActor` of a worker, which may have arrived after all.
-    KillActorFor {
-        actor: RecordId,
-        killer: OwnerId,
-        restart: Option<RequestId>,
-    },
     /// From a worker to a task's owner: the task was cancelled `UnlessStarted`, and had started.
     RunsOn(RecordId),
     /// From a task's owner to a worker in which an attempt has ended: cancels the children that the attempt has left.

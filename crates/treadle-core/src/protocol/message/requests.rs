@@ -12,7 +12,7 @@ use crate::protocol::backlog::Waiting;
 use crate::protocol::failure::Failure;
 use crate::protocol::groups::GroupRequest;
 use crate::protocol::ids::{
-    Attempt, AttemptId, FunctionId, InputListId, JobId, NodeId, ObjectId, OperationId, OwnerId, RecordId,
+    Attempt, AttemptId, Endpoint, FunctionId, InputListId, JobId, NodeId, ObjectId, OperationId, OwnerId, RecordId,
 };
 use crate::protocol::job::DriverReport;
 use crate::protocol::member::Member;
@@ -98,6 +98,10 @@ pub enum OwnerToNode {
     /// From a process to a holder: says that the process keeps objects only for reruns, and can free those if the
     /// holder's disk fills up. Answered by `DiskFull`, whenever that happens.
     KeepsLineage,
+    /// From a worker to its node, just before it sends a stop: has the node deliver that if the worker goes first.
+    KeepStop(Box<super::Stop>),
+    /// From a worker to its node: this receiver has acknowledged every stop that the node keeps for it.
+    StopsHeard(Endpoint),
     /// From an owner, to the smallest usable node: asks which nodes may now be given the work of a lost node, and
     /// proposes these. Answered by `MayExpose`.
     AskToExpose(Vec<NodeId>),
