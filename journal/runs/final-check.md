@@ -73,7 +73,7 @@ The aim was 5,000 fresh seeds of each kind, and **it was missed.** A kind is nam
 | 7061001048 | **A final `OwnerDied` before any fault** | A worker returned a ref to its pending task, said that it had dependents, and ended 3 ms later. The driver had borrowed the ref. Why the worker ended was not found, so it may be the product or the model. It is now a known issue. |
 | 205061001214 | **The registry did not come back.** | Three kills and the leader's drain came within 0.4 s. It refused every call 77 s later, although two of its three listed voters lived. That fits a change of voters whose incoming majority died, which is not proved. It is now a known issue. |
 | 212062000881 | **The same, after only one notice** | Found on 8d23cb92, too late to trace. It is now a known issue. |
-| 205062000420, 209562000453 | A task ran again before it was given up on. | Found on 8d23cb92, too late to trace. It is now a known issue. |
+| 205062000420, 209562000453 | A task ran again before it was given up on. | [Traced later.](../bugs/simulated-tasks-ran-again-too-early.md) |
 | 9562000028, 9562000194, 9562000380 | `NodeDied` with no allowed cause, after a wave or the loss of a zone | The same. The first pass had none, and the oracle's rule for queued attempts was tightened in between. |
 | 112061001211 | A driver kept nine records. | Two tasks' arguments stayed pinned for nodes that had been powered off and were to be forgotten. Not traced further. It is now a known issue. |
 | 20062000087 | A patient job had an error that was not final, under packet loss. | Not traced. It is now a known issue. |

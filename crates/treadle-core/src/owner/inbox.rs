@@ -523,7 +523,7 @@ impl Owner {
         }
         let Self { ctx, session, objects, tasks, worker, recovery, actors, .. } = self;
         if let Endpoint::Node(node) = endpoint {
-            tasks.mark_unacknowledged_attempts(ctx, node);
+            tasks.mark_unacknowledged_attempts(ctx, node, true);
         }
         if session.mark_dead(ctx, endpoint) {
             actors.remove_names_of_dead_owners(ctx);

@@ -693,7 +693,7 @@ impl Owner {
         )));
         watching.extend(objects.owners_of_borrowed_records().chain(worker.stream_readers()).map(Endpoint::Owner));
         watching.extend(inheritance.watched_processes(ctx, objects).map(Endpoint::Owner));
-        watching.extend(self.groups.watched_nodes().map(Endpoint::Node));
+        watching.extend(self.groups.watched_nodes().chain(self.recovery.watched_nodes()).map(Endpoint::Node));
         watching.extend(placement.groups().creators().filter(|&it| it != ctx.id()).map(Endpoint::Owner));
         watching.extend(actors.awaits_driver().then(|| Endpoint::Owner(ctx.driver_id())));
         watching.extend(worker.has_program_stopped().then(|| ctx.peers_that_must_hear()).into_iter().flatten());

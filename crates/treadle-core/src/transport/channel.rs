@@ -141,6 +141,11 @@ impl Channel {
         }
     }
 
+    /// The messages that have never been in a packet. One that is shortened keeps its weight.
+    pub fn unsent_messages_mut(&mut self) -> impl Iterator<Item = &mut Message> {
+        self.waiting.iter_mut().filter_map(|(message, _)| message.as_mut())
+    }
+
     pub fn could_carry_reply(&self) -> bool {
         self.bytes_to_acknowledge > 0 && self.are_all_replies(self.undelivered_messages())
     }

@@ -217,6 +217,11 @@ impl Transport {
         self.channels.get(&(peer, Lane::Main)).into_iter().flat_map(Channel::undelivered_messages)
     }
 
+    /// Returns the messages on the main lane that this peer cannot have received.
+    pub fn unsent_to_mut(&mut self, peer: Endpoint) -> impl Iterator<Item = &mut Message> {
+        self.channels.get_mut(&(peer, Lane::Main)).into_iter().flat_map(Channel::unsent_messages_mut)
+    }
+
     /// Returns the peers that have not acknowledged everything. A peer may be listed more than once.
     pub fn undelivered(&self) -> impl Iterator<Item = Endpoint> {
         let waiting = |key: &&(Endpoint, Lane)| self.channels.get(key).is_some_and(|channel| !channel.is_delivered());

@@ -49,15 +49,15 @@ impl Oracle {
         let items = task.yielded.iter().map(|&(item, _)| RecordId { item, ..id }.object(0));
         let keepers = || [id.owner].into_iter().chain(self.driver_of(id.owner));
         let is_lost = |object: ObjectId| {
+            // A replica that its owner has not heard of matters only once it has outlived all the others.
             let is_out_of_reach = |replicas: &[Replica], time| {
+                let counts = |it: &&Replica| it.listed || !replicas.iter().any(|other| other.listed);
                 keepers().filter(|&it| self.was_alive(it.into(), time)).any(|keeper| {
-                    replicas.iter().filter(|it| it.listed).all(|it| self.is_out_of_reach(keeper.into(), it, time))
+                    replicas.iter().filter(counts).all(|it| self.is_out_of_reach(keeper.into(), it, time))
                 })
             };
             // A node or a disk is given up on with all that it has, including what was stored there since it failed.
-            let is_given_up_on = |all: &[Replica]| {
-                all.iter().any(|it| it.listed) && self.was_long(period, |time| is_out_of_reach(all, time))
-            };
+            let is_given_up_on = |all: &[Replica]| self.was_long(period, |time| is_out_of_reach(all, time));
             // A value that has no replicas is in its owner's memory, and lasts as long as that process.
             let holders_at = |time| match self.replicas(object, time) {
                 None if !self.was_alive(id.owner.into(), time) => Some(&[][..]),

@@ -1,9 +1,11 @@
 //! A task is started again only when it has to be, and the attempt that it replaces is stopped.
 
-use treadle_core::owner::Ending;
+use treadle_core::owner::{Ending, Submission, Target};
 use treadle_core::protocol::failure::Failure;
+use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{Endpoint, OwnerId, RecordId};
-use treadle_core::protocol::task::{Returns, Template};
+use treadle_core::protocol::resources::Resources;
+use treadle_core::protocol::task::{Function, Returns, Template};
 use treadle_core::protocol::timing::{GIVE_UP_AFTER, HARMLESS_PAUSE, LOSS_DEADLINE, TICK};
 
 use crate::cluster::{Cluster, Get, LARGE, SMALL, output, seconds};
@@ -139,4 +141,72 @@ fn a_generator_whose_retry_differs_fails_once_it_is_proved_dead() {
     let last = it.cluster.start_attempt(it.task);
     it.yield_items(last, &[1, 2], SMALL + 1);
     assert_eq!(it.cluster.get(it.cluster.driver, it.task.object(0)), Err(Failure::StreamDiverged.into()));
+}
+
+/// The second holder has made a third copy, and has died, before the owner has heard of that copy.
+#[test]
+fn a_result_is_not_computed_again_while_a_copy_that_its_owner_has_not_heard_of_is_only_paused() {
+    let mut cluster = Cluster::start(7);
+    let driver = cluster.driver;
+    let holders =
+        |cluster: &Cluster, task: RecordId| Vec::from_iter(cluster.replicas(task.object(0)).iter().map(|it| it.0));
+    let destroy = |cluster: &mut Cluster, machine| {
+        cluster.kill_node(cluster.node_id(machine));
+        cluster.prove_dead(cluster.node_id(machine));
+    };
+    let results = [(); 8].map(|()| {
+        let (task, worker) = cluster.start_task(driver, 1);
+        cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+        cluster.run_for(seconds(1));
+        (task, holders(&cluster, task).into_iter().find(|&it| it != 1).expect("the result has two copies"))
+    });
+    let (home, owner) = (Endpoint::from(driver.home), Endpoint::from(driver));
+    cluster.loses =
+        Box::new(move |_, _, frame| matches!(frame, Frame::Packet(it) if it.to == owner && it.from != home));
+    destroy(&mut cluster, 1);
+    cluster.run_for(seconds(1));
+    let (task, second) =
+        results.into_iter().find(|it| !holders(&cluster, it.0).contains(&0)).expect("one avoids the driver");
+    let third = holders(&cluster, task).into_iter().find(|&it| it != second).expect("the result has been repaired");
+    results.iter().filter(|it| it.0 != task).for_each(|it| cluster.owner(driver).release(it.0.object(0).span()));
+    cluster.paused.insert(cluster.node_id(third).into());
+    cluster.run_for(TICK);
+    cluster.loses = Box::new(|_, _, _| false);
+    destroy(&mut cluster, second);
+    cluster.run_for(HARMLESS_PAUSE);
+    assert!(cluster.try_to_start_an_attempt().is_none());
+    end_silence(&mut cluster);
+    assert_eq!(cluster.get(driver, task.object(0)), Ok(()));
+    assert!(cluster.try_to_start_an_attempt().is_none());
+}
+
+#[test]
+fn a_task_with_no_retries_that_has_never_left_its_owner_outlives_the_node_that_it_was_meant_for() {
+    for is_proved_dead in [false, true] {
+        let mut cluster = Cluster::start(3);
+        let (driver, node, template) = (cluster.driver, cluster.node_id(1), cluster.template(1, Returns::Fixed(1)));
+        cluster.start_actor(1);
+        cluster.paused.insert(node.into());
+        // These arguments fill the channel's window, so that nothing after them is put in a packet.
+        let target = Target::Function(Function { id: template.function, code: Default::default() }.into());
+        let (resources, arguments) = (Resources::default(), vec![0; 17 << 20].into());
+        let (inputs, nested) = Default::default();
+        let filler = Template { retries: 0, resources, ..template.clone() }.into();
+        let filler =
+            Submission { template: filler, target, arguments, inputs, put_bytes: 0, nested, parent: None, call: None };
+        let filler = cluster.submit_as_is(driver, filler);
+        cluster.run_for(TICK);
+        let task = cluster.submit(driver, Template { retries: 0, ..template });
+        cluster.run_for(TICK);
+        if is_proved_dead {
+            cluster.kill_node(node);
+            cluster.prove_dead(node);
+        }
+        let worker = cluster.start_attempt(task);
+        assert_eq!(cluster.get(driver, filler.object(0)), Err(Failure::NodeDied(node).into()));
+        end_silence(&mut cluster);
+        assert!(cluster.try_to_start_an_attempt().is_none_or(|(_, it)| it.task != task));
+        cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[])));
+        assert_eq!(cluster.get(driver, task.object(0)), Ok(()));
+    }
 }

@@ -303,6 +303,10 @@ impl Recovery {
         }
     }
 
+    pub fn watched_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.search.possible_holders()
+    }
+
     /// The number of times that a task has been run again because its result was out of reach.
     pub fn reruns(&self) -> u64 {
         self.reruns
@@ -379,7 +383,12 @@ impl Recovery {
         if health == Health::Dead && search.is_some() && objects.restore_value(ctx, id) {
             return;
         }
-        if may_rerun && search.is_some() && tasks.take_turn_to_rerun(ctx, objects, id) {
+        let is_held = may_rerun
+            && search == Some(SearchResult::Incomplete)
+            && !objects.unavailable().is_overdue(now, id)
+            && !tasks.allows_early_rerun(objects, id)
+            && self.search.holds_rerun(ctx, id, objects.unavailable().last_good(id).unwrap_or(last_good));
+        if may_rerun && search.is_some() && !is_held && tasks.take_turn_to_rerun(ctx, objects, id) {
             self.reruns += 1;
             let attempt_id = objects[id].locations().map(|locations| locations.attempt_id(id));
             tasks.rerun(ctx, objects, placement, id);

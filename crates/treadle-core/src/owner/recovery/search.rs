@@ -6,7 +6,7 @@
 //! push that was abandoned for a faster one may have arrived after all.
 //!
 //! A node that does not answer may have a replica too. The search is then incomplete, and is repeated when that node can
-//! answer or is known to be gone.
+//! answer or is known to be gone. A rerun that repeats effects waits for that, or until the node has been given up on.
 
 use std::mem;
 
@@ -17,7 +17,7 @@ use crate::protocol::ids::{AttemptId, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberState};
 use crate::protocol::message::{LIST_LIMIT, OwnerToNode, RequestId};
 use crate::protocol::time::Time;
-use crate::protocol::timing::FLUSH_REPORTS_WITHIN;
+use crate::protocol::timing::{FLUSH_REPORTS_WITHIN, SUSPECT_AFTER};
 
 #[derive(Debug, Default)]
 pub(super) struct ReplicaSearch {
@@ -29,6 +29,9 @@ pub(super) struct ReplicaSearch {
     unanswered: Set<NodeId>,
     /// Those records that a drain may have moved to one of those nodes, while that is only suspect.
     put_off: Set<RecordId>,
+    /// The records whose reruns wait for the `possible_holders`, which have neither answered nor been given up on.
+    held_reruns: Set<RecordId>,
+    possible_holders: Set<NodeId>,
 }
 
 /// One round trip to every node.
@@ -70,11 +73,29 @@ impl ReplicaSearch {
         result
     }
 
+    /// Whether a record's rerun must wait for a node that did not answer its search, and that may have an unreported replica.
+    /// A node that fell silent well after the record's `last_good` time has had the chance to report.
+    pub fn holds_rerun(&mut self, ctx: &Context, id: RecordId, last_good: Time) -> bool {
+        // Nothing watches an idle node until it is asked, so its silence may count only from then.
+        let was_silent = |node| ctx.last_known_good(node) <= last_good + SUSPECT_AFTER + FLUSH_REPORTS_WITHIN;
+        let may_hold = |&node: &NodeId| ctx.may_be_alive(node) && !ctx.is_given_up(node) && was_silent(node);
+        for node in self.unanswered.iter().copied().filter(may_hold) {
+            self.possible_holders.insert(node);
+            self.held_reruns.insert(id);
+        }
+        self.held_reruns.contains(&id)
+    }
+
+    pub fn possible_holders(&self) -> impl Iterator<Item = NodeId> {
+        self.possible_holders.iter().copied()
+    }
+
     fn awaits_a_suspect(&self, ctx: &Context) -> bool {
         self.unanswered.iter().any(|&node| ctx.health(node) == Health::Suspect)
     }
 
     pub fn on_answer(&mut self, node: NodeId, id: RequestId) {
+        self.possible_holders.remove(&node);
         if let Some(round) = self.round.as_mut().filter(|round| round.id == id) {
             round.answered.insert(node);
         }
@@ -86,11 +107,12 @@ impl ReplicaSearch {
         let is_incomplete =
             |id: &RecordId| objects.get(*id).and_then(Record::search_result) == Some(SearchResult::Incomplete);
         self.incomplete.retain(is_incomplete);
-        if !self.put_off.is_empty() && !self.awaits_a_suspect(ctx) {
-            for id in mem::take(&mut self.put_off).into_iter().filter(|&id| objects.contains(id)).collect::<Vec<_>>() {
-                objects.set_search_result(id, None);
-                self.request(id);
-            }
+        self.possible_holders.retain(|&node| ctx.may_be_alive(node) && !ctx.is_given_up(node));
+        let put_off = (!self.put_off.is_empty() && !self.awaits_a_suspect(ctx)).then(|| mem::take(&mut self.put_off));
+        let held = self.possible_holders.is_empty().then(|| mem::take(&mut self.held_reruns));
+        for id in Vec::from_iter(put_off.into_iter().chain(held).flatten().filter(|&id| objects.contains(id))) {
+            objects.set_search_result(id, None);
+            self.request(id);
         }
         if self.round.is_none() && self.unanswered.iter().any(|&node| ctx.may_answer(node) || !ctx.may_be_alive(node)) {
             self.requested.extend(self.incomplete.drain());

@@ -270,6 +270,11 @@ impl Context {
         transport.undelivered().filter(must_hear).collect()
     }
 
+    /// Offers `take` each attempt for this node that has yet to leave this process. One that it takes never does.
+    pub fn take_back_unsent(&mut self, node: NodeId, take: impl FnMut(AttemptId) -> bool) {
+        self.outbox.take_back_unsent(node, take);
+    }
+
     /// The attempts that were sent to this node, and that the node has not acknowledged.
     pub fn unacknowledged_attempts(&mut self, node: NodeId) -> Vec<AttemptId> {
         self.outbox.unacknowledged_attempts(node)

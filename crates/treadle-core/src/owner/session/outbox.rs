@@ -157,6 +157,16 @@ impl Outbox {
         }
     }
 
+    pub fn take_back_unsent(&mut self, node: NodeId, mut take: impl FnMut(AttemptId) -> bool) {
+        self.flush_tasks();
+        let record = |serial| RecordId { owner: self.me, serial, item: 0 };
+        for message in self.transport.unsent_to_mut(node.into()) {
+            if let Message::OwnerToNode(OwnerToNode::RunTasks { specs, .. }) = message {
+                specs.retain(|spec| !take(AttemptId { record: record(spec.serial), attempt: spec.attempt }));
+            }
+        }
+    }
+
     pub fn unacknowledged_attempts(&mut self, node: NodeId) -> Vec<AttemptId> {
         self.flush_tasks();
         let specs = self.transport.undelivered_to(node.into()).flat_map(|message| match message {

@@ -17,7 +17,7 @@ use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
 use crate::protocol::member::{Health, MemberState, MemberStatus};
-use crate::protocol::message::{AttemptResult, OutputBody, OwnerToNode, TaskOutput};
+use crate::protocol::message::{AttemptReport, AttemptResult, OutputBody, OwnerToNode, TaskOutput};
 use crate::protocol::progress::Repeat;
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::task::Kind;
@@ -46,7 +46,7 @@ impl Tasks {
             return;
         }
         for node in self.in_flight.nodes().filter(|&node| ctx.is_given_up(node)).collect::<Vec<_>>() {
-            self.mark_unacknowledged_attempts(ctx, node);
+            self.mark_unacknowledged_attempts(ctx, node, false);
         }
         let mut affected: Vec<_> =
             self.in_flight.iter().filter(|(_, attempt)| is_unreliable(ctx, attempt.node)).collect();
@@ -69,6 +69,10 @@ impl Tasks {
         attempt: AttemptInFlight,
     ) {
         let (attempt_id, node) = (attempt.attempt_id(id), attempt.node);
+        if attempt.is_unsent {
+            let report = AttemptReport::new(attempt_id, AttemptResult::NotStarted);
+            return self.on_attempt_ended(ctx, objects, placement, node, report);
+        }
         if ctx.health(node) == Health::GivenUp
             && ctx.may_be_alive(node)
             && self.keep_if_source(ctx, objects, placement, attempt_id, Silence::Node)
@@ -151,7 +155,11 @@ impl Tasks {
     }
 
     /// For a node that has died, call this before the channel to it is dropped.
-    pub fn mark_unacknowledged_attempts(&mut self, ctx: &mut Context, node: NodeId) {
+    pub fn mark_unacknowledged_attempts(&mut self, ctx: &mut Context, node: NodeId, is_dead: bool) {
+        // Only an attempt that is about to be replaced is taken. `actors` decides what becomes of a constructor.
+        let is_lost = ctx.health(node) >= Health::GivenUp || is_dead;
+        let is_function = |id| self.table.get(id).is_some_and(|task| task.template.kind == Kind::Function);
+        ctx.take_back_unsent(node, |it| is_lost && is_function(it.record) && self.in_flight.mark_unsent(it));
         ctx.unacknowledged_attempts(node).into_iter().for_each(|it| self.in_flight.mark_unacknowledged(it));
     }
 

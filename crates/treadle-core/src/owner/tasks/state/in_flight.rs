@@ -28,6 +28,8 @@ pub struct AttemptInFlight {
     pub bytes: u32,
     /// Whether the node had not acknowledged the attempt when the node died or was given up on. It is false until then.
     pub is_unacknowledged: bool,
+    /// Whether it had not even left this process by then, and now never will.
+    pub is_unsent: bool,
     /// Whether the attempt has fallen silent, so that a speculative attempt has been queued.
     pub is_straggler: bool,
     /// Whether the attempt's node has been unable to save its result for `GIVE_UP_AFTER`.
@@ -104,6 +106,7 @@ impl InFlight {
             room,
             bytes,
             is_unacknowledged: false,
+            is_unsent: false,
             is_straggler: false,
             is_result_stalled: false,
             has_released_arguments: false,
@@ -145,6 +148,11 @@ impl InFlight {
         if let Some(attempt) = self.get_mut(attempt_id) {
             attempt.is_unacknowledged = true;
         }
+    }
+
+    /// Returns whether the attempt is in flight.
+    pub fn mark_unsent(&mut self, attempt_id: AttemptId) -> bool {
+        self.get_mut(attempt_id).map(|attempt| attempt.is_unsent = true).is_some()
     }
 
     pub fn mark_straggler(&mut self, attempt_id: AttemptId) {
