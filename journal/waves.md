@@ -56,6 +56,8 @@ more than 64 MiB of lost stripes, and a node that cannot take them all fall back
 
 ### The quarantine
 
+**[A later design](quarantine.md) replaced this.**
+
 The tasks of a lost machine reach [one more node every 5 s](bugs/lost-tasks-killed-several-nodes-at-once.md). By arithmetic, the 160 tasks of 2 s that 40 machines
 take with them would need 55 s. Exempting a function that has succeeded before was rejected, since a task can be deadly by its input. With steps of a third of the
 wave they need 13 s. The loss of objects grows with the square of a wave's size, so if the tasks were to blame, all later waves add an eighth to it.

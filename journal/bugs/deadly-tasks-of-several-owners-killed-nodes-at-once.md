@@ -12,6 +12,8 @@ Each owner had a quarantine of its own, and the early attempts of idempotent tas
 
 ## The fix
 
+**[A later design](../quarantine.md) replaced this one.**
+
 Before an owner gives such work to a further node, it asks the smallest usable node (`node/quarantine_gate.rs`). That opens the same node to all owners for a second, and the next 5 s later. An idempotent task whose node is suspect enters the quarantine too.
 
 ## The cost

@@ -26,7 +26,7 @@ These have their old words again, and **are still open**:
 | A task is not run again for lack of room. | Its result is held for 15 s. To hold it for ever would hang a job that can never fit, and to fail it then would refuse jobs that finish today through their retries. |
 | A removal frees the bundles. | A dropped actor needs its resources [until it has flushed](dropped-actor-was-killed-with-its-group.md). One that still has a handle could die at once, if its node first asked its creator. That has not been tried. |
 
-The trial also found that idempotent tasks which freeze every node at once still lose objects, even with the further second. That is open, and not traced.
+The trial also found that idempotent tasks which freeze every node at once still lose objects, even with the further second. [A later design](../quarantine.md) ended that.
 
 These stay, because they are the rules that the fixes were to follow:
 
@@ -44,8 +44,7 @@ None.
 
 ## The test
 
-Expected to fail: `tests/faults/test_promises_that_safety_delays.py`, and `queue_log_makes_puts_fail_that_used_to_fit.py` and
-`idempotent_tasks_freeze_one_node_after_another.py` in `tests/known_issues`.
+Expected to fail: `tests/faults/test_promises_that_safety_delays.py`, and `queue_log_makes_puts_fail_that_used_to_fit.py` in `tests/known_issues`.
 
 Strict again: `test_a_shutdown_that_cancels_frees_the_slots_and_wakes_those_who_wait`, `test_searches_of_a_copy.py`, `late_attempt.py`,
 `test_a_result_that_needs_an_ended_actor_gives_a_final_error_once_all_its_copies_are_gone` and `reruns_subtask_runs_where_the_first_was_unschedulable.py`.

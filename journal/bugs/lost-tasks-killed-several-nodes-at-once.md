@@ -14,6 +14,8 @@ either could be replaced.
 
 ## The fix
 
+**[A later design](../quarantine.md) replaced this one.**
+
 The tasks that were lost with one node form a scheduling class of their own (`owner/placement/quarantine.rs`). It is given one more
 node every 5 s. After a death that was proved at once, the first node comes after 1 s, or 5 s for a task that has been lost before.
 In the same test the nodes then died at 0.4, 1.7, 7.2, 12.7, 17.7 and 22.7 s, and nothing was lost.

@@ -10,13 +10,12 @@ The gate opens one node in each step for the whole cluster.
 
 ## The fix
 
-**This is open, and nothing was built.** The gate could open twice as many nodes after each step in which none died. But tasks that are tied to different nodes say nothing about each
-other, so two that kill their nodes could then start together and destroy both copies of an object. That is worse than a late retry.
+[Each lost node's work has one trial of 2 s](../quarantine.md), after which all of it may start.
 
 ## The cost
 
-None.
+Two tasks that kill their nodes, and that were not in the trial, can start together.
 
 ## The test
 
-`tests/known_issues/promise/retries_of_unrelated_owners_queue_at_the_quarantine_gate.py`, which is expected to fail.
+`tests/fixed_issues/retries_of_unrelated_owners_queue_at_the_quarantine_gate.py`.

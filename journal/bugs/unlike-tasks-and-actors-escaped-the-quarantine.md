@@ -13,6 +13,8 @@ Each scheduling class had a quarantine of its own, and a class is one set of res
 
 ## The fix
 
+**[A later design](../quarantine.md) replaced this one.**
+
 An owner has one quarantine for all its classes (`owner/placement/quarantine.rs`), and an actor that is restarted because its node was lost
 enters it too. A further loss empties the list of exposed nodes, since those have not met the new tasks. A class that no exposed node can serve
 gets the next node, so that a long queue cannot starve it. A task leaves the quarantine when it succeeds, and an actor when it is restarted on

@@ -73,6 +73,7 @@ class ExplanationStep(TypedDict):
         "kept",  # A process of the job `job_id` keeps some of the resources during a silence.
         "fetching",
         "worker_starting",
+        "quarantined",
         "installing",
         "running",
         "in_transit",

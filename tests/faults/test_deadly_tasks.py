@@ -7,7 +7,7 @@ import time
 import pytest
 
 import treadle
-from support import ON_RAY
+from support import ON_RAY, eventually
 
 if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
@@ -22,6 +22,12 @@ def kill(gate, daemons):
     time.sleep(0.5)  # The other retries would have started elsewhere by now.
     os.kill(daemons[treadle.get_runtime_context().get_node_id()], signal.SIGKILL)
     time.sleep(60)
+
+
+def assert_dead(nodes, count):
+    """A killed node's sockets close a moment before its process can be reaped."""
+    eventually(lambda: sum(not node.is_running() for node in nodes) >= count)
+    assert sum(not node.is_running() for node in nodes) == count
 
 
 @treadle.remote(max_restarts=1, max_task_retries=1, num_cpus=1)
@@ -48,4 +54,31 @@ def test_the_work_of_a_dead_node_is_retried_on_one_node_first(gate, work):
         for ref in refs:
             with pytest.raises(RayError):
                 treadle.get(ref, timeout=60)
-        assert sum(node.is_running() for node in nodes) == 2
+        assert_dead(nodes, 2)
+
+
+@pytest.mark.parametrize(("cpus", "delay"), [(1, 0), (3, 7)], ids=["at once, on small nodes", "late, on large nodes"])
+def test_tasks_that_kill_their_nodes_destroy_no_saved_object(gate, cpus, delay):
+    def kill_later(daemons):
+        gate.hold()
+        time.sleep(delay)
+        os.kill(daemons[treadle.get_runtime_context().get_node_id()], signal.SIGKILL)
+        time.sleep(60)
+
+    def on(node, *, soft):
+        return {"scheduling_strategy": NodeAffinitySchedulingStrategy(node.node_id, soft=soft)}
+
+    with connected_fleet(1, cpus=0) as fleet:
+        nodes = fleet.start(cpus=3) + fleet.start(5, cpus=cpus)
+        make = treadle.remote(max_retries=0)(lambda number: bytes([number]) * 150_000)
+        saved = [make.options(**on(nodes[number % 6], soft=False)).remote(number) for number in range(120)]
+        treadle.wait(saved, num_returns=len(saved), fetch_local=False)
+        task = treadle.remote(max_retries=1, **on(nodes[0], soft=True))(kill_later)
+        refs = [task.remote({node.node_id: node.pid for node in nodes}) for _ in range(3)]
+        gate.wait_for(3)
+        gate.open()
+        for ref in refs:
+            with pytest.raises(RayError):
+                treadle.get(ref, timeout=90)
+        assert_dead(nodes, 1 + 3 // cpus)
+        assert treadle.get(saved, timeout=60) == [bytes([number]) * 150_000 for number in range(120)]

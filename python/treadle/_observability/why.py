@@ -115,6 +115,8 @@ def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
             return f"{waits} on {node} while its inputs are fetched"
         case "worker_starting":
             return f"{waits} on {node} while a worker starts"
+        case "quarantined":
+            return f"{waits} on {node} until that is safe, since it may have brought down the node that it was on"
         case "installing":
             return f"{waits} on {node} while the packages of its runtime_env are installed"
         case "silent":

@@ -287,10 +287,6 @@ impl Node {
                 store.remove_orphans(PartId(reported_up_to), &attempt_ids)
             }
             OwnerToNode::Run(request) => self.runs.on_request(ctx, cluster, store, owner, *request),
-            OwnerToNode::AskToExpose(wanted) => {
-                let open = self.quarantine_gate.ask(ctx.now(), &wanted);
-                ctx.send_to_owner(owner, NodeToOwner::MayExpose(open))
-            }
             OwnerToNode::KeepStop(stop) => {
                 executor.job_of_worker(owner).into_iter().for_each(|job| self.kept_stops.keep(job, owner, *stop))
             }
@@ -443,6 +439,14 @@ impl Node {
             NodeToNode::KeepResult(left) => {
                 ctx.send_to_owner(left.report.attempt_id.record.owner, NodeToOwner::ResultLeft(left))
             }
+            NodeToNode::AskGate { quarantine, is_overdue } => {
+                let leave = self.ward.gate().ask(ctx.now(), node, quarantine, is_overdue);
+                ctx.send_to_node(node, NodeToNode::GateAnswered(quarantine, leave));
+            }
+            NodeToNode::GateAnswered(quarantine, leave) => {
+                self.ward.on_answer(ctx, &mut self.executor, node, quarantine, leave)
+            }
+            NodeToNode::TrialSurvived(quarantine) => self.ward.gate().on_survived(node, quarantine),
             NodeToNode::StopLeft(left) => self.on_stop_left(*left),
             NodeToNode::JobHistory(message) => ctx.emit(Effect::JobHistory { from: node, message }),
 

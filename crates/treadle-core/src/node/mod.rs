@@ -16,7 +16,7 @@
 //! - `replicator`: gives each stored result two replicas, and replaces replicas that are lost.
 //! - `executor`: runs tasks and actors in workers.
 //! - `drain`: takes the node out of the cluster without losing anything.
-//! - `quarantine_gate`: which nodes may be given the work of a lost node next.
+//! - `quarantine` and `quarantine_gate`: when the work of a lost node may start here.
 //! - `load_meter`: what a scaler is told of the node.
 //!
 //! Only four files have an `impl Node`. This one has the public API, `inbox` routes what comes from outside,
@@ -37,6 +37,7 @@ mod left_results;
 mod left_stops;
 mod load_meter;
 mod memory_gauge;
+mod quarantine;
 mod quarantine_gate;
 mod reader;
 mod replicator;
@@ -64,7 +65,7 @@ pub use self::incident::Incident;
 use self::invitations::Invitations;
 use self::left_stops::KeptStops;
 use self::load_meter::LoadMeter;
-use self::quarantine_gate::QuarantineGate;
+use self::quarantine::Ward;
 use self::reader::Reader;
 use self::replicator::Replicator;
 use self::router::Router;
@@ -99,7 +100,7 @@ pub struct Node {
     drain: Drain,
     load_meter: LoadMeter,
     kept_stops: KeptStops,
-    quarantine_gate: QuarantineGate,
+    ward: Ward,
 }
 
 impl Node {
@@ -121,7 +122,7 @@ impl Node {
             drain: Drain::default(),
             load_meter: LoadMeter::default(),
             kept_stops: KeptStops::default(),
-            quarantine_gate: QuarantineGate::default(),
+            ward: Ward::default(),
             ctx: Context::new(member, seed, now),
         }
     }

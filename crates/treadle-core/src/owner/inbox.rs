@@ -222,7 +222,6 @@ impl Owner {
             }
             DiskFull { is_urgent, is_lasting } => tasks.make_room_on_disk(ctx, objects, node, is_urgent, is_lasting),
             AskAboutAbsentNodes { id, absent } => recovery.on_asked_about_absent_nodes(ctx, objects, node, id, &absent),
-            MayExpose(nodes) => placement.on_nodes_opened(ctx, nodes),
             ReportsFlushed(id) => recovery.on_reports_flushed(node, id),
 
             ReadResult { id, result } => {

@@ -216,12 +216,22 @@ pub enum Strategy {
         node: NodeId,
         soft: bool,
     },
-    /// No user asks for this. An owner gives it to a task whose attempt was lost with a node. `is_repeat` means that it had
-    /// been lost with another node before.
-    Quarantined {
-        lost: NodeId,
-        is_repeat: bool,
-    },
+    /// No user asks for this. An owner gives it to a task whose attempt was lost with a node.
+    Quarantined(Quarantine),
+}
+
+impl Strategy {
+    pub fn quarantine(self) -> Option<Quarantine> {
+        if let Self::Quarantined(quarantine) = self { Some(quarantine) } else { None }
+    }
+}
+
+/// Marks work that may have brought its node down. See `node/quarantine.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Quarantine {
+    pub lost: NodeId,
+    /// The work had been lost with another node shortly before.
+    pub is_repeat: bool,
 }
 
 /// A pickled function or class. It is sent to each node, and to each worker, only once.

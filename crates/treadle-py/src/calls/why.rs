@@ -136,6 +136,7 @@ fn describe_explanation<'py>(
         PendingReason::SentOnward => ("handed_on", None),
         PendingReason::Fetching => ("fetching", None),
         PendingReason::WorkerStarting => ("worker_starting", None),
+        PendingReason::Quarantined => ("quarantined", None),
         PendingReason::InstallingPackages => ("installing", None),
         PendingReason::Running => (if explanation.next.is_some() { "blocked" } else { "running" }, None),
         PendingReason::BlockedWithWayOut => ("blocked", None),

@@ -22,6 +22,7 @@ mod overlapping_faults;
 mod partitions;
 mod passing_errors;
 mod patience;
+mod quarantine;
 mod repeats;
 mod reruns;
 mod resumed_runs;

@@ -7,17 +7,17 @@ use super::actor_host::{MissedCall, ReadyCalls};
 use super::clients::Client;
 use super::tasks::Task;
 use super::{Executor, ExecutorEvent};
-use crate::BUDGET;
 use crate::node::context::Context;
 use crate::node::reader::send_ahead_if_bulk;
 use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Execution, InputPieces, NodeToOwner, RetirePolicy, StreamId,
 };
-use crate::protocol::task::Kind;
+use crate::protocol::task::{Kind, Quarantine};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{EXTRA_SLOT_DELAY, TICK};
 use crate::protocol::wire::Blobs;
+use crate::{BUDGET, Set};
 
 impl Executor {
     pub fn grants_due_at(&self, now: Time) -> Option<Time> {
@@ -129,6 +129,28 @@ impl Executor {
             }
             self.execute(ctx, worker, &assigned);
         }
+    }
+
+    pub fn has_begun_to_hold(&self) -> bool {
+        self.workers.has_begun_to_hold()
+    }
+
+    /// The quarantines of the tasks that could otherwise start now.
+    pub fn quarantines_held(&mut self) -> Set<Quarantine> {
+        self.workers.held(&self.tasks).into_iter().map(|(_, quarantine)| quarantine).collect()
+    }
+
+    /// Lets those tasks start that are in this quarantine. Returns whether any is an actor's constructor.
+    pub fn release_from_quarantine(&mut self, quarantine: Quarantine) -> bool {
+        let mut has_actor = false;
+        for (id, _) in self.workers.held(&self.tasks).into_iter().filter(|&(_, it)| it == quarantine) {
+            for &attempt_id in &self.workers.get(id).expect("the worker was just listed").unsent {
+                self.tasks.release_from_quarantine(attempt_id);
+                has_actor |= self.tasks[attempt_id].batch.template.kind == Kind::Actor;
+            }
+            self.workers.mark_dirty(id);
+        }
+        has_actor
     }
 
     fn host_actor(&mut self, ctx: &mut Context, constructor: AttemptId, worker: OwnerId) {

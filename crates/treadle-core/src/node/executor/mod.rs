@@ -602,6 +602,11 @@ impl Executor {
             TaskState::AwaitingPackages(_) => PendingReason::InstallingPackages,
             _ if !task.has_inputs() => PendingReason::Fetching,
             TaskState::Queued => PendingReason::WaitingForEarlierCall,
+            TaskState::Assigned(worker)
+                if task.held_for.is_some() && self.workers.get(worker).is_some_and(Worker::is_attached) =>
+            {
+                PendingReason::Quarantined
+            }
             TaskState::Assigned(_) => PendingReason::WorkerStarting,
         };
         Explanation::of(reason).lasting(Some(ctx.now() - task.arrived_at))

@@ -19,7 +19,7 @@ use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::message::{Batch, Execution, InputIndices, InputPieces, ReadMiss, TaskSpec};
 use crate::protocol::profile::{Micros, Usage};
 use crate::protocol::resources::Resources;
-use crate::protocol::task::{Function, Kind};
+use crate::protocol::task::{Function, Kind, Quarantine};
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 use crate::serial_map::SerialMap;
@@ -49,6 +49,8 @@ pub(super) struct Task {
     pub may_spill_back: bool,
     /// The owner has cancelled the task after the task was sent to a worker.
     pub is_cancelled: bool,
+    /// This is set while the task may not be sent to a worker, because it may have brought down another node.
+    pub held_for: Option<Quarantine>,
     /// The task returns a stream, and its worker has reported an item.
     pub has_yielded: bool,
     /// The task is the last call that its actor's worker is sent until the worker has started it.
@@ -131,6 +133,7 @@ impl Task {
         streamed_inputs.iter().for_each(|inputs| inputs.add_budget(ctx.scale(), parts, &mut input_size));
         let rank = Rank { depth: Reverse(spec.depth), is_rerun: Reverse(batch.restarted), arrival: ctx.new_id() };
         Self {
+            held_for: batch.template.strategy.quarantine(),
             input_size,
             streamed_inputs,
             job,
@@ -224,7 +227,10 @@ impl Task {
     /// Returns whether this task may be sent to a worker that is running `other`.
     pub fn may_follow(&self, other: &Task) -> bool {
         let (ours, theirs) = (&self.batch.template, &other.batch.template);
-        ours.function == theirs.function && ours.environment == theirs.environment && self.may_share_a_worker()
+        ours.function == theirs.function
+            && ours.environment == theirs.environment
+            && self.held_for == other.held_for
+            && self.may_share_a_worker()
     }
 }
 
@@ -403,6 +409,10 @@ impl TaskTable {
 
     pub fn streamed_inputs_mut(&mut self, attempt_id: AttemptId) -> Option<&mut StreamedInputs> {
         self.tasks.get_mut(&attempt_id)?.streamed_inputs.as_deref_mut()
+    }
+
+    pub fn release_from_quarantine(&mut self, attempt_id: AttemptId) {
+        self.known(attempt_id).held_for = None;
     }
 
     pub fn end_window_with(&mut self, attempt_id: AttemptId) {

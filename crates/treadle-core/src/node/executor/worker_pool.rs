@@ -17,7 +17,7 @@ use crate::protocol::ids::{AttemptId, FunctionId, JobId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{ChildPolicy, NodeToOwner, RetirePolicy};
 use crate::protocol::resources::GPU;
-use crate::protocol::task::{Function, Kind, Template, Tenure};
+use crate::protocol::task::{Function, Kind, Quarantine, Template, Tenure};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
     DISK_UNUSABLE_AFTER, HARMLESS_PAUSE, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER, TICK, WIND_DOWN_LIMIT,
@@ -52,6 +52,9 @@ pub(super) struct WorkerPool {
     last_start_at: Time,
     /// The workers whose unsent tasks may have become ready to send.
     dirty: Vec<OwnerId>,
+    /// Includes every worker that is ready for tasks which are in quarantine.
+    held: Set<OwnerId>,
+    has_begun_to_hold: bool,
     /// The workers that are running a short task, and have not been sent the next task.
     on_last_task: Set<OwnerId>,
     /// When each worker that has a deadline is to be killed, soonest first.
@@ -441,10 +444,29 @@ impl WorkerPool {
             if let Some(worker) = self.workers.get_mut(&id)
                 && is_ready(worker, &self.idle, tasks)
             {
-                return Some((id, mem::take(&mut worker.unsent)));
+                if tasks[worker.unsent[0]].held_for.is_none() {
+                    return Some((id, mem::take(&mut worker.unsent)));
+                }
+                self.has_begun_to_hold = true;
+                self.held.insert(id);
             }
         }
         None
+    }
+
+    pub fn has_begun_to_hold(&self) -> bool {
+        self.has_begun_to_hold
+    }
+
+    /// Returns the workers whose tasks wait for nothing but the end of their quarantine. Such tasks are in the same one.
+    pub fn held(&mut self, tasks: &TaskTable) -> Vec<(OwnerId, Quarantine)> {
+        let quarantine_of = |id: OwnerId| {
+            let worker = self.workers.get(&id).filter(|worker| is_ready(worker, &self.idle, tasks))?;
+            Some((id, tasks[worker.unsent[0]].held_for?))
+        };
+        let held = Vec::from_iter(self.held.iter().copied().filter_map(quarantine_of));
+        (self.held, self.has_begun_to_hold) = (held.iter().map(|&(id, _)| id).collect(), false);
+        held
     }
 
     /// Sends a function to a worker that does not have it yet.
@@ -786,7 +808,8 @@ impl WorkerPool {
                 );
                 held += 1;
             }
-            let is_forgotten = is_ready(worker, &self.idle, tasks) && !self.dirty.contains(&id);
+            let is_forgotten =
+                is_ready(worker, &self.idle, tasks) && !self.dirty.contains(&id) && !self.held.contains(&id);
             assert!(!is_forgotten, "a worker would never be sent its tasks: {id:?}");
             starting += usize::from(!worker.is_attached());
             deadlines.extend(worker.deadline.map(|at| (at, id)));

@@ -76,6 +76,7 @@ use self::spare_requests::SpareRequests;
 use self::spares::Spares;
 use self::stage_plans::StagePlans;
 use self::steps::ReceivedSteps;
+use crate::Set;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::event::{IoResult, JobRecordCopies};
@@ -444,6 +445,16 @@ impl Replicator {
     pub fn assess(&mut self, ctx: &mut Context, peers: &mut Peers) {
         self.repairer.assess(ctx, peers, &self.table, &self.co_holder_verification);
         self.spare_requests.answer_if_done(ctx, &self.table, self.repairer.planner());
+    }
+
+    /// While the work of these `lost` nodes waits here, what cannot be computed again is copied at once, unless a node that
+    /// answers and is none of them has it too. Returns whether any such copy is still to come.
+    pub fn secure_last_copies(&mut self, ctx: &mut Context, peers: &mut Peers, lost: Set<NodeId>) -> bool {
+        let is_any_lost = !lost.is_empty();
+        if self.repairer.set_predecessors(lost) && is_any_lost {
+            self.assess(ctx, peers);
+        }
+        self.repairer.planner().has_endangered_stripes()
     }
 
     pub fn has_repairs_to_start(&self) -> bool {

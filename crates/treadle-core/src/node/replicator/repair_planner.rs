@@ -26,7 +26,7 @@ use crate::protocol::ids::{NodeId, Zone};
 use crate::protocol::member::Health;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{REPAIR_STALLED_AFTER, RETRY_REPAIR_AFTER};
-use crate::{BUDGET, Map};
+use crate::{BUDGET, Map, Set};
 
 /// No copy is started that would put more than this in flight, unless it is the only copy. Stripes in memory and
 /// stripes on disk have a budget each, so that a stalled disk does not hold up the stripes in memory.
@@ -125,6 +125,8 @@ pub(super) struct RepairPlanner {
     /// Says which of the equally urgent shortages has the next turn.
     turn: usize,
     early: EarlyRepairs,
+    /// The nodes whose lost work is about to start here. While there are any, this node may be the next to go.
+    predecessors: Set<NodeId>,
     running: Map<StripeId, Running>,
     charged_from_memory: u64,
     charged_from_disk: u64,
@@ -146,6 +148,8 @@ struct Safety {
 struct Shortage {
     goal: Goal,
     safety: Safety,
+    /// See [`RepairPlanner::is_endangered`].
+    is_endangered: bool,
     /// The stripe of the group that was considered last.
     cursor: Option<StripeId>,
     /// While a draining co-holder is expected to make the copies itself, this holds the group's size and when that size
@@ -232,14 +236,17 @@ impl RepairPlanner {
                 continue;
             }
             let is_dependable = |it: CoHolder| it.health == Health::Healthy && !it.is_draining;
+            let is_endangered = self.is_endangered(set, view);
             let safety = Safety {
-                has_another_healthy_replica: view.co_holders_where(set, is_dependable).next().is_some(),
+                has_another_healthy_replica: !is_endangered
+                    && view.co_holders_where(set, is_dependable).next().is_some(),
                 is_recomputable: set.is_recomputable() && !set.wants_spare(),
                 may_need_no_copy: matches!(goal, Goal::EarlyReplica | Goal::SpareReplica { .. }),
             };
             let fresh = Shortage {
                 goal,
                 safety,
+                is_endangered,
                 cursor: None,
                 left_to_co_holder: None,
                 has_failed: false,
@@ -247,7 +254,7 @@ impl RepairPlanner {
                 retry_at: now,
                 unread: Unread::default(),
             };
-            let mut shortage = Shortage { goal, safety, ..known.swap_remove(set).unwrap_or(fresh) };
+            let mut shortage = Shortage { goal, safety, is_endangered, ..known.swap_remove(set).unwrap_or(fresh) };
             shortage.left_to_co_holder = match shortage.left_to_co_holder {
                 _ if need != Need::CopyByCoHolder => None,
                 Some(seen) if seen.0 == group.bytes || shortage.should_this_node_copy(now) => Some(seen),
@@ -257,6 +264,24 @@ impl RepairPlanner {
         }
         self.shortages.sort_by_key(|_, shortage| shortage.safety);
         (self.may_start, self.has_ticked) = (true, true);
+    }
+
+    /// Whether these stripes cannot be computed again, and would be lost if the work that waits here brought this node down.
+    fn is_endangered(&self, set: &ReplicaSet, view: &ClusterView) -> bool {
+        !self.predecessors.is_empty()
+            && (!set.is_recomputable() || set.wants_spare())
+            && set.copies_wanted() > 1
+            && view.co_holders_where(set, |it| !it.is_silent).all(|node| self.predecessors.contains(&node))
+    }
+
+    /// Returns whether that is a change, which counts from the next assessment.
+    pub fn set_predecessors(&mut self, nodes: Set<NodeId>) -> bool {
+        mem::replace(&mut self.predecessors, nodes) != self.predecessors
+    }
+
+    /// Whether any endangered stripe lacked a copy at the last assessment, and can be expected to get one.
+    pub fn has_endangered_stripes(&self) -> bool {
+        !self.predecessors.is_empty() && self.shortages.values().any(|it| it.is_endangered && !it.has_failed)
     }
 
     /// Decides what one group needs, and adds the group's bytes to the shortfall.
@@ -309,7 +334,9 @@ impl RepairPlanner {
         let is_expected_back = |node: &NodeId| !view.co_holders[node].is_silent || !self.early.is_alarming(now, *node);
         if is_short {
             Need::Copy(Goal::AnotherReplica)
-        } else if 1 + view.co_holders_where(set, is_reachable).filter(is_expected_back).count() < wanted {
+        } else if 1 + view.co_holders_where(set, is_reachable).filter(is_expected_back).count() < wanted
+            || self.is_endangered(set, view)
+        {
             Need::Copy(Goal::EarlyReplica)
         } else if 1 + view.co_holders_where(set, is_staying).count() < wanted {
             Need::CopyByCoHolder
@@ -423,7 +450,9 @@ impl RepairPlanner {
         let (bytes, set) = table.get(stripe).expect("only a stripe that is in the table is started");
         let (charge, charged) = (bytes.max(LEAST_CHARGE_BYTES), *self.charged(from_disk));
         let fits = (charged == 0 || charged + charge <= BUDGET_BYTES)
-            && (goal != Goal::EarlyReplica || self.early.try_to_spend(charge));
+            && (goal != Goal::EarlyReplica
+                || self.shortages.get(set).is_some_and(|it| it.is_endangered)
+                || self.early.try_to_spend(charge));
         if fits {
             *self.charged(from_disk) += charge;
             let running = Running { set: set.clone(), charge, from_disk };

@@ -7,7 +7,6 @@ use super::repair_planner::{ClusterView, CoHolder, Goal, RepairPlanner};
 use super::replica_table::ReplicaTable;
 use super::steps::sound_bytes;
 use super::targets::can_take_replicas;
-use crate::Map;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::node::credit::Consumer;
@@ -17,6 +16,7 @@ use crate::protocol::ids::NodeId;
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::PushBody;
 use crate::protocol::segment::{Contents, Segment};
+use crate::{Map, Set};
 
 /// The planner is shown up to this many possible targets from each of this many machines. The number only has to exceed
 /// the number of a stripe's living co-holders, for the sample to show whether the stripe has anywhere to go.
@@ -48,6 +48,10 @@ struct Batch {
 impl Repairer {
     pub fn planner(&self) -> &RepairPlanner {
         &self.planner
+    }
+
+    pub fn set_predecessors(&mut self, nodes: Set<NodeId>) -> bool {
+        self.planner.set_predecessors(nodes)
     }
 
     /// Describes the cluster to the planner, which then works out which stripes need copying.

@@ -148,11 +148,7 @@ fn judge_stuck_class(ctx: &Context, key: &ClassKey, class: &SchedulingClass, wai
 impl Placement {
     pub(super) fn add_class(&mut self, ctx: &mut Context, key: ClassKey) -> usize {
         self.classes_by_resources.entry(key.resources.clone()).or_default().push(self.classes.len());
-        let mut class = SchedulingClass::default();
-        class.isolation = self
-            .quarantine
-            .admit(key.strategy, ctx.now(), |node| matches!(ctx.health(node), Health::Dead | Health::Suspect));
-        let (index, _) = self.classes.insert_full(key, class);
+        let (index, _) = self.classes.insert_full(key, SchedulingClass::default());
         self.update_candidates_of(ctx, index);
         index
     }
@@ -228,18 +224,9 @@ impl Placement {
                 self.classes_by_resources.entry(key.resources.clone()).or_default().push(index);
             }
         }
-        self.quarantine.has_stranded_class = false;
         for (key, class) in &mut self.classes {
             class.tick(now);
             share_out_late_readers(ctx, key, class);
-            let has_tasks = class.queued() > 0;
-            if let Some(isolation) = &mut class.isolation {
-                let usable = || class.nodes.iter().filter(|(_, it)| it.slots > 0).map(|(&node, _)| node);
-                isolation.is_stranded = has_tasks
-                    && !usable().any(|node| self.quarantine.is_exposed(node))
-                    && class.nodes.values().any(|it| it.idle_slots() > 0);
-                self.quarantine.has_stranded_class |= isolation.is_stranded;
-            }
             self.is_dirty |= class.is_dirty;
             if class.queued() == 0 || class.nodes.values().any(|capacity| capacity.slots > 0) {
                 (class.stuck_since, class.has_warned) = (None, false);

@@ -150,6 +150,10 @@ impl NodeCapacity {
         (self.placed, self.placed_work) = (self.placed - 1, self.placed_work - work);
     }
 
+    pub fn is_filled(&self) -> bool {
+        self.is_full || (self.placed > 0 && self.placed >= self.slots)
+    }
+
     pub fn idle_slots(&self) -> u32 {
         if self.is_full || self.is_outside_set || self.rests_until.is_some() || self.is_excluded() {
             0

@@ -10,7 +10,6 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
 use super::capacity::{Affinity, Column, NodeCapacity};
-use super::quarantine::Isolation;
 use crate::Set;
 use crate::protocol::ids::{FunctionId, NodeId};
 use crate::protocol::labels::LabelSelector;
@@ -101,7 +100,6 @@ pub(super) struct SchedulingClass {
     pub stuck_since: Option<Time>,
     /// Whether the user has been warned that the tasks are stuck.
     pub has_warned: bool,
-    pub isolation: Option<Isolation>,
     /// The tasks that prefer no node.
     anywhere: VecDeque<u64>,
     /// How many tasks have overtaken the first of `anywhere`, on nodes that it could have gone to.

@@ -28,7 +28,7 @@
 //! - `locality`: which node one task is best run on.
 //! - `round`: the order in which nodes are filled, and when tasks are recalled.
 //! - `class` and `capacity`: work stealing, the fan-out limit, and how long a node keeps the tasks that prefer it.
-//! - `quarantine`: how fast the tasks that were lost with a node spread to others.
+//! - `quarantine`: where the tasks that were lost with a node go.
 //! - `demand`: this process's share of a busy cluster.
 //! - `sinks`: which nodes take a stage's stripes. `balance` gives each its indices, and `stage` says when that is done.
 //! - `laggards`: which of those nodes do not keep up. `late_readers` shares out the readers of such a node.
@@ -67,8 +67,8 @@ use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
 use self::estimates::Estimates;
 pub use self::group_views::GroupViews;
 use self::locality::{preference_by_inputs, sample_inputs};
-use self::quarantine::{GateView, Quarantine};
-pub use self::quarantine::{quarantine, release_from_quarantine};
+use self::quarantine::LostNodes;
+pub use self::quarantine::release_from_quarantine;
 pub use self::round::{DispatchOptions, Room};
 use self::stage::Stage;
 use super::objects::Objects;
@@ -109,8 +109,7 @@ pub struct Placement {
     demand: ClusterDemand,
     /// The stages, by the number of returns that their tasks have.
     stages: Map<u32, Stage>,
-    quarantine: Quarantine,
-    gate: GateView,
+    lost_nodes: LostNodes,
     groups: GroupViews,
     /// How many unfinished tasks this process had at the latest round or tick.
     unfinished_tasks: usize,
@@ -210,11 +209,9 @@ impl Placement {
         }
     }
 
-    pub fn on_nodes_opened(&mut self, ctx: &Context, nodes: Vec<NodeId>) {
-        for class in self.classes.values_mut().filter(|class| class.isolation.is_some() && !nodes.is_empty()) {
-            (class.is_dirty, self.is_dirty) = (true, true);
-        }
-        self.gate.on_answer(ctx.now(), nodes);
+    /// Puts a task in quarantine, because its node has died or fallen silent.
+    pub fn quarantine(&mut self, ctx: &Context, template: &mut Arc<Template>, lost: NodeId) {
+        self.lost_nodes.quarantine(ctx, template, lost);
     }
 
     pub fn prefer_own_node(&mut self) {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::capacity::{NodeCapacity, WINDOW};
 use super::class::{ClassKey, SchedulingClass};
 use super::demand::{DECLARE_FROM_TASKS, DIVIDE_FROM_NODES};
+use super::quarantine::filling_order;
 use super::{Placement, ReadyTask};
 use crate::BUDGET;
 use crate::owner::objects::Objects;
@@ -170,25 +171,22 @@ impl Placement {
         let is_limited = pass.is_for_anywhere()
             && key.strategy != Strategy::Spread
             && !key.label_selector.has_fallbacks()
-            && class.isolation.is_none();
+            && key.strategy.quarantine().is_none();
         let fan_out = class.fan_out(ctx.now(), is_limited.then(|| self.slots_worth_using(class)).flatten());
         round.with_room.extend(class.positions().take(fan_out).filter(|&it| pass.has_room(&class.nodes[it])));
+        if let Some(quarantine) = key.strategy.quarantine() {
+            // The class has only just been made, so the job's other classes know better which nodes are busy.
+            let alike = &self.classes_by_resources[&key.resources];
+            let is_filled =
+                |node| alike.iter().any(|&it| self.classes[it].nodes.get(&node).is_some_and(NodeCapacity::is_filled));
+            let order = filling_order(ctx, quarantine.lost);
+            round.with_room.make_contiguous().sort_by_cached_key(|&position| {
+                let node = class.node_at(position);
+                (is_filled(node), order(node, class.nodes[position].slots))
+            });
+        }
         if key.label_selector.has_fallbacks() {
             round.with_room.make_contiguous().sort_by_key(|&position| class.nodes[position].label_rank);
-        }
-        if let Some(isolation) = class.isolation {
-            let (now, is_exposed) = (ctx.now(), |node| self.quarantine.is_exposed(node));
-            let new = round.with_room.iter().map(|&it| class.node_at(it)).filter(|&node| !is_exposed(node));
-            let wanted = Vec::from_iter(new.take(self.quarantine.nodes_in_a_step()));
-            if !wanted.is_empty()
-                && self.quarantine.may_spread(now, isolation)
-                && let gate = keeper_of_gate(ctx)
-                && self.gate.begin_asking(now, gate)
-            {
-                ctx.send_to_node(gate, OwnerToNode::AskToExpose(wanted));
-            }
-            round.with_room.retain(|&it| is_exposed(class.node_at(it)) || self.gate.is_open(now, class.node_at(it)));
-            self.quarantine.restrict(ctx.now(), isolation, &mut round.with_room, |position| class.node_at(position));
         }
         if pass == Pass::IdleSteal && !round.with_room.is_empty() {
             let can_steal = class.can_steal();
@@ -217,17 +215,13 @@ impl Placement {
         if key.strategy == Strategy::Spread {
             class.first_node = (position + 1) % class.nodes.len();
         }
-        if class.isolation.is_some() {
-            self.quarantine.on_placed(ctx.now(), class.node_at(position));
-        }
         self.demand.note_launch();
         DispatchOptions { room: Room { work, strategy: key.strategy }, may_spill_back }
     }
 
     fn recall_waiting_tasks(&mut self, ctx: &mut Context, index: usize) {
         let class = &self.classes[index];
-        let may_spread = class.isolation.is_none_or(|it| self.quarantine.may_spread(ctx.now(), it));
-        if class.queued() > 0 || !may_spread || !class.nodes.values().any(NodeCapacity::may_recall) {
+        if class.queued() > 0 || !class.nodes.values().any(NodeCapacity::may_recall) {
             return;
         }
         let claimed: u32 =
@@ -247,12 +241,6 @@ impl Placement {
             }
         }
     }
-}
-
-/// Every owner chooses the same node, and the one that is least likely to be given the work itself.
-fn keeper_of_gate(ctx: &Context) -> NodeId {
-    let usable = ctx.cluster().members().filter(|it| ctx.is_usable(it.id));
-    usable.min_by_key(|it| (it.resources.cpu, it.resources.named().count(), it.id)).map_or(ctx.node().id, |it| it.id)
 }
 
 /// Returns the pass's next task and the node for it, or `None` when the pass has run out of tasks or of room.

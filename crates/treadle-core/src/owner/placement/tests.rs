@@ -46,17 +46,6 @@ impl Scheduler {
     }
 
     /// Places what is queued, with a gate that opens whatever it is asked for.
-    fn place_through_gate(&mut self) -> Vec<NodeId> {
-        let mut nodes = self.place(0, &[]);
-        for (_, message) in self.ctx.take_sent_to_nodes() {
-            if let OwnerToNode::AskToExpose(wanted) = message {
-                self.placement.on_nodes_opened(&self.ctx, wanted);
-                nodes.extend(self.place(0, &[]));
-            }
-        }
-        nodes
-    }
-
     /// Queues this many more tasks, and returns the node of each task that is placed.
     fn place(&mut self, count: u64, inputs: &[ObjectId]) -> Vec<NodeId> {
         let Self { ctx, objects, placement, template } = self;
@@ -199,38 +188,37 @@ fn a_drivers_short_tasks_wait_for_their_warm_worker_but_a_workers_do_not() {
 }
 
 #[test]
-fn the_tasks_of_a_dead_node_wait_a_moment_and_then_reach_one_more_node_every_five_seconds() {
-    for (deaths, first_second) in [(1, 1), (2, 5)] {
-        let mut scheduler = Scheduler::new(Strategy::Spread);
-        (0..deaths).rev().for_each(|ago| super::quarantine(&mut scheduler.template, sample_node(2 + 10 * ago)));
+fn every_owner_fills_the_same_nodes_with_a_lost_nodes_work_and_passes_over_those_that_it_has_filled() {
+    let first_choice = |ctx, strategy, busy: &[u32]| {
+        let mut scheduler = Scheduler { ctx, ..Scheduler::new(Strategy::Default) };
         scheduler.ctx.set_health(&[sample_node(2).into()], Health::Dead);
-        let (mut used, mut first_uses) = (Set::from_iter(scheduler.place(100, &[])), Vec::new());
-        for second in 1..20 {
-            scheduler.ctx.pass_time(Duration::from_secs(1));
-            scheduler.placement.tick_classes(&mut scheduler.ctx);
-            first_uses
-                .extend(scheduler.place_through_gate().into_iter().filter(|&node| used.insert(node)).map(|_| second));
+        for &node in busy {
+            Arc::make_mut(&mut scheduler.template).strategy = Strategy::OnNode { node: sample_node(node), soft: false };
+            scheduler.place(100, &[]);
         }
-        assert_eq!(first_uses, [first_second, first_second + 5, first_second + 10]);
-    }
+        Arc::make_mut(&mut scheduler.template).strategy = strategy;
+        scheduler.placement.quarantine(&scheduler.ctx, &mut scheduler.template, sample_node(2));
+        scheduler.place(1, &[])[0]
+    };
+    let chosen = first_choice(Context::sample_driver(), Strategy::Default, &[]);
+    assert_eq!(first_choice(Context::sample_worker(), Strategy::Spread, &[]), chosen);
+    assert_eq!(first_choice(Context::sample_driver(), Strategy::Default, &[3, 4]), sample_node(1));
+    assert_eq!(first_choice(Context::sample_driver(), Strategy::Default, &[1, 4]), sample_node(3));
 }
 
 #[test]
-fn lost_tasks_of_different_classes_share_one_quarantine_and_a_class_with_no_exposed_node_gets_the_next() {
-    let mut scheduler = Scheduler::new(Strategy::Default).selecting(&[&[1, 3]]);
-    scheduler.ctx.set_health(&[sample_node(2).into()], Health::Dead);
-    super::quarantine(&mut scheduler.template, sample_node(2));
-    let mut used = Set::from_iter(scheduler.place(100, &[]));
-    scheduler = scheduler.selecting(&[&[4]]);
-    used.extend(scheduler.place(1, &[]));
-    let mut first_uses = Vec::new();
-    for second in 1..20 {
-        scheduler.ctx.pass_time(Duration::from_secs(1));
-        scheduler.placement.tick_classes(&mut scheduler.ctx);
-        let new = scheduler.place_through_gate().into_iter().filter(|&node| used.insert(node));
-        first_uses.extend(new.map(|node| (second, node == sample_node(4))));
+fn work_counts_as_lost_twice_only_if_its_earlier_node_went_lately_and_has_not_come_back() {
+    let (soon, late) = (Duration::from_secs(20), crate::protocol::timing::REMEMBER_LOST_NODES_FOR);
+    for (health, after, is_repeat) in
+        [(Health::Dead, soon, true), (Health::Dead, late, false), (Health::Healthy, soon, false)]
+    {
+        let Scheduler { mut ctx, mut placement, mut template, .. } = Scheduler::new(Strategy::Default);
+        placement.quarantine(&ctx, &mut template, sample_node(2));
+        ctx.set_health(&[sample_node(2).into()], health);
+        ctx.pass_time(after);
+        placement.quarantine(&ctx, &mut template, sample_node(3));
+        assert_eq!(template.strategy.quarantine().map(|it| it.is_repeat), Some(is_repeat));
     }
-    assert_eq!(first_uses, [(1, false), (6, true), (11, false)]);
 }
 
 #[test]

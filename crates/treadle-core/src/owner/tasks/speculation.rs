@@ -12,7 +12,7 @@ use super::silent_sources::Silence;
 use super::state::in_flight::AttemptInFlight;
 use super::state::table::{Task, TaskState};
 use crate::owner::objects::Objects;
-use crate::owner::placement::{Placement, quarantine};
+use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
@@ -92,9 +92,11 @@ impl Tasks {
         // On a node that answers, a second attempt is worth making only if it can run elsewhere, and a third never is.
         let has_other_node = placement.has_other_node(&task.template, node);
         let may_speculate = has_other_node && self.in_flight.of(id.serial).len() < 2;
-        let may_run_twice = task.may_retry() && (task.template.is_idempotent || attempt.is_result_stalled);
+        // Each attempt may bring down its node, so a task has no more at once than it could have one after another.
+        let has_attempt_left = task.may_retry() && self.in_flight.of(id.serial).len() <= task.retries_left as usize;
+        let may_run_twice = has_attempt_left && (task.template.is_idempotent || attempt.is_result_stalled);
         if task.template.kind != Kind::Method && ctx.health(node) >= Health::GivenUp && !was_drained {
-            quarantine(&mut self.table[id].template, node);
+            placement.quarantine(ctx, &mut self.table[id].template, node);
         }
         let task = &self.table[id];
         match (ctx.health(node), task.template.kind) {
@@ -113,7 +115,7 @@ impl Tasks {
             _ if attempt.is_straggler => {}
             (health, Kind::Function) if may_run_twice => {
                 if health == Health::Suspect {
-                    quarantine(&mut self.table[id].template, node);
+                    placement.quarantine(ctx, &mut self.table[id].template, node);
                 }
                 self.speculate(ctx, objects, placement, attempt_id)
             }

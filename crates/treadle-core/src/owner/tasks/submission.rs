@@ -5,7 +5,7 @@ use super::state::permit::Permit;
 use super::state::table::{Dependencies, Task, TaskState, Totals};
 use super::{TaskEvent, Tasks};
 use crate::owner::objects::Objects;
-use crate::owner::placement::{Placement, quarantine, release_from_quarantine};
+use crate::owner::placement::{Placement, release_from_quarantine};
 use crate::owner::session::Context;
 use crate::owner::types::{Backpressure, Submission, Target};
 use crate::protocol::ids::{NodeId, ObjectId, OperationId, RecordId, Span};
@@ -181,7 +181,7 @@ impl Tasks {
         lost_with: Option<NodeId>,
     ) {
         match lost_with.filter(|&node| !ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain)) {
-            Some(node) => quarantine(&mut self.table[id].template, node),
+            Some(node) => placement.quarantine(ctx, &mut self.table[id].template, node),
             None => release_from_quarantine(&mut self.table[id].template),
         }
         self.table[id].set_state(TaskState::Waiting);

@@ -69,27 +69,14 @@ impl Submitter {
         tasks.launch_queued_tasks(ctx, objects, placement);
         tasks.send_calls(ctx, objects, placement);
         tasks.check_invariants(ctx, objects, placement);
-        let (mut attempts, mut is_gate_open) = (Vec::new(), false);
+        let mut attempts = Vec::new();
         for (node, message) in ctx.take_sent_to_nodes() {
-            if let OwnerToNode::AskToExpose(wanted) = &message {
-                placement.on_nodes_opened(ctx, wanted.clone());
-                is_gate_open = true;
-            }
             let OwnerToNode::RunTasks { specs, .. } = message else { continue };
             attempts.extend(
                 specs.iter().map(|it| (node, AttemptId { record: ctx.own_record(it.serial), attempt: it.attempt })),
             );
         }
-        if is_gate_open {
-            attempts.extend(self.poll());
-        }
         attempts
-    }
-
-    fn wait_out_quarantine(&mut self) {
-        assert!(self.poll().is_empty());
-        self.ctx.pass_time(std::time::Duration::from_secs(1));
-        self.placement.tick_classes(&mut self.ctx);
     }
 
     fn only_attempt(&mut self) -> (NodeId, AttemptId) {
@@ -190,7 +177,6 @@ fn a_straggler_costs_no_retry_and_only_the_first_result_counts() {
     let task = driver.submit_idempotent(1);
     let straggler = driver.only_attempt();
     driver.set_health(straggler.0, Health::Suspect);
-    driver.wait_out_quarantine();
     let speculative = driver.only_attempt();
     assert!(speculative.0 != straggler.0 && driver.tasks.get(task).is_some_and(|task| task.retries_left == 1));
     driver.report(straggler, inline_result("first"));
@@ -207,7 +193,6 @@ fn a_speculative_attempt_that_fails_is_not_retried_beside_the_first() {
         let task = driver.submit_idempotent(1);
         let straggler = driver.only_attempt();
         driver.set_health(straggler.0, Health::Suspect);
-        driver.wait_out_quarantine();
         let speculative = driver.only_attempt();
         driver.report(speculative, failure);
         assert!(driver.poll().is_empty());
@@ -256,7 +241,6 @@ fn an_attempt_gives_back_the_room_that_it_took_even_if_a_soft_affinity_has_given
     let task = driver.submit(sample_submission(template.into(), Vec::new()));
     let straggler = driver.only_attempt();
     driver.set_health(straggler.0, Health::Suspect);
-    driver.wait_out_quarantine();
     let speculative = driver.only_attempt();
     driver.report(straggler, AttemptResult::NoWorker);
     driver.report(speculative, inline_result("done"));

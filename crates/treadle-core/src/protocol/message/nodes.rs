@@ -13,6 +13,7 @@ use crate::protocol::report::Obstacle;
 use crate::protocol::resume::{Life, RunState};
 use crate::protocol::segment::{Contents, Segment};
 use crate::protocol::speed::Speed;
+use crate::protocol::task::Quarantine;
 use crate::protocol::wire::{Blob, Blobs};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,7 +52,10 @@ pub enum NodeToNode {
     /// Answers `AskSpeed`, with the result of the peer's own speed test.
     Speed(Speed),
     /// From a node to a neighbour: what it knows of a named run, and when that expires if its driver is gone.
-    Run { state: Box<RunState>, expires_in: Option<Duration> },
+    Run {
+        state: Box<RunState>,
+        expires_in: Option<Duration>,
+    },
     /// From a draining node to one that is staying, after `Run`: the pages of this life's ledger. Answered by `LedgerKept`.
     KeepLedger(Life, Vec<Blob>),
     /// Answers `KeepLedger`.
@@ -70,11 +74,22 @@ pub enum NodeToNode {
         origin: PushOrigin,
     },
     /// Some bytes of an invited push whose sender has no room for them all. Answered by `StepTaken`, or by a `Pushed` that declines.
-    PushStep { id: RequestId, from: u64, data: Blob, is_last: bool },
+    PushStep {
+        id: RequestId,
+        from: u64,
+        data: Blob,
+        is_last: bool,
+    },
     /// Answered by the next `PushStep`, by the `Push` if there is none, or by `WithdrawPush`.
-    StepTaken { id: RequestId, up_to: u64 },
+    StepTaken {
+        id: RequestId,
+        up_to: u64,
+    },
     /// Takes the place of a large `Push`. Answered by `InvitePush`, or by a `Pushed` that says that there is no room.
-    OfferPush { id: RequestId, bytes: u64 },
+    OfferPush {
+        id: RequestId,
+        bytes: u64,
+    },
     /// Says that there is now room for a push that was offered, or whose bytes had to be dropped. Answered by a `Push`
     /// with the same id, or by `WithdrawPush`.
     InvitePush(RequestId),
@@ -87,9 +102,15 @@ pub enum NodeToNode {
     /// Answered by `SparesAnswered`.
     OfferSpares(Vec<(AttemptId, Range<u32>)>),
     /// Answers `OfferSpares`. The sender keeps its own replicas of the stripes that it has `agreed` to.
-    SparesAnswered { agreed: Vec<(AttemptId, Range<u32>)>, refused: Vec<(AttemptId, Range<u32>)> },
+    SparesAnswered {
+        agreed: Vec<(AttemptId, Range<u32>)>,
+        refused: Vec<(AttemptId, Range<u32>)>,
+    },
     /// Answers `Push`, and says whether the replica was stored.
-    Pushed { id: RequestId, push_result: PushResult },
+    Pushed {
+        id: RequestId,
+        push_result: PushResult,
+    },
     /// From a node that has just stored a replica of a stripe, to the other nodes that are thought to hold that stripe.
     ReplicaAdded {
         attempt_id: AttemptId,
@@ -100,21 +121,37 @@ pub enum NodeToNode {
         gaps: Vec<u32>,
     },
     /// From a holder to a stripe's other holders: lists all the pieces that are damaged or unreadable in its replica.
-    ReplicaGaps { attempt_id: AttemptId, indices: Range<u32>, gaps: Vec<u32> },
+    ReplicaGaps {
+        attempt_id: AttemptId,
+        indices: Range<u32>,
+        gaps: Vec<u32>,
+    },
     /// From a node that was thought to hold a stripe, to the stripe's other holders: says that the sender has no good
     /// replica.
-    ReplicaLost { attempt_id: AttemptId, indices: Range<u32> },
+    ReplicaLost {
+        attempt_id: AttemptId,
+        indices: Range<u32>,
+    },
     /// From a node that is catching up to the other nodes, with the sender's own state and the nodes that it has
     /// stopped waiting for. Answered by `RepairStatus`, and again whenever that changes, until the sender has caught up.
-    AwaitRepairs { id: RequestId, state: MemberState, absent: Vec<NodeId> },
+    AwaitRepairs {
+        id: RequestId,
+        state: MemberState,
+        absent: Vec<NodeId>,
+    },
     /// Answers `AwaitRepairs`. There is no obstacle once everything that the sender and its processes know of has its
     /// copies.
-    RepairStatus { id: RequestId, obstacle: Option<Obstacle> },
+    RepairStatus {
+        id: RequestId,
+        obstacle: Option<Obstacle>,
+    },
     /// Asks the receiver to read and verify the replicas that it shares with the sender. Answered by `ReplicasVerified`.
     VerifyReplicas,
     /// Answers `VerifyReplicas`. `is_complete` is true if every piece is intact, except for the gaps that
     /// the sender has already reported.
-    ReplicasVerified { is_complete: bool },
+    ReplicasVerified {
+        is_complete: bool,
+    },
     /// From a draining node to each node that shares a stripe with it, with the sender's own state. Answered by
     /// `LeavingNoted`.
     Leaving(MemberState),
@@ -122,19 +159,39 @@ pub enum NodeToNode {
     LeavingNoted(MemberState),
     /// From a draining node to one that stays, which sends it on as `ResultLeft`.
     KeepResult(Box<super::LeftResult>),
+    /// To the keeper of the quarantine's gate: asks whether the sender may start this work. It `is_overdue` if the trial of such
+    /// work on another node has not ended well in time. Answered by `GateAnswered`.
+    AskGate {
+        quarantine: Quarantine,
+        is_overdue: bool,
+    },
+    GateAnswered(Quarantine, Leave),
+    /// To that keeper: the sender has outlived the trial that it was given.
+    TrialSurvived(Quarantine),
     /// To the stop's receiver, or from a draining node to one that stays, which sends it on.
     StopLeft(Box<super::LeftStop>),
     /// A request or a reply about job records, between two shells that cannot dial each other. The core never opens it.
     JobHistory(Blob),
     /// From a node that needs these pieces, each given by its attempt and index, to a holder. Answered by `Fetched` or
     /// `Redirect`.
-    Fetch { id: RequestId, pieces: Vec<(AttemptId, u32)>, options: FetchOptions },
+    Fetch {
+        id: RequestId,
+        pieces: Vec<(AttemptId, u32)>,
+        options: FetchOptions,
+    },
     /// Answers `Fetch`. A piece that could not be read is empty. If there are fewer pieces than were
     /// asked for, the reader asks again for the rest.
-    Fetched { id: RequestId, pieces: Blobs, status: FetchStatus },
+    Fetched {
+        id: RequestId,
+        pieces: Blobs,
+        status: FetchStatus,
+    },
     /// Answers a `Fetch` of one large piece that many nodes want: tells the reader to fetch from `to`, which has the
     /// piece or soon will.
-    Redirect { id: RequestId, to: NodeId },
+    Redirect {
+        id: RequestId,
+        to: NodeId,
+    },
 }
 
 /// Why a replica is pushed, which tells its receiver where the other replicas are.
@@ -232,6 +289,15 @@ pub enum FetchStatus {
     /// Each piece that is not empty is complete. The sender may have replicas of the empty pieces on a disk that has
     /// been unreadable for this long.
     Unavailable(Duration),
+}
+
+/// Whether a node may start work that is in quarantine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leave {
+    Refused,
+    /// Other nodes wait until it has survived for this long, or that work has ended.
+    OnTrial(Duration),
+    Granted,
 }
 
 /// Whether a reader may be sent to an earlier reader of the same piece.

@@ -87,8 +87,6 @@ pub enum NodeToOwner {
     /// To the owners of this node's replicas, when its store is nearly full: asks them to run Python's cycle collector,
     /// since refs in unreachable cycles keep objects alive.
     CollectGarbage,
-    /// To an owner: answers `AskToExpose` with the nodes that are open just now, if any are.
-    MayExpose(Vec<NodeId>),
     /// To each process that has sent `KeepsLineage`, when this node's disk is full and a replica has found no room
     /// elsewhere: asks it to free what it keeps here only for reruns.
     /// `is_urgent` means that an earlier request has not made enough room. Unless the shortage `is_lasting`, the process

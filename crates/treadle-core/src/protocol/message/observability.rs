@@ -70,6 +70,8 @@ pub enum PendingReason {
     /// The task's node is fetching its inputs.
     Fetching,
     WorkerStarting,
+    /// The task was lost with another node, and its node may not risk it yet.
+    Quarantined,
     /// The packages of the task's `runtime_env` are being installed.
     InstallingPackages,
     /// The task is running. If `next` is set, the task is blocked in `get` or `wait` on that target.

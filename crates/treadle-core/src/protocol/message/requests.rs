@@ -12,7 +12,7 @@ use crate::protocol::backlog::Waiting;
 use crate::protocol::failure::Failure;
 use crate::protocol::groups::GroupRequest;
 use crate::protocol::ids::{
-    Attempt, AttemptId, Endpoint, FunctionId, InputListId, JobId, NodeId, ObjectId, OperationId, OwnerId, RecordId,
+    Attempt, AttemptId, Endpoint, FunctionId, InputListId, JobId, ObjectId, OperationId, OwnerId, RecordId,
 };
 use crate::protocol::job::DriverReport;
 use crate::protocol::member::Member;
@@ -102,9 +102,6 @@ pub enum OwnerToNode {
     KeepStop(Box<super::Stop>),
     /// From a worker to its node: this receiver has acknowledged every stop that the node keeps for it.
     StopsHeard(Endpoint),
-    /// From an owner, to the smallest usable node: asks which nodes may now be given the work of a lost node, and
-    /// proposes these. Answered by `MayExpose`.
-    AskToExpose(Vec<NodeId>),
     /// From a process whose lineage has become incomplete, to a holder: asks it to give each of the job's outputs
     /// that has one replica a spare replica, whenever there is room, until the job ends.
     WantSpares(JobId),

@@ -4,9 +4,7 @@ one for each, as with placement groups, labels or custom resources. All those no
 The retries start one every 5 s, so the last waits 46 s, and its waiter has neither bytes nor an error meanwhile (C4, C9: nothing
 lasts beyond 5 s after a fault's end). The delay grows with the number of owners, of any job. `--control` uses one owner and one task.
 
-A REGRESSION: on 9677b56d all start within 1.5 s. It is the price of the fix for L10, but neither documented nor bounded.
-
-Cause: `QuarantineGate::ask` (node/quarantine_gate.rs) opens one node in each step for the whole cluster, whoever can use it.
+Cause: `QuarantineGate::ask` (node/quarantine_gate.rs) opened one node in each step for the whole cluster, whoever can use it.
 """
 
 import sys

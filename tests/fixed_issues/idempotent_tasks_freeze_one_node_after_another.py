@@ -1,8 +1,7 @@
-# shows: sometimes
 """Six idempotent tasks freeze whichever node runs them, as soon as they start. Further attempts spend no retry, so they take down a node
 every few seconds. Once those are restarted, some saved objects are lost (C8). With `--control` the tasks are not idempotent.
 
-Cause: not traced. Repairs are paced while nodes are only silent, and the quarantine's steps do not wait for them.
+Cause: a node started such a task while it still had last copies to replace, and a task could have any number of attempts at once.
 """
 
 import os
