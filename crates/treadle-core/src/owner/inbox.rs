@@ -162,6 +162,7 @@ impl Owner {
             InputsUnread { attempt_id, positions } => tasks.on_inputs_unread(attempt_id, positions),
             ResultStalled(attempt_id) => tasks.on_result_stalled(ctx, objects, placement, attempt_id),
             AttemptRestarted(attempt_id, worker) => tasks.on_attempt_restarted(ctx, attempt_id, worker),
+            WorkersStart => placement.readmit(node),
             ResourcesBusy(resources) => placement.on_backpressure(node, &resources, true),
             ResourcesAvailable(resources) => placement.on_backpressure(node, &resources, false),
             QueuedTasksRecalled { resources, constraint, more } => {

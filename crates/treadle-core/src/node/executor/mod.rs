@@ -106,6 +106,8 @@ pub(crate) struct Executor {
     /// When owners may next be asked whether the attempts that created stranded actors still count.
     ask_about_creators_at: Time,
     warned_of_shared_gpus: Set<JobId>,
+    /// The owners that avoid this node because its workers have been slow to start.
+    awaiting_workers: Set<OwnerId>,
     /// At the last tick an owner was told that it can have what some expendable process holds.
     has_offered_evictions: bool,
     /// The creators of pending groups that wait for this node's vacancy, each with the count of releases that it knows.
@@ -159,6 +161,7 @@ impl Executor {
             leases: Leases::default(),
             ask_about_creators_at: Time(0),
             warned_of_shared_gpus: Set::default(),
+            awaiting_workers: Set::default(),
             has_offered_evictions: false,
             vacancy_askers: Vec::new(),
             ended_actors: EndedActors::default(),

@@ -34,6 +34,7 @@ impl Executor {
     /// this node's workers.
     pub fn on_worker_attached(&mut self, ctx: &mut Context, id: OwnerId) {
         let Some(worker) = self.workers.on_attached(ctx.now(), id) else { return };
+        self.awaiting_workers.drain().for_each(|owner| ctx.send_to_owner(owner, NodeToOwner::WorkersStart));
         if let Some(job) = self.jobs.definition(worker.job) {
             ctx.send_to_owner(id, NodeToOwner::DefineJob(job.clone()));
             if worker.is_installing() {
@@ -384,6 +385,7 @@ impl Executor {
         let held_up =
             starting.flat_map(|(id, worker)| worker.unsent.iter().copied().chain(self.installations.waiting_for(id)));
         for attempt_id in held_up.filter(may_move).collect::<Vec<_>>() {
+            self.awaiting_workers.insert(attempt_id.record.owner);
             self.end_task(ctx, attempt_id, AttemptResult::NoWorker);
         }
     }

@@ -133,6 +133,11 @@ impl NodeCapacity {
         self.excluded_until = self.excluded_until.max(Some(until));
     }
 
+    /// Returns whether the node was excluded.
+    pub fn readmit(&mut self) -> bool {
+        self.excluded_until.take().is_some()
+    }
+
     pub fn set_full(&mut self, is_full: bool) {
         (self.is_full, self.has_waiting) = (is_full, is_full);
     }

@@ -186,6 +186,15 @@ impl Placement {
         self.update_capacity(&ClassKey::of(template), node, |capacity| capacity.exclude_until(until));
     }
 
+    /// Ends every exclusion of this node. One that is still deserved begins again with the next task that the node hands back.
+    pub fn readmit(&mut self, node: NodeId) {
+        for class in self.classes.values_mut() {
+            if class.nodes.get_mut(&node).is_some_and(NodeCapacity::readmit) {
+                (class.is_dirty, self.is_dirty) = (true, true);
+            }
+        }
+    }
+
     fn update_capacity(&mut self, key: &ClassKey, node: NodeId, update: impl FnOnce(&mut NodeCapacity)) {
         if let Some(class) = self.classes.get_mut(key) {
             class.nodes.get_mut(&node).map(update);

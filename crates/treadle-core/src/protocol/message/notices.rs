@@ -26,6 +26,8 @@ pub enum NodeToOwner {
     AttemptEnded(AttemptReport),
     /// To a task's owner, from a node that was sent `KeepResult`.
     ResultLeft(Box<LeftResult>),
+    /// To an owner whose tasks were handed back because no worker would start: one has now.
+    WorkersStart,
     /// To the receiver of a stop whose worker has gone.
     StopLeft(Box<super::LeftStop>),
     /// To a task's owner: says that the task has given up its slot in order to wait, so the node has room for another
