@@ -14,7 +14,7 @@ The loser was halted, but its children were left to its worker's exit, which int
 
 A superseded worker halts those of its function's children that no other process needs, and they do the same with theirs.
 
-**Still open:** if the loser's worker dies before it hears that it has lost, its children are interrupted as any orphans are.
+As [on Ray](losers-grandchildren-ran-on.md), if the loser's worker dies before it hears that it has lost, its children are interrupted as any orphans are.
 
 ## The cost
 

@@ -24,6 +24,9 @@ showed a writer's handler deleting the winner's output.
 
 The news can stop at a worker that has crashed or exited ([a later fix](news-of-a-loser-stopped-at-an-idle-worker.md) says when), and each worker remembers 4,096 children. Such tasks run to their end, as before.
 
+That is what any program in separate processes gets, so the manual states it. `tests/api/test_work_that_is_left.py` passed on Ray 2.61.0 too, in one run: what a finished child had left ran on
+beside the retry, a crashed attempt's child ran its `finally` clause, and a recursive `cancel` spared what an earlier task's thread had submitted.
+
 ## The cost
 
 A worker extends a range for each task that it submits. Drivers pay nothing. Our first version did nothing in its own test, since the node kills a frozen loser that has nothing to hand over.

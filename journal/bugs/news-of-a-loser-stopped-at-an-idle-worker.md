@@ -14,7 +14,7 @@ Besides, its report named it only if it happened to hold a borrowed ref.
 ## The fix
 
 A function's report lists the finished functions below it that have left work, each with its worker. The loser's worker tells those directly.
-The chain is still used for a child whose ref may have been lent, for one that outlives its parent, and beyond 256 entries. The README lists that.
+The chain is still used for a child whose ref may have been lent, for one that outlives its parent, and beyond 256 entries. The manual says that such work may run on.
 
 ## The cost
 

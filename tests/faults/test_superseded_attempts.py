@@ -1,8 +1,10 @@
 """A task is started again only once it is given up on, unless it is idempotent. The attempt that loses is stopped."""
 
+import contextlib
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -231,3 +233,26 @@ def test_what_an_attempt_submits_as_a_transient_loss_ends_it_still_runs(log, gat
         eventually(lambda: {*log.lines()} == {"call", "task"})
     finally:
         os.kill(owner, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("fault", ["pause", "partition"])
+def test_a_late_write_of_a_losers_thread_can_be_refused_and_that_thread_is_then_halted(tmp_path, gate, fault):
+    result = tmp_path / "result"
+
+    def write():
+        if is_first := not gate.arrivals():
+            gate.hold()
+        with contextlib.suppress(FileExistsError), result.open("x") as file:
+            file.write("late" if is_first else "winner")
+        time.sleep(600 * is_first)
+
+    with connected_fleet(2, networked=fault == "partition") as fleet:
+        node = fleet.members[1]
+        ref = treadle.remote(**on(node))(lambda: ThreadPoolExecutor().submit(write).result()).remote()
+        [loser] = gate.wait_for()
+        node.freeze() if fault == "pause" else fleet.cut_off(node)
+        treadle.get(ref, timeout=60)
+        gate.open()
+        node.thaw() if fault == "pause" else fleet.heal()
+        eventually(lambda: is_gone(loser), 60)
+        assert result.read_text() == "winner"
