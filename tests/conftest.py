@@ -37,7 +37,8 @@ def pytest_configure(config: pytest.Config) -> None:
     # A cluster that is given a key file keeps its job history here, beyond the life of its nodes.
     os.environ["XDG_STATE_HOME"] = state = tempfile.mkdtemp(prefix="treadle-state-")
     config.add_cleanup(lambda: shutil.rmtree(state, ignore_errors=True))
-    for inherited in ("TREADLE_ADDRESS", "TREADLE_KEY_FILE", "TREADLE_IDEMPOTENT", "TREADLE_RESUME", "RAY_ADDRESS"):
+    settings = ("ADDRESS", "KEY_FILE", "IDEMPOTENT", "RESUME", "RESUME_TASKS", "DISCARD_FILES")
+    for inherited in ("RAY_ADDRESS", *(f"TREADLE_{name}" for name in settings)):
         os.environ.pop(inherited, None)
 
     paths = [str(TESTS)]
