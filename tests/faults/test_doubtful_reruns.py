@@ -7,10 +7,11 @@ import signal
 import pytest
 
 import treadle
-from support import KIB, ON_RAY, OPEN_BUGS_MAY_PASS, eventually
+from support import KIB, ON_RAY, eventually
 from support.processes import is_gone
 from support.tasks import Keeper
-from treadle.exceptions import ObjectLostError
+from treadle.exceptions import ObjectLostError, TaskUnschedulableError
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 if ON_RAY:
     pytest.skip("treadle_only: the faults are those of Treadle's own nodes", allow_module_level=True)
@@ -192,7 +193,6 @@ def test_a_result_that_only_passes_on_its_callers_ref_has_one_copy(fleet):
     assert treadle.get(get_after_restart(fleet, result)[1]) == [1]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=not OPEN_BUGS_MAY_PASS, reason="no use is noted")
 @pytest.mark.parametrize("way", ["a put", "a method", "a subtask's input"])
 def test_a_result_whose_task_had_the_handle_from_another_actor(fleet, way):
     class Registry:
@@ -230,3 +230,40 @@ def test_a_finished_tasks_result_whose_actor_died_with_their_worker(fleet, way):
     os.kill(pid, signal.SIGKILL)
     eventually(lambda: fleet.members[0].metrics()["store_memory_bytes"] >= SIZE)
     assert get_after_restart(fleet, result) == bytes(SIZE)
+
+
+@pytest.mark.parametrize("returns", ["streaming", "dynamic"])
+def test_an_item_whose_subtask_ran_on_a_node_for_which_a_later_one_was_refused(fleet, gate, log, returns):
+    [cache] = fleet.start()
+    eventually(lambda: len(treadle.nodes()) == 3)
+    tie = NodeAffinitySchedulingStrategy(cache.node_id, soft=False)
+    read_cache = treadle.remote(scheduling_strategy=tie)(lambda: SIZE)
+
+    def generate():
+        yield bytes(treadle.get(read_cache.remote()))
+        log.add()
+        gate.hold()
+        with pytest.raises(TaskUnschedulableError):
+            treadle.get(read_cache.remote())
+        yield None
+
+    items = at_work(generate).options(num_returns=returns).remote()
+    log.wait_for(1)
+    fleet.kill(cache)
+    gate.open()
+    item, _ = treadle.get(items) if returns == "dynamic" else items
+    eventually(lambda: fleet.members[0].metrics()["store_memory_bytes"] >= SIZE)
+    assert get_after_restart(fleet, item) == bytes(SIZE)
+
+
+def test_a_task_that_calls_an_actor_does_not_fail_for_want_of_room_for_a_copy_that_it_did_not_ask_for():
+    with Fleet() as fleet:
+        [home] = fleet.start(resources="home=2", object_store_memory="1MiB", spill_limit="1MiB")
+        fleet.start(resources="work=1")
+        with treadle.init(home.address):
+            actor, _ = start_actor()
+            result = saved(at_work(lambda: score_with(actor) * 10).remote())
+            assert treadle.get(result) == bytes(10 * SIZE)
+            eventually(lambda: fleet.total("under_replicated_bytes"))
+            fleet.start()
+            eventually(lambda: fleet.total("stored_parts") == 2)

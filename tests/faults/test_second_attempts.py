@@ -245,10 +245,16 @@ def test_an_item_that_cannot_be_repeated_beside_its_running_generator_is_compute
         yield VALUE
         gate.hold()
 
-    with connected_fleet(3, cpus=2) as fleet:
-        home = on(fleet.members[0])
+    with connected_fleet(1, cpus=2, zone="near") as fleet:
+        home, doomed = on(fleet.members[0]), fleet.start(zone="near") + fleet.start(zone="far")
+        eventually(lambda: len(treadle.nodes()) == 3)
         service = Keeper.options(**home).remote()
-        ref = lose_the_first_item(fleet, stream := items.options(**home).remote(service))
+        stream = items.options(**home).remote(service)
+        # A result with one copy would keep an item that needed an actor. This one's second copy is in the other zone.
+        ref = treadle.remote(**on(doomed[0]))(lambda item: item + b"!").remote(next(stream))
+        treadle.wait([ref], fetch_local=False)
+        eventually(lambda: [node.metrics()["stored_parts"] for node in fleet.members] == [0, 1, 1])
+        fleet.kill(*doomed)
         log.wait_for(2)
         time.sleep(1)  # The owner hears of the failure in this time.
         gate.open()

@@ -92,11 +92,6 @@ impl Owner {
         }
     }
 
-    /// A ref that was pickled by hand has been acquired. If it is an actor's, the pickle has served as that actor's name.
-    pub fn note_unpickled_by_hand(&mut self, record: RecordId) {
-        self.objects.mark_found_by_name(record);
-    }
-
     /// Returns the known outcomes to send along with these refs, so that the receiver need not ask for them. Such hints
     /// differ between attempts, so they must be kept out of tasks' results.
     pub fn hints(&mut self, spans: &[Span]) -> Hints {
@@ -323,16 +318,10 @@ impl Owner {
         self.start_task(id, submission);
     }
 
-    /// An earlier task may have looked the actor up, and left its handle in a global.
-    fn note_use_of_actor(&mut self, actor: RecordId) {
-        if self.objects.get(actor).is_some_and(|it| it.was_found_by_name()) {
-            self.note_unrepeatable();
-        }
-    }
-
     pub(super) fn start_task(&mut self, id: RecordId, mut submission: Submission) {
-        if let Some(actor) = submission.target.actor() {
-            self.note_use_of_actor(actor);
+        // The actor may have ended before a rerun, and only its creator would hear of that.
+        if submission.target.actor().is_some() {
+            self.note_unrepeatable();
         }
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
         let parent = submission.parent;
@@ -440,7 +429,6 @@ impl Owner {
     /// borrowed handle from a ref to a small value, which a finished task would keep alive.
     pub fn mark_actor(&mut self, actor: RecordId) {
         self.objects.mark_actor(actor);
-        self.note_use_of_actor(actor);
     }
 
     /// The number of this process's calls to the actor that have not ended.
@@ -467,12 +455,6 @@ impl Owner {
         let operation = actors.resolve_name(ctx, objects, name, claim);
         actors.fail_name_requests_if_driver_is_lost(ctx, objects, placement, tasks);
         Step::Pending(operation)
-    }
-
-    /// Call this once the handle that a name has led to has been acquired.
-    pub fn note_found_by_name(&mut self, actor: RecordId) {
-        self.objects.mark_found_by_name(actor);
-        self.note_unrepeatable();
     }
 
     /// A rerun of the running task cannot be counted on for the same bytes, even if the task is deterministic.

@@ -85,7 +85,7 @@ fn resolve<'py>(
         Answer::Name(Some(NamedActor { actor, description })) => {
             let handle = if is_weak { actor.weak_actor_handle() } else { actor.object(0) };
             let handle = ObjectRef::acquire(session, handle)?;
-            session.with(|owner| owner.note_found_by_name(actor))?;
+            session.with(|owner| owner.note_unrepeatable())?;
             Ok(Some((handle, PyBytes::new(py, &description))))
         }
         Answer::Failed(object, failure) => Err(Failure::new(object, &failure).into_error(py)),

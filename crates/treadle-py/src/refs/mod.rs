@@ -290,10 +290,7 @@ fn reduce<'py>(reference: &Bound<'py, ObjectRef>) -> PyResult<Bound<'py, PyTuple
     let cluster = if reference.get().is_nil() { None } else { Some(keep_alive(reference)?) };
     let state = PyBytes::new(py, &wire::to_bytes(&(cluster, reference.get().object())));
     let restore = RESTORE.import(py, "treadle._native", "_restore_ref")?;
-    match COLLECTED.with_borrow(Option::is_none) {
-        true => (restore, (state, true)).into_pyobject(py),
-        false => (restore, (state,)).into_pyobject(py),
-    }
+    (restore, (state,)).into_pyobject(py)
 }
 
 fn keep_alive(reference: &Bound<'_, ObjectRef>) -> PyResult<ClusterId> {
@@ -309,14 +306,10 @@ fn keep_alive(reference: &Bound<'_, ObjectRef>) -> PyResult<ClusterId> {
     Ok(session.cluster)
 }
 
-#[pyfunction(name = "_restore_ref", signature = (state, was_pickled_by_hand = false))]
-pub fn restore_ref(state: &[u8], was_pickled_by_hand: bool) -> PyResult<ObjectRef> {
+#[pyfunction(name = "_restore_ref")]
+pub fn restore_ref(state: &[u8]) -> PyResult<ObjectRef> {
     let (cluster, object) = decode(state)?;
-    let reference = restore(cluster, object)?;
-    if was_pickled_by_hand && let Ok((_, session)) = reference.locate() {
-        session.with(|owner| owner.note_unpickled_by_hand(object.record))?;
-    }
-    Ok(reference)
+    restore(cluster, object)
 }
 
 /// Returns a name for the object, which does not keep the object alive.
@@ -328,7 +321,7 @@ pub fn name_of_ref<'py>(py: Python<'py>, r#ref: &ObjectRef) -> PyResult<Bound<'p
 
 #[pyfunction]
 pub fn ref_named(name: &[u8]) -> PyResult<ObjectRef> {
-    restore_ref(name, false)
+    restore_ref(name)
 }
 
 #[pyfunction]

@@ -47,6 +47,8 @@ pub(super) struct Storage {
     /// A result up to this size goes to its owner inside the report, and is not stored.
     pub inline_bytes: u32,
     pub second_copy: bool,
+    /// See [`CommitRequest::accepts_one_copy`].
+    pub accepts_one_copy: bool,
     /// See [`CommitRequest::is_already_saved`].
     pub is_already_saved: bool,
     /// The job of the process that created the result's record, if that is known.
@@ -105,6 +107,7 @@ impl ResultReporter {
                     attempt_id,
                     segment,
                     second_copy,
+                    accepts_one_copy: storage.accepts_one_copy,
                     is_already_saved,
                     job,
                     is_recomputable,

@@ -89,6 +89,7 @@ impl Executor {
         let storage = Storage {
             inline_bytes: task.batch.inline_bytes,
             second_copy,
+            accepts_one_copy: !template.second_copy,
             is_already_saved: false,
             job: Some(job),
             charged_job: Some(job),

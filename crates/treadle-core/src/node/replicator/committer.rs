@@ -30,6 +30,8 @@ pub(crate) struct CommitRequest {
     pub segment: Segment,
     /// The result should have two replicas, and not just one.
     pub second_copy: bool,
+    /// The program asked for one replica. So if the other nodes are full, the second is left to a repair.
+    pub accepts_one_copy: bool,
     /// The value is already saved in a process's memory. One replica is then better than waiting for a suspect node, or
     /// than failing because the other nodes are full. The second replica is left to a repair.
     pub is_already_saved: bool,
@@ -75,6 +77,7 @@ struct Commit {
     /// The result's bytes, which are kept until the store has admitted them.
     segment: Option<Segment>,
     second_copy: bool,
+    accepts_one_copy: bool,
     is_already_saved: bool,
     is_recomputable: bool,
     /// Until this time, full nodes are asked again.
@@ -195,7 +198,15 @@ impl Committer {
         store: &mut Store,
         pusher: &mut Pusher,
         CommitRequest {
-            attempt_id, segment, second_copy, is_already_saved, job, is_recomputable, waits_for_room, ..
+            attempt_id,
+            segment,
+            second_copy,
+            accepts_one_copy,
+            is_already_saved,
+            job,
+            is_recomputable,
+            waits_for_room,
+            ..
         }: CommitRequest,
         plan: StagePlan,
     ) -> Option<(StripeId, ReplicaSet)> {
@@ -239,6 +250,7 @@ impl Committer {
             second_replicas: Ok(()),
             segment: Some(segment.clone()),
             second_copy,
+            accepts_one_copy,
             is_already_saved,
             is_recomputable,
         };
@@ -303,7 +315,7 @@ impl Committer {
                     locations.set_holders(stripe, holder.into_iter().chain([locations.home]).collect());
                 }
                 // One replica is enough if the other nodes are gone, but not if they are full.
-                if holder.is_none() && ended.met_full_nodes && !is_optional {
+                if holder.is_none() && ended.met_full_nodes && !is_optional && !commit.accepts_one_copy {
                     commit.second_replicas = Err(NoRoom);
                 }
             }

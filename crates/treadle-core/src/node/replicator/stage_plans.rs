@@ -134,6 +134,7 @@ mod tests {
         let ((mut ctx, _), mut plans) = (cluster_with([node(1)]), StagePlans::default());
         let request = |serial| CommitRequest {
             waits_for_room: false,
+            accepts_one_copy: false,
             attempt_id: AttemptId { record: RecordId { owner: driver(), serial, item: 0 }, attempt: Attempt(0) },
             segment: Segment::new(1..=4, vec![0; 4].into()),
             second_copy: true,

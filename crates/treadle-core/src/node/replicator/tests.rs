@@ -28,6 +28,7 @@ impl Fixture {
         let Self { ctx, cluster, store, replicator } = self;
         let request = CommitRequest {
             waits_for_room: false,
+            accepts_one_copy: false,
             is_recomputable: false,
             restores: None,
             attempt_id: attempt(0),
@@ -214,6 +215,7 @@ fn only_a_value_that_is_not_saved_yet_waits_for_a_stalled_disk() {
         let (attempt_id, segment) = (attempt(0), output(0, 1));
         let request = CommitRequest {
             waits_for_room: false,
+            accepts_one_copy: false,
             attempt_id,
             segment,
             second_copy: true,

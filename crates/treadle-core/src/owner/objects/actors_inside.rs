@@ -23,10 +23,6 @@ impl Objects {
         }
     }
 
-    pub fn mark_found_by_name(&mut self, actor: RecordId) {
-        self.table.get_mut(actor).into_iter().for_each(|it| it.mark_found_by_name());
-    }
-
     pub fn on_actor_questions(&mut self, questions: Vec<ActorQuestion>) {
         self.actor_questions.extend(questions);
     }

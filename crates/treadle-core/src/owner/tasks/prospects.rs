@@ -1,8 +1,9 @@
 //! Protects the results whose reruns cannot be counted on, although their tasks are deterministic.
 //!
-//! A rerun cannot call an actor that has ended, so the results that may need one get a further copy when it ends. This process
-//! hears only of the ends of its own actors, whose handles it can see. For any other, a result with one replica gets its copy at
-//! once. A later task keeps such a result alive for its own reruns, wherever it would have been given a copy had it come earlier.
+//! A rerun cannot call an actor that has ended, so the result of any task that has called one has two copies from the start. A task
+//! that was only given a handle may lose that input, which the lineage does not keep. If the actor is this process's own, the result gets a
+//! further copy when it ends, and otherwise at once if it has one replica. A later task keeps such a result alive for its own reruns,
+//! wherever it would have been given a copy had it come earlier.
 
 use std::mem;
 use std::sync::Arc;
@@ -53,6 +54,9 @@ impl Tasks {
         }
         if task.template.may_be_rerun() && !refused_nodes.is_subset(&task.template.refused_nodes) {
             Arc::make_mut(&mut task.template).refused_nodes.extend(refused_nodes);
+            self.lineage
+                .refused_generators
+                .extend(task.template.returns.yields_items().then_some(attempt_id.record.serial));
         }
     }
 
@@ -63,7 +67,8 @@ impl Tasks {
         if mem::take(&mut self.lineage.has_actor_ended) {
             serials.append(&mut self.lineage.resting_on_actors);
         }
-        let (mut bad, mut doubtful) = (Set::default(), Set::default());
+        let refused = mem::take(&mut self.lineage.refused_generators).into_iter().map(|serial| ctx.own_record(serial));
+        let (mut bad, mut doubtful) = (Set::default(), Set::from_iter(refused.filter(|&id| self.get(id).is_some())));
         for serial in serials {
             let (id, Some(needs)) = (ctx.own_record(serial), self.lineage.get(serial)) else { continue };
             let records = with_records_inside(objects, &needs.weak);

@@ -597,7 +597,7 @@ impl Worker {
     }
 
     pub fn note_unrepeatable(&mut self) {
-        self.note_caveats(&Caveats { may_not_repeat: true, ..Caveats::default() });
+        self.running.values_mut().for_each(|running| running.caveats.get_or_insert_default().may_not_repeat = true);
     }
 
     pub fn serves_a_rerun(&self) -> bool {

@@ -144,8 +144,8 @@ pub struct AttemptReport {
 /// What an attempt or one of its descendants has met that bears on its task's reruns, and what they have left.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Caveats {
-    /// Even a deterministic task may not give these bytes again. It has used an actor that was found by name, whose end its
-    /// owner will not hear of, or its result has a set that could not be put in order.
+    /// Even a deterministic task may not give these bytes again. It has called an actor or looked one up, or its
+    /// result has a set that could not be put in order.
     pub may_not_repeat: bool,
     /// The lost nodes that tasks or actors were tied to, and for which they were refused.
     pub refused_nodes: BTreeSet<NodeId>,

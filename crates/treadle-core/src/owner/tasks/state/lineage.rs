@@ -23,6 +23,8 @@ pub struct Lineage {
     pub resting_on_actors: BTreeSet<u64>,
     /// The tasks that may have been given an actor's handle, and have yet to be looked at.
     pub unreviewed: BTreeSet<u64>,
+    /// The generators that have just had a subtask refused for a node. A rerun is refused those that made their earlier items too.
+    pub refused_generators: BTreeSet<u64>,
     pub has_actor_ended: bool,
     /// The dead workers from which the driver has inherited results since it last looked at their tasks.
     pub unreviewed_creators: BTreeSet<OwnerId>,

@@ -65,7 +65,6 @@ pub(super) struct RareFields {
     /// The record is known to stand for another process's actor, or to have an actor's handle somewhere inside.
     pub keeps_an_actor: bool,
     pub is_searched_for_actors: bool,
-    pub was_found_by_name: bool,
     pub is_removal_reported: bool,
     /// For a borrowed record, its outcome is what the driver made while its creator was silent.
     pub is_remade: bool,
@@ -293,10 +292,6 @@ impl Record {
         self.rare_is(|rare| rare.is_dormant)
     }
 
-    pub fn was_found_by_name(&self) -> bool {
-        self.rare_is(|rare| rare.was_found_by_name)
-    }
-
     pub fn keeps_an_actor(&self) -> bool {
         self.rare_is(|rare| rare.keeps_an_actor)
     }
@@ -476,10 +471,6 @@ impl Record {
 
     pub fn mark_as_keeping_an_actor(&mut self) {
         self.rare().keeps_an_actor = true;
-    }
-
-    pub fn mark_found_by_name(&mut self) {
-        self.rare().was_found_by_name = true;
     }
 
     /// Returns whether this is the first search.

@@ -2,8 +2,8 @@
 further copy, and one restart loses it. README.md: a result whose task needs an ended actor "gets a further copy
 instead". `--control` also passes the handle. 9677b56d and c0764ce8 have it too.
 
-Cause: the owner sees only handles among the arguments (owner/tasks/prospects.rs), and `note_use_of_actor` only
-those found by name.
+Cause: the owner sees only handles among the arguments (owner/tasks/prospects.rs), and a worker noted only
+the use of those found by name.
 """
 
 import sys
