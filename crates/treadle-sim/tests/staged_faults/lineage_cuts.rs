@@ -28,3 +28,18 @@ fn a_task_that_is_over_the_budget_stays_for_as_long_as_its_results_further_copy_
     cluster.run_for(seconds(10));
     assert_eq!(state(&mut cluster), (false, 0, 3));
 }
+
+#[test]
+fn a_small_result_whose_task_is_cut_gets_its_further_copy_when_it_is_stored_for_an_heir() {
+    let mut cluster = Cluster::start(3);
+    let (parent, creator) = cluster.start_task(cluster.driver, 1);
+    cluster.owner(creator).set_memory(1 << 10);
+    let child = cluster.submit(creator, cluster.template(2, Returns::Fixed(2)));
+    let worker = cluster.start_attempt(child);
+    cluster.finish(worker, child, Ending::Returned(output(child, 2, 16, &[])));
+    cluster.run_for(seconds(2));
+    assert_eq!((cluster.owner(creator).tasks_in_lineage().count(), cluster.replicas(child.object(0)).len()), (0, 0));
+    cluster.finish(creator, parent, Ending::Returned(output(parent, 1, 16, &[child.object(0)])));
+    cluster.run_for(seconds(2));
+    assert_eq!(cluster.replicas(child.object(0)).len(), 3);
+}

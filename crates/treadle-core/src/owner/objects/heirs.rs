@@ -19,7 +19,7 @@ use crate::owner::session::Context;
 use crate::protocol::failure::{Loss, lost};
 use crate::protocol::ids::{AttemptId, NodeId, OwnerId, RecordId, Span};
 use crate::protocol::member::Health;
-use crate::protocol::message::{OwnerToOwner, SavedRecord, Sources};
+use crate::protocol::message::{OwnerToNode, OwnerToOwner, SavedRecord, Sources};
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::time::Time;
@@ -101,6 +101,11 @@ impl Objects {
         }
         // `copies=1` applies to large values. A small value was never exposed to the loss of another node, and stays so.
         record.set_wants_one_replica(false);
+        for stripe in (0..locations.stripes()).filter(|_| record.is_owed_a_spare()) {
+            let (request, stripes) = (ctx.new_request(), vec![(locations.stored_as(id), locations.indices_of(stripe))]);
+            let message = OwnerToNode::MakeSpares { id: request, stripes, waits_for_room: true };
+            ctx.send_to_node(locations.holders(stripe)[0], message);
+        }
         self.table.store_value(ctx, id, locations);
         self.unavailable.examine_soon(id);
         // The borrowers would otherwise go on asking this process for the bytes, and miss.

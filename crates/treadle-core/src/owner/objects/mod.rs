@@ -230,6 +230,10 @@ impl Objects {
         self.table[id].set_living_actor(is_alive);
     }
 
+    pub fn mark_as_owed_a_spare(&mut self, id: RecordId) {
+        self.table[id].mark_as_owed_a_spare();
+    }
+
     pub fn mark_actor(&mut self, id: RecordId) {
         if self.contains(id) && !self.owns(id) {
             self.table[id].mark_as_keeping_an_actor();

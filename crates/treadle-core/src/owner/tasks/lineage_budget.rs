@@ -213,7 +213,11 @@ fn add_results(objects: &mut Objects, cut: &mut Cut, records: Vec<RecordId>) {
             (None, _) => None,
         };
         cut.results.extend(locations.map(|locations| (id, locations.clone())));
-        if record.is_some() {
+        if let Some(record) = record {
+            if record.is_in_memory() {
+                objects.mark_as_owed_a_spare(id);
+                cut.results_in_memory.push(id);
+            }
             objects.pin(id);
             cut.pinned.push(id);
         }
@@ -337,7 +341,9 @@ impl Tasks {
             objects.get(*id).and_then(|record| record.locations()).is_some_and(|now| now.attempt != asked.attempt)
         };
         let remade = cut.results.iter().filter(was_remade).map(|(id, _)| id);
-        let uncopied = cut.unanswered.values().flat_map(|(_, ids)| ids).chain(&cut.unasked).chain(remade);
+        let stored_since = cut.results_in_memory.iter().filter(|&&id| objects[id].locations().is_some());
+        let unanswered = cut.unanswered.values().flat_map(|(_, ids)| ids);
+        let uncopied = unanswered.chain(&cut.unasked).chain(remade).chain(stored_since);
         let needed = self.tasks_behind(objects, uncopied.copied());
         let mut tasks = Vec::from_iter(cut.tasks.iter().copied().filter(|id| !needed.contains(id)));
         tasks.sort_unstable();

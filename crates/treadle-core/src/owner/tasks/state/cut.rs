@@ -22,6 +22,8 @@ pub struct Cut {
     pub may_have_readers: bool,
     /// The stored results of the chosen tasks that are still wanted.
     pub results: Vec<(RecordId, Arc<ReplicaLocations>)>,
+    /// The wanted results that were in this process's memory when they were chosen. They may yet be stored for an heir.
+    pub results_in_memory: Vec<RecordId>,
     /// The results that have one pin until the cut ends, so that a chain cannot move on past them meanwhile.
     pub pinned: Vec<RecordId>,
     /// The requests for copies that have yet to be answered, each with its node and its results.
@@ -85,6 +87,7 @@ impl Cut {
             tasks: Set::default(),
             may_have_readers: false,
             results: Vec::new(),
+            results_in_memory: Vec::new(),
             pinned: Vec::new(),
             unanswered: Map::default(),
             unasked: Vec::new(),

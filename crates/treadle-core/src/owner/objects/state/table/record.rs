@@ -65,6 +65,8 @@ pub(super) struct RareFields {
     /// The record is known to stand for another process's actor, or to have an actor's handle somewhere inside.
     pub keeps_an_actor: bool,
     pub is_searched_for_actors: bool,
+    /// The task of this value in memory was chosen for a cut, so the value needs a spare replica if it is ever stored.
+    pub is_owed_a_spare: bool,
     pub is_removal_reported: bool,
     /// For a borrowed record, its outcome is what the driver made while its creator was silent.
     pub is_remade: bool,
@@ -292,6 +294,10 @@ impl Record {
         self.rare_is(|rare| rare.is_dormant)
     }
 
+    pub fn is_owed_a_spare(&self) -> bool {
+        self.rare_is(|rare| rare.is_owed_a_spare)
+    }
+
     pub fn keeps_an_actor(&self) -> bool {
         self.rare_is(|rare| rare.keeps_an_actor)
     }
@@ -467,6 +473,10 @@ impl Record {
     pub fn set_living_actor(&mut self, is_alive: bool) {
         let rare = self.rare();
         (rare.is_living_actor, rare.is_ended_actor) = (is_alive, !is_alive);
+    }
+
+    pub fn mark_as_owed_a_spare(&mut self) {
+        self.rare().is_owed_a_spare = true;
     }
 
     pub fn mark_as_keeping_an_actor(&mut self) {
