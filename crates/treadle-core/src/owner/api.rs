@@ -621,10 +621,10 @@ impl Owner {
         self.ctx.send_to_own_node(OwnerToNode::InputsRead { attempt_id, positions });
     }
 
-    /// A `get` of a batch that has missed, whose deadline does not begin again. The caller must have acquired the objects.
-    pub fn get_after_miss(&mut self, spans: &[Span], outage: Outage) -> Step {
+    /// A `get` of a batch that has missed or `is_corrupt`, whose deadline does not begin again. The caller must have acquired the objects.
+    pub fn get_after_miss(&mut self, spans: &[Span], outage: Outage, is_corrupt: bool) -> Step {
         self.worker.end_loan_if_asked_again(&mut self.ctx, spans);
-        let step = self.reads.get_after_miss(&mut self.ctx, &mut self.objects, spans, outage);
+        let step = self.reads.get_after_miss(&mut self.ctx, &mut self.objects, spans, outage, is_corrupt);
         self.route_component_events();
         step
     }

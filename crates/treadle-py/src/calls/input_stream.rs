@@ -5,7 +5,7 @@
 
 use pyo3::exceptions::{PyRuntimeError, PyStopAsyncIteration, PyStopIteration, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use treadle_core::owner::{Answer, Outage, Owner, Step};
+use treadle_core::owner::{Answer, Owner, Step};
 use treadle_core::protocol::ids::Span;
 
 use super::failure::Failure;
@@ -68,9 +68,8 @@ fn refill(py: Python<'_>, unread: &mut UnreadInputs) -> PyResult<()> {
         unread.batch = verified.or_else(|missed| {
             session.acquire(&spans, Vec::new())?;
             let _borrowed = ObjectRef::adopt_all(py, &session, &spans)?;
-            GetCall::new(py, &session, &spans, NEVER)?.fetch_verified(&spans, |owner, retry| match (retry, missed) {
-                (None, Some(outage)) => owner.get_after_miss(&spans, outage),
-                _ => owner.get(&spans, retry.or(Some(Outage::default()))),
+            GetCall::new(py, &session, &spans, NEVER)?.fetch_verified(&spans, |owner, retry| {
+                owner.get_after_miss(&spans, retry.or(missed).unwrap_or_default(), retry.is_some() || missed.is_none())
             })
         })?;
         unread.pass_batch()?;

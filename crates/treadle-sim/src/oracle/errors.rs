@@ -56,18 +56,21 @@ impl Oracle {
     /// Checks that an owner was allowed to free an object to which `borrower` still had a ref.
     pub fn check_may_have_been_freed(&self, borrower: OwnerId, object: ObjectId) {
         let which = if self.possibly_dangling.contains(&object.record) { POSSIBLY_DANGLING } else { "a ref" };
-        // A worker borrows a batch of streamed inputs that has missed. No program sees those refs, and they are needed only
-        // until some attempt has returned.
-        let is_for_a_lost_attempt = |task: &Task| {
+        assert!(
+            self.justify_freeing(borrower, object).is_some() || self.is_streamed_by_a_lost_attempt(borrower, object),
+            "freed early, {which}: {object:?}, held by {borrower:?}"
+        );
+    }
+
+    /// A worker borrows a batch of streamed inputs that has missed. No program sees those refs, and they are needed only
+    /// until some attempt has returned.
+    fn is_streamed_by_a_lost_attempt(&self, borrower: OwnerId, object: ObjectId) -> bool {
+        self.tasks.values().any(|task| {
             task.template.streams_inputs_from.is_some()
                 && task.inputs.contains(&object)
                 && task.runs.iter().any(|run| run.worker == borrower && run.until.is_none_or(|at| at == self.now))
                 && task.runs.iter().any(|run| run.worker != borrower && run.has_returned && run.interruption.is_none())
-        };
-        assert!(
-            self.justify_freeing(borrower, object).is_some() || self.tasks.values().any(is_for_a_lost_attempt),
-            "freed early, {which}: {object:?}, held by {borrower:?}"
-        );
+        })
     }
 
     /// Returns why an object may have been freed while `borrower` had a ref to it, or `None` if nothing allows that.

@@ -111,8 +111,7 @@ impl Script {
                 let running = self.running().expect("only a task has inputs");
                 Step::Pending(ctx.owner.read_input_batch(running.task, running.cursor, is_ahead))
             }
-            Request::MissedBatch { outage, is_corrupt: true } => ctx.owner.get(&spans, Some(outage)),
-            Request::MissedBatch { outage, is_corrupt: false } => ctx.owner.get_after_miss(&spans, outage),
+            Request::MissedBatch { outage, is_corrupt } => ctx.owner.get_after_miss(&spans, outage, is_corrupt),
             Request::Name { claim } => {
                 ctx.owner.resolve_name(ctx.rng.of(["a", "b"]).to_owned(), claim.map(Self::claim_for))
             }

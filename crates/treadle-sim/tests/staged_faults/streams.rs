@@ -1,9 +1,10 @@
 //! A stream's lost items are computed again, even while its generator is still running. A generator waits for a silent caller.
 
+use treadle_core::owner::{Answer, Outage, Step};
 use treadle_core::protocol::ids::RecordId;
 use treadle_core::protocol::task::{Returns, Template};
 
-use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
+use crate::cluster::{Cluster, Get, LARGE, SMALL, output, seconds};
 
 #[test]
 fn an_item_that_is_lost_after_the_running_attempt_has_passed_it_is_computed_again() {
@@ -55,4 +56,23 @@ fn a_generator_waits_for_a_silent_caller_and_lends_its_cpu_meanwhile() {
     cluster.paused.clear();
     let (last_items, last_free) = run_generator_for(&mut cluster, 5);
     assert!(last_items > items && last_free == free);
+}
+
+#[test]
+fn an_attempt_that_has_been_replaced_is_not_told_that_a_streamed_input_was_freed() {
+    let mut cluster = Cluster::start(2);
+    let (driver, (_, worker)) = (cluster.driver, cluster.start_task(cluster.driver, 1));
+    let input = cluster.put(driver, LARGE);
+    cluster.run_for(seconds(1));
+    cluster.owner(driver).release(input.span());
+    cluster.run_for(seconds(2));
+    cluster.owner(worker).acquire(&[input.span()], Default::default());
+    let Step::Pending(get) = cluster.owner(worker).get_after_miss(&[input.span()], Outage::default(), false) else {
+        panic!("its owner must be asked")
+    };
+    assert!(matches!(cluster.answer(Get::Waiting(worker, get)), Answer::Failed(_, failure) if failure.is_transient()));
+    assert!(
+        cluster.get(worker, input).is_err_and(|failure| !failure.is_transient()),
+        "a plain get says that it was freed"
+    );
 }

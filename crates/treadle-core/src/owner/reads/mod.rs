@@ -120,8 +120,15 @@ impl Reads {
         self.input_batches.start(ctx, reader, cursor, is_ahead)
     }
 
-    pub fn get_after_miss(&mut self, ctx: &mut Context, objects: &mut Objects, spans: &[Span], outage: Outage) -> Step {
-        self.gets.start_in_outage(ctx, objects, spans, outage, false)
+    pub fn get_after_miss(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        spans: &[Span],
+        outage: Outage,
+        is_corrupt: bool,
+    ) -> Step {
+        self.gets.start_for_streamed_inputs(ctx, objects, spans, outage, is_corrupt)
     }
 
     /// A running task has been given these refs.

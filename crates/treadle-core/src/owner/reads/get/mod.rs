@@ -66,6 +66,7 @@ struct Get {
     spans: Vec<Span>,
     /// Whether the holders must verify their replicas first, because a checksum has failed in the caller.
     verify: bool,
+    is_of_streamed_inputs: bool,
     is_probe: bool,
     unfired_watchers: usize,
     /// Where the objects are in the list that is being read ahead, if they are.
@@ -110,6 +111,7 @@ impl Get {
         Self {
             spans,
             verify,
+            is_of_streamed_inputs: false,
             is_probe: false,
             unfired_watchers: 0,
             listed_at: None,
@@ -250,6 +252,17 @@ fn lost_answer(object: ObjectId, cause: Loss) -> Answer {
     Answer::Failed(object, lost(object, cause))
 }
 
+/// A task's owner keeps its inputs until it has ended. So an attempt that finds one freed has been replaced, and has yet to hear
+/// of that. Its program has dropped no ref and lost nothing, and must not be told of a final loss.
+fn for_streamed_inputs(answer: Answer) -> Answer {
+    match answer {
+        Answer::Failed(object, failure) if matches!(*failure, Failure::Lost { cause: Loss::Freed, .. }) => {
+            lost_answer(object, Loss::Unreachable)
+        }
+        answer => answer,
+    }
+}
+
 /// A result that is computed again during its read fails the caller's check against this hash, and is then read again.
 fn ids_if_adopted(objects: &Objects, spans: &[Span]) -> Option<IdHash> {
     let origin = |span: &Span| objects.get(span.record)?.locations()?.origin.as_deref().copied();
@@ -307,7 +320,22 @@ impl Gets {
         self.start_in_outage(ctx, objects, spans, retry.unwrap_or_default(), retry.is_some())
     }
 
-    pub fn start_in_outage(
+    pub fn start_for_streamed_inputs(
+        &mut self,
+        ctx: &mut Context,
+        objects: &mut Objects,
+        spans: &[Span],
+        outage: Outage,
+        verify: bool,
+    ) -> Step {
+        let operation = ctx.open_operation();
+        let get = Get { outage, is_of_streamed_inputs: true, ..Get::new(ctx.now(), spans.to_vec(), verify) };
+        self.unanswered.insert(operation, get);
+        self.advance(ctx, objects, operation);
+        Step::Pending(operation)
+    }
+
+    fn start_in_outage(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
@@ -377,12 +405,16 @@ impl Gets {
     /// Ends a get. If the answer is a loss that the job sits out, the get begins again instead, as its caller would have had it.
     pub fn answer(&mut self, ctx: &mut Context, operation: OperationId, answer: Answer) {
         self.end_probe(ctx, operation);
-        match (self.unanswered.remove(&operation), &answer) {
+        let get = self.unanswered.remove(&operation);
+        let answer =
+            if get.as_ref().is_some_and(|it| it.is_of_streamed_inputs) { for_streamed_inputs(answer) } else { answer };
+        match (get, &answer) {
             (Some(get), Answer::Failed(_, failure)) if ctx.sits_out(failure) => {
                 if let GetState::Reading { id, .. } = get.state {
                     self.reads.remove(&id);
                 }
-                self.unanswered.insert(operation, Get::new(ctx.now(), get.spans, get.verify));
+                let again = Get::new(ctx.now(), get.spans, get.verify);
+                self.unanswered.insert(operation, Get { is_of_streamed_inputs: get.is_of_streamed_inputs, ..again });
             }
             _ => ctx.answer(operation, answer),
         }
