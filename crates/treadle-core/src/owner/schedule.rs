@@ -61,6 +61,7 @@ Groups,
         Placement,
         Calls,
         NestedRefs,
+        ArgumentCopies,
         /// This comes after every step that adds refs.
         Borrows,
         Subscriptions,
@@ -281,6 +282,13 @@ impl Owner {
             Flush::Placement => tasks.launch_queued_tasks(ctx, objects, placement),
             Flush::Calls => tasks.send_calls(ctx, objects, placement),
             Flush::NestedRefs => objects.count_more_nested_refs(ctx),
+            Flush::ArgumentCopies if inheritance.holds_confirmations() => {
+                if inheritance.awaits_copies_of_arguments() {
+                    reads.copy_arguments(ctx, objects);
+                }
+                inheritance.confirm_lineage(ctx, |id| reads.is_copying_argument(objects, id));
+            }
+            Flush::ArgumentCopies => {}
             Flush::Borrows => objects.register_borrows(ctx),
             Flush::Subscriptions => objects.send_subscriptions(ctx),
             Flush::WindDownQuestion => self.send_wind_down_question(),
@@ -336,6 +344,7 @@ impl Owner {
             Flush::Groups => now_if(self.groups.has_groups_to_place()),
             Flush::Placement => now_if(placement.has_tasks_to_place() || tasks.has_readers_to_release()),
             Flush::Calls => now_if(tasks.calls().has_dirty_queues()),
+            Flush::ArgumentCopies => None,
             Flush::NestedRefs => now_if(objects.has_uncounted_nested_refs()),
             Flush::Borrows => now_if(objects.has_borrows_to_register()),
             Flush::Subscriptions => now_if(objects.has_unsent_subscriptions()),
@@ -408,6 +417,9 @@ impl Owner {
                     reads.on_bytes_arriving(ctx);
                 }
                 reads.retry_missed_reads(ctx, objects);
+                if !reads.is_copying_arguments(objects) {
+                    inheritance.on_all_arguments_copied();
+                }
             }
             Periodic::Patience => {
                 if ctx.has_setbacks() {

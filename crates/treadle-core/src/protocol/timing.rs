@@ -300,6 +300,8 @@ pub const EXPIRE_BLOCKED_TASKS_EVERY: Duration = Duration::from_secs(15);
 
 /// How long a holder waits to try again after a replica could not be read, or no node had room for it.
 pub const RETRY_REPAIR_AFTER: Duration = Duration::from_secs(2);
+/// A worker's result waits no longer than this for the driver's own copy of a large argument behind it.
+pub const ARGUMENT_COPY_LIMIT: Duration = Duration::from_secs(2);
 /// How long a replica is offered to one full node after another, before their machines are taken to be full.
 pub const SEARCH_FOR_ROOM_FOR: Duration = Duration::from_secs(5);
 // A task whose four attempts all find no room has its error within the promised limit of giving up on the disks.

@@ -16,10 +16,11 @@
 //! `recovery` finds the replicas of an inherited record.
 //!
 //! **Where a new rule goes.** Each role has a file: `creator` prepares standby records, `bequests` gets their tasks to
-//! the driver, `heir` keeps the creator and the driver informed of them, `takeover` is the driver after a creator's death,
+//! the driver, `confirmations` answers for those, `heir` keeps the creator and the driver informed of them, `takeover` is the driver after a creator's death,
 //! and `handover` is a worker about to exit.
 
 mod bequests;
+mod confirmations;
 mod creator;
 mod handover;
 mod heir;
@@ -27,6 +28,7 @@ mod takeover;
 
 use std::sync::Arc;
 
+use self::confirmations::Confirmations;
 use self::creator::Creator;
 use self::handover::Handover;
 use self::heir::Heir;
@@ -43,6 +45,7 @@ use crate::protocol::time::Time;
 #[derive(Debug, Default)]
 pub struct InheritanceProtocol {
     creator: Creator,
+    confirmations: Confirmations,
     heir: Heir,
     takeovers: Takeovers,
     handover: Handover,
@@ -95,7 +98,7 @@ impl InheritanceProtocol {
             }
             Inheritance::Escaped(span) => span.objects().for_each(|object| _ = objects.mark_escaped(ctx, object)),
             Inheritance::Lineage { position, lineage } => {
-                ctx.send_inheritance(from, Inheritance::LineageKept(position));
+                self.confirmations.add(ctx, from, position, if ctx.is_driver() { &lineage.entries } else { &[] });
                 if !ctx.is_driver() {
                     self.creator.relay_lineage(ctx, lineage);
                 } else if self.takeovers.note_lineage(lineage.creator, lineage.number) {
@@ -120,6 +123,22 @@ impl InheritanceProtocol {
             Inheritance::LookAgain => objects.start_creator_scan(),
         }
         Vec::new()
+    }
+
+    pub fn holds_confirmations(&self) -> bool {
+        !self.confirmations.is_empty()
+    }
+
+    pub fn awaits_copies_of_arguments(&self) -> bool {
+        self.confirmations.awaits_copies()
+    }
+
+    pub fn on_all_arguments_copied(&mut self) {
+        self.confirmations.on_all_copies_made();
+    }
+
+    pub fn confirm_lineage(&mut self, ctx: &mut Context, is_being_copied: impl Fn(RecordId) -> bool) {
+        self.confirmations.send_those_due(ctx, is_being_copied);
     }
 
     /// Sends a process the standby record of a saved record, without waiting to be asked.

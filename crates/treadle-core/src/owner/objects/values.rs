@@ -1,5 +1,6 @@
 //! How an owned record gets its value: from a put, or from what an attempt made.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
@@ -86,6 +87,10 @@ impl Objects {
         if ctx.is_driver() && !ctx.is_remote && self.contains(id) && self.kept_arguments.get(id).is_none() {
             self.kept_arguments.wanted.insert(id);
         }
+    }
+
+    pub fn wanted_arguments(&self) -> &BTreeSet<RecordId> {
+        &self.kept_arguments.wanted
     }
 
     pub fn next_wanted_argument(&mut self) -> Option<RecordId> {

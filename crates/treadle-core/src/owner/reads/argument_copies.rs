@@ -1,6 +1,6 @@
-//! Fetches the driver's own copies of the arguments that `objects` wants, in the background.
+//! Fetches the driver's own copies of the arguments that `objects` wants.
 //!
-//! Nothing waits for a copy, so a read that fails is not tried again, and one tick starts only a few.
+//! Each argument has its replicas anyway, so a read that fails is not tried again, and only a few run at once.
 
 use bytes::Bytes;
 
@@ -8,7 +8,7 @@ use super::get::Gets;
 use crate::owner::objects::Objects;
 use crate::owner::session::Context;
 use crate::owner::types::{Answer, Step};
-use crate::protocol::ids::{ObjectId, OperationId};
+use crate::protocol::ids::{ObjectId, OperationId, RecordId};
 use crate::protocol::piece;
 use crate::protocol::time::Time;
 use crate::protocol::timing::GIVE_UP_AFTER;
@@ -32,7 +32,15 @@ struct Read {
 }
 
 impl ArgumentCopies {
-    pub fn tick(&mut self, ctx: &mut Context, objects: &mut Objects, gets: &mut Gets) {
+    pub fn is_idle(&self) -> bool {
+        self.under_way.is_empty()
+    }
+
+    pub fn is_reading(&self, id: RecordId) -> bool {
+        self.under_way.iter().any(|read| read.object.record == id)
+    }
+
+    pub fn advance(&mut self, ctx: &mut Context, objects: &mut Objects, gets: &mut Gets) {
         self.under_way.retain(|read| {
             let answer = ctx.take_answer(read.operation);
             let is_over = answer.is_some() || ctx.now() - read.began_at >= GIVE_UP_AFTER;

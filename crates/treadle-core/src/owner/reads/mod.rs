@@ -282,7 +282,19 @@ impl Reads {
         self.gets.drop_unwanted_results(objects);
         self.gets.retry_missed(ctx, objects);
         self.gets.tick_probes(ctx, objects);
-        self.argument_copies.tick(ctx, objects, &mut self.gets);
+        self.copy_arguments(ctx, objects);
+    }
+
+    pub fn copy_arguments(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.argument_copies.advance(ctx, objects, &mut self.gets);
+    }
+
+    pub fn is_copying_argument(&self, objects: &Objects, id: RecordId) -> bool {
+        objects.wanted_arguments().contains(&id) || self.argument_copies.is_reading(id)
+    }
+
+    pub fn is_copying_arguments(&self, objects: &Objects) -> bool {
+        !objects.wanted_arguments().is_empty() || !self.argument_copies.is_idle()
     }
 
     /// Looks again at the losses that are being sat out. A `get` does so as it retries its missed reads.
