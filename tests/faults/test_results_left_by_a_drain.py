@@ -32,8 +32,9 @@ PROGRAM = """
 """
 
 
+@pytest.mark.parametrize("crashed", [None, 0, 1])
 @pytest.mark.parametrize("is_its_own_node", [False, True])
-def test_a_paused_driver_gets_the_results_of_a_node_that_was_drained_meanwhile(is_its_own_node, tmp_path):
+def test_a_paused_driver_gets_the_results_of_a_node_that_was_drained_meanwhile(is_its_own_node, crashed, tmp_path):
     with Fleet() as fleet:
         [staying, _], [leaving] = fleet.start(2), fleet.start(resources="leaving=2")
         address = (leaving if is_its_own_node else staying).address
@@ -43,5 +44,7 @@ def test_a_paused_driver_gets_the_results_of_a_node_that_was_drained_meanwhile(i
                 (tmp_path / "go").touch()
                 eventually((tmp_path / "finished").exists)
                 assert drain(leaving, "--timeout=5").returncode == 0
+                if crashed is not None:
+                    fleet.kill(fleet.members[crashed])
             job.resume()
             assert job.hear() == str(400 * 30_000)

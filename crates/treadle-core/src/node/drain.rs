@@ -225,7 +225,8 @@ impl Drain {
         // A silent node counts as a possible target for replicas, because it may be behind a partition that heals.
         let has_no_target = cluster.peers().membership().others().next().is_none();
         let is_done = is_idle || (is_out_of_time && executor.attached_worker_count() == 0);
-        let are_results_safe = is_done && self.left_results.hand_over(ctx, cluster.peers_mut());
+        let must_hand_over = is_done || (draining.deadline.is_some() && is_out_of_time);
+        let are_results_safe = must_hand_over && self.left_results.hand_over(ctx, cluster.peers_mut()) && is_done;
         let are_stops_safe = is_done && left_stops::hand_over(ctx, cluster.peers_mut());
         let is_ready = is_safe && self.submitted_jobs == 0 && are_results_safe && are_stops_safe;
         if is_ready && draining.ready_since.is_none() {
@@ -332,7 +333,7 @@ impl Drain {
                 .is_some_and(|since| !replicator.are_job_records_copied(ctx, peers, since)),
             needed_workers: if is_stopped { executor.attached_worker_count() } else { executor.idle_worker_count() },
             undelivered_results: ctx.undelivered_results().count(),
-            are_results_kept: peers.membership().own().has_left_results() && self.left_results.are_all_kept(ctx),
+            keepers_of_results: self.left_results.complete_keepers(ctx),
             undelivered_stops: left_stops::undelivered_count(ctx),
             bytes_to_move: replicator.shortfall().to_move,
             last_copy_bytes: replicator.shortfall().last_copies,
@@ -378,7 +379,7 @@ impl Draining {
     }
 }
 
-/// A result is safest with its owner, since the node that would keep it otherwise may crash.
+/// A result is safest with its owner, since nothing replaces a keeper that crashes.
 fn is_delivering_results(ctx: &Context, peers: &mut Peers, awaits_silent_owners: bool) -> bool {
     let gone_from = if awaits_silent_owners { Health::Dead } else { Health::GivenUp };
     let owners: Set<OwnerId> = ctx.owners_of_undelivered_results().collect();

@@ -1,7 +1,7 @@
-//! Leaves the results that silent owners have not acknowledged with a node that stays, their *keeper*.
+//! Leaves the results that silent owners have not acknowledged with two nodes that stay, their *keepers*.
 //!
-//! The keeper only queues them for their owners, so they last as long as its channels do, and it passes them on in the same way if
-//! it is drained in turn. An owner takes them in when it hears that their node has left (`owner/left_results.rs`).
+//! A keeper only queues them for their owners, so they last as long as its channels do, and it passes them on in the same way if
+//! it is drained in turn. An owner takes them in when it hears that their node has gone (`owner/left_results.rs`).
 
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
@@ -11,10 +11,18 @@ use crate::protocol::message::{LeftResult, NodeToNode};
 use crate::transport::Receipt;
 use crate::{Map, Set};
 
+const KEEPERS: usize = 2;
+
 #[derive(Debug, Default)]
 pub(crate) struct LeftResults {
-    keeper: Option<(NodeId, Receipt)>,
+    keepers: Vec<Keeper>,
+}
+
+#[derive(Debug)]
+struct Keeper {
+    node: NodeId,
     sent: Set<AttemptId>,
+    receipt: Option<Receipt>,
 }
 
 impl LeftResults {
@@ -26,37 +34,53 @@ impl LeftResults {
             return owners.is_empty();
         }
         let can_keep = |&node: &NodeId| peers.status(node) < MemberStatus::Draining && peers.is_healthy(ctx, node);
-        if self.keeper.take_if(|(node, _)| !can_keep(node)).is_some() {
-            self.sent.clear();
+        self.keepers.retain(|keeper| can_keep(&keeper.node));
+        while self.keepers.len() < KEEPERS {
+            let is_new = |node: &NodeId| self.keepers.iter().all(|keeper| keeper.node != *node);
+            // The other nodes of this machine are likely to go next.
+            let exposure = |&node: &NodeId| {
+                (ctx.is_on_this_machine(node), self.keepers.iter().any(|it| it.node.machine() == node.machine()))
+            };
+            let Some(node) = peers.membership().others().filter(can_keep).filter(is_new).min_by_key(exposure) else {
+                break;
+            };
+            self.keepers.push(Keeper { node, sent: Set::default(), receipt: None });
         }
-        // The other nodes of this machine are likely to go next.
-        let best = || peers.membership().others().filter(can_keep).min_by_key(|&it| ctx.is_on_this_machine(it));
-        let Some(keeper) = self.keeper.map(|(node, _)| node).or_else(best) else { return true };
-        peers.watch(ctx, keeper);
-        self.send_unsent(ctx, keeper);
-        self.are_kept(ctx)
+        for keeper in &mut self.keepers {
+            peers.watch(ctx, keeper.node);
+            keeper.send_unsent(ctx);
+        }
+        self.keepers.iter().all(|keeper| keeper.has_all_that_was_sent(ctx))
     }
 
-    fn send_unsent(&mut self, ctx: &mut Context, keeper: NodeId) {
+    /// Whether some keeper has been sent any results, and has them all.
+    pub fn are_kept(&self, ctx: &Context) -> bool {
+        self.keepers.iter().any(|keeper| keeper.has_all_that_was_sent(ctx))
+    }
+
+    /// Counts the keepers that have every result which is still undelivered.
+    pub fn complete_keepers(&self, ctx: &Context) -> usize {
+        let has_all = |keeper: &&Keeper| ctx.undelivered_results().all(|(_, it)| keeper.sent.contains(&it.attempt_id));
+        self.keepers.iter().filter(|keeper| keeper.has_all_that_was_sent(ctx)).filter(has_all).count()
+    }
+}
+
+impl Keeper {
+    fn send_unsent(&mut self, ctx: &mut Context) {
         let unsent = ctx.undelivered_results().filter(|(_, report)| self.sent.insert(report.attempt_id));
         let unsent = Vec::from_iter(unsent.map(|(node, report)| (node, report.clone())));
         let last: Map<_, _> =
             unsent.iter().map(|(node, it)| ((*node, it.attempt_id.record.owner), it.attempt_id)).collect();
         for (node, report) in unsent {
             let is_last = last[&(node, report.attempt_id.record.owner)] == report.attempt_id;
-            ctx.send_to_node(keeper, NodeToNode::KeepResult(LeftResult { node, report, is_last }.into()));
+            ctx.send_to_node(self.node, NodeToNode::KeepResult(LeftResult { node, report, is_last }.into()));
         }
         if !last.is_empty() {
-            self.keeper = Some((keeper, ctx.transport.request_receipt(keeper.into())));
+            self.receipt = Some(ctx.transport.request_receipt(self.node.into()));
         }
     }
 
-    /// Whether a keeper has been sent any results, and has them all.
-    pub fn are_kept(&self, ctx: &Context) -> bool {
-        self.keeper.is_some_and(|(node, receipt)| !ctx.is_dead(node) && ctx.transport.is_delivered(receipt))
-    }
-
-    pub fn are_all_kept(&self, ctx: &Context) -> bool {
-        self.are_kept(ctx) && ctx.undelivered_results().all(|(_, report)| self.sent.contains(&report.attempt_id))
+    fn has_all_that_was_sent(&self, ctx: &Context) -> bool {
+        self.receipt.is_some_and(|receipt| !ctx.is_dead(self.node) && ctx.transport.is_delivered(receipt))
     }
 }

@@ -489,7 +489,7 @@ impl Owner {
     fn on_membership(&mut self, from: NodeId, states: Vec<MemberState>) {
         for state in states {
             let node = state.member.id;
-            if state.has_left_results() {
+            if state.status == MemberStatus::Dead && state.may_have_left_results() {
                 self.expect_left_results(node);
             }
             if self.session.update_member(&mut self.ctx, from, state) {
@@ -502,7 +502,7 @@ impl Owner {
 
     fn on_health_report(&mut self, report: HealthReport) {
         for peer in report.iter().filter(|peer| peer.health == Health::Dead) {
-            if let (Endpoint::Node(node), true) = (peer.endpoint, peer.has_left_results) {
+            if let (Endpoint::Node(node), true) = (peer.endpoint, peer.may_have_left_results) {
                 self.expect_left_results(node);
             }
             self.on_death(peer.endpoint);

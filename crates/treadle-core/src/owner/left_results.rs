@@ -1,20 +1,22 @@
-//! The results that a drained node has left with another node, because this process was silent.
+//! The results that a drained node has left with other nodes, because this process was silent.
 //!
 //! They are taken in just before their node counts as dead. Until then the node itself may still deliver them, and afterwards their
-//! attempts are lost. So the news of such a death waits for them, though only briefly, since their keeper may have died too.
+//! attempts are lost. So the news of such a death waits for them, until their keepers would be given up on.
 
 use super::Owner;
-use crate::Map;
-use crate::protocol::ids::NodeId;
+use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::message::{AttemptReport, LeftResult, NodeToOwner};
 use crate::protocol::time::Time;
-use crate::protocol::timing::UNACKNOWLEDGED_LIMIT;
+use crate::protocol::timing::GIVE_UP_AFTER;
+use crate::{Map, Set};
 
 pub(super) type LeftResults = Map<NodeId, OfNode>;
 
 #[derive(Debug, Default)]
 pub(super) struct OfNode {
     reports: Vec<AttemptReport>,
+    /// Each keeper sends them all, in the same order.
+    seen: Set<AttemptId>,
     is_complete: bool,
     /// This is set once the node is known to have left.
     awaited_until: Option<Time>,
@@ -24,16 +26,21 @@ impl Owner {
     pub(super) fn on_left_result(&mut self, LeftResult { node, report, is_last }: LeftResult) {
         if !self.ctx.is_dead(node) && self.has_attempts_on(node) {
             let results = self.left_results.entry(node).or_default();
+            if !results.seen.insert(report.attempt_id) {
+                results.is_complete |=
+                    is_last && results.reports.last().is_some_and(|it| it.attempt_id == report.attempt_id);
+                return;
+            }
             results.reports.push(report);
             results.is_complete = is_last;
-            results.awaited_until = results.awaited_until.map(|_| self.ctx.now() + UNACKNOWLEDGED_LIMIT);
+            results.awaited_until = results.awaited_until.map(|_| self.ctx.now() + GIVE_UP_AFTER);
         }
     }
 
-    /// Call this before `on_death`, for a node that has left results for some process.
+    /// Call this before `on_death`, for a node that may have left results for some process.
     pub(super) fn expect_left_results(&mut self, node: NodeId) {
         if !self.ctx.is_dead(node) && self.has_attempts_on(node) {
-            let until = self.ctx.now() + UNACKNOWLEDGED_LIMIT;
+            let until = self.ctx.now() + GIVE_UP_AFTER;
             self.left_results.entry(node).or_default().awaited_until.get_or_insert(until);
         }
     }

@@ -239,7 +239,7 @@ pub struct PeerHealth {
     /// How long ago the endpoint was last known to be healthy. It is a duration because the receiver has another clock.
     pub silent_for: Duration,
     /// The endpoint is a dead node that has left results with another.
-    pub has_left_results: bool,
+    pub may_have_left_results: bool,
 }
 
 impl Frame {

@@ -177,8 +177,11 @@ impl MemberState {
     /// A drained node leaves with at least this incarnation if another node keeps results of its for silent owners.
     pub const FIRST_INCARNATION_WITH_LEFT_RESULTS: u32 = 7 << 29;
 
-    pub fn has_left_results(&self) -> bool {
-        self.incarnation >= Self::FIRST_INCARNATION_WITH_LEFT_RESULTS
+    /// A draining node may be found dead before its goodbye is heard, or leave at its deadline. Only a drain that is known to
+    /// have ended without them has left no results.
+    pub fn may_have_left_results(&self) -> bool {
+        self.has_begun_to_drain()
+            && (!self.has_drained() || self.incarnation >= Self::FIRST_INCARNATION_WITH_LEFT_RESULTS)
     }
 
     /// Whether this state is later news than `other`. Every node picks the same winner, in any order of arrival.

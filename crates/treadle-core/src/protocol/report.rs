@@ -137,8 +137,8 @@ pub struct DrainReport {
     pub needed_workers: usize,
     /// Finished tasks whose owners have not yet acknowledged the result.
     pub undelivered_results: usize,
-    /// The node has left all of those with another node.
-    pub are_results_kept: bool,
+    /// How many other nodes have all of those.
+    pub keepers_of_results: usize,
     /// The kills and cancellations of this node's workers that neither their receivers nor another node have.
     pub undelivered_stops: usize,
     /// The bytes of replicas that must still be copied to other nodes.

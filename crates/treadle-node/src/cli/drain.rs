@@ -110,8 +110,11 @@ impl Drain {
             tell!("warning: {prefix}the drain ran out of time, and ended {work}. {advice}");
         }
         if let Some(results) = undelivered_results(&ended) {
-            if ended.are_results_kept {
-                tell!("warning: {prefix}another node now has the only copy of {results}.");
+            if ended.keepers_of_results > 0 {
+                let keepers =
+                    if ended.keepers_of_results == 1 { "one other node keeps" } else { "two other nodes keep" };
+                let fate = "A task with no retries still fails if its owner has given up on this node.";
+                tell!("warning: {prefix}{keepers} {results}. {fate}");
             } else {
                 let fate = "Any that did not arrive counts as a task that was ended.";
                 tell!("warning: {prefix}the node left with {results}. {fate}");

@@ -3,7 +3,8 @@
 use treadle_core::node::Event;
 use treadle_core::owner::Ending;
 use treadle_core::protocol::frame::Frame;
-use treadle_core::protocol::task::Returns;
+use treadle_core::protocol::ids::ObjectId;
+use treadle_core::protocol::task::{Returns, Template};
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 use crate::known_issues::save_an_only_copy;
@@ -84,4 +85,67 @@ fn a_drain_that_has_time_left_keeps_a_finished_result_for_its_silent_owner() {
     cluster.paused.clear();
     assert_eq!(cluster.get(cluster.driver, task.object(0)), Ok(()));
     cluster.run_until(|cluster| cluster.node(1).is_none().then_some(()));
+}
+
+/// Finishes a task that has no retries on the second machine, while its driver hears nothing.
+fn finish_for_a_silent_driver(cluster: &mut Cluster) -> ObjectId {
+    let task = cluster.submit(cluster.driver, Template { retries: 0, ..cluster.template(1, Returns::Fixed(1)) });
+    let (worker, driver) = (cluster.start_attempt(task), cluster.driver.into());
+    cluster.paused.insert(driver);
+    cluster.loses = Box::new(move |_, _, frame| matches!(frame, Frame::Packet(it) if it.to == driver));
+    cluster.run_for(seconds(20));
+    cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[])));
+    task.object(0)
+}
+
+fn await_departure(cluster: &mut Cluster) {
+    cluster.run_until(|cluster| cluster.node(1).is_none().then_some(()));
+}
+
+#[test]
+fn a_result_that_a_drain_has_left_outlasts_any_one_other_node() {
+    for crashed in 0..4 {
+        let mut cluster = Cluster::start(4);
+        let result = finish_for_a_silent_driver(&mut cluster);
+        cluster.tell(cluster.node_id(1), Event::DrainWithin(seconds(30)));
+        await_departure(&mut cluster);
+        cluster.run_for(seconds(2));
+        cluster.kill_node(cluster.node_id(crashed));
+        cluster.prove_dead(cluster.node_id(crashed));
+        cluster.paused.clear();
+        cluster.heal();
+        if crashed == 0 {
+            cluster.move_driver(2);
+        }
+        assert_eq!(cluster.get(cluster.driver, result), Ok(()), "node {crashed} has crashed");
+    }
+}
+
+#[test]
+fn a_result_that_a_drain_has_left_is_awaited_although_its_node_is_found_dead_and_its_keepers_are_slow() {
+    let mut cluster = Cluster::start(3);
+    let result = finish_for_a_silent_driver(&mut cluster);
+    cluster.tell(cluster.node_id(1), Event::DrainWithin(seconds(30)));
+    cluster.run_until(|cluster| (cluster.node(1)?.report().drain?.keepers_of_results == 2).then_some(()));
+    cluster.kill_node(cluster.node_id(1));
+    cluster.prove_dead(cluster.node_id(1));
+    cluster.paused.clear();
+    cluster.run_for(seconds(10));
+    cluster.heal();
+    assert_eq!(cluster.get(cluster.driver, result), Ok(()));
+}
+
+#[test]
+fn a_drain_that_meets_its_deadline_leaves_its_results_with_keepers() {
+    let mut cluster = Cluster::start(3);
+    let frozen = cluster.start_actor(1);
+    cluster.put(frozen, SMALL);
+    let result = finish_for_a_silent_driver(&mut cluster);
+    cluster.tell(cluster.node_id(1), Event::DrainWithin(seconds(600)));
+    cluster.tell(cluster.node_id(1), Event::LeaveWithin(seconds(10)));
+    cluster.paused.insert(frozen.into());
+    await_departure(&mut cluster);
+    cluster.paused.clear();
+    cluster.heal();
+    assert_eq!(cluster.get(cluster.driver, result), Ok(()));
 }

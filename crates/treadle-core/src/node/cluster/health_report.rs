@@ -18,8 +18,13 @@ pub(super) fn answer_watch_request(ctx: &mut Context, peers: &mut Peers, owner: 
     let mut report = current_report(ctx, peers);
     for endpoint in watching {
         if ctx.is_dead(endpoint) {
-            let has_left_results = matches!(endpoint, Endpoint::Node(node) if has_left_results(peers, node));
-            report.push(PeerHealth { endpoint, health: Health::Dead, silent_for: Duration::ZERO, has_left_results });
+            let may_have_left_results = matches!(endpoint, Endpoint::Node(node) if may_have_left_results(peers, node));
+            report.push(PeerHealth {
+                endpoint,
+                health: Health::Dead,
+                silent_for: Duration::ZERO,
+                may_have_left_results,
+            });
         } else {
             peers.watch(ctx, endpoint);
         }
@@ -51,8 +56,8 @@ fn send(ctx: &mut Context, peers: &mut Peers, owner: OwnerId, report: HealthRepo
     peers.processes.send(ctx, owner, frame(report));
 }
 
-fn has_left_results(peers: &Peers, node: NodeId) -> bool {
-    peers.membership.member_state(node).is_some_and(MemberState::has_left_results)
+fn may_have_left_results(peers: &Peers, node: NodeId) -> bool {
+    peers.membership.member_state(node).is_some_and(MemberState::may_have_left_results)
 }
 
 fn current_report(ctx: &Context, peers: &Peers) -> HealthReport {
@@ -60,7 +65,7 @@ fn current_report(ctx: &Context, peers: &Peers) -> HealthReport {
         endpoint,
         health: peers.health(ctx, endpoint),
         silent_for: ctx.now() - peers.last_known_good(ctx, endpoint),
-        has_left_results: matches!(endpoint, Endpoint::Node(node) if has_left_results(peers, node)),
+        may_have_left_results: matches!(endpoint, Endpoint::Node(node) if may_have_left_results(peers, node)),
     };
     peers.detector.unhealthy().map(|(endpoint, _)| endpoint).chain(stalled_endpoints(peers)).map(describe).collect()
 }

@@ -43,7 +43,7 @@ impl Context {
         let report = endpoints.iter().map(|&endpoint| PeerHealth {
             endpoint,
             health,
-            has_left_results: false,
+            may_have_left_results: false,
             silent_for: Duration::ZERO,
         });
         self.cluster.set_unhealthy(self.now, report.collect());
