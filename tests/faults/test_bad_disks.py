@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import time
 
 import pytest
 
@@ -238,3 +239,24 @@ def test_all_that_was_on_one_dead_disk_of_two_is_copied_again_although_nobody_re
             eventually(lambda: stored_bytes(fleet) >= before + on_bad_disk, 45)
             fleet.kill(other)
             assert treadle.get(refs) == [value(index, size) for index in range(200)]
+
+
+@pytest.mark.parametrize("size", [2 * MIB, 70 * MIB], ids=["whole", "in steps"])
+def test_a_repair_does_not_count_on_a_disk_that_fails_its_reads(fleet, size):
+    need(disk=True)
+    disk = fleet.add_disk(400 * MIB)
+    first, second = fleet.start(2, object_store_memory="1MiB")
+    treadle.init(first.address)
+    [ref] = save([treadle.put(value(0, size))])
+    [bad] = fleet.start(dir=disk.path / "node", object_store_memory="1MiB")
+    eventually(lambda: len(treadle.nodes()) == 3 and not bad.metrics()["catching_up"])
+    disk.fail_reads(disk.path / "node/spill")
+    fleet.kill(second)
+    eventually(lambda: first.metrics()["under_replicated_bytes"])
+    for _ in range(30):
+        assert first.metrics()["under_replicated_bytes"]
+        time.sleep(0.1)
+    [good] = fleet.start()
+    eventually(lambda: good.metrics()["stored_parts"] and not first.metrics()["under_replicated_bytes"])
+    fleet.kill(first)
+    assert treadle.get(ref, timeout=60) == value(0, size)

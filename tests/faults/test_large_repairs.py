@@ -1,4 +1,4 @@
-"""An object is copied again although its last holder has no room for it in memory."""
+"""An object is copied again although its holders have no room for it in memory."""
 
 import random
 import zlib
@@ -50,4 +50,26 @@ def test_a_spilled_object_that_is_larger_than_its_holders_free_memory_is_repaire
             assert treadle.get(model.size.remote()) == weights
             fleet.kill(small)
             assert zlib.crc32(treadle.get(ref, timeout=60)) == zlib.crc32(value)
+        assert not groups.kills_by_kernel()
+
+
+def test_a_spilled_object_is_repaired_although_no_node_has_the_memory_for_it():
+    value = random.Random(0).randbytes(MIB + 1) * 300
+    with MemoryGroups() as groups, Fleet(object_store_memory="50MiB") as fleet:
+        holders = fleet.start(2)
+        with treadle.init(holders[0].address):
+            ref = treadle.put(value)
+            treadle.wait([ref], fetch_local=False)
+            eventually(lambda: fleet.total("store_spilled_bytes") >= 2 * len(value))
+            for holder in reversed(holders):
+                with groups.new(256 * MIB):
+                    [small] = fleet.start()
+                eventually(lambda node=small: not node.metrics()["catching_up"])
+                fleet.kill(holder)
+                eventually(lambda node=small: node.metrics()["store_spilled_bytes"] >= len(value), within_s=60)
+                eventually(lambda node=small: not node.metrics()["under_replicated_bytes"])
+            fleet.start(resources="roomy=1")
+            assert treadle.get(
+                treadle.remote(resources={"roomy": 1})(lambda it: zlib.crc32(it)).remote(ref), timeout=60
+            ) == zlib.crc32(value)
         assert not groups.kills_by_kernel()

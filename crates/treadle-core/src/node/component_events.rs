@@ -91,8 +91,8 @@ impl Node {
             StoreEvent::Loaded(LoadFor::Step { push, from }, mut results) => {
                 replicator.on_step_loaded(ctx, cluster.peers_mut(), store, push, from, results.remove(0));
             }
-            StoreEvent::Loaded(LoadFor::JoinedSteps { push, up_to }, mut results) => {
-                replicator.steps.on_joined(ctx, push, up_to, results.remove(0));
+            StoreEvent::Loaded(LoadFor::ReceivedStep(node, id), mut results) => {
+                replicator.on_received_step_ended(ctx, cluster.peers_mut(), store, (node, id), results.remove(0));
             }
             StoreEvent::Loaded(LoadFor::Scrub, results) => replicator.on_scrubbed(ctx, store, results),
             StoreEvent::Loaded(LoadFor::Waiter(stripe), results) => {

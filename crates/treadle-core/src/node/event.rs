@@ -263,6 +263,9 @@ pub enum IoJob {
     /// Works like `Spill`, but writes a run: see [`RunLayout`](super::RunLayout). Each row comes with its data. Unless
     /// the run `is_cached`, it is written and read past the kernel's page cache, which affects only speed.
     SpillRun { file: FileId, rows: Vec<RunRow>, data: Vec<Bytes>, is_cached: bool },
+    /// Writes the next bytes of a file that will have this size. The first step makes the file, or leaves none if it fails. It gives
+    /// one empty result.
+    WriteStep { file: FileId, size: u64, from: u64, data: Bytes },
     /// Makes a file that holds only these rows of another, without moving a byte: the two share their blocks, and those
     /// that `to` does not need are freed when `from` is deleted. It gives one result: see [`IoJob::trimmed_to`].
     Trim { from: FileId, to: FileId, rows: Vec<KeptRow> },
@@ -298,7 +301,7 @@ impl IoJob {
     }
 
     pub fn is_write(&self) -> bool {
-        matches!(self, Self::Spill { .. } | Self::SpillRun { .. })
+        matches!(self, Self::Spill { .. } | Self::SpillRun { .. } | Self::WriteStep { .. })
     }
 }
 

@@ -8,13 +8,14 @@ use super::borrow_barrier;
 use super::event::{Effect, Event, JobEvent, MemorySample};
 use super::invitations::Offer;
 use super::left_stops;
-use super::replicator::Replica;
+use super::replicator::{Replica, StepsHeader};
 use super::router::Arrival;
 use super::store::{LivePieces, PartId, StripeId};
 use crate::protocol::frame::{Frame, Packet};
 use crate::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
 use crate::protocol::message::{
-    FetchStatus, GossipUpdate, LeftStop, Message, NodeToNode, NodeToOwner, OwnerToNode, PushResult, RetirePolicy, Stop,
+    FetchStatus, GossipUpdate, LeftStop, Message, NodeToNode, NodeToOwner, OwnerToNode, PushBody, PushResult,
+    RetirePolicy, Stop,
 };
 use crate::protocol::timing::TICK;
 
@@ -386,31 +387,29 @@ impl Node {
             NodeToNode::StepTaken { id, up_to } => {
                 replicator.on_push_invited(ctx, cluster.peers_mut(), store, (node, id), up_to)
             }
-            NodeToNode::PushStep { id, from, data, is_last } => {
-                if !replicator.steps.add(ctx, store, (node, id), from, data.0, is_last) {
-                    self.invitations.decline_push(ctx, node, id);
-                }
+            NodeToNode::PushStep { id, size, from, data } => {
+                self.invitations.close(Offer::Push(node, id));
+                replicator.steps.add(ctx, store, (node, id), size, from, data.0);
             }
             NodeToNode::WithdrawPush(id) => {
-                replicator.steps.forget((node, id));
+                replicator.steps.forget(ctx, (node, id));
                 self.invitations.close(Offer::Push(node, id));
             }
-            NodeToNode::Push { id, attempt_id, job, indices, body, origin, needs_room } => {
-                let Some(segment) = replicator.steps.complete((node, id), body) else {
-                    return self.invitations.decline_push(ctx, node, id);
-                };
+            NodeToNode::Push { id, attempt_id, job, indices, body: PushBody::InSteps(contents), origin, .. } => {
+                let header = StepsHeader { stripe: StripeId { attempt_id, indices }, job, contents, origin };
+                replicator.steps.verify(ctx, store, (node, id), header);
+            }
+            NodeToNode::Push { id, attempt_id, job, indices, body: PushBody::Whole(segment), origin, needs_room } => {
                 if !self.invitations.admits(ctx, Offer::Push(node, id), segment.contents.bytes()) {
                     return;
                 }
-                // Nothing would ever delete a replica that arrived after the end of its job.
-                if job.is_some_and(|job| ctx.is_dead(job.driver)) && !store.is_kept_for_a_run(attempt_id) {
+                if !store.expect_replica(ctx, attempt_id, job) {
                     return ctx.send_to_node(node, NodeToNode::Pushed { id, push_result: PushResult::Declined });
                 }
                 if needs_room {
                     store.on_no_room_anywhere(ctx, attempt_id);
                 }
                 let replica = Replica { stripe: StripeId { attempt_id, indices }, segment };
-                store.note_job_of(ctx, attempt_id, job);
                 replicator.on_push(ctx, cluster.peers_mut(), store, (node, id), replica, origin);
             }
             NodeToNode::Pushed { id, push_result } => {

@@ -47,11 +47,6 @@ impl Invitations {
         self.invited.remove(&offer).is_some()
     }
 
-    pub fn decline_push(&mut self, ctx: &mut Context, node: NodeId, id: RequestId) {
-        self.close(Offer::Push(node, id));
-        ctx.send_to_node(node, NodeToNode::Pushed { id, push_result: PushResult::Declined });
-    }
-
     /// Takes back the room that silent senders hold, and decides on the waiting offers again.
     pub fn on_memory_sampled(&mut self, ctx: &mut Context, peers: &Peers) {
         self.invited.retain(|&offer, _| match offer {

@@ -131,11 +131,6 @@ impl MemoryGauge {
         self.reading.as_ref().map_or(0, |reading| reading.available)
     }
 
-    /// Whether the latest sample, however old, shows no room for this much upkeep even once `spillable` have been freed.
-    pub fn lacks(&self, bytes: u64, spillable: u64) -> bool {
-        self.is_too_much_for_upkeep(bytes) || self.available().saturating_add(spillable) < bytes + MARGIN_BYTES
-    }
-
     pub fn is_nearly_full(&self) -> bool {
         self.reading.as_ref().is_some_and(|it| it.available < SPILL_BELOW_BYTES.min(it.limit / 4))
     }
@@ -213,8 +208,8 @@ mod tests {
     #[test]
     fn upkeep_takes_no_more_than_the_workers_margin_however_much_seems_free() {
         let mut gauge = gauge_with(500 * MIB);
-        assert!(gauge.has_room_for_upkeep(Time(0), 32 * MIB) && !gauge.lacks(32 * MIB, 0));
-        assert!(!gauge.has_room_for_upkeep(Time(0), 33 * MIB) && gauge.lacks(33 * MIB, 0));
+        assert!(gauge.has_room_for_upkeep(Time(0), 32 * MIB));
+        assert!(!gauge.has_room_for_upkeep(Time(0), 33 * MIB));
     }
 
     #[test]

@@ -50,6 +50,10 @@ impl Disk {
             IoJob::SpillRun { file, rows, data, is_cached } => {
                 written(self.write_run(file, &rows, &data, is_cached, on_progress))
             }
+            IoJob::WriteStep { file, size, from: 0, data } => {
+                written(files.create(file, size, |path| append(path, size, &data)))
+            }
+            IoJob::WriteStep { file, size, data, .. } => written(append(&files.path(file), size, &data)),
             IoJob::Trim { from, to, rows } => {
                 let run = runs.trim(from, to, &rows);
                 vec![IoJob::trimmed_to(if self.cannot_punch { run.layout.size() } else { run.size_without_holes() })]
@@ -120,6 +124,12 @@ fn write(path: &Path, extents: &[Extent], loader: &Loader) -> Result<(), IoError
         (loader.on_progress)();
     }
     out.into_inner().map_err(io::Error::from).and_then(|file| write_back.close(file)).map_err(failed_write)
+}
+
+/// The file is read back against its checksums once it is whole, which also finds a write that was lost.
+fn append(path: &Path, size: u64, data: &[u8]) -> Result<(), IoError> {
+    let mut out = File::options().create(true).append(true).open(path).map_err(failed_write)?;
+    out.write_all(data).and_then(|()| WriteBack::for_file_of(size).close(out)).map_err(failed_write)
 }
 
 /// Neighbours in a file are loaded together, and a replica that is too large for that is read a block at a time.

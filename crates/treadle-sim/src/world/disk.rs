@@ -33,7 +33,7 @@ pub struct Disk {
 impl Disk {
     pub fn is_touched_by(job: &IoJob) -> bool {
         match job {
-            IoJob::Spill { .. } | IoJob::SpillRun { .. } => true,
+            IoJob::Spill { .. } | IoJob::SpillRun { .. } | IoJob::WriteStep { .. } => true,
             IoJob::Trim { .. } => false,
             IoJob::Verify(replicas) => replicas.iter().any(|replica| matches!(replica.extent, Extent::Disk { .. })),
             IoJob::Load(extents, _) | IoJob::Pack(extents) => {
@@ -46,6 +46,7 @@ impl Disk {
     pub fn use_of_runs(&self, job: &IoJob) -> Option<&'static str> {
         let is_merged = |extent: &Extent| matches!(extent, Extent::Disk { file, .. } if self.merged.contains(file));
         match job {
+            IoJob::WriteStep { .. } => None,
             IoJob::SpillRun { rows, .. } if rows.len() < 2 => None,
             IoJob::SpillRun { rows, .. } if rows.iter().any(|row| row.merged.is_some()) => Some("appends to a run"),
             IoJob::SpillRun { .. } => Some("merges a run"),
@@ -76,7 +77,12 @@ impl Disk {
             {
                 vec![Err(IoError::Transient)]
             }
-            IoJob::Spill { .. } | IoJob::SpillRun { .. } if now < self.full_until => vec![Err(IoError::Full)],
+            _ if job.is_write() && now < self.full_until => vec![Err(IoError::Full)],
+            IoJob::WriteStep { file, data, .. } => {
+                let written = self.files.entry(file).or_default();
+                *written = [written.clone(), data].concat().into();
+                vec![Ok(Bytes::new())]
+            }
             IoJob::Spill { file, extents, .. } => vec![self.pack(&extents).map(|data| {
                 assert!(self.files.insert(file, data).is_none(), "a spill file was written twice: {file:?}");
                 Bytes::new()
@@ -158,7 +164,7 @@ impl Disk {
     /// Returns whether this job is the first to read some damaged file.
     pub fn finds_damage(&mut self, job: &IoJob) -> bool {
         let extents: Vec<&Extent> = match job {
-            IoJob::SpillRun { .. } | IoJob::Trim { .. } => Vec::new(),
+            IoJob::SpillRun { .. } | IoJob::WriteStep { .. } | IoJob::Trim { .. } => Vec::new(),
             IoJob::Verify(replicas) => replicas.iter().map(|replica| &replica.extent).collect(),
             IoJob::Spill { extents, .. } | IoJob::Load(extents, _) | IoJob::Pack(extents) => extents.iter().collect(),
         };

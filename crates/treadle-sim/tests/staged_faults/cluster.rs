@@ -411,7 +411,14 @@ impl Cluster {
                 self.files.insert((node, to), bytes.clone());
                 vec![IoJob::trimmed_to(bytes.len() as u64)]
             }
-            IoJob::Spill { .. } if self.node_with_full_disk == Some(node) => vec![Err(IoError::Full)],
+            IoJob::Spill { .. } | IoJob::WriteStep { .. } if self.node_with_full_disk == Some(node) => {
+                vec![Err(IoError::Full)]
+            }
+            IoJob::WriteStep { file, data, .. } => {
+                let written = self.files.entry((node, file)).or_default();
+                *written = [written.clone(), data].concat().into();
+                vec![Ok(Bytes::new())]
+            }
             IoJob::Spill { file, extents, .. } => {
                 let bytes = pack(&extents);
                 vec![bytes.map(|bytes| self.files.insert((node, file), bytes).unwrap_or_default())]

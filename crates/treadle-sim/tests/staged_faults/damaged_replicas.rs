@@ -114,3 +114,20 @@ fn a_node_that_stored_an_abandoned_push_replaces_the_senders_replica_when_that_c
     cluster.run_for(GIVE_UP_AFTER * 2);
     assert_eq!(cluster.replicas(object).iter().filter(|&&(machine, _)| machine != 0).count(), 2);
 }
+
+#[test]
+fn a_repair_that_is_spilled_counts_only_once_its_file_has_been_read() {
+    for unreadable in [2, 3] {
+        let mut cluster = Cluster::with_stores_of(2, LARGE as u64 / 2);
+        let object = cluster.put(cluster.driver, LARGE);
+        cluster.run_for(seconds(1));
+        (2..4).for_each(|machine| cluster.start_node(machine));
+        cluster.run_for(seconds(5));
+        cluster.node_with_stalled_reads = Some(cluster.node_id(unreadable));
+        cluster.kill_node(cluster.node_id(1));
+        cluster.prove_dead(cluster.node_id(1));
+        cluster.run_for(seconds(1));
+        cluster.run_until(|cluster| (cluster.node(0)?.report().under_replicated_bytes == 0).then_some(()));
+        assert_eq!(cluster.replicas(object), [(0, true), (5 - unreadable, true)]);
+    }
+}

@@ -18,7 +18,7 @@
 //! - `pusher` sends one replica until some node keeps it, and `receiver` takes in the replicas that other nodes send.
 //! - `replica_table` lists the other holders of each stripe, and `repair_planner` decides from that list what to copy.
 //!   A new reason to copy a stripe belongs in the planner. `repairer` carries the plan out.
-//! - `steps` copies a stripe that does not fit into its holder's memory.
+//! - `steps` copies a large stripe from disk to disk.
 //! - `early_repairs` limits what is copied while a holder is only suspect.
 //! - `restorer` stores the lost stripes of a result that has been computed again.
 //! - `gaps` knows which pieces each holder cannot serve, so that a replica with gaps is kept but not counted.
@@ -76,16 +76,18 @@ use self::spare_requests::SpareRequests;
 use self::spares::Spares;
 use self::stage_plans::StagePlans;
 use self::steps::ReceivedSteps;
+pub(super) use self::steps::StepsHeader;
 use crate::Set;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
-use crate::node::event::{IoResult, JobRecordCopies};
+use crate::node::event::{Effect, IoResult, JobRecordCopies};
 use crate::node::memory_gauge::Tables;
 use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId, StripeSet};
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RequestId};
 use crate::protocol::report::Obstacle;
+use crate::protocol::segment::Segment;
 use crate::protocol::striping::StagePlan;
 use crate::protocol::time::Time;
 
@@ -232,29 +234,70 @@ impl Replicator {
         peers: &mut Peers,
         store: &mut Store,
         push: (NodeId, RequestId),
-        replica: Replica,
+        Replica { stripe, segment }: Replica,
         origin: PushOrigin,
     ) {
-        // A spare replica gives way on a full disk, just as lineage does.
-        if origin.is_spare()
-            && let Some(job) = store.job_of(replica.stripe.attempt_id)
-        {
-            store.add_lineage_keeper(ctx, job.driver);
-        }
-        let gaps = if let PushOrigin::Repair(repair) = &origin { repair.gaps.clone() } else { Vec::new() };
-        let Some(Replica { stripe, segment }) = self.receiver.accept(ctx, peers, store, push, replica, origin) else {
-            return;
+        let (role, gaps) = match &origin {
+            PushOrigin::Repair(repair) => (Role::Repair, repair.gaps.clone()),
+            PushOrigin::Commit { .. } => (Role::Primary, Vec::new()),
         };
+        if !self.accept_push(ctx, peers, store, push, (&stripe, Some(&segment)), origin) {
+            return;
+        }
         let (attempt_id, reply_to) = (stripe.attempt_id, ReplyTo::Push(push.0, push.1));
         if self.table.get(&stripe).is_none() {
-            store.insert(ctx, stripe, segment, Role::Primary, reply_to);
+            store.insert(ctx, stripe, segment, role, reply_to);
             return store.note_gaps_of_last_part(attempt_id, &gaps);
         }
         let own_gaps = store.parts().gaps_in(&stripe);
         match segment.only(|index| own_gaps.binary_search(&index).is_ok()) {
-            patch if patch.contents.count() > 0 => store.insert(ctx, stripe, patch, Role::Primary, reply_to),
+            patch if patch.contents.count() > 0 => store.insert(ctx, stripe, patch, role, reply_to),
             _ => self.answer_push(ctx, peers, store, push, Admission::Admitted),
         }
+    }
+
+    /// Takes in a replica that has come in steps, once its file has been verified.
+    pub fn on_received_step_ended(
+        &mut self,
+        ctx: &mut Context,
+        peers: &mut Peers,
+        store: &mut Store,
+        push: (NodeId, RequestId),
+        result: IoResult,
+    ) {
+        let Some((header, file)) = self.steps.on_io_ended(ctx, store, push, result) else { return };
+        let StepsHeader { stripe, job, contents, origin } = header;
+        let (attempt_id, reply_to) = (stripe.attempt_id, ReplyTo::Push(push.0, push.1));
+        let gaps = if let PushOrigin::Repair(repair) = &origin { repair.gaps.clone() } else { Vec::new() };
+        if !store.expect_replica(ctx, attempt_id, job) {
+            ctx.send_to_node(push.0, NodeToNode::Pushed { id: push.1, push_result: PushResult::Declined });
+        } else if self.accept_push(ctx, peers, store, push, (&stripe, None), origin) {
+            let is_new = self.table.get(&stripe).is_none();
+            if is_new || store.parts().gaps_in(&stripe).into_iter().any(|index| contents.find(index).is_some()) {
+                store.insert_file(ctx, stripe, contents, file, reply_to);
+                return store.note_gaps_of_last_part(attempt_id, if is_new { &gaps } else { &[] });
+            }
+            self.answer_push(ctx, peers, store, push, Admission::Admitted);
+        }
+        ctx.emit(Effect::Delete(file));
+    }
+
+    fn accept_push(
+        &mut self,
+        ctx: &mut Context,
+        peers: &Peers,
+        store: &mut Store,
+        push: (NodeId, RequestId),
+        (stripe, unverified): (&StripeId, Option<&Segment>),
+        origin: PushOrigin,
+    ) -> bool {
+        // A spare replica gives way on a full disk, just as lineage does.
+        if origin.is_spare()
+            && let Some(job) = store.job_of(stripe.attempt_id)
+        {
+            store.add_lineage_keeper(ctx, job.driver);
+        }
+        self.receiver.accept(ctx, peers, store, push, (stripe, unverified), origin)
     }
 
     pub fn on_push_invited(

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::repair_planner::Goal;
 use super::replica_table::ReplicaSet;
-use super::steps::load_step;
+use super::steps::{load_step, step_bytes};
 use super::targets::TargetSelector;
 use super::targets::{can_take_replicas, may_push_to};
 use crate::node::cluster::{Peers, Transfer};
@@ -226,9 +226,8 @@ impl Pusher {
         if let Some(node) = to {
             peers.watch(ctx, node);
             match push.body.contents().bytes() {
-                // The receiver has the steps in memory while it joins them.
-                bytes if matches!(push.body, PushBody::InSteps(_)) => {
-                    ctx.send_to_node(node, NodeToNode::OfferPush { id, bytes: 2 * bytes })
+                _ if matches!(push.body, PushBody::InSteps(_)) => {
+                    ctx.send_to_node(node, NodeToNode::OfferPush { id, bytes: step_bytes(ctx) })
                 }
                 bytes if bytes >= ctx.scale().of(RESERVE_FROM_BYTES) => {
                     ctx.send_to_node(node, NodeToNode::OfferPush { id, bytes })
@@ -262,8 +261,8 @@ impl Pusher {
     ) {
         match (self.outgoing.get(&id), read) {
             (Some(outgoing), Ok(data)) => {
-                let is_last = from + data.len() as u64 == outgoing.push.body.contents().bytes();
-                ctx.send_to_node(to, NodeToNode::PushStep { id, from, data: data.into(), is_last });
+                let size = outgoing.push.body.contents().bytes();
+                ctx.send_to_node(to, NodeToNode::PushStep { id, size, from, data: data.into() });
             }
             (outgoing, _) => {
                 outgoing.into_iter().for_each(|it| store.doubt(ctx, &it.push.stripe));
@@ -412,9 +411,10 @@ impl Pusher {
                 self.targets.forget_refusals_by(node);
                 return self.end(push, Some(node));
             }
-            // Only the receiver has verified these bytes, so the damage may be this node's.
+            // Only the receiver has verified these bytes, so the damage may be this node's. It may also be that disk's.
             PushResult::Damaged if matches!(push.body, PushBody::InSteps(_)) => {
                 store.doubt(ctx, &push.stripe);
+                self.targets.note_refusal(ctx.now(), node);
                 return self.end(push, None);
             }
             PushResult::NoRoom | PushResult::NoRoomUnlessMade | PushResult::Damaged => {

@@ -3,7 +3,6 @@
 //! A push is acknowledged only after the store has admitted its replica. A replica that comes from a repair is also
 //! announced to the other holders and to the owner, because the node that pushed it may be about to leave.
 
-use super::pusher::Replica;
 use super::replica_table::{ReplicaSet, ReplicaTable};
 use crate::Map;
 use crate::node::cluster::Peers;
@@ -11,6 +10,7 @@ use crate::node::context::Context;
 use crate::node::store::{Admission, Store, StripeId};
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::{Message, NodeToNode, PushOrigin, PushResult, RequestId};
+use crate::protocol::segment::Segment;
 use crate::protocol::timing::DISK_UNUSABLE_AFTER;
 
 #[derive(Debug, Default)]
@@ -20,16 +20,17 @@ pub(super) struct Receiver {
 }
 
 impl Receiver {
-    /// Declines a push, or returns its replica. The caller must later call `answer` for a replica that is returned.
+    /// Declines a push, or returns true. The caller must then call `answer` later. `unverified` has the replica's bytes, unless
+    /// they have been checked already.
     pub fn accept(
         &mut self,
         ctx: &mut Context,
         peers: &Peers,
         store: &Store,
         (from, id): (NodeId, RequestId),
-        replica: Replica,
+        (stripe, unverified): (&StripeId, Option<&Segment>),
         origin: PushOrigin,
-    ) -> Option<Replica> {
+    ) -> bool {
         let is_draining = |node| peers.membership().member_state(node).is_some_and(|state| state.has_begun_to_drain());
         // A repair is verified here, and so is anything from a draining node, because a drain or a rolling restart may
         // destroy the source as soon as the push is acknowledged.
@@ -37,7 +38,7 @@ impl Receiver {
             PushOrigin::Repair(repair) => repair.was_intact,
             PushOrigin::Commit { .. } => is_draining(from),
         };
-        let is_damaged = was_intact && !ctx.is_intact(&replica.segment, replica.stripe.attempt_id);
+        let is_damaged = was_intact && unverified.is_some_and(|segment| !ctx.is_intact(segment, stripe.attempt_id));
         ctx.counters.corrupt_copies += u64::from(is_damaged);
         let replaces_a_copy = matches!(&origin, PushOrigin::Repair(repair)
             if !repair.holders.contains(&from) || repair.holders.iter().any(|&holder| is_draining(holder)));
@@ -45,22 +46,23 @@ impl Receiver {
         // Any other repair may be spilled there too, so no sound copy may be given up for it. One that only adds a copy is
         // better than none, and a single bad file can make a sound disk look dead.
         let is_on_failing_disk = store.disk_unreadable_for(ctx) >= DISK_UNUSABLE_AFTER
-            && (replaces_a_copy || store.parts().is_on_disk(&replica.stripe));
+            && (replaces_a_copy || store.parts().is_on_disk(stripe));
         // Spilling frees no metadata, so spare replicas leave half of the room for that to others.
         let is_crowded = || ctx.memory.metadata_bytes() > ctx.memory.metadata_limit(ctx.member().store_bytes) / 2;
         let is_in_the_way = origin.is_spare() && (store.is_making_room(ctx) || is_crowded());
         if is_damaged
             || is_on_failing_disk
+            || (matches!(origin, PushOrigin::Repair(_)) && store.declines_repairs(ctx))
             || is_in_the_way
             || peers.is_leaving()
-            || store.is_abandoned(ctx, replica.stripe.attempt_id)
+            || store.is_abandoned(ctx, stripe.attempt_id)
         {
             let push_result = if is_damaged { PushResult::Damaged } else { PushResult::Declined };
             ctx.send_to_node(from, NodeToNode::Pushed { id, push_result });
-            return None;
+            return false;
         }
-        self.unanswered.insert((from, id), (replica.stripe.clone(), origin));
-        Some(replica)
+        self.unanswered.insert((from, id), (stripe.clone(), origin));
+        true
     }
 
     /// Tells the node that pushed a replica whether the store has kept it, and records a kept replica in the table.

@@ -5,7 +5,7 @@ use super::co_holder_verification::CoHolderVerification;
 use super::pusher::{EndedPush, PushReason, Pusher, Replica};
 use super::repair_planner::{ClusterView, CoHolder, Goal, RepairPlanner};
 use super::replica_table::ReplicaTable;
-use super::steps::sound_bytes;
+use super::steps::{sound_bytes, step_bytes};
 use super::targets::can_take_replicas;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
@@ -23,12 +23,17 @@ use crate::{Map, Set};
 const TARGET_SAMPLE: usize = 8;
 /// A load takes no more stripes than this, so that the first are pushed while the next are read.
 const BATCH_BYTES: u64 = 16 << 20;
+/// A spilled stripe of this size goes from disk to disk, in steps.
+const IN_STEPS_FROM_BYTES: u64 = 64 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Repairer {
     planner: RepairPlanner,
     /// The stripes that are being loaded from disk in order to be pushed.
     loading: Map<StripeId, RepairLoad>,
+    /// The spilled stripes that have found no room in their usual way. Steps need room on a disk and a whole push needs it in
+    /// memory, so these take turns at both.
+    in_the_other_way: Set<StripeId>,
 }
 
 #[derive(Debug)]
@@ -70,6 +75,7 @@ impl Repairer {
         }
         view.co_holders.keys().for_each(|&node| peers.watch(ctx, node));
         self.planner.assess(ctx.now(), table, &view);
+        self.in_the_other_way.retain(|stripe| table.get(stripe).is_some());
         // A machine that this node has never talked to may be the only one left to take its replicas.
         let is_remote = |node: &NodeId| node.machine() != view.me.machine();
         if self.planner.shortfall().under_replicated > 0
@@ -102,12 +108,12 @@ impl Repairer {
                         self.push(ctx, peers, store, table, pusher, (replica, goal));
                     }
                 }
-                _ if !ctx.memory.has_room_for_upkeep(now, contents.bytes()) => match table.get(&stripe) {
-                    Some((_, set)) if ctx.memory.lacks(contents.bytes(), store.parts().memory_bytes()) => {
-                        pusher.push_repair(ctx, peers, store, (stripe, PushBody::InSteps(contents)), goal, set)
-                    }
-                    _ => self.planner.failed_to_read(now, &stripe),
-                },
+                _ if self.prefers_steps(ctx, &stripe, contents.bytes())
+                    || !ctx.memory.has_room_for_upkeep(now, contents.bytes()) =>
+                {
+                    let (_, set) = table.get(&stripe).expect("the planner has just seen the stripe");
+                    pusher.push_repair(ctx, peers, store, (stripe, PushBody::InSteps(contents)), goal, set);
+                }
                 &[Extent::Disk { file, .. }] => {
                     let bytes = contents.bytes();
                     self.loading.insert(stripe.clone(), RepairLoad { goal, contents });
@@ -129,6 +135,11 @@ impl Repairer {
         for Batch { stripes, extents, .. } in batches {
             store.load(ctx, Consumer::Maintenance, IoJob::Load(extents, Access::Parts), LoadFor::Repair(stripes));
         }
+    }
+
+    fn prefers_steps(&self, ctx: &Context, stripe: &StripeId, bytes: u64) -> bool {
+        bytes > step_bytes(ctx)
+            && (bytes >= ctx.scale().of(IN_STEPS_FROM_BYTES)) != self.in_the_other_way.contains(stripe)
     }
 
     /// Returns a loaded stripe that is fit to push.
@@ -180,6 +191,9 @@ impl Repairer {
 
     /// A copy that left out an unreadable piece has not ended the shortage, so the next must wait as after a failure.
     pub fn on_push_ended(&mut self, ctx: &Context, store: &Store, EndedPush { stripe, holder, .. }: &EndedPush) {
+        if !self.in_the_other_way.remove(stripe) && holder.is_none() && store.parts().is_on_disk(stripe) {
+            self.in_the_other_way.insert(stripe.clone());
+        }
         self.planner.note_room(ctx.now(), stripe, holder.is_some());
         let mut gaps = store.parts().gaps(stripe.attempt_id, stripe.indices.clone());
         if holder.is_some() && gaps.any(|(_, flaw)| flaw == Flaw::Unreadable) {

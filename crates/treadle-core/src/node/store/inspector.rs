@@ -61,6 +61,13 @@ impl Inspector {
         doubt.are_marked &= !doubt.failing.insert(index);
     }
 
+    /// Has a part that has never been read from its file marked at once, and cleared again if a read succeeds.
+    pub fn mark_never_read(&mut self, now: Time, parts: &mut PartTable, attempt_id: AttemptId, part: PartId) {
+        let Some(failing) = parts.get(attempt_id, part).map(|it| BTreeSet::from_iter(undamaged(it))) else { return };
+        failing.iter().for_each(|&index| parts.set_flaw(attempt_id, part, index, Some(Flaw::Unreadable)));
+        self.entry(now, attempt_id, part).failing = failing;
+    }
+
     /// The whole disk has been unreadable since this time, and so has every piece on it.
     pub fn on_disk_failed(&mut self, since: Time, parts: &PartTable) {
         let has_sound_piece = |part: &Part| part.contents.iter().any(|(index, _)| !part.flaws.contains_key(&index));

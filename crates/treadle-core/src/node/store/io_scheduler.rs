@@ -203,7 +203,7 @@ impl<P> IoScheduler<P> {
 fn loaded_bytes(job: &IoJob) -> u64 {
     let from_disk = |extent: &Extent| if matches!(extent, Extent::Disk { .. }) { extent.bytes() } else { 0 };
     match job {
-        IoJob::Spill { .. } | IoJob::SpillRun { .. } | IoJob::Trim { .. } => 0,
+        IoJob::Spill { .. } | IoJob::SpillRun { .. } | IoJob::WriteStep { .. } | IoJob::Trim { .. } => 0,
         IoJob::Load(extents, _) | IoJob::Pack(extents) => extents.iter().map(from_disk).sum(),
         IoJob::Verify(replicas) => {
             replicas.iter().map(|replica| from_disk(&replica.extent)).sum::<u64>().min(IoJob::VERIFY_AT_ONCE_BYTES)
@@ -217,7 +217,7 @@ fn files_read_by(job: &IoJob) -> Vec<FileId> {
         IoJob::Spill { extents, .. } | IoJob::Load(extents, _) | IoJob::Pack(extents) => {
             extents.iter().filter_map(file_of).collect()
         }
-        IoJob::SpillRun { .. } => Vec::new(),
+        IoJob::SpillRun { .. } | IoJob::WriteStep { .. } => Vec::new(),
         IoJob::Trim { from, .. } => vec![*from],
         IoJob::Verify(replicas) => replicas.iter().filter_map(|replica| file_of(&replica.extent)).collect(),
     };
@@ -231,7 +231,11 @@ fn result_count(job: &IoJob) -> usize {
     match job {
         IoJob::Load(extents, _) => extents.len(),
         IoJob::Verify(replicas) => replicas.len(),
-        IoJob::Spill { .. } | IoJob::SpillRun { .. } | IoJob::Trim { .. } | IoJob::Pack(_) => 1,
+        IoJob::Spill { .. }
+        | IoJob::SpillRun { .. }
+        | IoJob::WriteStep { .. }
+        | IoJob::Trim { .. }
+        | IoJob::Pack(_) => 1,
     }
 }
 

@@ -1,10 +1,11 @@
 //! Holds this node's replicas, in memory and on disk.
 //!
-//! The store guarantees three things:
+//! The store guarantees four things:
 //!
 //! - It keeps a piece that it has admitted until the piece's owner deletes it, its job ends, or that piece proves corrupt.
 //! - It admits a replica only while the replicas in memory fit in the store's size, and fit in the node's budget
 //!   together with all metadata.
+//! - A repair that it has spilled counts only if its file has answered a read.
 //! - It answers every load in bounded time. A load that stalls fails with a transient error, so that its reader can try
 //!   another replica.
 //!
@@ -43,6 +44,7 @@ mod worker_jobs;
 mod write_rate;
 
 use std::collections::VecDeque;
+use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -70,7 +72,7 @@ use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::message::{Message, NodeToNode};
 use crate::protocol::message::{NodeToOwner, RequestId};
 use crate::protocol::piece;
-use crate::protocol::segment::Segment;
+use crate::protocol::segment::{Contents, Segment};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{DISK_UNUSABLE_AFTER, REPLACE_UNREADABLE_AFTER};
 
@@ -92,6 +94,7 @@ pub(crate) struct Store {
     silent_drivers: Set<OwnerId>,
     /// The lives of the runs that have no living driver.
     dormant_lives: Set<OwnerId>,
+    declines_repairs_until: Time,
     /// Something has happened since the last `make_room` that may give it more to do.
     is_dirty: bool,
     events: VecDeque<StoreEvent>,
@@ -121,11 +124,8 @@ pub(crate) enum LoadFor {
         push: (NodeId, RequestId),
         from: u64,
     },
-    /// All the steps of a repair, with the node that they came from.
-    JoinedSteps {
-        push: (NodeId, RequestId),
-        up_to: u64,
-    },
+    /// A step of a repair is being written here, or the file with all its steps is being verified.
+    ReceivedStep(NodeId, RequestId),
     Scrub,
     /// A check of pieces that a process is waiting to read.
     Waiter(StripeId),
@@ -146,6 +146,8 @@ pub(crate) enum ReadLoad {
 #[derive(Debug)]
 enum IoPurpose {
     Spill(Spill),
+    /// The spill has been written, and its parts stay in memory until this read has ended.
+    ReadBack(Spill),
     Compaction(Box<Compaction>),
     Trim(Trim),
     Reload(Reload),
@@ -189,6 +191,31 @@ impl Store {
         self.inspector.on_changed(attempt_id, &self.parts);
         self.spill_manager.await_room(attempt_id, part, reply_to);
         self.is_dirty = true;
+    }
+
+    /// Works like [`Self::insert`], for a part that is alone in a file already. The store takes that file over.
+    pub fn insert_file(
+        &mut self,
+        ctx: &mut Context,
+        stripe: StripeId,
+        contents: Contents,
+        file: FileId,
+        reply_to: ReplyTo,
+    ) {
+        let StripeId { attempt_id, indices } = stripe;
+        ctx.request_death_notice(self.responsible_for(ctx, attempt_id));
+        let part = self.parts.insert_file(ctx.now(), attempt_id, indices, contents, file);
+        self.inspector.on_changed(attempt_id, &self.parts);
+        self.spill_manager.await_room(attempt_id, part, reply_to);
+        self.is_dirty = true;
+    }
+
+    /// A write for another component has found no space. If the disk has this much left, the file was only too large for it,
+    /// and spills go on.
+    pub fn note_room_unless_below(&mut self, bytes: u64) {
+        if self.job_shares.disk_bytes().is_some_and(|size| size >= self.parts.spilled_bytes() + bytes) {
+            self.io.note_room();
+        }
     }
 
     /// Notes that the part which was inserted last lacks these pieces, because its source had lost them.
@@ -430,8 +457,10 @@ impl Store {
     pub fn check_invariants(&self) {
         self.parts.check_invariants();
         self.io.check_invariants();
-        let spills =
-            self.io.purposes().filter_map(|it| if let IoPurpose::Spill(spill) = it { Some(spill) } else { None });
+        let spills = self.io.purposes().filter_map(|purpose| match purpose {
+            IoPurpose::Spill(spill) | IoPurpose::ReadBack(spill) => Some(spill),
+            _ => None,
+        });
         self.spill_manager.check_invariants(spills);
         self.inspector.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Inspection(_))).count());
         self.trimmer.check_invariants(self.io.purposes().filter(|it| matches!(it, IoPurpose::Trim(_))).count());
@@ -449,6 +478,13 @@ impl Store {
             // The job may end while the worker is unreachable, and only the nodes that know the driver are told so.
             ctx.request_death_notice(job.driver);
         }
+    }
+
+    /// Call this when a replica has been pushed here. Returns false if it has arrived after the end of its job, since nothing
+    /// would ever delete it.
+    pub fn expect_replica(&mut self, ctx: &mut Context, attempt_id: AttemptId, job: Option<JobId>) -> bool {
+        self.note_job_of(ctx, attempt_id, job);
+        job.is_none_or(|job| !ctx.is_dead(job.driver)) || self.is_kept_for_a_run(attempt_id)
     }
 
     /// Lists the jobs of which anything is stored here. A job may be listed more than once.
@@ -555,7 +591,7 @@ impl Store {
 
 /// These methods read spilled replicas back from the disk.
 impl Store {
-    /// Starts an I/O job that produces bytes in memory. [`StoreEvent::Loaded`] later gives the results.
+    /// Starts an I/O job for a higher component. [`StoreEvent::Loaded`] later gives the results.
     pub fn load(&mut self, ctx: &mut Context, consumer: Consumer, job: IoJob, load_for: LoadFor) {
         self.io.start(ctx, consumer, job, IoPurpose::Load(load_for));
     }
@@ -612,8 +648,17 @@ impl Store {
                     self.io.note_room();
                     self.is_dirty = true;
                 }
+                if result.is_ok() && !spill.repairs.is_empty() {
+                    return self.io.start(ctx, Consumer::Maintenance, spill.read_back(), IoPurpose::ReadBack(spill));
+                }
                 self.spill_manager.on_spilled(ctx, &mut self.parts, spill, result.is_ok());
                 self.is_dirty |= !self.parts.unused_files().is_empty();
+            }
+            IoPurpose::ReadBack(mut spill) => {
+                let unread = if only_result().is_ok() { Vec::new() } else { mem::take(&mut spill.repairs) };
+                self.spill_manager.on_spilled(ctx, &mut self.parts, spill, true);
+                unread.into_iter().for_each(|(attempt_id, part)| self.on_repair_unread(ctx, attempt_id, part));
+                self.is_dirty = true;
             }
             IoPurpose::Compaction(compaction) => {
                 self.compactor.on_ended(ctx.now(), &mut self.parts, *compaction, only_result());
@@ -642,6 +687,22 @@ impl Store {
             }
             IoPurpose::Load(load_for) => self.events.push_back(StoreEvent::Loaded(load_for, results)),
         }
+    }
+
+    /// A repair that is not admitted yet is refused. Any other stops counting, so that its other holder makes a further copy.
+    fn on_repair_unread(&mut self, ctx: &Context, attempt_id: AttemptId, part: PartId) {
+        self.declines_repairs_until = ctx.now() + REPLACE_UNREADABLE_AFTER;
+        if let Some(reply_to) = self.spill_manager.withdraw(part) {
+            self.parts.remove_part(attempt_id, part);
+            self.events.push_back(StoreEvent::AdmissionDecided { reply_to, admission: Admission::Stalled });
+        } else {
+            self.inspector.mark_never_read(ctx.now(), &mut self.parts, attempt_id, part);
+        }
+    }
+
+    /// Whether a repair has lately been spilled to a file that could not be read.
+    pub fn declines_repairs(&self, ctx: &Context) -> bool {
+        ctx.now() < self.declines_repairs_until
     }
 
     /// Judges a piece that was read from `file`, or from memory if `file` is `None`, and checks its checksum if

@@ -44,6 +44,8 @@ enum Priority {
 #[derive(Clone, Debug)]
 pub(crate) enum Role {
     Primary,
+    /// Like a primary, but it has come to make up for another replica. So once it is spilled, it counts only if its file can be read.
+    Repair,
     /// Readers are placed near the other replicas. So this one is read only if those are lost, except for these ascending
     /// ranges of indices, whose readers are placed on this node.
     Backup {
@@ -344,6 +346,23 @@ impl PartTable {
         self.last_id
     }
 
+    pub(super) fn insert_file(
+        &mut self,
+        now: Time,
+        attempt_id: AttemptId,
+        indices: Range<u32>,
+        contents: Contents,
+        file: FileId,
+    ) -> PartId {
+        self.last_id.0 += 1;
+        let (place, flaws) = (Place::Disk { file, offset: 0 }, Flaws::default());
+        let part = Part { id: self.last_id, stored_at: now, indices, contents, place, flaws };
+        let (size, only) = (part.contents.bytes(), Move::new(attempt_id, &part, part.contents.clone()));
+        self.put(attempt_id, part);
+        self.describe_file(file, size, &[only]);
+        self.last_id
+    }
+
     pub fn of(&self, attempt_id: AttemptId) -> &[Part] {
         self.parts.get(attempt_id)
     }
@@ -478,19 +497,23 @@ impl PartTable {
     /// Puts parts into a new file of this size, in which they lie back to back. The file is listed for deletion if all of them
     /// have changed or gone since their moves were planned.
     pub(super) fn move_to_file(&mut self, file: FileId, size: u64, moves: Vec<Move>) {
+        let mut end = 0;
+        for &Move { attempt_id, part, from, ref contents, .. } in &moves {
+            let offset = u32::try_from(end).expect("only small parts come before another");
+            end += contents.bytes();
+            if self.get(attempt_id, part).is_some_and(|part| (part.file(), part.contents.count()) == from) {
+                self.replace(attempt_id, part, contents.clone(), Place::Disk { file, offset });
+            }
+        }
+        self.describe_file(file, size, &moves);
+    }
+
+    fn describe_file(&mut self, file: FileId, size: u64, moves: &[Move]) {
         let is_listed = moves.iter().any(|it| it.has_siblings);
         let members: Box<[_]> = moves.iter().filter(|_| is_listed).map(|it| (it.attempt_id, it.part)).collect();
         let of_row = |it: &Move| RunLayout::ROW_BYTES + it.contents.count() as u64 * RunLayout::PIECE_BYTES;
         let layout_bytes = size_of_val(&*members) as u64 + moves.iter().filter(|_| is_listed).map(of_row).sum::<u64>();
-        let mut end = 0;
-        for Move { attempt_id, part, from, contents, .. } in moves {
-            let offset = u32::try_from(end).expect("only small parts come before another");
-            end += contents.bytes();
-            if self.get(attempt_id, part).is_some_and(|part| (part.file(), part.contents.count()) == from) {
-                self.replace(attempt_id, part, contents, Place::Disk { file, offset });
-            }
-        }
-        let used = self.files.entry(file).or_default();
+        let (used, end) = (self.files.entry(file).or_default(), moves.iter().map(|it| it.contents.bytes()).sum());
         (used.addressed_bytes, used.size, used.layout_bytes, used.members) = (end, size, layout_bytes, members);
         self.offset_bytes += layout_bytes;
         self.review_file(file);

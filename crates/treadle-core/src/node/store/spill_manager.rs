@@ -30,7 +30,7 @@ use super::spill_reports::report_spill;
 use super::write_rate::WriteRate;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
-use crate::node::event::{FileId, IoJob};
+use crate::node::event::{Access, Extent, FileId, IoJob};
 use crate::node::incident::Incident;
 use crate::node::run_layout::RunRow;
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
@@ -143,6 +143,8 @@ pub(super) struct Spill {
     is_direct: bool,
     /// The store or the machine is short of room.
     is_urgent: bool,
+    /// The parts that have [`Role::Repair`].
+    pub repairs: Vec<(AttemptId, PartId)>,
 }
 
 /// The kind of file that a part goes to.
@@ -196,9 +198,16 @@ impl Spill {
             }
         };
         let bytes = chosen.iter().map(|(_, part)| part.contents.bytes()).sum();
+        let repairs = chosen.iter().filter(|(_, part)| matches!(resident(part).role, Role::Repair));
+        let repairs = repairs.map(|(id, part)| (*id, part.id)).collect();
         let moves = chosen.into_iter().map(|(id, part)| Move::new(id, part, part.contents.clone())).collect();
         let is_direct = matches!(job, IoJob::SpillRun { is_cached: false, .. });
-        (job, Self { file, moves, bytes, is_direct, is_urgent: false })
+        (job, Self { file, moves, bytes, is_direct, is_urgent: false, repairs })
+    }
+
+    /// Reads one byte of the written file, which shows whether its disk answers reads at all.
+    pub fn read_back(&self) -> IoJob {
+        IoJob::Load(vec![Extent::Disk { file: self.file, range: 0..1 }], Access::Parts)
     }
 }
 
@@ -324,6 +333,12 @@ impl SpillManager {
     pub fn bytes_awaiting_room(&self, parts: &PartTable) -> u64 {
         let waiting = self.awaiting_room.iter().filter_map(|&(attempt_id, part, _)| parts.get(attempt_id, part));
         waiting.filter(|part| part.file().is_none()).map(|part| part.contents.bytes()).sum()
+    }
+
+    /// Stops a part from waiting for room, and returns who was waiting to hear of it.
+    pub fn withdraw(&mut self, part: PartId) -> Option<ReplyTo> {
+        let position = self.awaiting_room.iter().position(|&(_, waiting, _)| waiting == part)?;
+        self.awaiting_room.remove(position).map(|(.., reply_to)| reply_to)
     }
 
     pub fn is_awaiting_room(&self, part: PartId) -> bool {
@@ -499,7 +514,7 @@ impl SpillManager {
     }
 
     pub fn on_spilled(&mut self, ctx: &mut Context, parts: &mut PartTable, spill: Spill, was_written: bool) {
-        let Spill { file, moves, bytes, is_direct, is_urgent } = spill;
+        let Spill { file, moves, bytes, is_direct, is_urgent, .. } = spill;
         if is_direct {
             self.write_rate.on_ended(ctx.now(), if was_written { bytes } else { 0 });
         }

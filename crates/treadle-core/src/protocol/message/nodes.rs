@@ -73,12 +73,12 @@ pub enum NodeToNode {
         body: PushBody,
         origin: PushOrigin,
     },
-    /// Some bytes of an invited push whose sender has no room for them all. Answered by `StepTaken`, or by a `Pushed` that declines.
+    /// Some bytes of an invited push of `size` bytes, which go straight to the disk. Answered by `StepTaken`, or by a `Pushed` that refuses.
     PushStep {
         id: RequestId,
+        size: u64,
         from: u64,
         data: Blob,
-        is_last: bool,
     },
     /// Answered by the next `PushStep`, by the `Push` if there is none, or by `WithdrawPush`.
     StepTaken {
