@@ -17,7 +17,7 @@ delivers it, or passes it on if it is drained in turn. The goodbye says so, and 
 
 Waiting for the owner was tried first, and held up drains for results that a paused driver had read and not yet acknowledged.
 
-**Still open:** the result has only that one keeper. It is also lost if its owner hears of the node's end from something other than the goodbye, or cannot reach the keeper for 8 s after that.
+[A later change](../two-sound-copies.md) gave the result a second keeper, and has its owner wait for it however it hears of the node's end.
 
 ## The cost
 

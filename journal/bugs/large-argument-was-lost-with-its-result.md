@@ -20,7 +20,7 @@ have cost a descriptor for each argument, and `select` fails beyond 1,024.
 
 Up to a sixteenth of the process's memory, which a node on the same machine cannot free by spilling. The copy dies with its process, and a worker's machine
 usually has one replica too, so two machines were enough to lose a worker's argument. When a worker leaves such a task to the driver, the driver therefore reads the argument from a replica
-(`owner/reads/argument_copies.rs`). It asks for about 16 MiB a tick, stops when its own budget is full, and nothing waits for it. The copy serves a replacement, and also a stand-in for a silent worker.
+(`owner/reads/argument_copies.rs`). It asks for about 16 MiB a tick, stops when its own budget is full, and [the result waits for it](../two-sound-copies.md). The copy serves a replacement, and also a stand-in for a silent worker.
 
 **Still lost** are an argument of over 16 MiB, since a stand-in's copy travels in a message, one with refs inside, and any of a remote driver's workers. These were rejected:
 

@@ -17,7 +17,7 @@ what it inherited. A task's owner sees only the handles among its arguments.
 The owner notes each copy that it could not ask for, and asks when the holder's silence is over. When the driver inherits a result, it copies
 those of the dead worker's tasks that were given one of that worker's actors, and what was made from them.
 
-**The handle from a call's result is open.** Two attempts counted it as one that was found by name. Counting every handle from `get` made
+**The handle from a call's result** was left to [a later rule](../two-sound-copies.md). Two attempts counted it as one that was found by name. Counting every handle from `get` made
 `test_a_result_is_computed_again_from_an_input_that_has_an_actors_handle_inside` run out of disk. Counting only those read after a call had returned refs
 closed two of three cases, but also changed jobs with default settings: a generator that had a `Queue` from a call kept an item that used to be freed, and
 `test_an_item_that_cannot_be_repeated_beside_its_running_generator_is_computed_afterwards` failed. That was undone, since the bug needs `copies=1` and gives an error.
@@ -29,4 +29,4 @@ Those results take the room of one more copy.
 ## The test
 
 `item_gets_no_copy_if_its_actor_ends_during_a_pause.py` and `actor_that_dies_with_its_creator_gets_its_user_no_copy.py` in `tests/fixed_issues`, and the last
-test of `tests/faults/test_doubtful_reruns.py`. The test before it and `actor_from_a_registry_gets_its_user_no_copy.py` show what is open.
+test of `tests/faults/test_doubtful_reruns.py`.
