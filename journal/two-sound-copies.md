@@ -12,7 +12,8 @@ Only the chosen option of each question was built, unless a row says otherwise.
 | Question | Option | Verdict |
 |---|---|---|
 | Which results may need an ended actor? | Those whose handle was an argument, was found by name, or was unpickled by hand (b26e5de2) | A handle can also come from a call's result. [Two attempts](bugs/three-ends-of-an-actor-gave-no-copy.md) at listing that way too were undone. |
-| | **Those of every task that has called an actor, itself or through a subtask** | It needs no list. With `copies=1` they take twice the room. |
+| | Those of every task that has called an actor | Built first, and kept in the history as the commit "Give two copies to the result of every task that calls an actor". A copy that is made with the result never gives its room up, so a generator with `copies=1` that only reports its progress needs twice the disk. `generator_that_calls_an_actor_runs_out_of_disk.py` is such a program. |
+| | **The owner names the handles that it has seen among the arguments, and answers for those. The use of any other actor gives two copies** | A way of coming by a handle that nobody has thought of costs a copy, and not the result. |
 | What if that copy finds no room? | Fail the task, as for `copies=2` | This had undone the first of those attempts: a program that fitted before got `OutOfDiskError`. |
 | | **Save one copy, and leave the other to a repair** | The program asked for one. `treadle status` shows it meanwhile. |
 | When does a repair count? | When the store has admitted it (b26e5de2) | A disk that takes writes and fails reads held a copy that counted for up to 15 s. |
@@ -54,7 +55,7 @@ Each raises `ObjectLostError`, and needs one of [the exceptions](../docs/promise
 
 We expected the rule on actors to let us delete `owner/objects/actors_inside.rs`. It has a second job: it finds the handles inside other processes' objects, so that
 [a finished task keeps no actor alive](bugs/finished-task-kept-an-actor-alive.md). A task that is given such an object may never call the actor, so its worker has nothing to report.
-What went instead is the tracking of how each handle was come by.
+What went instead is the marking of handles that were found by name or unpickled by hand.
 
 ## Measuring it again
 

@@ -261,8 +261,8 @@ def test_a_task_that_calls_an_actor_does_not_fail_for_want_of_room_for_a_copy_th
         [home] = fleet.start(resources="home=2", object_store_memory="1MiB", spill_limit="1MiB")
         fleet.start(resources="work=1")
         with treadle.init(home.address):
-            actor, _ = start_actor()
-            result = saved(at_work(lambda: score_with(actor) * 10).remote())
+            _actor, _ = start_actor()
+            result = saved(at_work(lambda: score_with() * 10).remote())
             assert treadle.get(result) == bytes(10 * SIZE)
             eventually(lambda: fleet.total("under_replicated_bytes"))
             fleet.start()

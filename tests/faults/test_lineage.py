@@ -221,11 +221,16 @@ def test_the_results_of_tasks_that_called_an_actor_outlast_its_end_and_a_node(aw
         treadle.wait([asked_living, asked_ended, with_two_copies, given_the_answer], num_returns=4, fetch_local=False)
         del ended
         eventually(lambda: is_gone(ended_pid))
-        # Three results have a second copy from the start, and the two that need the ended actor get a third.
-        eventually(lambda: not awaits_copies or fleet.total("stored_parts", fleet.members[:2]) == 5)
+        # The two results that need it get a further copy each, beside the one second copy.
+        eventually(lambda: not awaits_copies or fleet.total("stored_parts", fleet.members[:2]) == 3)
         fleet.kill(doomed)
         assert get_eventually(asked_living) == noise(living_pid)
-        assert get_eventually([asked_ended, with_two_copies, given_the_answer]) == [noise(ended_pid)] * 3
+        assert get_eventually([with_two_copies, given_the_answer]) == [noise(ended_pid)] * 2
+        try:
+            assert treadle.get(asked_ended, timeout=30) == noise(ended_pid)
+        except ObjectLostError as error:
+            # A node that is lost at once may take the only copy.
+            assert error.is_final and not awaits_copies
 
 
 def test_a_worker_whose_actors_handle_the_driver_keeps_for_reruns_holds_up_no_drain():

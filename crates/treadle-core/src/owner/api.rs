@@ -319,9 +319,8 @@ impl Owner {
     }
 
     pub(super) fn start_task(&mut self, id: RecordId, mut submission: Submission) {
-        // The actor may have ended before a rerun, and only its creator would hear of that.
-        if submission.target.actor().is_some() {
-            self.note_unrepeatable();
+        if let Some(actor) = submission.target.actor() {
+            self.worker.note_use_of_actor(actor);
         }
         let Self { ctx, objects, placement, tasks, worker, .. } = self;
         let parent = submission.parent;
@@ -429,6 +428,7 @@ impl Owner {
     /// borrowed handle from a ref to a small value, which a finished task would keep alive.
     pub fn mark_actor(&mut self, actor: RecordId) {
         self.objects.mark_actor(actor);
+        self.worker.note_use_of_actor(actor);
     }
 
     /// The number of this process's calls to the actor that have not ended.

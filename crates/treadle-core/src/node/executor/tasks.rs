@@ -15,7 +15,7 @@ use crate::Set;
 use crate::node::context::Context;
 use crate::node::reader::InputRequest;
 use crate::node::store::PartTable;
-use crate::protocol::ids::{AttemptId, JobId, OwnerId};
+use crate::protocol::ids::{AttemptId, JobId, OwnerId, RecordId};
 use crate::protocol::message::{Batch, Execution, InputIndices, InputPieces, ReadMiss, TaskSpec};
 use crate::protocol::profile::{Micros, Usage};
 use crate::protocol::resources::Resources;
@@ -65,6 +65,7 @@ pub(super) struct Task {
     pub streamed_to: Option<OwnerId>,
     arguments: Blob,
     is_list_ready: bool,
+    given_actors: Box<[RecordId]>,
     /// The task may have crashed its last worker or filled its memory, so it must have a worker to itself to be blamed
     /// or cleared.
     pub must_run_alone: bool,
@@ -151,6 +152,7 @@ impl Task {
             streamed_to: None,
             arguments: spec.arguments,
             is_list_ready: spec.is_list_ready,
+            given_actors: spec.given_actors,
             must_run_alone: spec.must_run_alone,
             sent_order: 0,
             sent_at: Time::default(),
@@ -388,6 +390,7 @@ impl TaskTable {
                 ends_window,
                 last_unread_input: task.streamed_inputs.as_ref().map(|inputs| inputs.last().into()),
                 is_list_ready: task.is_list_ready,
+                given_actors: task.given_actors.clone(),
             },
         )
     }

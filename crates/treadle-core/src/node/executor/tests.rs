@@ -116,6 +116,7 @@ impl Fixture {
             let inputs = (input_bytes > 0).then_some((InputListId(serial), InputIndices::Same(0)));
             TaskSpec {
                 is_list_ready: false,
+                given_actors: Box::default(),
                 serial,
                 attempt: Attempt(0),
                 depth: 0,

@@ -270,7 +270,7 @@ impl Committer {
                 store,
                 replica,
                 (stripe, target),
-                (is_already_saved, is_recomputable, seeks_room_until),
+                (is_already_saved, is_recomputable, if accepts_one_copy { Time(0) } else { seeks_room_until }),
             );
         }
         unstriped

@@ -23,6 +23,7 @@ fn send_task(ctx: &mut Context, serial: u64, template: &Arc<Template>) {
         may_spill_back: false,
         must_run_alone: false,
         is_list_ready: false,
+        given_actors: Box::default(),
         arguments,
         inputs: None,
     };

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::Tasks;
 use super::list_readers::{Turn, if_long};
+use super::prospects::given_actors;
 use super::state::in_flight::AttemptInFlight;
 use super::state::input_lists::{InputState, Inputs};
 use super::state::table::{Task, TaskState};
@@ -169,7 +170,11 @@ impl Tasks {
         let is_rerun =
             task.template.replaces.is_some() || (task.template.kind != Kind::Actor && !objects[id].is_pending());
         let inline_bytes = if is_rerun { 0 } else { inline_limit(ctx, objects.bytes_in_memory()) };
-        let spec = TaskSpec { is_list_ready, ..task.begin_attempt(id.serial, may_spill_back) };
+        let spec = TaskSpec {
+            is_list_ready,
+            given_actors: given_actors(objects, task),
+            ..task.begin_attempt(id.serial, may_spill_back)
+        };
         self.in_flight.add(id.serial, spec.attempt, node, room, bytes);
         let replaces_others = match task.template.kind {
             Kind::Function => matches!(repeat, Some(Repeat::LostAttempt | Repeat::Straggler)),

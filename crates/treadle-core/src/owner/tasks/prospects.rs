@@ -1,8 +1,8 @@
 //! Protects the results whose reruns cannot be counted on, although their tasks are deterministic.
 //!
-//! A rerun cannot call an actor that has ended, so the result of any task that has called one has two copies from the start. A task
-//! that was only given a handle may lose that input, which the lineage does not keep. If the actor is this process's own, the result gets a
-//! further copy when it ends, and otherwise at once if it has one replica. A later task keeps such a result alive for its own reruns,
+//! A rerun cannot call an actor that has ended. This process answers for the handles that it sees among a task's arguments. If the actor
+//! is its own, the result gets a further copy when it ends, and otherwise at once if it has one replica. The worker reports the use of any
+//! other actor, and the result then has two copies from the start. A later task keeps such a result alive for its own reruns,
 //! wherever it would have been given a copy had it come earlier.
 
 use std::mem;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use super::Tasks;
 use super::lineage::{MOST_REFS_FOLLOWED, as_held};
-use super::state::table::Prospect;
+use super::state::table::{Prospect, Task};
 use crate::Set;
 use crate::owner::objects::{Objects, Record};
 use crate::owner::session::Context;
@@ -21,6 +21,13 @@ use crate::protocol::task::Template;
 /// Whether the results of such a task are safe enough while they rest on a rerun with this prospect.
 pub(super) fn may_count_on(template: &Template, prospect: Prospect) -> bool {
     prospect == Prospect::Good || (prospect == Prospect::Doubtful && template.second_copy)
+}
+
+/// A handle that lies behind many other refs is left out, which costs only a copy.
+pub(super) fn given_actors(objects: &Objects, task: &Task) -> Box<[RecordId]> {
+    let is_actor = |it: &Record| it.is_living_actor() || it.is_ended_actor() || it.keeps_an_actor();
+    let given = task.nested_refs().iter().take(MOST_REFS_FOLLOWED).map(|span| span.record);
+    given.filter(|&id| objects.get(id).is_some_and(is_actor)).collect()
 }
 
 /// Returns the records of these objects, and of the first few that are inside them.

@@ -129,6 +129,7 @@ struct RunningTask {
     may_be_retried: bool,
     may_be_passed: bool,
     is_list_ready: bool,
+    given_actors: Box<[RecordId]>,
     last_unread_input: Option<Box<ObjectId>>,
     yielded_items: u32,
     item_window: ItemWindow,
@@ -466,6 +467,7 @@ impl Worker {
             gpus,
             ends_window,
             is_list_ready,
+            given_actors,
             last_unread_input,
         } = execution;
         if ends_window || !self.running.is_empty() {
@@ -501,6 +503,7 @@ impl Worker {
             may_be_retried: template.retries > 0,
             may_be_passed: template.may_be_passed,
             is_list_ready,
+            given_actors,
             last_unread_input,
             yielded_items: 0,
             error_item: None,
@@ -593,6 +596,13 @@ impl Worker {
         for caveats in self.running.values_mut().map(|running| running.caveats.get_or_insert_default()) {
             caveats.may_not_repeat |= more.may_not_repeat;
             caveats.refused_nodes.extend(&more.refused_nodes);
+        }
+    }
+
+    /// The actor may have ended before a rerun. Unless the task's owner gave it the handle, only this process knows that it matters.
+    pub fn note_use_of_actor(&mut self, actor: RecordId) {
+        for running in self.running.values_mut().filter(|running| !running.given_actors.contains(&actor)) {
+            running.caveats.get_or_insert_default().may_not_repeat = true;
         }
     }
 

@@ -75,6 +75,8 @@ pub struct TaskSpec {
     pub must_run_alone: bool,
     /// The task is given a long list of refs, and none of those that its submitter owns is pending.
     pub is_list_ready: bool,
+    /// Actors whose handles the owner has seen among the arguments. It protects the result from their ends itself.
+    pub given_actors: Box<[RecordId]>,
     pub arguments: Blob,
     /// The objects that are passed to the task as arguments, given as one piece of each record of an input list.
     pub inputs: Option<(InputListId, InputIndices)>,
@@ -114,6 +116,8 @@ pub struct Execution {
     pub last_unread_input: Option<Box<ObjectId>>,
     /// As in [`TaskSpec`].
     pub is_list_ready: bool,
+    /// As in [`TaskSpec`].
+    pub given_actors: Box<[RecordId]>,
 }
 
 /// Reports how an attempt, a stream's item or a large put ended. It goes from the worker to its node, and from there to
@@ -144,8 +148,8 @@ pub struct AttemptReport {
 /// What an attempt or one of its descendants has met that bears on its task's reruns, and what they have left.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Caveats {
-    /// Even a deterministic task may not give these bytes again. It has called an actor or looked one up, or its
-    /// result has a set that could not be put in order.
+    /// Even a deterministic task may not give these bytes again. It has used an actor that its owner did not give it,
+    /// or its result has a set that could not be put in order.
     pub may_not_repeat: bool,
     /// The lost nodes that tasks or actors were tied to, and for which they were refused.
     pub refused_nodes: BTreeSet<NodeId>,

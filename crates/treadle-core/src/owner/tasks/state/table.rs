@@ -211,6 +211,7 @@ impl Task {
             depth: self.depth,
             may_spill_back,
             is_list_ready: false,
+            given_actors: Box::default(),
             must_run_alone: self.has_spent_a_retry(),
             arguments,
             inputs,
