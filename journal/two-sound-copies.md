@@ -35,6 +35,13 @@ Three smaller faults went with these.
 - A small result whose task is cut may be stored for an heir afterwards, or during the cut, as in seed 78003135 at b26e5de2. It is now marked, and gets its further copy when it is stored.
 - An attempt that has been replaced, and does not know it yet, could read that a streamed input was freed. It now gets a transient error, and is halted as before.
 
+These are single runs of the new code only, in the `quick` build, on 32 cores with a load of 65.
+
+| | Time |
+|---|---|
+| From a holder's kill to the new copy of a spilled object of 8, 100 and 1,000 MiB | 0.2, 0.8 and 6.1 s |
+| A task that returns the ref of a subtask with an argument of 50 KB, 200 KB and 8 MB, which the driver fetches if it is large (medians of 15) | 2.4, 4.4 and 34 ms |
+
 ## The losses that stay
 
 Each raises `ObjectLostError`, and needs one of [the exceptions](../docs/promises.md#the-only-exceptions).
