@@ -20,6 +20,9 @@ Seconds for 256 MiB in 32 blocks on one node of four CPUs, twice each. The machi
 | Whole | 6.3, 5.8 | 2.0, 1.8 |
 | Whole, with batches of 64 MiB | 4.0, 2.9 | 2.1, 1.8 |
 
+A block that the driver has put also has a copy on another node, unlike in Ray. Data batches blocks by the first node that is listed, which was the one with the lowest id.
+So on three nodes such blocks went to different maps by chance, and that `ArrowInvalid` came back. The caller's own node is now listed first.
+
 ## Where Ray splits a group itself
 
 It does so across maps, and within one map for `map_groups`, which hashes each block alone. Under Polars 2.2, integers of different widths hash alike unless they are negative.
@@ -30,6 +33,9 @@ A null hashes by its type if the key has several columns. Floats, and times in d
 | Hash every key in one canonical type | Not built. It moves the rows of sound shuffles, and each type that it overlooks splits in silence. |
 | Refuse any two types | Not built. It refuses int32 beside int64, and a block of nulls, which Ray gets right. |
 | **Each map reports a few of its keys, and the driver checks that promoting them leaves their hashes as they are** | Chosen. A shuffle that passes is unchanged. |
+
+A join hashes each side in its own types too, so int32 against int64 lost every negative key, here and on Ray. The two sides are now checked against each other.
+Only keys that can match count, since a foreign key of -1 beside positive ids does no harm.
 
 ## The other adapters
 

@@ -237,6 +237,28 @@ def test_keys_that_would_part_are_refused_until_they_are_cast(
     ]
 
 
+@pytest.mark.short
+@pytest.mark.usefixtures("job")
+@pytest.mark.parametrize("is_on_disk", [False, True])
+def test_a_join_is_refused_only_if_its_sides_would_part_equal_keys(
+    is_on_disk: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def joined(left: Any, right: Any) -> int:
+        sides = [ray.data.from_arrow(pa.table({name: it})) for name, it in (("key", left), ("id", right))]
+        rows = sides[0].join(sides[1], "inner", num_partitions=7, on=("key",), right_on=("id",))
+        return int(rows.map_batches(lambda batch: batch).materialize().count())
+
+    monkeypatch.setattr(ray.data.DataContext.get_current(), "use_disk_based_hash_shuffle", is_on_disk)
+    narrow, cents = pa.array([-1, None, 1, 2], pa.int32()), pa.decimal128(9, 2)
+    assert joined(narrow, [1, 2, 1 << 40]) == 2
+    with pytest.raises(UnsupportedError, match="'key' is int32 or int64"):
+        joined(narrow, [-1, 1, 2])
+    assert joined(narrow.cast(pa.int64()), [-1, 1, 2]) == 3
+    with pytest.raises(UnsupportedError, match="'key' is decimal128"):
+        joined(pa.array([0, 1, 0], pa.decimal128(5, 0)), pa.array([0, 1, 0], cents))
+
+
+@pytest.mark.short
 @pytest.mark.usefixtures("job")
 def test_a_large_shuffle_takes_a_column_that_some_blocks_lack_the_values_of() -> None:
     keys = np.arange(3 * MIB) % 3

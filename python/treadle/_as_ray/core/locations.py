@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import Any, TypedDict
 
+import treadle
 from treadle import _native
 from treadle._native import ObjectRef
 
@@ -16,7 +17,8 @@ class Location(TypedDict):
 
 
 def get_local_object_locations(obj_refs: Iterable[ObjectRef[Any]]) -> dict[ObjectRef[Any], Location]:
-    return {ref: _location_of(ref) for ref in obj_refs}
+    here = treadle.get_runtime_context().get_node_id()
+    return {ref: _location_of(ref, here) for ref in obj_refs}
 
 
 def get_object_locations(obj_refs: Iterable[ObjectRef[Any]], timeout_ms: int = -1) -> dict[ObjectRef[Any], Location]:
@@ -24,6 +26,7 @@ def get_object_locations(obj_refs: Iterable[ObjectRef[Any]], timeout_ms: int = -
     return get_local_object_locations(obj_refs)
 
 
-def _location_of(ref: ObjectRef[Any]) -> Location:
+def _location_of(ref: ObjectRef[Any], here: str) -> Location:
+    """Data batches blocks by their first node. Those that were put here must not part by where their copies went."""
     size, node_ids = _native.place_of(ref) or (None, [])
-    return {"node_ids": node_ids, "object_size": size, "did_spill": False}
+    return {"node_ids": sorted(node_ids, key=here.__ne__), "object_size": size, "did_spill": False}
