@@ -46,6 +46,8 @@ PLACES = {
         "@$_()",
         "@$(new)",
     ),
+    "table with a special name": ("class $: __kinds__ = {}", "@$.__kinds__", "@$.__kinds__['a'] = new"),
+    "class that `types` made": ("$ = types.new_class('$')", "getattr(@$, 'rate', 1)", "@$.rate = new"),
     "sentinel": ("$_ = object(); $ = [$_]", "(@$[0] is @$_, @$[1:])", "@$.append(new)"),
     "beside a connection": ("$ = types.SimpleNamespace(db=sqlite3.connect(''), rate=1)", "@$.rate", "@$.rate = new"),
     "connection on demand": (
@@ -306,6 +308,26 @@ with refused("library.READY library.LOADED library.RATES library.widen") as pool
     assert pool.apply(library.read) == (30, "HINT", [["2"]])
 """,
     ),
+    "what has no name, or hides from its pickle": (
+        """
+import importlib.util, pathlib
+pathlib.Path("settings.py").write_text("RATE = 1\\ndef rate(): return RATE")
+SETTINGS = importlib.util.module_from_spec(importlib.util.spec_from_file_location("settings", "settings.py"))
+SETTINGS.__spec__.loader.exec_module(SETTINGS)
+class Cache(dict):
+    def __reduce__(self): return Cache, ()
+CACHE = Cache()
+def configure(): SETTINGS.RATE = 2
+def read(): return SETTINGS.rate(), len(CACHE)
+""",
+        """
+with Pool(1) as pool: assert pool.apply(library.read) == (1, 0)
+library.configure()
+refused("library.SETTINGS").terminate()
+library.CACHE[1] = 1
+with refused("library.CACHE", library.configure) as pool: assert pool.apply(library.read) == (2, 0)
+""",
+    ),
     "objects that the script gives a module": (
         "ARGUMENTS, SETTINGS, MISSING, TEXT = None, {'rate': 1, 'fee': 1}, object(), 'no value'",
         """
@@ -426,6 +448,31 @@ with Pool(1, reset) as pool: assert (pool.apply(by_cache), pool.apply(by_flag)) 
 def test_a_program_is_right_or_gets_an_error_whose_advice_works(shared_cluster, tmp_path, case):
     library, script = CURES[case]
     assert lines_of(tmp_path, shared_cluster.address, f"{PREAMBLE}{REFUSALS}{script}\nprint(1)", library) == ["1"]
+
+
+UNDER_PYTEST = """
+import pytest, treadle
+from treadle.exceptions import UnsupportedError
+from treadle.util.multiprocessing import Pool
+def count():
+    import library
+    import plugin
+    library.SEEN.append(1)
+    return len(library.SEEN), library.KINDS[0].__name__
+def test_it():
+    import plugin
+    treadle.init(ADDRESS)
+    with Pool(1) as pool: assert pool.apply(count) == (1, "Kind")
+    count()
+    with Pool(1) as pool, pytest.raises(UnsupportedError, match="library.SEEN"): pool.apply(count)
+"""
+
+
+def test_a_module_that_a_call_imports_is_compared_before_that_call_changes_it(shared_cluster, tmp_path):
+    (tmp_path / "library.py").write_text("SEEN, KINDS = [], []")
+    (tmp_path / "plugin.py").write_text("import library\nclass Kind: pass\nlibrary.KINDS.append(Kind)")
+    (tmp_path / "test_it.py").write_text(UNDER_PYTEST.replace("ADDRESS", repr(shared_cluster.address)))
+    subprocess.run([sys.executable, "-B", "-m", "pytest", "-q"], cwd=tmp_path, check=True)
 
 
 def test_a_module_may_have_another_folder_and_be_let_off_what_it_has_from_the_runtime_env(shared_cluster, tmp_path):

@@ -16,8 +16,8 @@ def is_own(name: str) -> bool:
         return False
     members = object.__getattribute__(module, "__dict__")  # Asking a lazy module would load it.
     file, package = members.get("__file__"), str(members.get("__name__")).partition(".")[0]
-    return isinstance(file, str) and package not in ("treadle", "ray") and not _is_installed(file)
+    return isinstance(file, str) and package not in ("treadle", "ray") and not is_installed(file)
 
 
-def _is_installed(file: str) -> bool:
+def is_installed(file: str) -> bool:
     return file.startswith(_STANDARD_LIBRARY) or "/site-packages/" in file or "/dist-packages/" in file

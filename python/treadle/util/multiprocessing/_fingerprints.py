@@ -45,6 +45,10 @@ ORDER = "<order of keys>"
 _MOST_KEYS, _DEEPEST = 200, 8
 _SCALARS = frozenset({str, bytes, int, float, complex, bool, type(None), type(...), type(NotImplemented)})
 _OF_THE_IMPORT = frozenset({"__file__", "__cached__", "__doc__", "__annotate__", "__annotate_func__"})
+_PYTHONS_TABLES = frozenset(
+    {"__all__", "__builtins__", "__path__", "__warningregistry__", "__slotnames__", "__dataclass_fields__"}
+    | {"__annotations__", "__annotations_cache__", "__conditional_annotations__"}
+)
 
 
 class Fingerprint(NamedTuple):
@@ -125,7 +129,19 @@ class Survey:
 
 
 def _is_own(definition: Any) -> bool:
-    return isinstance(module := definition.__module__, str) and (module == "__main__" or own_modules.is_own(module))
+    if (module := definition.__module__) in ("abc", "types"):  # They put their name on the classes that others make.
+        return (
+            type(definition) is not FunctionType
+            and getattr(sys.modules[module], definition.__name__, None) is not definition
+        )
+    return isinstance(module, str) and (module == "__main__" or own_modules.is_own(module))
+
+
+def _is_loose_module(value: Any) -> bool:
+    """Whether the program has made this module itself, as from a file of settings, so that no name leads to it."""
+    if type(value) is not ModuleType or sys.modules.get(vars(value).get("__name__", "")) is value:
+        return False
+    return not own_modules.is_installed(str(vars(value).get("__file__")))
 
 
 def _is_holder(value: Any) -> bool:
@@ -135,7 +151,7 @@ def _is_holder(value: Any) -> bool:
     if issubclass(kind, type):
         return _is_own(value)
     is_record = kind is types.SimpleNamespace or (kind.__module__, kind.__name__) == ("argparse", "Namespace")
-    return is_record or (_is_own(kind) and _native_base_of(kind) is object)
+    return is_record or _is_loose_module(value) or (_is_own(kind) and _native_base_of(kind) is object)
 
 
 def _native_base_of(kind: type) -> type:
@@ -157,13 +173,14 @@ def _is_machinery(holder: Any, name: str, value: object) -> bool:
         return name != "_value_"
     if not issubclass(kind, type | ModuleType):
         return False
+    frameworks = {attributes.package_of(it) for it in kind.__mro__ if not _is_own(it)} - sys.stdlib_module_names
     if name[:2] == name[-2:] == "__":
         is_method = type(value) in (FunctionType, classmethod, staticmethod)
-        return name in _OF_THE_IMPORT or not (is_method or type(value) in _SCALARS)
+        is_table = issubclass(type(value), dict | list | set) and name not in _PYTHONS_TABLES and not frameworks
+        return name in _OF_THE_IMPORT or not (is_method or is_table or type(value) in _SCALARS)
     if issubclass(kind, ModuleType):
         is_submodule = type(value) is ModuleType and vars(value).get("__name__") == f"{holder.__name__}.{name}"
         return is_submodule or (not name.isidentifier() and name.startswith("@"))
-    frameworks = {attributes.package_of(it) for it in kind.__mro__ if not _is_own(it)} - sys.stdlib_module_names
     return name == "_abc_impl" or attributes.package_of(type(value)) in frameworks
 
 
@@ -188,7 +205,7 @@ class _Digest:
         elif kind is CodeType:
             names = value.co_names, value.co_varnames, value.co_freevars
             self._add_all([value.co_qualname, value.co_code, value.co_consts, names, value.co_argcount])
-        elif issubclass(kind, ModuleType):
+        elif issubclass(kind, ModuleType) and not _is_loose_module(value):
             self._write("module", attributes.of(value).get("__name__"))
         elif issubclass(kind, PurePath):
             self._add_scalars([kind.__name__, str(value)])
@@ -238,6 +255,8 @@ class _Digest:
             return self._state_of_function(value)
         if issubclass(kind, type):
             return [*_head_of(value), parts_of(value)]
+        if kind is ModuleType:
+            return [parts_of(value)]
         if look := _LOOKS.get(kind):
             return look(value)
         if mapping := _mapping_of(value):
@@ -251,7 +270,8 @@ class _Digest:
             return [parts_of(value)]
         if issubclass(kind, set | frozenset):
             return [frozenset(value), attributes.of(value)]
-        return [*_reduced(value), self._base_of(value), parts_of(value) if _is_own(kind) else None]
+        unpickled = [parts_of(value), _items_of(value)] if _is_own(kind) else []
+        return [*_reduced(value), self._base_of(value), *unpickled]
 
     def _state_of_function(self, function: FunctionType) -> list[Any]:
         module = function.__globals__.get("__name__")
@@ -333,6 +353,12 @@ def _reduced(value: Any) -> list[Any]:
     if isinstance(reduced, str):
         return [reduced]
     return [*reduced[:3], *(None if items is None else list(items) for items in reduced[3:5])]
+
+
+def _items_of(value: Any) -> list[Any]:
+    if issubclass(type(value), dict):
+        return [*dict.items(value)]
+    return list.copy(value) if issubclass(type(value), list) else []
 
 
 def _mapping_of(value: Any) -> str | None:

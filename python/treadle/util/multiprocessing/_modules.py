@@ -7,6 +7,7 @@ the driver's value without having read it, so that a fork would have ended up th
 from __future__ import annotations
 
 import contextlib
+import importlib
 import os
 import sys
 import sysconfig
@@ -182,7 +183,33 @@ class FreshModules:
             self.survey.add(sys.modules[name])
         own, theirs, modules = self.survey.fingerprints, self._drivers.fingerprints, set(new)
         paths = [it for it in theirs | own if it[0] in modules]
-        return [it for it in paths if own.get(it) != theirs.get(it) or own[it].obstacle]
+        return self._differing_in(self.survey, paths)
+
+    def _differing_in(self, survey: Survey, paths: list[Path]) -> list[Path]:
+        own, theirs = survey.fingerprints, self._drivers.fingerprints
+        return [it for it in paths if own.get(it) != theirs.get(it) or (it in own and own[it].obstacle)]
+
+    def _look_again(self) -> Survey:
+        again = Survey(installed_objects(self._drivers.installed_names), self._drivers.rewritten, self.survey.folders)
+        for name in (it for it in self._drivers.files if it not in self._awaited and it in sys.modules):
+            again.add(sys.modules[name])
+        return again
+
+    def watch_imports(self) -> None:
+        """A module that a call imports is compared at once, because the call may go on to change it."""
+        machinery: Any = vars(importlib)["_bootstrap"]
+        find_and_load = machinery._find_and_load
+
+        def load_and_compare(name: str, *arguments: object, **options: object) -> object:
+            module = find_and_load(name, *arguments, **options)
+            if name in self._awaited and not any(_is_being_imported(sys.modules.get(it)) for it in [*self._awaited]):
+                self._late += self._compare_new_ones()
+                if self._late:  # This may be a plug-in, whose import has filled an earlier module's table.
+                    self._late = self._differing_in(self._look_again(), self._late)
+            return module
+
+        if self._awaited:
+            machinery._find_and_load = load_and_compare
 
     def _note_folder(self, own_file: str, drivers_file: str) -> None:
         here, there = PurePath(own_file), PurePath(drivers_file)
@@ -219,9 +246,7 @@ class FreshModules:
             raise self._error(paths, f" Meanwhile the initializer raised {error!r}.") from error
         holders = {path[:at] for path in paths for at in range(2, len(path) + 1)}
         sharers = [it for it, uses in self.survey.uses.items() if not uses.isdisjoint(holders)]
-        again = Survey(installed_objects(self._drivers.installed_names), self._drivers.rewritten, self.survey.folders)
-        for name in (it for it in self._drivers.files if it not in self._awaited):
-            again.add(sys.modules[name])
+        again = self._look_again()
         wrong = [it for it in (*paths, *sharers) if again.fingerprints.get(it) != self._drivers.fingerprints.get(it)]
         left_behind = [it for it in holders.intersection(used) if value_at(it) is not self.survey.objects[it][0]]
         self._refuse([*wrong, *left_behind])

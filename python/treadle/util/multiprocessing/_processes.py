@@ -100,6 +100,7 @@ class PoolActor:
                     "The script holds an object of a module that this process lacks, or has otherwise."
                 )
             self._globals.initialize()
+            self._globals.modules.watch_imports()
         except UnsupportedError as error:
             self._refusal = error
 
