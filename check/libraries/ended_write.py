@@ -74,4 +74,4 @@ else:
     elif writer == "daft-checkpoint-sink":
         rows.write_sink(Lines())
     else:
-        rows.write_parquet(f"{top}/lake/output", write_mode="overwrite" if writer == "daft-overwrite" else "append")
+        rows.write_parquet(f"{top}/lake/output", write_mode="overwrite" if "overwrite" in writer else "append")

@@ -70,6 +70,9 @@ daft.range(10, partitions=2).write_parquet("in")
 checkpoint = daft.CheckpointConfig(daft.CheckpointStore(f"file://{os.getcwd()}/checkpoint"), on="id")
 with pytest.raises(AssertionError):
     daft.read_parquet("in", checkpoint=checkpoint).write_sink(Sink(works=False))
+with pytest.raises(treadle.exceptions.UnfinishedWriteError) as refused:
+    daft.read_parquet("in", checkpoint=checkpoint).write_sink(Sink(works=True))
+os.remove(*refused.value.markers)
 for _ in range(2):
     daft.read_parquet("in", checkpoint=checkpoint).write_sink(Sink(works=True))
 assert sorted(kept) == list(range(10))

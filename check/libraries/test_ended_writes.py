@@ -88,6 +88,19 @@ def test_an_overwrite_clears_an_unfinished_write(top: Path) -> None:
     assert ids_in(top / "lake") == list(range(ROWS)) and not markers_in(top / "lake/output")
 
 
+def test_the_rerun_of_an_overwrite_under_a_checkpoint_keeps_every_row(top: Path) -> None:
+    assert not succeeds("daft-checkpoint-overwrite", top, "fail")
+    assert succeeds("daft-checkpoint-overwrite", top) and ids_in(top / "lake") == list(range(ROWS))
+
+
+def test_an_overwrite_that_ends_as_it_seals_its_checkpoint_stops_its_rerun(top: Path) -> None:
+    assert not succeeds("daft-checkpoint-overwrite", top, "raise", "sealing")
+    assert "Empty that, delete the marker" in refusal_of("daft-checkpoint-overwrite", top)
+    shutil.rmtree(top / "checkpoint", ignore_errors=True)
+    os.remove(*markers_in(top / "lake/output"))
+    assert succeeds("daft-checkpoint-overwrite", top) and ids_in(top / "lake") == list(range(ROWS))
+
+
 def test_a_sink_that_fails_midway_stops_its_checkpoints_rerun(top: Path) -> None:
     (top / "lake").mkdir()
     (top / "lake/full").touch()

@@ -10,16 +10,20 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import dask.dataframe as dd
+import fsspec
 import pandas as pd
 import polars
 import pytest
 from fsspec.implementations.local import LocalFileSystem
+from pyarrow.fs import FSSpecHandler, PyFileSystem, SubTreeFileSystem
 
 import treadle
+from support import eventually
+from support.mock_s3 import mock_s3
 from support.outputs import end_write_at, markers_in
 from treadle._output import marking, permits, placing
 from treadle._output.files import StagedFile
-from treadle._output.folder import Folder
+from treadle._output.folder import Folder, arrow_folder
 from treadle._output.markers import Entry
 from treadle._output.marking import Marking
 from treadle._output.staging import Batch, Staging
@@ -114,10 +118,12 @@ def test_a_commit_that_fails_leaves_the_files_of_a_write_that_has_taken_its_plac
     assert sorted(os.listdir(output)) == ["a", "b"]
 
 
-def test_a_silent_write_stops_an_append_and_finishes_when_it_wakes(output, silent):
-    with committing(output, "a", "b"):
-        refusal_of(write, output, "new")
-    assert sorted(os.listdir(output)) == ["a", "b"]
+def test_a_silent_write_whose_files_an_error_has_listed_adds_nothing_when_it_wakes(output, silent):
+    with pytest.raises(UnfinishedWriteError, match="stopped"), committing(output, "a", "b"):
+        listed = refusal_of(write, output, "new").files
+    assert listed == refusal_of(write, output, "new").files == [f"{output}/a"]
+    os.remove(*listed)
+    assert write(output, "new") == ["new"]
 
 
 def test_a_write_that_wakes_after_an_overwrite_adds_nothing(output):
@@ -169,6 +175,33 @@ def test_a_direct_write_lets_others_by_and_leaves_a_marker_of_what_has_changed(t
         (tmp_path / "own").touch()
         raise InterruptedError
     assert refusal_of(write, tmp_path, "new").files == [f"{tmp_path}/beside", f"{tmp_path}/own"]
+
+
+@pytest.mark.parametrize("wrap", [False, True], ids=["s3fs", "s3fs in pyarrow"])
+def test_a_direct_write_to_a_store_with_whole_seconds_lists_exactly_its_own_files(tmp_path, wrap):
+    with mock_s3(tmp_path / "log") as options:
+        (fs := fsspec.filesystem("s3", **options)).mkdir("lake")
+        folder = arrow_folder(PyFileSystem(FSSpecHandler(fs)), "lake/rows") if wrap else Folder(fs, "lake/rows")
+        time.sleep(1 - time.time() % 1)
+        fs.pipe_file("lake/rows/earlier", b"rows")
+        with contextlib.suppress(InterruptedError), Marking(folder) as direct:
+            direct.enter(Entry("direct"))
+            fs.pipe_file("lake/rows/own", b"rows")
+            raise InterruptedError
+        assert refusal_of(Marking(folder).will_add).files == ["lake/rows/own"]
+
+
+def test_a_direct_write_to_a_store_without_times_stops_appends_and_lists_nothing(tmp_path):
+    inner = PyFileSystem(FSSpecHandler(fs := fsspec.filesystem("memory")))
+    folder = arrow_folder(SubTreeFileSystem(str(tmp_path), inner), "rows")
+    fs.pipe_file(f"{tmp_path}/rows/earlier", b"rows")
+    with contextlib.suppress(InterruptedError), Marking(folder) as direct:
+        direct.enter(Entry("direct"))
+        raise InterruptedError
+    error = refusal_of(Marking(folder).will_add)
+    assert not error.files
+    folder.fs.rm_file(*error.markers)
+    Marking(folder).will_add()
 
 
 @pytest.mark.parametrize("has_finished", [False, True])
@@ -230,6 +263,24 @@ def test_dask_does_not_append_parquet_to_an_unfinished_write(tmp_path, monkeypat
 
 
 @pytest.mark.usefixtures("enabled")
+def test_dask_does_not_append_parquet_past_a_gap_in_the_numbers(tmp_path):
+    def keep_only_the_second(rows):
+        if rows.number.iloc[0] != 70:
+            eventually((tmp_path / "part.7.parquet").exists)
+            raise ZeroDivisionError
+        return rows
+
+    options = {"append": True, "ignore_divisions": True}
+    frame().to_parquet(tmp_path)
+    with pytest.raises(ZeroDivisionError):
+        frame(60).partitions[:2].map_partitions(keep_only_the_second, meta=frame()).to_parquet(tmp_path, **options)
+    os.remove(*refusal_of(frame(60).to_parquet, tmp_path, **options).files)
+    for start in 60, 120:
+        frame(start).to_parquet(tmp_path, **options)
+    assert numbers_in(tmp_path) == list(range(180))
+
+
+@pytest.mark.usefixtures("enabled")
 def test_dask_writes_again_under_the_same_names_or_with_overwrite(tmp_path, monkeypatch):
     named = {"name_function": "rows-{}.parquet".format}
     for rerun in named, {"overwrite": True}:
@@ -256,6 +307,19 @@ def test_dask_does_not_append_to_a_file_that_has_part_of_an_earlier_append(tmp_p
     os.truncate(path, size)
     frame(60).to_csv(str(path), header=False, **options)
     assert pd.read_csv(path).number.tolist() == list(range(120)) and len(os.listdir(tmp_path)) == 2
+
+
+@pytest.mark.usefixtures("enabled")
+def test_a_files_former_size_includes_what_was_appended_while_the_query_ran(tmp_path, monkeypatch):
+    def append_and_give(rows):
+        if rows.number.iloc[0] == 0:
+            path.write_text("earlier\nmeanwhile\n")
+        return rows
+
+    (path := tmp_path / "sales.csv").write_text("earlier\n")
+    rows, options = frame().partitions[0], {"single_file": True, "mode": "a"}
+    fail_in_commit(monkeypatch, rows.map_partitions(append_and_give, meta=rows).to_csv, str(path), **options)
+    assert "which had 18 bytes" in str(refusal_of(rows.to_csv, str(path), **options))
 
 
 @pytest.mark.usefixtures("enabled")

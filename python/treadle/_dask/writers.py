@@ -269,10 +269,14 @@ class _Diverted:
 
 
 def _names_given_by(writers: list[Any]) -> set[str]:
-    """Foretells the names of Parquet's files. The marking raises at its end if an unfinished write's have stayed."""
+    """Foretells the names of Parquet's files. The marking raises at its end if an unfinished write's have stayed.
+
+    An append's names do not count. They are numbered from the count of the files that are there, so an append that
+    replaced one would leave a gap, and the next would replace its last file.
+    """
     names = {"_metadata", "_common_metadata"}
-    for (name_of, start), count in Counter((it.name_function, it.i_offset) for it in writers).items():
-        names.update(map(posixpath.basename, map(name_of or "part.{}.parquet".format, range(start, start + count))))
+    for name_of, count in Counter(it.name_function for it in writers if not it.i_offset).items():
+        names.update(map(posixpath.basename, map(name_of or "part.{}.parquet".format, range(count))))
     return names
 
 

@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
 
+from fsspec import AbstractFileSystem
 from fsspec.implementations.arrow import ArrowFSWrapper
 from fsspec.implementations.local import LocalFileSystem
 
@@ -60,5 +61,7 @@ class Folder(NamedTuple):
 
 
 def arrow_folder(fs: Any, path: str) -> Folder:
-    """Returns a folder of one of pyarrow's file systems."""
-    return Folder(ArrowFSWrapper(fs, skip_instance_cache=True), path.rstrip("/"))
+    """Returns a folder of one of pyarrow's file systems. Its wrapper of fsspec's hides their times and their caches."""
+    inner = getattr(getattr(fs, "handler", None), "fs", None)
+    is_wrapper = isinstance(inner, AbstractFileSystem) and not isinstance(inner, LocalFileSystem)
+    return Folder(inner if is_wrapper else ArrowFSWrapper(fs, skip_instance_cache=True), path.rstrip("/"))

@@ -18,13 +18,15 @@ import os
 import posixpath
 import re
 from collections.abc import Iterable
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from treadle._output import old_markers, permits, placing, uploads
 from treadle._output.folder import SKIPPED_PREFIX, Folder, concurrently, is_hidden
 from treadle.exceptions import UnfinishedWriteError
 
 _NAME = re.compile(rf"({SKIPPED_PREFIX}[0-9a-f]{{32}})(\.\w+)?")
+# A kernel takes a file's time from a clock that moves at least this often.
+_FINE_TICK_S = 0.02
 
 
 class Entry(NamedTuple):
@@ -64,6 +66,7 @@ class Left(NamedTuple):
 
     marker: str
     kinds: set[str]
+    """Those of its entries, and `untimed` if the store cannot tell which files a `direct` write has changed."""
     files: list[str]
     former_sizes: dict[str, int]
     """These are of the files that it has appended to."""
@@ -144,7 +147,16 @@ def left_by(marker: Marker) -> Left:
     files = list(itertools.compress(named, concurrently(lambda path: _is_there(folder, path), named)))
     sizes = {_path_of(folder, entry): int(entry.detail) for entry in entries if entry.kind == "append"}
     grown = {path: size for path, size in sizes.items() if size_of(folder, path) > size}
-    return Left(marker.path, kinds, _changed_since(marker) if "direct" in kinds else files, grown)
+    if "direct" not in kinds:
+        return Left(marker.path, kinds, files, grown)
+    changed = _changed_since(marker)
+    return Left(marker.path, kinds | {"untimed"} if changed is None else kinds, changed or [], grown)
+
+
+def tick_of(marker: Marker) -> float:
+    """Returns the seconds after which a new file is sure to have a later time than the marker."""
+    time = _time_of(marker.folder.fs, marker.path)
+    return _FINE_TICK_S if time and time.microsecond else 1.0
 
 
 def remove(marker: Marker, extensions: int = 0) -> None:
@@ -198,13 +210,21 @@ def _entries_of(marker: Marker) -> list[Entry] | None:
     return list(map(Entry._make, zip(fields, fields, fields, strict=False)))
 
 
-def _changed_since(marker: Marker) -> list[str]:
-    """Both times are from the store's own clock."""
+def _changed_since(marker: Marker) -> list[str] | None:
+    """Both times are from the store's own clock. Returns nothing if it has none."""
     fs = marker.folder.fs
     files = {path: info for path, info in fs.find(marker.folder.path, detail=True).items() if info["type"] == "file"}
-    times = {path: info["mtime"] if "mtime" in info else fs.modified(path) for path, info in files.items()}
-    start = times.get(fs._strip_protocol(marker.path))
-    return [path for path, time in times.items() if start is not None and time >= start and not is_hidden(path)]
+    times = {path: info["mtime"] if "mtime" in info else _time_of(fs, path) for path, info in files.items()}
+    if (own := fs._strip_protocol(marker.path)) not in times:
+        return []
+    if None in times.values():
+        return None
+    return [path for path, time in times.items() if time > times[own] and not is_hidden(path)]
+
+
+def _time_of(fs: Any, path: str) -> Any:
+    with contextlib.suppress(NotImplementedError, FileNotFoundError):
+        return fs.modified(path)
 
 
 def _path_of(folder: Folder, entry: Entry) -> str:

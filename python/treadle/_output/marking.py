@@ -47,6 +47,7 @@ class Marking:
         self._entered: set[Entry] = set()
         self._is_table = False
         self._to_enter: list[Entry] = []
+        self._to_append: dict[str, str] = {}
         # These are the markers whose files this write replaces, by their names or with the whole folder.
         self._replaced: set[Marker] = set()
         self._overwritten: set[Marker] = set()
@@ -73,9 +74,12 @@ class Marking:
         names = {self._name_of(target): target for target in self._at(markers.without_streams, self._folder, targets)}
         if not names:
             return
-        self._clear_way(lambda entries: any(it.kind == "append" and it.name in names for it in entries))
-        for name, target in names.items():
-            self._to_enter.append(Entry("append", name, str(self._at(markers.size_of, self._folder, target))))
+        self._to_append |= names
+        self._clear_way(self._appends_to_ours)
+
+    def will_skip_sealed_rows(self) -> None:
+        """Raises if an unfinished write may have sealed rows in a checkpoint, so that no overwrite removes those."""
+        self._clear_way(lambda entries: Entry("seal") in entries)
 
     def overwrite(self) -> None:
         """Stops every other write. Their markers go when this one has finished, and so has removed their files."""
@@ -100,6 +104,11 @@ class Marking:
 
     def enter(self, *entries: Entry) -> None:
         """The first entries make the marker."""
+        if self._to_append:  # Others may have appended since this write's query began.
+            self._clear_way(self._appends_to_ours)
+            for name, target in self._to_append.items():
+                self._to_enter.append(Entry("append", name, str(self._at(markers.size_of, self._folder, target))))
+            self._to_append.clear()
         if not (new := [entry for entry in (*self._to_enter, *entries) if entry not in self._entered]):
             return
         if self.marker is None:
@@ -109,6 +118,8 @@ class Marking:
             self._at(markers.extend, self.marker, new, self._extensions)
         self._entered.update(new)
         self._to_enter.clear()
+        if Entry("direct") in new:  # Only their times tell its files from those of a write that has just returned.
+            time.sleep(self._at(markers.tick_of, self.marker))
         self.check()
 
     def check(self) -> None:
@@ -162,6 +173,9 @@ class Marking:
             if Entry("direct") not in self._entered and not _stops(self._at(markers.left_by, self.marker)):
                 self._at(markers.remove, self.marker, self._extensions)
 
+    def _appends_to_ours(self, entries: list[Entry]) -> bool:
+        return any(entry.kind == "append" and entry.name in self._to_append for entry in entries)
+
     def _others(self) -> list[Marker]:
         return [it for it in self._at(markers.found_in, self._folder) if not self.marker or it.path != self.marker.path]
 
@@ -169,10 +183,9 @@ class Marking:
         self, concerns: Callable[[list[Entry]], bool], replaces: Callable[[str], bool] = lambda _: False
     ) -> None:
         ended = self._await_ends(concerns)
-        self._refuse_files_of(ended, replaces)
+        # A write that was only silent must not succeed once an error has listed its files for deletion.
         for other in ended:
             self._at(markers.void, other)
-        # A write that was only silent may have added more just then.
         found = self._refuse_files_of(ended, replaces)
         self._replaced.update(other for other, left in zip(ended, found, strict=True) if left.files)
         self._remove({*ended} - self._replaced)
@@ -225,24 +238,32 @@ def _adds_files(entries: list[Entry]) -> bool:
 
 
 def _stops(left: Left, replaces: Callable[[str], bool] = lambda _: False) -> bool:
-    return bool(left.former_sizes or left.kinds & {"seal", "unreadable"} or not all(map(replaces, left.files)))
+    has_unlisted = left.kinds & {"seal", "unreadable", "untimed"}
+    return bool(left.former_sizes or has_unlisted or not all(map(replaces, left.files)))
 
 
 def _describe(left: Left) -> str:
-    if "seal" in left.kinds:
+    if {"seal", "overwrite"} <= left.kinds:
+        advice = "A rerun would skip the rows in its checkpoint. Empty that, delete the marker, and overwrite again."
+    elif "seal" in left.kinds:
         advice = (
             "Its checkpoint may lack rows that it has written, and a rerun would write those again. Start afresh with "
             "an empty output and an empty checkpoint. Or delete only the marker, write again, and drop repeated keys."
         )
     elif "unreadable" in left.kinds:
         advice = "Only its user can read the marker. Have that user write again, or overwrite the output."
+    elif "untimed" in left.kinds:
+        advice = "This store does not say which files are its. Overwrite the output, or delete those and the marker."
     elif left.former_sizes:
-        advice = "Cut each of these files back to its former size, delete the marker, and write again."
+        advice = (
+            "Cut each of these files back to its former size, unless it has been replaced or added to since. Then "
+            "delete the marker, and write again."
+        )
     elif "overwrite" in left.kinds:
         advice = "It was replacing older files, and may have removed some. Run that overwrite again."
     else:
         advice = "Overwrite the output, or delete these files and write again. To keep them, delete only the marker."
-    if "direct" in left.kinds:
+    if "direct" in left.kinds and left.files:
         advice += (
             " These are all the files that have changed since it began, so spare any of a write that ran beside it."
         )

@@ -136,6 +136,8 @@ def _write_on_workers(
     mode, marking = options["write_mode"], staging.marking(folder)
     if mode == WriteMode.Append:
         marking.will_add()  # Its names are new, so this is known before the query has run.
+    elif spool.checkpoints:
+        marking.will_skip_sealed_rows()
 
     def commit(tasks: list[Handover]) -> None:
         committed.extend(paths := [file.target for file in _files_of(tasks)])
@@ -144,7 +146,7 @@ def _write_on_workers(
             marking.overwrite()
         elif mode == WriteMode.OverwritePartitions:
             partitions = tuple({f"{posixpath.dirname(path)}/" for path in committed})
-            marking.will_add(lambda path: path.startswith(partitions), is_lasting=bool(spool.checkpoints))
+            marking.will_add(lambda path: path.startswith(partitions))
             marking.enter(Entry("overwrite"))
         elif paths:
             marking.will_add()
@@ -156,8 +158,11 @@ def _write_on_workers(
                 marking.finish()
 
     def commit_checkpointed() -> None:
-        """A checkpoint is there to keep the work of the tasks that have finished, if their keys are known."""
-        if spool.checkpoints and not any(task.seals_early for task in handovers):
+        """A checkpoint is there to keep the work of the tasks that have finished, if their keys are known.
+
+        The rerun of an overwrite would skip their rows and remove their files.
+        """
+        if mode == WriteMode.Append and spool.checkpoints and not any(task.seals_early for task in handovers):
             tasks = list(zip(handovers, treadle.get([task.seals for task in handovers]), strict=True))
             handovers[:] = [task for task, seals in tasks if not seals]
             commit([task for task, seals in tasks if seals])
@@ -267,6 +272,8 @@ def _marking_and_sealing(spool: Spool, unsealed: dict[bytes, Any], options: dict
             marking.will_add(is_lasting=True)
         if "root_dir" in options and (output := _folder_at(str(options["root_dir"]), options["io_config"])):
             marking = stack.enter_context(Marking(output))
+            if spool.checkpoints:
+                marking.will_skip_sealed_rows()
             marking.overwrite() if options["write_mode"] == WriteMode.Overwrite else marking.will_add()
             marking.enter(Entry("lasting"), Entry("direct"), *[Entry("seal")] * bool(used))
         for marking in of_checkpoints:
