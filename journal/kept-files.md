@@ -20,6 +20,7 @@ The watch stays as it is, since a job whose result is on some node should still 
 
 - **Every file is read before it is unlinked.** On a tmpfs a write through a mapping changes no time. The hash has 20 bits, in the file's time, and a file system
   that keeps whole seconds has none. There, and once in a million, a change that restores both size and time would be missed.
+  Such a file system is known by the inode's own time. Going by the file's time lost a rewrite that `touch -d` had given its old second.
 - **`--discard-files` is a file in the enclosure.** A flag in the job's record would not reach another cluster, or the node that clears up after a crash.
 - **A job's end waits only for the reading.** A copy with nothing to keep is removed afterwards, as before.
 - **Nothing limits the kept bytes,** since any limit would delete. They are on the spill folder's disk, whose free space the node measures.

@@ -108,6 +108,13 @@ def test_a_childs_write_through_a_mapping_is_kept_although_no_time_shows_it(proj
     assert files_in(home / "treadle-kept") == {"data": "mine"}
 
 
+@pytest.mark.parametrize("writer", WRITERS)
+def test_a_rewrite_that_restores_the_size_and_the_time_in_whole_seconds_is_kept(writer, project, home):
+    up()
+    assert submit(project, writer, "was=$(stat -c %Y data); printf mine > data; touch -d @$was data").returncode == 75
+    assert files_in(home / "treadle-kept") == {"data": "mine"}
+
+
 @pytest.mark.parametrize("discards", ["", "1"])
 def test_a_driver_that_was_not_submitted_is_told_where_its_tasks_files_are(discards, project, home):
     program = IN_TASK.replace(

@@ -73,8 +73,8 @@ pub(crate) fn is_own(enclosure: &Path, path: &Path, status: &Metadata, may_be_re
         let nanos = File::open(enclosure.join(path)).and_then(|file| nanos_for_contents(&file));
         nanos.is_ok_and(|it| i64::from(it) == status.mtime_nsec())
     };
-    // Some file systems keep only whole seconds.
-    let needs_reading = may_be_read && status.mtime_nsec() != 0;
+    // Some file systems keep only whole seconds. The inode's own time tells those from a program that has set whole seconds.
+    let needs_reading = may_be_read && (status.mtime_nsec(), status.ctime_nsec()) != (0, 0);
     status.mtime() == unpacked_time(in_copy, status.len()) && (!needs_reading || has_its_contents())
 }
 
