@@ -53,7 +53,7 @@ USES = [
     lambda refs: (refs == list(refs), list(refs) == refs, refs != refs[1:], refs == tuple(refs)),
     lambda refs: (operator.iadd(gathered := [None], refs), gathered),
     lambda refs: (operator.iconcat(gathered := [None], refs), gathered),
-    lambda refs: (operator.add(refs, [None]), refs * 2, 2 * refs),
+    lambda refs: (operator.add(refs, [None]), refs + refs, refs * 2, 2 * refs),
     lambda refs: operator.add((None,), refs),
     lambda refs: (operator.setitem(refs, 5, None), operator.delitem(refs, slice(10, 20)), refs.extend(refs)),
     lambda refs: refs.sort(key=treadle.ObjectRef.hex, reverse=True),

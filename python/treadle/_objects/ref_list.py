@@ -50,7 +50,7 @@ class ObjectRefList(UserList[Any]):
         return list(self)
 
     def __add__(self, other: Any) -> Any:
-        return list(self) + other
+        return list(self) + (list(other) if type(other) is ObjectRefList else other)
 
     def __radd__(self, other: Any) -> Any:
         # Python asks this method for `a_list += refs` too, and an answer would leave that list and its aliases as they
