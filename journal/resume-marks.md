@@ -38,6 +38,16 @@ and not when they are called, since the first would otherwise have been adopted 
 A stage's key must be the same in each life. It was not: the order of a node's inputs came from a set of strings, and its pickle had the stage's
 turn and a prefix that depends on which sibling came first. Inputs now go by their order of use, within fused tasks too, whose arguments Dask takes from a set. And a stage is described by its calls and constants.
 
+A conversion such as `to_delayed` flattens a collection's graph into one layer, which gets the annotations that are in force at the conversion. Inside a mark,
+it so marked work that the user had built outside, and six kinds of conversion gave an earlier life's answer. Such a layer now counts as having no mark of its own.
+Dask has dropped the annotations of the work inside by then, so `resume=False` cannot be recovered there, nor on a dataframe.
+
+## A module that is edited under its driver
+
+Keys covered a module's file, while tasks run [the code that the driver has loaded](module-editions.md). After an edit between the import and the first call, the old
+code's results were filed under the new file, and the next life adopted them. Keys now also have the loaded code, but only where it differs from the file,
+so that it makes no difference when the driver happens to import a module.
+
 ## The needless rerun
 
 One CI run at ef326514 ran an unmarked task again that had imported NumPy, pandas and Polars and listed their entry points. Its adoption rested on

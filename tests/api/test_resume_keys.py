@@ -49,6 +49,24 @@ def test_the_readers_of_untouched_shipped_files_are_adopted(run):
     assert (life.ran, life.stdout) == ({}, "(['rates'], '1')\n")
 
 
+@pytest.mark.parametrize(("first", "rate"), [("", 19), ("treadle.put(rates.vat)", 7)], ids=["edited", "reloaded"])
+def test_a_key_covers_the_code_that_the_driver_has_loaded_and_not_only_its_file(run, first, rate):
+    script = f"""
+        import importlib, pathlib, rates
+        if LIFE == 1:
+            {first}
+            pathlib.Path("rates.py").write_text("def vat(): return 7")
+            {"importlib.reload(rates)" if first else ""}
+        print(treadle.get(ref := marked(lambda: ran("vat") or rates.vat()).remote()))
+        crash_in(1, 2)
+    """
+    (run.folder / "rates.py").write_text("def vat(): return 19")
+    assert run.live(script, KILLED).stdout == f"{rate}\n"
+    (run.folder / "rates.py").write_text(f"def vat(): return {26 - rate}")
+    lives = run.live(script, KILLED), run.live(script)
+    assert [(it.stdout, it.ran) for it in lives] == [(f"{26 - rate}\n", {"vat": 1}), (f"{26 - rate}\n", {})]
+
+
 def test_a_result_with_one_copy_does_not_stand_in_for_one_with_two(run):
     script = """
         make = marked(lambda name: ran(name) or bytes(LARGE))

@@ -112,6 +112,18 @@ def test_a_name_that_matches_two_functions_raises_before_either_runs_and_a_longe
     assert two_lives(run, TWO_LOADS.replace("NAME", "'etl.load'"))[1].ran == {"script's": 1}
 
 
+def test_a_function_that_a_reload_has_moved_to_another_line_is_still_one_function(run):
+    (run.folder / "etl.py").write_text("import treadle\n@treadle.remote\ndef load(): return 1")
+    life = run.live("""
+        import etl, importlib, pathlib
+        treadle.init(resume_tasks=["etl.load"])
+        print(treadle.get(etl.load.remote()))
+        (file := pathlib.Path("etl.py")).write_text("\\n" + file.read_text().replace("1", "2"))
+        print(treadle.get(importlib.reload(etl).load.remote()))
+    """)
+    assert life.stdout == "1\n2\n"
+
+
 def test_two_definitions_in_one_file_are_two_functions_and_the_closures_of_one_are_not(run):
     life = run.live(
         """
@@ -200,6 +212,24 @@ def test_dask_never_adopts_unmarked_work_that_it_has_fused_with_marked_work(run)
     crash_in(1)
     """
     assert [life.stdout for life in two_lives(run, script)] == ["16\n", "24\n"]
+
+
+def test_a_conversion_inside_a_mark_does_not_mark_the_work_that_was_built_outside(run):
+    script = f"""{DASK}
+    import dask.bag
+    add_life = lambda chunk: chunk + int(in_this_life("read"))
+    zeros, rows = dask.array.zeros(2, chunks=1, dtype=int), pandas.DataFrame({{"value": [0, 0]}})
+    array = zeros.map_blocks(add_life, meta=zeros._meta)
+    frame = dask.dataframe.from_pandas(rows, npartitions=2).map_partitions(add_life, meta=rows[:0])
+    bag = dask.bag.from_sequence([0, 0], npartitions=2).map(add_life)
+    total = dask.delayed(lambda parts: int(numpy.asarray(parts).sum()))
+    with dask.annotate(resume=True):
+        totals = [total(it) for whole in (array, frame, bag) for it in (whole, list(whole.to_delayed()))]
+        totals += [frame.to_dask_array().sum(), frame.value.to_bag().sum(), dask.optimize(array)[0].sum()]
+    print(*(it.compute() for it in totals))
+    crash_in(1)
+    """
+    assert [life.stdout.split() for life in two_lives(run, script)] == [["2"] * 9, ["4"] * 9]
 
 
 def test_a_mark_around_compute_covers_the_graph_but_for_what_declines(run):

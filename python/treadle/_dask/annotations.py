@@ -10,9 +10,9 @@ from typing import Any
 
 import dask
 from dask._expr import Expr
-from dask._task_spec import convert_legacy_graph
+from dask._task_spec import Task, convert_legacy_graph
 from dask.delayed import Delayed
-from dask.highlevelgraph import HighLevelGraph
+from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 
 from treadle._dask.nodes import Key
 from treadle.exceptions import UnsupportedError
@@ -68,18 +68,37 @@ def marked_in(nodes: Mapping[Key, Any], graph: Any) -> set[Key]:
     """Returns the nodes that a later life of a named run may adopt.
 
     A layer's own `resume` counts before that of the whole computation. A node that Dask has fused from marked and
-    unmarked ones has no mark.
+    unmarked ones has no mark. Nor does a conversion mark the work that it takes over.
     """
     overall, layers = dask.get_annotations().get("resume", False), _layers_of(graph)
     if not overall and not any("resume" in (layer.annotations or ()) for layer in layers):
         return set()
-    is_unmarked = {
-        key: int(not _is_mark((layer.annotations or {}).get("resume", overall), key))
-        for layer in layers
-        for key in layer
-    }
+    flattened = {id(layer) for built in _graphs_in(graph) for layer in _flattened_in(built)}
+
+    def has_mark(layer: Any, key: Key) -> bool:
+        is_marked = _is_mark((layer.annotations or {}).get("resume", overall), key)
+        return is_marked and (id(layer) not in flattened or _is_mark(overall, key))
+
+    is_unmarked = {key: int(not has_mark(layer, key)) for layer in layers for key in layer}
     is_unmarked = _after_rewriting(is_unmarked, _nodes_as_built(layers), nodes)
     return {key for key in nodes if (not is_unmarked[key] if key in is_unmarked else _is_mark(overall, key))}
+
+
+def _flattened_in(graph: Any) -> Iterator[Any]:
+    """Yields the layers that hold another collection's whole graph, as those of `to_delayed` and `to_dask_array` do.
+
+    Dask gives such a layer the annotations of the conversion, wherever its work was built. Like a source it reads no
+    other layer, but a source has only single steps that are named after it.
+    """
+
+    def is_foreign(name: str, key: Key, node: Any) -> bool:
+        is_named = name in (key, key[0] if type(key) is tuple and key else key)
+        return not is_named or (isinstance(node, Task) and node.has_subgraph())
+
+    for name, layer in graph.layers.items():
+        is_first = isinstance(layer, MaterializedLayer) and not graph.dependencies[name]
+        if is_first and any(is_foreign(name, *item) for item in layer.items()):
+            yield layer
 
 
 def _is_mark(annotation: Any, key: Key) -> bool:

@@ -50,6 +50,11 @@ def members_of(module: object) -> dict[str, Any]:
     return object.__getattribute__(module, "__dict__") if issubclass(type(module), ModuleType) else {}
 
 
+def last_of(name: str) -> int:
+    """Returns the place in the log of a module's last load, or -1."""
+    return _places.get(name, -1)
+
+
 def start_recording() -> None:
     for name, module in list(sys.modules.items()):
         loader = getattr((members := members_of(module)).get("__spec__"), "loader", None)

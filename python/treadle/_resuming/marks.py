@@ -10,6 +10,8 @@ from collections.abc import Iterable
 from types import FunctionType
 from typing import NamedTuple
 
+from treadle._modules import loads
+
 _VARIABLE = "TREADLE_RESUME_TASKS"
 
 
@@ -19,13 +21,15 @@ class _Function(NamedTuple):
     full_name: str
     file: str
     line: int
+    load: int  # Which load of its module defined it.
 
     def is_named(self, name: str) -> bool:
         return f".{self.full_name}".endswith(f".{name}")
 
     def is_apart_from(self, other: _Function) -> bool:
-        # A notebook's cell gets a new file whenever it is run, and still defines the same function.
-        return self.full_name != other.full_name or (self.file == other.file and self.line != other.line)
+        # A notebook's cell gets a new file whenever it is run, and a reload may move lines. It is still the same function.
+        is_of_one_source = (self.file, self.load) == (other.file, other.load)
+        return self.full_name != other.full_name or (is_of_one_source and self.line != other.line)
 
 
 # The remote functions that this process has defined, by the last part of their names. Many are defined before `init`.
@@ -40,7 +44,7 @@ def note_definition(target: object) -> _Function | None:
     inner = getattr(target, "__wrapped__", target)
     code = inner.__code__ if isinstance(inner, FunctionType) else None
     place = (code.co_filename, code.co_firstlineno) if code else ("", 0)
-    function = _Function(f"{module}.{name.replace('<locals>.', '')}", *place)
+    function = _Function(f"{module}.{name.replace('<locals>.', '')}", *place, loads.last_of(str(module)))
     _defined.setdefault(name.rpartition(".")[2], set()).add(function)
     return function
 

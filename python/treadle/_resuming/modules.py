@@ -2,11 +2,13 @@
 
 They are those outside the standard library and the installed packages. A module counts if the driver has imported it,
 or if the script or a module that counts names it anywhere, since a task may import what the driver never does.
+Tasks run the code that the driver has loaded, so that counts too where its file has been edited since.
 """
 
 from __future__ import annotations
 
 import ast
+import contextlib
 import dis
 import hashlib
 import os
@@ -16,6 +18,7 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 from types import CodeType
 
+from treadle._modules import loads, manifests
 from treadle._resuming.own_modules import own_spec
 
 
@@ -33,18 +36,22 @@ class OwnModules:
         self._lock = threading.RLock()
         # The names that have been looked for, each with whether it had been imported by then.
         self._seen: set[tuple[str, bool]] = set()
-        self._imported = 0
+        self._imported = self._loaded = 0
         self._digests: dict[str, bytes] = {}
+        self._codes: dict[str, CodeType | None] = {}
         self._digest = b""
 
     def digest(self, names: Collection[str]) -> bytes:
         """From now on, these modules count too."""
         with self._lock:
-            if self._imported != len(sys.modules) or any((it, it in sys.modules) not in self._seen for it in names):
-                imported = list(sys.modules)
+            has_imported = (self._imported, self._loaded) != (len(sys.modules), len(loads.log))
+            if has_imported or any((it, it in sys.modules) not in self._seen for it in names):
+                imported, log = list(sys.modules), loads.log.copy()
                 self._add([*names, *imported, *(() if self._imported else _names_in_script())])
-                self._digest = hashlib.blake2b(repr(sorted(self._digests.items())).encode()).digest()
-                self._imported = len(imported)
+                edited = (it for it in log if self._folders is None and it.code != self._codes.get(it.name))
+                unlike_files = [(it.name, manifests.digest_of(it.code)) for it in edited]
+                self._digest = hashlib.blake2b(repr((sorted(self._digests.items()), unlike_files)).encode()).digest()
+                self._imported, self._loaded = len(imported), len(log)
             return self._digest
 
     def _add(self, names: list[str]) -> None:
@@ -57,8 +64,17 @@ class OwnModules:
             if (spec := own_spec(name, self._folders)) is not None and spec.has_location:
                 content = spec.loader.get_data(spec.origin)  # type: ignore[union-attr]
                 self._digests[name] = hashlib.blake2b(content).digest()
-                names += _names_in(content, spec.parent or "") if str(spec.origin).endswith(".py") else ()
+                if str(spec.origin).endswith(".py"):
+                    names += _names_in(content, spec.parent or "")
+                    if self._folders is None and name in sys.modules:
+                        self._codes[name] = _compiled(content, str(spec.origin))
         self._seen = seen
+
+
+def _compiled(source: bytes, file: str) -> CodeType | None:
+    with contextlib.suppress(SyntaxError, ValueError):
+        return compile(source, file, "exec", dont_inherit=True)
+    return None
 
 
 def names_in_code(code: CodeType) -> Iterator[str]:
