@@ -260,6 +260,7 @@ def test_a_copy_in_which_tasks_have_written_is_kept_while_its_job_runs(tmp_path)
     archive = archives.pack(write(tmp_path / "project", {"data": "sent"}), under="", excludes=[])
     for name in ("job-files-written", "job-files-read"):
         archives.unpack(archive, _native.copy_within(tmp_path / "treadle-code" / name))
+        _native.seal_copy(tmp_path / "treadle-code" / name)
     Path(_native.copy_within(tmp_path / "treadle-code/job-files-written"), "data").write_text("mine")
     (code_cache := CodeCache(str(tmp_path))).evict_unused(keep_seconds=0)
     assert code_cache.names() == ["job-files-written"]
