@@ -27,7 +27,7 @@ class _Function(NamedTuple):
         return f".{self.full_name}".endswith(f".{name}")
 
     def is_apart_from(self, other: _Function) -> bool:
-        # A notebook's cell gets a new file whenever it is run, and a reload may move lines. It is still the same function.
+        # A notebook's cell gets a new file whenever it is run, and a reload may move a function to another line.
         is_of_one_source = (self.file, self.load) == (other.file, other.load)
         return self.full_name != other.full_name or (is_of_one_source and self.line != other.line)
 
