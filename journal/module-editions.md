@@ -24,6 +24,9 @@ file has that digest asks nobody, so a job with no edits depends on its driver n
 - **Code, not text.** A file that is rewritten within a second at the same size is reloaded from its old `.pyc`. Sending the text would give tasks what the driver lacks.
 - **History, not only the last version.** After `reload(rates)`, a helper that said `from rates import vat` still has the old function. A worker
   runs the older versions that a module which names them saw, and shows them again while it imports that module.
+- **Where a load ends, not where it begins.** A helper begins before the module that it is the first to import. Going by beginnings gave it the reloaded
+  function, and left a package that was dropped and imported again one edit behind. So each load names the one that asked for it. A module's later versions
+  wait for the modules that are importing it, since in a circle they use those.
 - **`%autoreload`.** IPython 9 patches functions and constants without importing anything, so the record alone would have kept tasks on the old code for good.
   Its patcher is wrapped. Polling the files was the alternative, at a `stat` for each module and a timer on the path of every task.
 - **Modules from before Treadle's import** have left no code object. The file counts if it is older than the process, or if the module's functions and literal constants agree with it.

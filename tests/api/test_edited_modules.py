@@ -240,3 +240,60 @@ def test_tasks_follow_ipythons_autoreload(run, order, extra):
             edit(vat, "{extra}" * vat); cell("pass")
             assert everywhere(seen) == {{seen()}} == {{(vat,) * 4}}
     """)
+
+
+def test_a_helper_keeps_what_it_took_from_a_module_that_it_was_the_first_to_import(run):
+    run("""
+        set_vat(19); write("helper", "from rates import VAT"); import helper, rates; start()
+        set_vat(7); importlib.reload(rates)
+        assert everywhere(lambda: (helper.VAT, rates.VAT)) == {(helper.VAT, rates.VAT)} == {(19, 7)}
+    """)
+
+
+def test_modules_that_are_dropped_and_imported_again_are_followed(run):
+    run("""
+        set_vat(19); write("helper", "from rates import VAT"); import helper; start()
+        for vat in (7, 5):
+            set_vat(vat); del sys.modules["helper"], sys.modules["rates"]; import helper
+            assert everywhere(lambda: helper.VAT) == {helper.VAT} == {vat}
+    """)
+
+
+@pytest.mark.parametrize("first", ["a", "b"])
+def test_modules_that_import_each_other_are_followed(run, first):
+    run(f"""
+        write("a", "A = 1; import b"); write("b", "B = 1; from a import A"); import a, b; start()
+        def look():
+            import {first}, a, b
+            return a.A, a.B, b.A, b.B
+        for n in (2, 3):
+            write("a", f"A = {{n}}; from b import B"); importlib.reload(a)
+            write("b", f"B = {{n}}; from a import A"); importlib.reload(b)
+            assert everywhere(look) == {{look()}} == {{(n, n - 1, n, n)}}
+    """)
+
+
+def test_a_task_that_loads_another_file_under_a_modules_name_has_that_file(run):
+    run("""
+        import importlib.util
+        write("one", "RATE = 1"); write("two", "RATE = 2"); start()
+        def load(file):
+            spec = importlib.util.spec_from_file_location("config", os.path.abspath(file))
+            module = sys.modules["config"] = importlib.util.module_from_spec(spec)
+            spec.loader.exec_module(module)
+            return module.RATE
+        assert load("one.py") == 1
+        assert everywhere(lambda: (load("two.py"), load("one.py"))) == {(2, 1)}
+    """)
+
+
+def test_a_task_may_put_first_a_folder_that_is_on_the_path_already(run):
+    run("""
+        for folder, rate in (("one", 1), ("two", 2)):
+            os.mkdir(folder); write(f"{folder}.model", f"RATE = {rate}"); sys.path.append(os.path.abspath(folder))
+        import model; start()
+        def load():
+            sys.path.insert(0, os.path.abspath("two"))
+            return __import__("model").RATE
+        assert everywhere(load) == {2}
+    """)

@@ -10,7 +10,7 @@ import functools
 import sys
 import traceback
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from importlib.machinery import SourceFileLoader
 from types import CodeType, ModuleType
 from typing import Any, Literal, NamedTuple
@@ -23,6 +23,7 @@ from treadle._serialization.own_modules import is_own
 # IPython's `%autoreload` gives a module's old functions the new code, with or without a reload.
 How = Literal["import", "reload", "reload and patch", "patch"]
 _RELOADER, _PATCHER = "IPython.extensions.autoreload", "IPython.extensions.deduperreload.deduperreload"
+_IMPORTER = "_call_with_frames_removed"
 # This is given to the import system in place of code that has been run already.
 NOTHING = compile("", "<treadle>", "exec")
 
@@ -32,6 +33,7 @@ class Load(NamedTuple):
     file: str
     code: CodeType | None  # `None` if it cannot be known.
     how: How
+    within: int = -1  # The place in the log of the load whose statements asked for this one.
 
 
 log: list[Load] = []
@@ -43,6 +45,8 @@ _modules: weakref.WeakValueDictionary[str, ModuleType] = weakref.WeakValueDictio
 # The place in the log of each module's last load, and that of the last load which replaced other code.
 _places: dict[str, int] = {}
 _last_change = -1
+# Each module's last load, if that was left out of the log.
+_left_out: dict[str, Load] = {}
 
 
 def members_of(module: object) -> dict[str, Any]:
@@ -79,9 +83,8 @@ def _get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
     is_reload = _modules.get(name) is module
     chosen = choose_code and choose_code(module, loader, is_reload)
     code = chosen or read_code(loader, name)
-    _note(
-        module, Load(name, loader.path, None if code is NOTHING else code, _kind_of_reload() if is_reload else "import")
-    )
+    load = Load(name, loader.path, None if code is NOTHING else code, _kind_of_reload() if is_reload else "import")
+    _note(module, load, _running_modules())
     return code
 
 
@@ -90,6 +93,13 @@ def note_compiled_namesakes() -> None:
     for name, file in namesakes.take_new():
         if name not in _places and not file.endswith(".py"):
             _note(sys.modules[name], Load(name, file, None, "import"))
+
+
+def _running_modules() -> list[str]:
+    """Returns those whose statements this thread is in, the outermost first."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()) if frame.f_code.co_name == "<module>")
+    names = (it.f_globals.get("__name__") for it in frames if it.f_back and it.f_back.f_code.co_name == _IMPORTER)
+    return [it for it in names if it in _places][::-1]
 
 
 def _kind_of_reload() -> How:
@@ -112,7 +122,7 @@ def _record_patches() -> None:
     patcher.maybe_reload_module = patch_and_note
 
 
-def _note(module: ModuleType, load: Load) -> None:
+def _note(module: ModuleType, load: Load, running: Sequence[str] = ()) -> None:
     """Leaves out a reload that can have changed nothing, which a notebook's first cell may make at every run."""
     global _last_change
     _modules[load.name] = module
@@ -120,7 +130,18 @@ def _note(module: ModuleType, load: Load) -> None:
         if (log[place].file, log[place].code) != (load.file, load.code):
             _last_change = len(log)
         elif _last_change <= place:
+            _left_out[load.name] = load
             return _native.note_code_change()
-    _places[load.name] = len(log)
-    log.append(load)
+    within = -1
+    for name in running:
+        if name in _left_out:  # It takes something new after all.
+            _append(_left_out[name], within)
+        within = _places[name]
+    _append(load, within)
     _native.note_code_change()
+
+
+def _append(load: Load, within: int) -> None:
+    _left_out.pop(load.name, None)
+    _places[load.name] = len(log)
+    log.append(load._replace(within=within))

@@ -9,6 +9,7 @@ import os
 import sys
 import time
 import traceback
+from collections import Counter
 from collections.abc import Mapping
 from importlib.machinery import SourceFileLoader
 from types import CodeType, ModuleType
@@ -40,7 +41,7 @@ _imported: dict[str, _Imported] = {}
 _unpinned: dict[str, tuple[str, object]] = {}
 _look_at = 0.0
 # The entries of the module path in which a module stands for the driver's of that name.
-_entries: set[str] = set()
+_entries: Counter[str] = Counter()
 # This worker's copies of what was sent, each with the driver's folder, or with `None` if it is meant to differ.
 _copies: dict[str, str | None] = {}
 _followed = b""
@@ -59,7 +60,8 @@ def start(setup: JobSetup, copies: Mapping[CodePackage, str]) -> None:
         _copies[f"{copy}/"] = f"{top}/" if is_drivers else None
     named = variables.entries_of(variables.expanded(setup.env_entries).get("PYTHONPATH"))
     chosen = tuple(copy for copy, top in _copies.items() if top is None)
-    _entries.update(it for it in {*sys.path} - {*map(os.path.abspath, named)} if not f"{it}/".startswith(chosen))
+    others = {*map(os.path.abspath, named)}
+    _entries.update(it for it in sys.path if it not in others and not f"{it}/".startswith(chosen))
     loads.choose_code = _choose_code
 
 
@@ -110,7 +112,7 @@ def _catch_up(manifest: Manifest) -> None:
         load, it = log[place], behind[name]
         has_it = place < it.length or (place == places[name][0] and it.code is not None and it.code == load.code)
         if not has_it and _stands_for(it.file, load):
-            replay.run(it.module, it.file, load, place, is_last=place == places[name][-1])
+            replay.run(it.module, it.file, log, place, is_last=place == places[name][-1])
             _imported[name] = it._replace(code=None, length=place + 1)
     _imported.update({name: it._replace(code=None, length=manifest.length) for name, it in behind.items()})
 
@@ -176,10 +178,14 @@ def _own_code_if(digest: bytes, loader: SourceFileLoader) -> CodeType | None:
 
 
 def _stands_for(file: str, load: Load) -> bool:
-    """It does not if it was chosen for the workers, or if a task has put its folder on the path."""
+    """It does not if it was chosen for the workers, or if a task has put its folder on the path or named its file."""
     depth = load.name.count(".") + 1 + (os.path.basename(file) == "__init__.py")
     originals = (top + file.removeprefix(copy) for copy, top in _copies.items() if top and file.startswith(copy))
-    return file.rsplit("/", depth)[0] in _entries or load.file in (file, *originals)
+    if load.file in (file, *originals):
+        return True
+    entry, path = file.rsplit("/", depth)[0], load.name.replace(".", "/")
+    is_put_there = sys.path.count(entry) > _entries[entry] and os.path.exists(load.file)
+    return entry in _entries and not is_put_there and file in (f"{entry}/{path}.py", f"{entry}/{path}/__init__.py")
 
 
 def _unpinned_code(module: ModuleType, loader: SourceFileLoader) -> CodeType | None:

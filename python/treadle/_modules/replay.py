@@ -6,6 +6,8 @@ So a worker also runs the older versions that such modules saw, and shows those 
 
 from __future__ import annotations
 
+import bisect
+import contextlib
 import functools
 import importlib.util
 import math
@@ -14,7 +16,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from types import FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 from treadle._modules.earlier_imports import codes_in
 from treadle._modules.loads import Load, members_of
@@ -30,9 +32,24 @@ class _Version:
     members: dict[str, Any]  # These are up to date only while another version is shown.
 
 
+class _Step(NamedTuple):
+    module: ModuleType
+    file: str
+    log: Sequence[Load]
+    place: int
+    is_last: bool
+
+    @property
+    def name(self) -> str:
+        return self.log[self.place].name
+
+
+_waiting: list[_Step] = []
+_running: list[str] = []
+_ends: tuple[Sequence[Load], list[int]] = (), []
 _versions: dict[str, list[_Version]] = {}
 _shown: dict[str, _Version] = {}
-# The place in the driver's log of the load that is being run.
+# The place in the driver's log at which the load that is being run had ended.
 _moment = math.inf
 
 
@@ -53,34 +70,79 @@ def needed_places(log: Sequence[Load]) -> dict[str, list[int]]:
             found |= newest
         return found - {name}
 
-    places: dict[str, list[int]] = {}
-    for place, load in reversed(list(enumerate(log))):
-        following = places[load.name][0] if load.name in places else None
-        if (
-            following is None
-            or (log[following].how == "patch" and load.how != "patch")
-            or any(places[it][0] < following for it in users_of(load.name) & places.keys())
-        ):
-            places.setdefault(load.name, []).insert(0, place)
-    return places
+    ends, places = _ends_of(log), defaultdict[str, list[int]](list)
+    has_grown = True
+    while has_grown:  # A module comes before those that it imports, and may use them or be used by them.
+        has_grown, following = False, dict[str, int]()
+        for place, load in reversed(list(enumerate(log))):
+            later = [it for it in places[load.name] if it > place]
+            if place not in places[load.name] and (
+                not later
+                or (log[later[0]].how == "patch" and load.how != "patch")
+                or any(place <= ends[at] < following[load.name] for it in users_of(load.name) for at in places[it])
+            ):
+                bisect.insort(places[load.name], place)
+                has_grown = True
+            following[load.name] = place
+    return dict(places)
+
+
+def _ends_of(log: Sequence[Load]) -> list[int]:
+    """Returns, for each load, the place of the last one that began before it had ended."""
+    global _ends
+    if _ends[0] is not log:
+        ends = list(range(len(log)))
+        for place, load in reversed(list(enumerate(log))):
+            if load.within >= 0:
+                ends[load.within] = max(ends[load.within], ends[place])
+        _ends = log, ends
+    return _ends[1]
 
 
 def run_all(module: ModuleType, file: str, log: Sequence[Load], places: list[int]) -> None:
-    """Imports a module."""
+    """Imports a module. Its later versions wait for the modules that are importing it, which they may use."""
     _versions.pop(name := log[places[0]].name, None)
     _shown.pop(name, None)
+    steps = []
     for place in places:
         if place != places[0] and log[place].how == "import":  # The driver had taken it out of `sys.modules`.
             assert module.__spec__ is not None
             module = importlib.util.module_from_spec(module.__spec__)
-        run(module, file, log[place], place, is_last=place == places[-1])
+        steps.append(_Step(module, file, log, place, place == places[-1]))
+    _waiting[:] = [it for it in _waiting if it.name != name] + steps[1:]
+    try:
+        _run(*steps[0])
+    finally:
+        _run_what_is_due()
 
 
-def run(module: ModuleType, file: str, load: Load, place: int, *, is_last: bool) -> None:
+def run(module: ModuleType, file: str, log: Sequence[Load], place: int, *, is_last: bool) -> None:
+    try:
+        _run(module, file, log, place, is_last)
+    finally:
+        _run_what_is_due()
+
+
+def _run_what_is_due() -> None:
+    failure = None
+    while due := [it for it in _waiting if it.place <= _moment and it.name not in _running]:
+        _waiting.remove(step := min(due, key=lambda it: (_ends_of(it.log)[it.place], -it.place)))
+        try:
+            _run(*step)
+        except Exception as error:  # The other modules must not be left at an older version.
+            sys.modules.pop(step.name, None)
+            failure = failure or error
+    if failure:
+        raise failure
+
+
+def _run(module: ModuleType, file: str, log: Sequence[Load], place: int, is_last: bool) -> None:
     global _moment
+    load = log[place]
     if load.code is None and is_last:
         raise unknown_code(load)
-    outer, _moment = _moment, place
+    outer, _moment = _moment, _ends_of(log)[place]
+    _running.append(load.name)
     _show_all()
     members = members_of(module)
     before, version = dict(members), _Version(place, module, {})
@@ -97,9 +159,32 @@ def run(module: ModuleType, file: str, load: Load, place: int, *, is_last: bool)
         if is_last:  # An earlier version may have failed in the driver too, which is why there is a later one.
             del _versions[load.name], _shown[load.name]
             raise
+        if len(_versions[load.name]) == 1 and "__builtins__" not in before:
+            _run_beneath(members, file, log, place)
     finally:
         _moment = outer
+        _running.remove(load.name)
         _show_all()
+
+
+def _run_beneath(members: dict[str, Any], file: str, log: Sequence[Load], place: int) -> None:
+    """A reload that failed has left the driver with the rest of the last version that ran to its end."""
+    failed = [log[place]]
+    for load in reversed(log[:place]):
+        if load.name == failed[0].name and failed[-1].how != "import":
+            if _succeeds(load, file, members):
+                for it in reversed(failed):
+                    _succeeds(it, file, members)
+                return
+            failed.append(load)
+
+
+def _succeeds(load: Load, file: str, members: dict[str, Any]) -> bool:
+    with contextlib.suppress(Exception):
+        if load.code is not None:
+            exec(in_file(load.code, file), members)
+        return True
+    return False
 
 
 def skip_to_the_present() -> None:
@@ -107,6 +192,7 @@ def skip_to_the_present() -> None:
     global _moment
     _moment = math.inf
     _show_all()
+    _run_what_is_due()
 
 
 def unknown_code(load: Load) -> RuntimeEnvSetupError:
