@@ -244,6 +244,7 @@ def test_tasks_follow_ipythons_autoreload(run, order, extra):
 
 def test_a_helper_keeps_what_it_took_from_a_module_that_it_was_the_first_to_import(run):
     run("""
+        import treadle
         set_vat(19); write("helper", "from rates import VAT"); import helper, rates; start()
         set_vat(7); importlib.reload(rates)
         assert everywhere(lambda: (helper.VAT, rates.VAT)) == {(helper.VAT, rates.VAT)} == {(19, 7)}
@@ -296,4 +297,18 @@ def test_a_task_may_put_first_a_folder_that_is_on_the_path_already(run):
             sys.path.insert(0, os.path.abspath("two"))
             return __import__("model").RATE
         assert everywhere(load) == {2}
+    """)
+
+
+def test_threads_that_import_together_end_with_the_present_code(run):
+    run("""
+        from concurrent.futures import ThreadPoolExecutor
+        set_vat(19); write("quick", "import time; from rates import VAT; time.sleep(0.2)")
+        write("slow", "import time; time.sleep(0.4)"); import quick, slow, rates; start()
+        set_vat(7); importlib.reload(rates)
+        def look():
+            with ThreadPoolExecutor() as threads:
+                threads.submit(__import__, "quick"); time.sleep(0.1); threads.submit(__import__, "slow")
+            return __import__("quick").VAT, __import__("rates").VAT
+        assert everywhere(look) == {(19, 7)}
     """)

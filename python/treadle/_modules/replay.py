@@ -12,6 +12,7 @@ import functools
 import importlib.util
 import math
 import sys
+import threading
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -44,13 +45,18 @@ class _Step(NamedTuple):
         return self.log[self.place].name
 
 
-_waiting: list[_Step] = []
-_running: list[str] = []
+class _Thread(threading.local):
+    def __init__(self) -> None:
+        self.waiting: list[_Step] = []
+        self.running: list[str] = []
+        # The place in the driver's log at which the load that is being run had ended.
+        self.moment = math.inf
+
+
+_thread = _Thread()
 _ends: tuple[Sequence[Load], list[int]] = (), []
 _versions: dict[str, list[_Version]] = {}
 _shown: dict[str, _Version] = {}
-# The place in the driver's log at which the load that is being run had ended.
-_moment = math.inf
 
 
 def needed_places(log: Sequence[Load]) -> dict[str, list[int]]:
@@ -109,7 +115,7 @@ def run_all(module: ModuleType, file: str, log: Sequence[Load], places: list[int
             assert module.__spec__ is not None
             module = importlib.util.module_from_spec(module.__spec__)
         steps.append(_Step(module, file, log, place, place == places[-1]))
-    _waiting[:] = [it for it in _waiting if it.name != name] + steps[1:]
+    _thread.waiting[:] = [it for it in _thread.waiting if it.name != name] + steps[1:]
     try:
         _run(*steps[0])
     finally:
@@ -125,8 +131,8 @@ def run(module: ModuleType, file: str, log: Sequence[Load], place: int, *, is_la
 
 def _run_what_is_due() -> None:
     failure = None
-    while due := [it for it in _waiting if it.place <= _moment and it.name not in _running]:
-        _waiting.remove(step := min(due, key=lambda it: (_ends_of(it.log)[it.place], -it.place)))
+    while due := [it for it in _thread.waiting if it.place <= _thread.moment and it.name not in _thread.running]:
+        _thread.waiting.remove(step := min(due, key=lambda it: (_ends_of(it.log)[it.place], -it.place)))
         try:
             _run(*step)
         except Exception as error:  # The other modules must not be left at an older version.
@@ -137,12 +143,11 @@ def _run_what_is_due() -> None:
 
 
 def _run(module: ModuleType, file: str, log: Sequence[Load], place: int, is_last: bool) -> None:
-    global _moment
     load = log[place]
     if load.code is None and is_last:
         raise unknown_code(load)
-    outer, _moment = _moment, _ends_of(log)[place]
-    _running.append(load.name)
+    outer, _thread.moment = _thread.moment, _ends_of(log)[place]
+    _thread.running.append(load.name)
     _show_all()
     members = members_of(module)
     before, version = dict(members), _Version(place, module, {})
@@ -162,8 +167,8 @@ def _run(module: ModuleType, file: str, log: Sequence[Load], place: int, is_last
         if len(_versions[load.name]) == 1 and "__builtins__" not in before:
             _run_beneath(members, file, log, place)
     finally:
-        _moment = outer
-        _running.remove(load.name)
+        _thread.moment = outer
+        _thread.running.remove(load.name)
         _show_all()
 
 
@@ -189,8 +194,7 @@ def _succeeds(load: Load, file: str, members: dict[str, Any]) -> bool:
 
 def skip_to_the_present() -> None:
     """The module that is being imported has reloaded another, and so it did in the driver."""
-    global _moment
-    _moment = math.inf
+    _thread.moment = math.inf
     _show_all()
     _run_what_is_due()
 
@@ -207,7 +211,7 @@ def unknown_code(load: Load) -> RuntimeEnvSetupError:
 
 def _show_all() -> None:
     for name, versions in list(_versions.items()):
-        wanted = next((it for it in reversed(versions) if it.place <= _moment), versions[0])
+        wanted = next((it for it in reversed(versions) if it.place <= _thread.moment), versions[0])
         if wanted is not (shown := _shown[name]):
             shown.members = dict(members_of(shown.module))
             members_of(wanted.module).update(wanted.members)
