@@ -247,3 +247,15 @@ def test_an_id_that_was_running_as_a_node_stopped_waits_for_its_own_nodes_disk(t
         fleet.restart(writer)
         eventually(lambda: pay(first) == 0, WITHIN_S)
     assert (tmp_path / "pay").read_text() == "paid\n"
+
+
+def test_nodes_that_shared_a_folder_are_not_awaited_when_their_cluster_is_back_at_other_addresses(tmp_path):
+    for nth, count in enumerate([8, 2, 2, 2]):
+        with Fleet() as fleet:
+            nodes = fleet.start(count, history_dir=tmp_path / "history")
+            run(*payment(nodes[-1], tmp_path, f"pay-{nth}"))
+            # Few of them are the first to save anything, and each must leave its lock all the same.
+            locks = [tmp_path / f"history/node-{node.node_id}" for node in nodes]
+            eventually(lambda locks=locks: all(lock.exists() for lock in locks), WITHIN_S)
+            fleet.kill(*nodes)
+        assert (tmp_path / f"pay-{nth}").read_text() == "paid\n"

@@ -103,7 +103,7 @@ impl FactFile {
         // A node that has known no other, and no job, leaves nothing behind.
         let is_own = |fact: &Fact| matches!(fact, Fact::Node(presence) if presence.node == self.me);
         let mut facts = [&self.deferred, facts].concat();
-        if self.lock.is_none() && facts.iter().all(is_own) {
+        if self.lock.is_none() && self.known.is_empty() && facts.iter().all(is_own) {
             self.deferred = mem::take(&mut facts);
         }
         if facts.is_empty() && !self.folder.try_exists()? {
@@ -117,7 +117,9 @@ impl FactFile {
         let read = Set::from_iter(found.facts.iter().map(digest_of));
         let is_new = |digest| !read.contains(&digest) && (found.has_shrunk || !self.known.contains(&digest));
         let new = Vec::from_iter(facts.iter().filter(|fact| is_new(digest_of(fact))));
-        self.write(&folder, &new)?;
+        // A neighbour may have saved every line first, and this node needs its lock all the same.
+        let needs_lock = self.lock.is_none() && facts.iter().any(is_own);
+        self.write(&folder, &new, needs_lock)?;
         if found.has_shrunk {
             self.known.clear();
         }
@@ -166,7 +168,7 @@ impl FactFile {
         Ok((found, from + memchr::memrchr(b'\n', &lines).unwrap_or(0) as u64))
     }
 
-    fn write(&mut self, folder: &Path, facts: &[&Fact]) -> Result<(), Error> {
+    fn write(&mut self, folder: &Path, facts: &[&Fact], needs_lock: bool) -> Result<(), Error> {
         let (mut lines, mut stops) = (String::new(), Vec::new());
         for fact in facts {
             match fact {
@@ -178,7 +180,7 @@ impl FactFile {
         if !stops.is_empty() {
             empty_files::add_and_list(folder, STOP_PREFIX, stops, JobId::parse)?;
         }
-        if !lines.is_empty() {
+        if !lines.is_empty() || needs_lock {
             let mut file = File::options().create(true).append(true).open(folder.join(FILE))?;
             let is_first = self.lock.is_none() || file.metadata()?.len() == 0;
             if self.lock.is_none() {
@@ -229,6 +231,18 @@ mod tests {
         staying.exchange(&[presence(first, true)]).unwrap();
         assert_eq!(staying.exchange(&[]).unwrap().ended, []);
         assert_eq!(fs::read_to_string(folder.path().join(FILE)).unwrap().matches('\n').count(), 3);
+    }
+
+    #[test]
+    fn a_node_whose_lines_a_neighbour_has_saved_first_is_still_seen_to_end() {
+        let (folder, [first, second]) = (tempfile::tempdir().unwrap(), [1, 2].map(NodeId::from_bits));
+        let [mut staying, mut ending] = [first, second].map(|node| FactFile::new(folder.path().to_owned(), node));
+        staying.exchange(&[presence(first, false), presence(second, false)]).unwrap();
+        ending.exchange(&[]).unwrap();
+        ending.exchange(&[presence(second, false)]).unwrap();
+        assert_eq!(staying.exchange(&[]).unwrap().ended, []);
+        drop(ending);
+        assert_eq!(staying.exchange(&[]).unwrap().ended, [second]);
     }
 
     #[test]
