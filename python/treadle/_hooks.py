@@ -25,6 +25,7 @@ from treadle._worker.captured_refs import refs_inside, take_class_copies
 from treadle._worker.left_work import left_work, log_files
 from treadle._worker.process import encode_error
 from treadle._worker.thread_pools import call_of_thread, follow_thread_pools, follow_threads
+from treadle._worker.wind_down import settle_files
 
 if TYPE_CHECKING:
     import asyncio
@@ -60,6 +61,7 @@ __all__ = [
     "ref_future",
     "ref_list",
     "refs_inside",
+    "settle_files",
     "take_class_copies",
 ]
 

@@ -144,6 +144,9 @@ class Hooks(Protocol):
     def log_files(self) -> list[tuple[int, int]]:
         """The device and the inode of each file that a handler of `logging` has open."""
 
+    def settle_files(self) -> None:
+        """Flushes the files on disk, and closes those that only a failed task had."""
+
     def follow_threads(self) -> None:
         """Makes threads know the call that they work for. This is called before each call that may be retried."""
 

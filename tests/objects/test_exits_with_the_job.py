@@ -45,6 +45,8 @@ OF_A_FUNCTION = {
     "thread that runs a task": "threading.Timer(1, lambda: treadle.get(treadle.remote(write).remote())).start()",
     "exit handler": "atexit.register(write)",
     "open file": "sys.kept = open(path, 'w'); sys.kept.write('done')",
+    "file opened beside another": "with open(os.devnull): sys.kept = open(path, 'w'); sys.kept.write('done')",
+    "frozen file": "import gc; sys.kept = open(path, 'w'); sys.kept.write('done'); gc.freeze()",
     "logging": """
 target = logging.FileHandler(path, delay=True)
 target.terminator = ""
@@ -154,5 +156,56 @@ class Writer:
 writer = Writer.remote()
 treadle.get(writer.begin.remote())
 write()
+"""
+    assert submit(program).read_text() == "done"
+
+
+STALE_FILES = {
+    "in a cycle": "cycle = [open(path, 'w')]; cycle.append(cycle); cycle[0].write('a stale buffer')",
+    "compressed": "import gzip; cycle = [gzip.open(path, 'w')]; cycle.append(cycle); cycle[0].write(b'stale')",
+    "kept": "sys.kept = open(path, 'w'); sys.kept.write('a stale buffer')",
+}
+
+
+@pytest.mark.parametrize("ending", ["raise ValueError", "open(path + '.waits', 'w').close(); time.sleep(600)"])
+@pytest.mark.parametrize("name", STALE_FILES)
+def test_the_file_of_a_failed_task_does_not_overwrite_its_retrys(name, ending, submit):
+    program = """
+ref = treadle.remote(work).remote()
+while not treadle.wait([ref], timeout=0.05)[0]:
+    if os.path.exists(path + ".waits"):
+        treadle.cancel(ref)
+        treadle.wait([ref])
+write()
+"""
+    assert submit(function(f"{STALE_FILES[name]}\n{ending}") + program).read_text() == "done"
+
+
+def test_the_executor_of_a_cancelled_task_is_not_waited_for(submit):
+    program = """
+def work():
+    futures.ThreadPoolExecutor().submit(lambda: (write(), time.sleep(15), os.remove(path))).result()
+ref = treadle.remote(work).remote()
+while not os.path.exists(path):
+    time.sleep(0.05)
+treadle.cancel(ref)
+treadle.wait([ref])
+"""
+    assert submit(program).exists()
+
+
+def test_work_that_a_coroutine_begins_after_the_last_call_is_finished(submit):
+    program = """
+@treadle.remote
+class Uploader:
+    async def start(self):
+        self.task = asyncio.create_task(self.upload())
+    async def upload(self):
+        await asyncio.sleep(0.5)
+        await asyncio.to_thread(lambda: (open(path, "w").close(), write_late()))
+uploader = Uploader.remote()
+treadle.get(uploader.start.remote())
+while not os.path.exists(path):
+    time.sleep(0.05)
 """
     assert submit(program).read_text() == "done"

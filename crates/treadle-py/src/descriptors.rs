@@ -31,3 +31,11 @@ pub fn lowest_free() -> RawFd {
         duplicate
     }
 }
+
+/// Counts the open descriptors below 256, with one system call. A program gets a higher one only while all of those are open.
+pub fn count_low() -> usize {
+    let mut all: [_; 256] = std::array::from_fn(|number| libc::pollfd { fd: number as RawFd, events: 0, revents: 0 });
+    // SAFETY: the length is the array's own, and the call does not wait.
+    unsafe { libc::poll(all.as_mut_ptr(), all.len() as libc::nfds_t, 0) };
+    all.iter().filter(|it| it.revents & libc::POLLNVAL == 0).count()
+}

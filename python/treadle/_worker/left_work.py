@@ -41,9 +41,11 @@ def left_work(has_descendants: bool, is_alone: bool, excuses: bool, may_wait: bo
     global _has_left_futures
     main = threading.main_thread()
     has_threads = any(it is not main and it.name != ACTORS_THREAD for it in threading.enumerate())
+    # A coroutine that a call has left can begin work, as a thread can.
+    has_loop = current.actor is not None and current.actor.is_async
     if not (has_threads or has_descendants):
         _has_left_futures = False
-        return None, False, False
+        return None, False, has_loop
     if may_wait:
         _let_threads_move()
     is_beside_calls = not is_alone and current.actor is not None
@@ -61,7 +63,7 @@ def left_work(has_descendants: bool, is_alone: bool, excuses: bool, may_wait: bo
     _has_left_futures = bool(futures) and (_has_left_futures or is_alone)
     names = [f"the thread {thread.name!a}" for thread in threads] + [name for _, name in futures]
     names = names[:_MOST_NAMED] + ([name_processes(processes) or "a process"] if processes else [])
-    return ", ".join(names) or None, bool(roots), has_threads or bool(roots)
+    return ", ".join(names) or None, bool(roots), has_threads or has_loop or bool(roots)
 
 
 def log_files() -> list[tuple[int, int]]:
@@ -79,6 +81,12 @@ def working_threads() -> list[threading.Thread]:
     others = [it for it in threading.enumerate() if not (it.daemon or it is threading.main_thread())]
     of_pools = set(map(id, _listed(THREAD_POOLS, "_threads_queues") + _process_pools())) if others else set()
     return [it for it in others if id(it) not in of_pools and _IS_EXCUSED not in vars(it)]
+
+
+def is_all_work_excused() -> bool:
+    """Whether the executors are busy, but only for tasks that were cut short."""
+    is_busy = any(not future.done() for future in _excused_futures)
+    return is_busy and next(_unfinished_futures(unawaited_only=False), None) is None
 
 
 def has_working_processes() -> bool:

@@ -20,7 +20,7 @@ from treadle._submission.templates import ActorDetails, details_of
 from treadle._worker import generators, waking, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, is_a_taken_name, may_be_a_reruns_lack
-from treadle._worker.wind_down import wind_down
+from treadle._worker.wind_down import note_start, wind_down
 
 if TYPE_CHECKING:
     from treadle._native import Task
@@ -212,6 +212,7 @@ def main(
     _native.connect_worker(socket, key_file, node_id, number)
     worker = _Worker(code_cache, output)
     waking.hold_functions_that_wake()
+    note_start()
     try:
         is_job_ending = _native.serve(worker.dispatch, worker.cancel, worker.install_packages, worker.run_hook)
         wind_down(None if is_job_ending and current.actor is not None else worker.close)

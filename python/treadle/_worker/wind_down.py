@@ -6,6 +6,7 @@ import atexit
 import contextlib
 import gc
 import io
+import operator
 import sys
 import threading
 import time
@@ -28,6 +29,24 @@ _MOST_LINKS = 3
 _MOST_MEMBERS = 64
 # The objects whose finalizers have been called. Python would call those again if the objects were freed.
 _finalized: list[Any] = []
+# This holds an object that is younger than the zygote's `gc.freeze`, so only the program's own can hide it.
+_witnesses: list[list[None]] = []
+
+
+def note_start() -> None:
+    _witnesses.append([])
+
+
+def settle_files() -> None:
+    """Implements `Hooks.settle_files`. The flush of a pipe could block."""
+    _flush(list(filter(_is_seekable, _writable_files())))
+    gc.collect()
+
+
+def _is_seekable(file: Any) -> bool:
+    with contextlib.suppress(Exception):
+        return bool(file.seekable())
+    return False
 
 
 def wind_down(close_actor: Callable[[], None] | None) -> None:
@@ -68,10 +87,10 @@ def finish_pools() -> None:
         finish()
 
 
-def _is_of_executors(finish: Callable[[], object]) -> bool:
+def _is_of(modules: list[str], finish: Callable[[], object]) -> bool:
     module = getattr(getattr(finish, "func", finish), "__module__", None)
     cells = [getattr(it.cell_contents, "__module__", None) for it in getattr(finish, "__closure__", None) or ()]
-    return not {module, *cells}.isdisjoint([left_work.THREAD_POOLS, *left_work.PROCESS_POOLS])
+    return not {module, *cells}.isdisjoint(modules)
 
 
 def join_threads() -> None:
@@ -82,11 +101,12 @@ def join_threads() -> None:
             threads[0].join()
 
     def join() -> None:
-        early = [finish for finish in _pool_exits() if not _is_of_executors(finish)]
+        early = [it for it in _pool_exits() if not _is_of([left_work.THREAD_POOLS, *left_work.PROCESS_POOLS], it)]
         for finish in *early, join_others:
             finish()
         for finish in *(it for it in _pool_exits() if it not in early), join_others:
-            finish()
+            if not (_is_of([left_work.THREAD_POOLS], finish) and left_work.is_all_work_excused()):
+                finish()
 
     if _pool_exits() or left_work.working_threads():
         run_for_limited_time(join)
@@ -114,6 +134,9 @@ def run_for_limited_time(step: Callable[[], object]) -> None:
 def _writable_files() -> list[Any]:
     """Runs no Python code for each object, since the heap may be large."""
     everything, files = gc.get_objects(), []
+    if _witnesses and not any(map(operator.is_, everything, repeat(_witnesses[0]))):
+        gc.unfreeze()
+        everything = gc.get_objects()
     for file in compress(everything, map(issubclass, map(type, everything), repeat(_IO_BASE))):
         with contextlib.suppress(Exception):
             if file is not sys.stdout and file is not sys.stderr and not file.closed and file.writable():

@@ -33,6 +33,9 @@ struct Notes {
     /// The program has threads or processes that could begin work with no task's help.
     may_change: bool,
     exit_handlers: usize,
+    descriptors_at_start: usize,
+    /// What was still open after the files of the last failed task had been settled.
+    settled: Vec<outputs::Output>,
     lowest_free_descriptor: RawFd,
     next_listing: Option<Instant>,
     is_listing_due: bool,
@@ -49,6 +52,8 @@ static NOTES: Mutex<Notes> = Mutex::new(Notes {
     has_descendants: false,
     may_change: false,
     exit_handlers: 0,
+    descriptors_at_start: 0,
+    settled: Vec::new(),
     lowest_free_descriptor: 0,
     next_listing: None,
     is_listing_due: false,
@@ -85,6 +90,20 @@ pub fn note_start(py: Python<'_>) {
     let exit_handlers = count_exit_handlers(py);
     let mut notes = notes(py);
     (notes.exit_handlers, notes.lowest_free_descriptor) = (exit_handlers, descriptors::lowest_free());
+    notes.descriptors_at_start = descriptors::count_low();
+}
+
+/// A retry may write the same path, so what a failed function has written must reach its file now, and not as the worker ends.
+pub fn settle_files(py: Python<'_>) -> PyResult<()> {
+    if descriptors::count_low() == notes(py).descriptors_at_start {
+        return Ok(());
+    }
+    // A search of the heap is too slow to be repeated for a file that the worker keeps.
+    if outputs::list().iter().any(|it| !notes(py).settled.contains(it)) {
+        hooks::call(py, "settle_files", ())?;
+        notes(py).settled = outputs::list();
+    }
+    Ok(())
 }
 
 /// Returns once the task's result may leave.
@@ -176,7 +195,7 @@ fn look(py: Python<'_>, session: &Session, moment: Moment) -> PyResult<()> {
 fn has_more_to_end(py: Python<'_>) -> bool {
     let exit_handlers = count_exit_handlers(py);
     let notes = notes(py);
-    (exit_handlers, descriptors::lowest_free()) != (notes.exit_handlers, notes.lowest_free_descriptor)
+    (exit_handlers, descriptors::count_low()) != (notes.exit_handlers, notes.descriptors_at_start)
 }
 
 /// Names a file that the actor has open for writing.

@@ -77,6 +77,8 @@ pub fn with_error(task: &Bound<'_, Task>, error: PyErr) -> PyResult<()> {
     let py = task.py();
     let interrupted = || error.is_instance_of::<PyKeyboardInterrupt>(py) || error.is_instance_of::<CancelledError>(py);
     let ending = if task.get().cancellation.is_requested() && interrupted() {
+        // Its traceback holds the task's files.
+        drop(error);
         Ending::Cancelled
     } else {
         match hooks::call(py, "encode_error", (task, error.into_value(py)))?.extract::<Option<EncodedError>>()? {
@@ -101,6 +103,9 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     ancestry::note_end(task);
     let now = clock::now();
     let took = lock(&task.started).map_or(Duration::ZERO, |started| now - started);
+    if task.template.kind == Kind::Function && !matches!(ending, Ending::Returned(_)) {
+        _ = debts::settle_files(py);
+    }
     // Printed lines must reach the driver before the task's result does. In a run of brief tasks, the output is drained
     // only before the last one's result, because draining costs a system call.
     let ends_a_run = !task.session.with(|owner| owner.next_task_is_brief())?;
