@@ -60,6 +60,9 @@ one that imports pandas, as before. With joblib's idle pool it took 0.15 s, agai
 - A cancelled task's shell was excused, but not its children, which became orphans just after the look. The whole tree is excused now.
 - A process that was exiting was taken for ended, although it had yet to leave its children to the zygote.
 - A worker whose exit had run out of time was asked again, which doubled the wait to a minute.
+- Finishing every file let a failed task's, which a cycle held, overwrite its retry's. Such files are now flushed and collected before the error leaves.
+- The lowest free descriptor missed a file that was opened beside another, since closed. One `poll` now counts the first 256.
+- The program's `gc.freeze` hid its files, and an async actor with no threads was not watched, although its coroutines can begin work.
 
 ## The tests
 
