@@ -62,7 +62,7 @@ one that imports pandas, as before. With joblib's idle pool it took 0.15 s, agai
 - A worker whose exit had run out of time was asked again, which doubled the wait to a minute.
 - Finishing every file let a failed task's, which a cycle held, overwrite its retry's. Such files are now flushed and collected before the error leaves.
 - The lowest free descriptor missed a file that was opened beside another, since closed. One `poll` now counts the first 256.
-- The program's `gc.freeze` hid its files, and an async actor with no threads was not watched, although its coroutines can begin work.
+- The program's `gc.freeze` hid its files, and an async actor with no threads was not watched, although its coroutines can begin work. Watching it took a batched call from 46, 51 and 61 µs of CPU to 57, 61 and 84.
 
 ## The tests
 
