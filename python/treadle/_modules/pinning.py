@@ -92,7 +92,8 @@ def prepare_task(classes_of_function: dict[type, dict[str, Any]]) -> None:
     """Implements `Hooks.prepare_task`."""
     if _unpinned and time.monotonic() >= _look_at:
         _forget_edited_modules()
-    class_updates.prepare(classes_of_function)
+    if class_updates.has_changes:
+        class_updates.prepare(classes_of_function)
 
 
 def _catch_up(manifest: Manifest) -> None:

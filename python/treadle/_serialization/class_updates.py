@@ -23,6 +23,8 @@ _UNCHANGED, _UNKNOWN = 0, -1
 _table: Table = {}
 _encoded = b""
 _is_loading_function = False
+has_changes = False
+"""Until some class has been changed, no task needs `prepare`."""
 
 
 @contextlib.contextmanager
@@ -62,13 +64,19 @@ def enter(encoded: bytes, *, is_actor: bool) -> None:
                 table[key][name] = Change(stamp, form, _native.ref_named(content) if is_ref else content)
     _table = table
     _native.note_code_change()
-    _native.prepare_each_task()
+    _note_changes()
     if is_actor:
         for key, changes in table.items():
             if kind := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(key):
                 own = stamps.get(kind, {})
                 _apply(kind, {name: it for name, it in changes.items() if it.stamp > own.get(name, _UNCHANGED)}, {})
     _encoded = encoded
+
+
+def _note_changes() -> None:
+    global has_changes
+    has_changes = True
+    _native.prepare_each_task()
 
 
 def prepare(copies: dict[type, dict[str, Any]]) -> None:
@@ -108,7 +116,7 @@ def corrected(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) 
         for name in {name for name, it in own.items() if it} - members.keys() - class_changes.changed_here(kind):
             _set(kind, name, _ABSENT, _UNCHANGED)
         own.update(dict.fromkeys(own, _UNCHANGED) | sent_stamps)
-        _native.prepare_each_task()
+        _note_changes()
     _apply(kind, outdated, newer, is_for_a_value=not _is_loading_function)
     class_changes.note_replaced(kind)
 

@@ -109,8 +109,14 @@ pub fn settle_files(py: Python<'_>) -> PyResult<()> {
 /// Returns once the task's result may leave.
 pub fn on_task_ended(py: Python<'_>, session: &Session, task: EndedTask) -> PyResult<()> {
     // Even the briefest task can give work to an executor that has its threads.
-    if !task.ends_a_run && task.took < LEAST_RUN_TIME && !task.has_threads && !notes(py).may_change {
+    let cannot_leave_work = task.took < LEAST_RUN_TIME && !task.has_threads && !notes(py).may_change;
+    if cannot_leave_work && !task.ends_a_run {
         return Ok(());
+    }
+    // Such a function can still have opened a file, for which its worker must be known to the driver.
+    if cannot_leave_work && !task.is_actors && (session.with(|owner| owner.debts().is_some())? || !has_more_to_end(py))
+    {
+        return await_driver(py, session);
     }
     notes(py).is_actor = task.is_actors;
     look(py, session, if task.has_finished { Moment::TaskFinished } else { Moment::TaskCutShort })?;
