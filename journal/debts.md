@@ -41,6 +41,9 @@ A worker's CPU time for each empty call, in µs, in three alternating runs of th
 | An actor's, at once | 5.7, 4.8, 3.9 | 5.3, 6.0, 5.3 |
 | An async actor's, one at a time | 267, 260, 294 | 279, 279, 308 |
 
+A brief task's round trip has one more system call, 19 against 18: a `poll` that counts the open descriptors. We found no way to see a kept
+file without one, since a file can be opened in a few microseconds.
+
 An actor lists its descriptors for at most a fiftieth of the time, unless they have plainly changed. `shutdown` took 0.03 s after a plain task and 0.04 s after
 one that imports pandas, as before. With joblib's idle pool it took 0.15 s, against 0.04 s.
 
