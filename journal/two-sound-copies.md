@@ -64,6 +64,9 @@ We expected the rule on actors to let us delete `owner/objects/actors_inside.rs`
 [a finished task keeps no actor alive](bugs/finished-task-kept-an-actor-alive.md). A task that is given such an object may never call the actor, so its worker has nothing to report.
 What went instead is the marking of handles that were found by name or unpickled by hand.
 
+At first a node that left at its deadline could not say that it had no keepers. A call that was sent to it at the last moment then took 15.6 s instead of 0.4,
+and `make check-promises` saw needless errors. Its goodbye now says so, and that call takes 0.5 s (three runs each).
+
 ## Measuring it again
 
 ```sh

@@ -281,7 +281,11 @@ impl Drain {
     pub fn leave(&mut self, ctx: &Context, cluster: &mut Cluster, executor: &mut Executor) {
         if !matches!(self.phase, Phase::Gone) {
             self.phase = Phase::SayingGoodbye;
-            cluster.publish_own_status(ctx, MemberStatus::Dead);
+            if cluster.peers().membership().own().has_begun_to_drain() && !self.left_results.has_had_keepers() {
+                cluster.publish_leaving_without_keepers(ctx);
+            } else {
+                cluster.publish_own_status(ctx, MemberStatus::Dead);
+            }
             executor.stop_accepting_tasks();
         }
     }

@@ -16,6 +16,8 @@ const KEEPERS: usize = 2;
 #[derive(Debug, Default)]
 pub(crate) struct LeftResults {
     keepers: Vec<Keeper>,
+    /// A keeper that has been replaced may still deliver what it was sent.
+    has_had_keepers: bool,
 }
 
 #[derive(Debug)]
@@ -45,12 +47,17 @@ impl LeftResults {
                 break;
             };
             self.keepers.push(Keeper { node, sent: Set::default(), receipt: None });
+            self.has_had_keepers = true;
         }
         for keeper in &mut self.keepers {
             peers.watch(ctx, keeper.node);
             keeper.send_unsent(ctx);
         }
         self.keepers.iter().all(|keeper| keeper.has_all_that_was_sent(ctx))
+    }
+
+    pub fn has_had_keepers(&self) -> bool {
+        self.has_had_keepers
     }
 
     /// Whether some keeper has been sent any results, and has them all.

@@ -167,6 +167,9 @@ impl MemberState {
         self.incarnation >= Self::FIRST_DRAINING_INCARNATION
     }
 
+    /// A node that cuts its drain short leaves with at least this incarnation if it has sent no result to a keeper.
+    pub const FIRST_INCARNATION_WITHOUT_KEEPERS: u32 = 5 << 29;
+
     /// A node leaves with at least this incarnation only if its drain has been verified to the end.
     pub const FIRST_DRAINED_INCARNATION: u32 = 3 << 30;
 
@@ -177,11 +180,10 @@ impl MemberState {
     /// A drained node leaves with at least this incarnation if another node keeps results of its for silent owners.
     pub const FIRST_INCARNATION_WITH_LEFT_RESULTS: u32 = 7 << 29;
 
-    /// A draining node may be found dead before its goodbye is heard, or leave at its deadline. Only a drain that is known to
-    /// have ended without them has left no results.
+    /// A draining node may be found dead before its goodbye is heard. Only that goodbye can show that it has left no results.
     pub fn may_have_left_results(&self) -> bool {
-        self.has_begun_to_drain()
-            && (!self.has_drained() || self.incarnation >= Self::FIRST_INCARNATION_WITH_LEFT_RESULTS)
+        let without_results = Self::FIRST_INCARNATION_WITHOUT_KEEPERS..Self::FIRST_INCARNATION_WITH_LEFT_RESULTS;
+        self.has_begun_to_drain() && !without_results.contains(&self.incarnation)
     }
 
     /// Whether this state is later news than `other`. Every node picks the same winner, in any order of arrival.

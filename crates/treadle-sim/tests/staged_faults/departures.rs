@@ -149,3 +149,19 @@ fn a_drain_that_meets_its_deadline_leaves_its_results_with_keepers() {
     cluster.heal();
     assert_eq!(cluster.get(cluster.driver, result), Ok(()));
 }
+
+#[test]
+fn nobody_waits_for_the_keepers_of_a_node_that_had_none_at_its_deadline() {
+    let mut cluster = Cluster::start(3);
+    let (task, _) = cluster.start_task(cluster.driver, 1);
+    // The attempt is still in flight when its node leaves, like a call that was sent at the last moment.
+    let (node, driver) = (cluster.node_id(1).into(), cluster.driver.into());
+    cluster.loses =
+        Box::new(move |_, _, frame| matches!(frame, Frame::Packet(it) if (it.from, it.to) == (node, driver)));
+    cluster.tell(cluster.node_id(1), Event::DrainWithin(seconds(600)));
+    cluster.tell(cluster.node_id(1), Event::LeaveWithin(seconds(1)));
+    await_departure(&mut cluster);
+    let left_at = cluster.now;
+    cluster.start_attempt(task);
+    assert!(cluster.now - left_at <= seconds(3), "{:?}", cluster.now - left_at);
+}

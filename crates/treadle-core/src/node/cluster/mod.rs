@@ -379,6 +379,12 @@ impl Cluster {
         self.publish_own_state(ctx, MemberStatus::Dead, incarnation);
     }
 
+    /// Publishes that this node has left, and that no owner need wait for results from its keepers.
+    pub fn publish_leaving_without_keepers(&mut self, ctx: &Context) {
+        let incarnation = self.peers.membership.own().incarnation.max(MemberState::FIRST_INCARNATION_WITHOUT_KEEPERS);
+        self.publish_own_state(ctx, MemberStatus::Dead, incarnation + 1);
+    }
+
     /// Announces the node through which this node is reached while it is partitioned from most others.
     pub fn publish_gateway(&mut self, ctx: &Context, gateway: Option<NodeId>) {
         let own = self.peers.membership.own();
