@@ -44,9 +44,11 @@ These are single runs of the new code only, in the `quick` build, on 32 cores wi
 
 ## The losses that stay
 
-Each raises `ObjectLostError`, and needs one of [the exceptions](../docs/promises.md#the-only-exceptions).
+Each raises `ObjectLostError`. We took them all for cases of [the exceptions](../docs/promises.md#the-only-exceptions), but a review
+found that five are not: the first three, the reducer and the worker's argument. In each, the program's task is deterministic and has retries, and it is
+Treadle that has given up what a rerun needs. They are among the README's known issues.
 
-| Loss | Why it is allowed |
+| Loss | Why we had allowed it |
 |---|---|
 | A task that was cut from the lineage, for a budget or a full disk | Room is finite. The result gets a further copy, and is lost only if all are destroyed before a repair is due. |
 | A result that needs an ended actor | The state that it needs is gone. It has two copies, and three if its owner made the actor and passed it. |
