@@ -34,9 +34,28 @@ file has that digest asks nobody, so a job with no edits depends on its driver n
 ## What is left to the file system
 
 A module that the driver never imports is not the driver's. Reading it ahead at each submission would be wrong for a module that an earlier task generates, since
-its reader is submitted before it is written. So a task has it as it is when the task starts, as a new Python process would, and a worker drops its copy when the file changes.
+its reader is submitted before it is written. A task carries no time of submission, so a worker cannot tell a save in a batch from one between batches.
+
+| When the file changes | Verdict |
+|---|---|
+| A worker keeps its copy (b26e5de2). | After a save between batches, old and new workers differ in silence. |
+| It drops its copy (f9cae973). | A save in a batch gave 19 and 7 from one worker. |
+| The job keeps the first version that any task read. | Needs a record that all nodes share, and a generated module would go stale. Not built. |
+| Importing it again raises. | Would fail `import rates; reload(rates)` in a task, which is right. Not built. |
+| **Using its members raises, until a task reloads it.** | Chosen. A worker that first imports it after the save still cannot know. |
 
 What the driver assigns to a module's variables does not travel. With `config.RATE = 2` after the import, a child of plain `multiprocessing` with `spawn` has the file's value too.
+
+## Actors
+
+In f9cae973 an actor took each change at once. A running call saw it, and a counter that both sides increment gave 1, 2, 3, 2, 3, 4.
+
+- **Keeping the code of its creation, and raising for later calls,** would put an actor's state out of reach after any reload.
+- **Waiting without a limit** hangs an actor whose earlier call waits for a later one. So the wait is 10 seconds, and the call then raises.
+- **Only the classes that its code names are waited for.** Otherwise a driver that counts its instances could not pass them to a busy actor.
+- **Raising when both sides assign** would fail the counter, which is an ordinary program. The actor's assignment stays.
+
+f9cae973 also skipped a reload of the same code, to keep the workers. That left them with the data that the module had read before.
 
 ## The cost
 

@@ -172,26 +172,95 @@ def test_an_actor_keeps_its_state_and_follows_reloads_even_after_a_restart(run, 
     """)
 
 
-def test_a_module_that_only_tasks_import_is_the_same_in_old_and_new_workers(run):
-    run("""
-        set_vat(19); start()
-        def vat(): return __import__("rates").vat()
-        assert everywhere(vat) == {19}
-        set_vat(7); time.sleep(0.1)
-        assert everywhere(vat) == {19 if "sent" in sys.argv else 7}
+@pytest.mark.parametrize("module", ["rates", "helper"])
+def test_a_module_that_only_tasks_import_is_refused_once_it_is_edited(run, module):
+    run(f"""
+        set_vat(19); write("helper", "from rates import VAT"); write("other", "VAT = 1"); start()
+        vat = treadle.remote(resources={{"a": 1}})(lambda name: __import__(name).VAT)
+        assert treadle.get([vat.remote(it) for it in ("{module}", "other")]) == [19, 1]
+        set_vat(19); time.sleep(0.1)
+        assert treadle.get(vat.remote("{module}")) == 19
+        set_vat(7); time.sleep(0.5)
+        assert treadle.get(vat.remote("other")) == 1
+        try:
+            assert treadle.get(vat.remote("{module}")) == 19 and "sent" in sys.argv
+        except treadle.exceptions.RuntimeEnvSetupError as error:
+            assert "Import it in the driver" in str(error) and "sent" not in sys.argv
         set_vat(5); import rates
-        assert everywhere(vat) == {5}
+        assert everywhere(lambda: __import__("{module}").VAT) == {{5}}
     """)
 
 
-def test_an_import_or_a_reload_that_changes_nothing_keeps_the_workers(run):
+@pytest.mark.parametrize("again", ["importlib.reload(rates)", "del sys.modules['rates']; import rates"])
+def test_tasks_may_reload_a_module_that_only_they_import(run, again):
+    run(f"""
+        set_vat(19); start()
+        def vat():
+            import rates; {again}
+            return rates.VAT
+        assert everywhere(vat) == {{19}}
+        set_vat(7); time.sleep(0.1)
+        assert everywhere(vat) == {{19 if "sent" in sys.argv else 7}}
+    """)
+
+
+def test_an_import_keeps_the_workers(run):
     run("""
         set_vat(19); write("other", ""); import rates; start()
         time.sleep(0.05)
         pid = treadle.remote(resources={"a": 0.01})(lambda: rates and os.getpid())
         before = treadle.get(pid.remote())
-        import other; importlib.reload(rates)
+        import other
         assert treadle.get(pid.remote()) == before
+    """)
+
+
+def test_a_reload_of_the_same_code_reads_its_data_again(run):
+    run("""
+        data = Path("rate.txt").absolute(); data.write_text("19")
+        write("rates", f"VAT = int(open({str(data)!r}).read())"); import rates; start()
+        for vat in (19, 7, 5):
+            data.write_text(str(vat)); importlib.reload(rates)
+            assert everywhere(lambda: rates.VAT) == {vat}
+    """)
+
+
+@pytest.mark.parametrize("change", ["Model.rate = 7", "set_vat(7); importlib.reload(rates)"], ids=["class", "module"])
+@pytest.mark.parametrize("kind", ["", "async "], ids=["threaded", "async"])
+def test_a_change_waits_for_an_actors_running_calls_or_is_refused(run, kind, change):
+    pause = "await asyncio.sleep" if kind else "time.sleep"
+    run(f"""
+        import asyncio
+        set_vat(19); import rates; start()
+        class Model: rate = 19
+        began, go = Path("began").absolute(), Path("go").absolute()
+
+        @treadle.remote(max_concurrency=2)
+        class Till:
+            {kind}def vat(self, seconds=0):
+                began.touch()
+                until = time.monotonic() + seconds
+                while time.monotonic() < until and not go.exists():
+                    {pause}(0.01)
+                return min(Model.rate, rates.VAT)
+
+        tills = Till.remote(), Till.remote()
+        earlier = []
+        for till, seconds in zip(tills, (600, 1)):
+            earlier.append(till.vat.remote(seconds))
+            while not began.exists():
+                time.sleep(0.01)
+            began.unlink()
+        {change}
+        assert treadle.get([tills[1].vat.remote(), earlier[1]]) == [7, 19]
+        for _ in range(2):
+            try:
+                sys.exit(str(treadle.get(tills[0].vat.remote())))
+            except treadle.exceptions.UnsupportedError as error:
+                assert "Call again" in str(error)
+        go.touch()
+        assert treadle.get(earlier[0]) == 19
+        assert treadle.get(tills[0].vat.remote()) == 7
     """)
 
 

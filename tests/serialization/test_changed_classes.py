@@ -128,19 +128,21 @@ def test_a_change_inside_an_attribute_that_was_assigned_is_not_undone():
     assert treadle.get([settings.remote(kind(), older), settings.remote(older)]) == [{"rate": 2}] * 2
 
 
-def test_an_actor_takes_each_assignment_once():
+@pytest.mark.parametrize("concurrency", [1, 2])
+def test_an_actor_keeps_what_it_has_assigned_and_takes_the_rest(concurrency):
     kind = model()
 
-    @treadle.remote
+    @treadle.remote(max_concurrency=concurrency)
     class Counter:
         def add(self, *_):
             kind.rate += 1
-            return kind.rate
+            return kind.rate, kind.settings
 
     counter, older = Counter.remote(), treadle.put(kind())
-    assert treadle.get(counter.add.remote()) == 2
-    kind.rate = 10
-    assert treadle.get([counter.add.remote(), counter.add.remote(older), counter.add.remote()]) == [11, 12, 13]
+    assert treadle.get(counter.add.remote()) == (2, {"rate": 1})
+    kind.rate, kind.settings = 10, {}
+    found = [treadle.get(counter.add.remote(*it)) for it in ((), (older,), (kind(),), ())]
+    assert found == [(rate, {}) for rate in (3, 4, 5, 6)]
 
 
 def test_an_attribute_that_cannot_be_pickled_stays_as_it_was_sent():

@@ -10,5 +10,6 @@ begins a new *edition*, which has workers of its own. journal/module-editions.md
 | `earlier_imports` | Finds the code of the modules that were imported before Treadle was. |
 | `manifests` | What a task carries, and what the driver keeps for workers to fetch. |
 | `pinning` | Gives a worker's imports the driver's code, and has an actor follow the driver's reloads. |
+| `unpinned` | Refuses a module that only tasks import, once its file has been edited. |
 | `replay` | Runs a reloaded module's versions, so that each other module has the one that it has in the driver. |
 """

@@ -34,6 +34,12 @@ def codes_in(code: CodeType) -> Iterator[CodeType]:
             yield from codes_in(constant)
 
 
+def words_in(code: CodeType | None) -> set[str]:
+    """Among them is the last part of the name of each module that the code imports."""
+    texts = (text for it in (codes_in(code) if code else ()) for text in (*it.co_names, *it.co_consts))
+    return {word for text in texts if type(text) is str for word in text.split(".")}
+
+
 def _has_functions_of(code: CodeType, members: dict[str, Any]) -> bool:
     classes = [it for it in members.values() if issubclass(type(it), type)]
     held = [*members.values(), *(it for kind in classes for it in vars(kind).values())]

@@ -10,7 +10,7 @@ import functools
 import sys
 import traceback
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from importlib.machinery import SourceFileLoader
 from types import CodeType, ModuleType
 from typing import Any, Literal, NamedTuple
@@ -42,11 +42,8 @@ choose_code: Callable[[ModuleType, SourceFileLoader, bool], CodeType | None] | N
 read_code: Callable[[SourceFileLoader, str], CodeType | None] = SourceFileLoader.get_code
 
 _modules: weakref.WeakValueDictionary[str, ModuleType] = weakref.WeakValueDictionary()
-# The place in the log of each module's last load, and that of the last load which replaced other code.
+# The place in the log of each module's last load.
 _places: dict[str, int] = {}
-_last_change = -1
-# Each module's last load, if that was left out of the log.
-_left_out: dict[str, Load] = {}
 
 
 def members_of(module: object) -> dict[str, Any]:
@@ -84,7 +81,7 @@ def _get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
     chosen = choose_code and choose_code(module, loader, is_reload)
     code = chosen or read_code(loader, name)
     load = Load(name, loader.path, None if code is NOTHING else code, _kind_of_reload() if is_reload else "import")
-    _note(module, load, _running_modules())
+    _note(module, load, _running_load())
     return code
 
 
@@ -95,11 +92,11 @@ def note_compiled_namesakes() -> None:
             _note(sys.modules[name], Load(name, file, None, "import"))
 
 
-def _running_modules() -> list[str]:
-    """Returns those whose statements this thread is in, the outermost first."""
+def _running_load() -> int:
+    """Returns the place of the innermost load whose statements this thread is in, or -1."""
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()) if frame.f_code.co_name == "<module>")
     names = (it.f_globals.get("__name__") for it in frames if it.f_back and it.f_back.f_code.co_name == _IMPORTER)
-    return [it for it in names if it in _places][::-1]
+    return next((_places[it] for it in names if it in _places), -1)
 
 
 def _kind_of_reload() -> How:
@@ -122,26 +119,8 @@ def _record_patches() -> None:
     patcher.maybe_reload_module = patch_and_note
 
 
-def _note(module: ModuleType, load: Load, running: Sequence[str] = ()) -> None:
-    """Leaves out a reload that can have changed nothing, which a notebook's first cell may make at every run."""
-    global _last_change
-    _modules[load.name] = module
-    if (place := _places.get(load.name)) is not None:
-        if (log[place].file, log[place].code) != (load.file, load.code):
-            _last_change = len(log)
-        elif _last_change <= place:
-            _left_out[load.name] = load
-            return _native.note_code_change()
-    within = -1
-    for name in running:
-        if name in _left_out:  # It takes something new after all.
-            _append(_left_out[name], within)
-        within = _places[name]
-    _append(load, within)
-    _native.note_code_change()
-
-
-def _append(load: Load, within: int) -> None:
-    _left_out.pop(load.name, None)
-    _places[load.name] = len(log)
+def _note(module: ModuleType, load: Load, within: int = -1) -> None:
+    """A reload of the same code counts too, since that code may read a file which has changed."""
+    _modules[load.name], _places[load.name] = module, len(log)
     log.append(load._replace(within=within))
+    _native.note_code_change()

@@ -10,13 +10,13 @@ import sys
 import time
 import traceback
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from importlib.machinery import SourceFileLoader
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
 from treadle import _native
-from treadle._modules import loads, manifests, replay
+from treadle._modules import loads, manifests, replay, unpinned
 from treadle._modules.loads import Load
 from treadle._modules.manifests import Manifest, digest_of
 from treadle._runtime_env import variables
@@ -24,9 +24,6 @@ from treadle._runtime_env.job_setup import CodePackage, JobSetup
 from treadle._serialization import class_updates
 from treadle._serialization.own_modules import is_own
 from treadle.exceptions import RuntimeEnvSetupError
-
-# A worker with many unpinned modules works this many times as long as it has taken to look at their files.
-_WORK_FOR_LOOKS = 20
 
 
 class _Imported(NamedTuple):
@@ -37,9 +34,6 @@ class _Imported(NamedTuple):
 
 
 _imported: dict[str, _Imported] = {}
-# The files of the modules that the driver lacks, each as it was when it was read.
-_unpinned: dict[str, tuple[str, object]] = {}
-_look_at = 0.0
 # The entries of the module path in which a module stands for the driver's of that name.
 _entries: Counter[str] = Counter()
 # This worker's copies of what was sent, each with the driver's folder, or with `None` if it is meant to differ.
@@ -72,8 +66,11 @@ def stop_following() -> None:
     class_updates.enter(b"", is_actor=False)
 
 
-def follow(task: _native.Task) -> None:
-    """Takes a task that is about to start. A worker never goes back to an older manifest."""
+def follow(task: _native.Task, wait_for_calls: Callable[[str], None] | None = None) -> None:
+    """Takes a task that is about to start. A worker never goes back to an older manifest.
+
+    `wait_for_calls` is told of each change before it is made, and may refuse it by raising.
+    """
     global _followed
     if not _is_following:
         return
@@ -81,40 +78,43 @@ def follow(task: _native.Task) -> None:
     if modules != _followed:
         manifest = Manifest.decode(modules)
         if manifest.job == _native.identity()["job_id"] and manifest.length >= manifests.received.length:
-            manifests.received = manifest
-            _native.note_code_change()
-            _catch_up(manifest)
+            _catch_up(manifest, wait_for_calls)
         _followed = modules
-    class_updates.enter(classes, is_actor=task.kind != "function")
+    class_updates.enter(classes, is_actor=task.kind != "function", wait_for_calls=wait_for_calls)
 
 
 def prepare_task(classes_of_function: dict[type, dict[str, Any]]) -> None:
     """Implements `Hooks.prepare_task`."""
-    if _unpinned and time.monotonic() >= _look_at:
-        _forget_edited_modules()
+    if unpinned.watched and time.monotonic() >= unpinned.look_at:
+        unpinned.look()
     if class_updates.has_changes:
         class_updates.prepare(classes_of_function)
 
 
-def _catch_up(manifest: Manifest) -> None:
+def _catch_up(manifest: Manifest, wait_for_calls: Callable[[str], None] | None) -> None:
     """Reloads what the driver has. Only an actor meets another edition, but any worker may have had another file."""
     behind = {}
     for name, it in list(_imported.items()):
         if it.length < manifest.length and name in sys.modules and (digest := manifest.digest_for(name)):
-            _unpinned.pop(name, None)
+            unpinned.forget(name)
             if manifest.has_reloads or (it.code is not None and digest_of(it.code) != digest):
                 behind[name] = it
             else:
                 _imported[name] = it._replace(code=None, length=manifest.length)
-    if not behind:
-        return
-    log, places = _history(manifest)
+    log, places = _history(manifest) if behind else ([], {})
+    due = []
     for place, name in sorted((at, each) for each in behind for at in places[each]):
         load, it = log[place], behind[name]
         has_it = place < it.length or (place == places[name][0] and it.code is not None and it.code == load.code)
         if not has_it and _stands_for(it.file, load):
-            replay.run(it.module, it.file, log, place, is_last=place == places[name][-1])
-            _imported[name] = it._replace(code=None, length=place + 1)
+            due.append((place, name, it))
+    if due and wait_for_calls:
+        wait_for_calls(f"a reload of {due[0][1]}")
+    manifests.received = manifest
+    _native.note_code_change()
+    for place, name, it in due:
+        replay.run(it.module, it.file, log, place, is_last=place == places[name][-1])
+        _imported[name] = it._replace(code=None, length=place + 1)
     _imported.update({name: it._replace(code=None, length=manifest.length) for name, it in behind.items()})
 
 
@@ -127,12 +127,13 @@ def _history(manifest: Manifest) -> tuple[list[Load], dict[str, list[int]]]:
 def _choose_code(module: ModuleType, loader: SourceFileLoader, is_reload: bool) -> CodeType | None:
     """Implements `loads.choose_code`. A task that reloads a module asks for what is in the file."""
     name, manifest = loader.name, manifests.received
-    if not is_own(name) or (is_reload and not _is_importing()):
+    if not is_own(name) or (is_reload and name not in unpinned.watched and not _is_importing()):
         return None
     if _native.is_connected() and not _native.identity()["is_worker"]:  # A forked child has started a job of its own.
         return None
     if (digest := manifest.digest_for(name)) is None:
         return _unpinned_code(module, loader)
+    unpinned.forget(name)
     _imported[name] = _Imported(module, loader.path, None, manifest.length)
     if not manifest.has_reloads and (code := _own_code_if(digest, loader)):
         return code
@@ -190,32 +191,7 @@ def _stands_for(file: str, load: Load) -> bool:
 
 
 def _unpinned_code(module: ModuleType, loader: SourceFileLoader) -> CodeType | None:
-    version = _version_of(loader.path)
-    code = loads.read_code(loader, loader.name)
+    is_sent = loader.path.startswith(tuple(_copies))
+    code = loads.read_code(loader, loader.name) if is_sent else unpinned.read(module, loader)
     _imported[loader.name] = _Imported(module, loader.path, code, manifests.received.length)
-    if not loader.path.startswith(tuple(_copies)):
-        _unpinned[loader.name] = loader.path, version
-        _native.prepare_each_task()
     return code
-
-
-def _version_of(file: str) -> object:
-    try:
-        status = os.stat(file)
-    except OSError:
-        return None
-    return status.st_ino, status.st_size, status.st_ctime_ns
-
-
-def _forget_edited_modules() -> None:
-    """A module that the driver lacks must be the same as in a new worker."""
-    global _look_at
-    began = time.thread_time()
-    if any(_version_of(file) not in (version, None) for file, version in list(_unpinned.values())):
-        while _unpinned:  # Any of them may have taken something from the one that was edited.
-            name, _ = _unpinned.popitem()
-            package, _, member = name.rpartition(".")
-            if loads.members_of(sys.modules.get(package)).get(member) is _imported.pop(name).module:
-                delattr(sys.modules[package], member)
-            sys.modules.pop(name, None)
-    _look_at = time.monotonic() + (time.thread_time() - began) * _WORK_FOR_LOOKS

@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from treadle._modules.earlier_imports import codes_in
+from treadle._modules.earlier_imports import words_in
 from treadle._modules.loads import Load, members_of
 from treadle._modules.manifests import in_file
 from treadle._runtime_env import namesakes
@@ -63,10 +63,8 @@ def needed_places(log: Sequence[Load]) -> dict[str, list[int]]:
     """Returns the places of each module's last load, and of the earlier ones that some needed load may have used."""
     naming: dict[str, set[str]] = defaultdict(set)
     for load in log:
-        for code in codes_in(load.code) if load.code else ():
-            texts = (*code.co_names, *(it for it in code.co_consts if type(it) is str))
-            for word in {part for text in texts for part in text.split(".")}:
-                naming[word].add(load.name)
+        for word in words_in(load.code):
+            naming[word].add(load.name)
 
     @functools.cache
     def users_of(name: str) -> set[str]:

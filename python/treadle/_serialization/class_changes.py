@@ -40,7 +40,7 @@ _HOOKS = ("__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs__", "__ge
 class Change(NamedTuple):
     stamp: int
     # A method whose globals have changed replaces only a stored value's, since a function's own shares its globals.
-    form: Literal["inline", "deleted", "stored", "globals"]
+    form: Literal["inline", "deleted", "stored", "inside", "globals"]
     content: Any  # The member itself, or a ref to a dict that has it.
 
 
@@ -52,16 +52,16 @@ class _Watched:
         # Each task may make a class of its own, and a submission cannot look at thousands.
         if kind not in _of_tasks or kind in stamps:
             _native.watch_class(kind)
-        members = _members_of(kind)
+        members = members_of(kind)
         self.addresses = {name: id(it) for name, it in members.items()}
-        self.methods = {name for name, it in members.items() if _function_in(it)}
+        self.methods = {name for name, it in members.items() if function_in(it)}
         # No other object can take their addresses. A closure is left out, since it would keep its class alive.
-        self.kept = [it for it in members.values() if not getattr(_function_in(it), "__closure__", None)]
+        self.kept = [it for it in members.values() if not getattr(function_in(it), "__closure__", None)]
         self.contents: dict[str, object] = {}
         self.globals: list[object] | None = None
 
     def look_inside(self, kind: type) -> _Watched:
-        members = _members_of(kind)
+        members = members_of(kind)
         self.contents = {name: _fingerprint(it) for name, it in members.items() if name not in self.methods}
         self.globals = _globals_of(members)
         return self
@@ -73,6 +73,8 @@ stamps: weakref.WeakKeyDictionary[type, dict[str, int]] = weakref.WeakKeyDiction
 _changes: weakref.WeakKeyDictionary[type, dict[str, Change]] = weakref.WeakKeyDictionary()
 # The changes that have a stamp, and have yet to be stored. Each says whether it is only in a method's globals.
 _unstored: weakref.WeakKeyDictionary[type, dict[str, bool]] = weakref.WeakKeyDictionary()
+# The members that have ever been assigned. Any other has changed only inside.
+_rebound: weakref.WeakKeyDictionary[type, set[str]] = weakref.WeakKeyDictionary()
 # In a driver, the classes that tasks have made.
 _of_tasks: weakref.WeakSet[type] = weakref.WeakSet()
 _lock = threading.RLock()
@@ -136,7 +138,7 @@ def table() -> Table:
 
 def forget_all() -> None:
     """Call this when a job ends, and its copies with it."""
-    for notes in (_watched, stamps, _changes, _unstored):
+    for notes in (_watched, stamps, _changes, _unstored, _rebound):
         notes.clear()
     _native.unwatch_classes()
 
@@ -148,6 +150,8 @@ def _compare(kind: type, *, is_deep: bool) -> None:
     if before is None:
         return
     names = {name for name, _ in before.addresses.items() ^ now.addresses.items()}
+    if names:
+        _rebound.setdefault(kind, set()).update(names)
     if not is_deep:
         now.contents, now.globals = (
             {name: it for name, it in before.contents.items() if name not in names},
@@ -174,7 +178,8 @@ def _store(kind: type, names: dict[str, bool]) -> None:
     refs = _put_together_or_apart(large)
     for name, is_in_globals in pending.items():
         if name in refs:
-            changes[name] = Change(own[name], "globals" if is_in_globals else "stored", refs[name])
+            form: Literal["stored", "inside"] = "stored" if name in _rebound.get(kind, ()) else "inside"
+            changes[name] = Change(own[name], "globals" if is_in_globals else form, refs[name])
         elif name not in large:
             changes[name] = Change(own[name], "inline" if name in members else "deleted", members.get(name))
         if stamps[kind][name] == own[name]:
@@ -199,7 +204,7 @@ def _is_small(member: Any) -> bool:
     return kind in SCALARS and (kind not in (str, bytes) or len(member) <= _LONGEST_INLINE)
 
 
-def _members_of(kind: type) -> dict[str, Any]:
+def members_of(kind: type) -> dict[str, Any]:
     """Leaves out what Python and libraries keep there for themselves, and may fill in at any time."""
     members = dict(vars(kind))
     if issubclass(kind, enum.Enum):
@@ -207,19 +212,19 @@ def _members_of(kind: type) -> dict[str, Any]:
     return {
         name: it
         for name, it in members.items()
-        if (_function_in(it) or not (name.startswith("__") or name == "_abc_impl"))
+        if (function_in(it) or not (name.startswith("__") or name == "_abc_impl"))
         and type(it) not in (MemberDescriptorType, GetSetDescriptorType)
     }
 
 
-def _function_in(member: Any) -> FunctionType | None:
+def function_in(member: Any) -> FunctionType | None:
     inner = member.__func__ if type(member) in _WRAPPERS else member.fget if type(member) is property else member
     return inner if type(inner) is FunctionType else None
 
 
 def _globals_of(members: dict[str, Any]) -> list[object]:
     """Returns what stands for each global that the methods use, by themselves or through the script's functions."""
-    pending, seen, found = [it for it in map(_function_in, members.values()) if it], set(), list[object]()
+    pending, seen, found = [it for it in map(function_in, members.values()) if it], set(), list[object]()
     for function in pending:
         if function in seen or function.__globals__.get("__name__") != "__main__":
             continue

@@ -19,6 +19,7 @@ from cloudpickle import cloudpickle
 
 from treadle import _native
 from treadle._serialization import (
+    actors_members,
     class_changes,
     class_history,
     class_hooks,
@@ -106,7 +107,11 @@ def _set_state_unless_own(kind: type, state: Any) -> Any:
     for holder, length in _lent.pop(kind, ()):
         while len(holder) > length:  # It may be a `deque`, which has no slices.
             holder.pop()
-    return kind if _native.is_connected() and _is_own(kind) else _set_state(kind, state)
+    if _native.is_connected() and _is_own(kind):
+        return kind
+    members, extras = state
+    with actors_members.replacing(kind) as kept:
+        return _set_state(kind, ({name: it for name, it in members.items() if name not in kept}, extras))
 
 
 cloudpickle._class_setstate = _set_state_unless_own

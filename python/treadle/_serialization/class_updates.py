@@ -4,14 +4,15 @@ from __future__ import annotations
 
 import contextlib
 import marshal
-from collections.abc import Iterator
+import weakref
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from cloudpickle import cloudpickle
 
 from treadle import _native
 from treadle._native import ObjectRef
-from treadle._serialization import class_changes
+from treadle._serialization import actors_members, class_changes
 from treadle._serialization.class_changes import STAMPS, Change, Table, stamps
 
 AS_SENT = "the members as they were sent"
@@ -25,6 +26,8 @@ _encoded = b""
 _is_loading_function = False
 has_changes = False
 """Until some class has been changed, no task needs `prepare`."""
+# The classes that came with the code that this worker runs, and not only in values.
+_of_functions: weakref.WeakSet[type] = weakref.WeakSet()
 
 
 @contextlib.contextmanager
@@ -51,17 +54,23 @@ def describe() -> tuple[bytes, list[ObjectRef[Any]]]:
     return marshal.dumps(encoded) if encoded else b"", refs
 
 
-def enter(encoded: bytes, *, is_actor: bool) -> None:
+def enter(encoded: bytes, *, is_actor: bool, wait_for_calls: Callable[[str], None] | None = None) -> None:
     """Takes the table of a task that is about to start. An actor's classes are its state, and never go back."""
     global _table, _encoded
+    actors_members.is_actor = is_actor
     if encoded == _encoded:
         return
     table: Table = {key: dict(changes) for key, changes in _table.items()} if is_actor else {}
     for key, changes in marshal.loads(encoded).items() if encoded else ():
         for name, (stamp, form, content) in changes.items():
             if name not in table.setdefault(key, {}) or stamp > table[key][name].stamp:
-                is_ref = form in ("stored", "globals")
+                is_ref = form in ("stored", "inside", "globals")
                 table[key][name] = Change(stamp, form, _native.ref_named(content) if is_ref else content)
+    for kind in list(_of_functions) if wait_for_calls else ():
+        for name, it in table.get(cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(kind), {}).items():
+            is_new = it.form not in ("inside", "globals") and it.stamp > stamps.get(kind, {}).get(name, _UNCHANGED)
+            if wait_for_calls and is_new and name not in actors_members.assigned(kind):
+                wait_for_calls(f"a change to {kind.__name__}.{name}")
     _table = table
     _native.note_code_change()
     _note_changes()
@@ -110,6 +119,8 @@ def corrected(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) 
     present = stamps.get(kind, {})
     newer = {name: vars(kind).get(name, _ABSENT) for name, it in outdated.items() if present.get(name) == it.stamp}
     yield
+    if _is_loading_function:
+        _of_functions.add(kind)
     if sent_stamps or kind in stamps:
         own = stamps.setdefault(kind, {})
         # A copy removes no member, not even one that was added for another task.
@@ -143,9 +154,10 @@ def _apply(kind: type, changes: dict[str, Change], known: dict[str, Any], *, is_
 
 
 def _set(kind: type, name: str, member: object, stamp: int) -> None:
-    if member is not _ABSENT:
-        setattr(kind, name, member)
-    else:
-        with contextlib.suppress(AttributeError):
-            delattr(kind, name)
+    with actors_members.replacing(kind) as kept:
+        if name not in kept and member is not _ABSENT:
+            setattr(kind, name, member)
+        elif name not in kept:
+            with contextlib.suppress(AttributeError):
+                delattr(kind, name)
     stamps.setdefault(kind, {})[name] = stamp

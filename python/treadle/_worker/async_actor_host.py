@@ -42,6 +42,7 @@ class AsyncHost(ActorHost):
         self._set_instance(instance)
 
     def dispatch(self, task: Task) -> None:
+        self._running.add(task)
         self._loops[task.concurrency_group].call_soon_threadsafe(self._start, task)
 
     def cancel(self, task_id: str) -> None:
@@ -79,6 +80,7 @@ class AsyncHost(ActorHost):
         call.add_done_callback(partial(self._forget, task))
 
     def _forget(self, task: Task, call: asyncio.Task[None]) -> None:
+        self._running.discard(task)
         if self._calls.get(task.id) is call:  # If not, a retry of the task has taken its place.
             del self._calls[task.id]
         if call.cancelled():  # The call was cancelled before it began, so `_serve` never ran to end the task.

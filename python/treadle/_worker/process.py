@@ -68,7 +68,7 @@ class _Worker:
 
     def dispatch(self, task: Task) -> Callable[..., object] | None:
         if self._host is not None:
-            pinning.follow(task)
+            pinning.follow(task, self._host.wait_for_calls)
             return self._host.dispatch(task)
         self._label_output(task.name)
         try:

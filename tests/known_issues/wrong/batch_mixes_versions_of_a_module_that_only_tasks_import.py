@@ -1,6 +1,6 @@
 """One batch runs two versions of a module that only its tasks import, if the file is saved meanwhile.
 
-Cause: only what the driver has imported is pinned. With `--control`, the driver imports it too.
+Cause: a new worker cannot know what others have imported. With `--control`, the driver imports it too.
 """
 
 import importlib
@@ -12,7 +12,7 @@ from pathlib import Path
 import treadle
 
 
-@treadle.remote
+@treadle.remote(max_calls=1)
 def vat(*_):
     return importlib.import_module("rates").VAT
 

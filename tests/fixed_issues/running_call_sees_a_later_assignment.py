@@ -1,4 +1,4 @@
-"""A running call of an async or threaded actor sees a class's attribute, or a reload, from after its submission.
+"""A running call of an async or threaded actor must not see a class's attribute, or a reload, from after its submission.
 
 Cause: the actor's calls share its classes and modules, and a later call brings the change. With `--control`, the actor
 runs one call at a time.

@@ -1,6 +1,6 @@
 """A module reads a file as it is imported. After that file is edited and the module reloaded, old workers keep the old data.
 
-Cause: a reload of the same code is taken to have changed nothing. With `--control`, the module's code changes too.
+Cause: a reload of the same code was taken to have changed nothing. With `--control`, the module's code changes too.
 """
 
 import importlib
