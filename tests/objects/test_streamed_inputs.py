@@ -184,6 +184,9 @@ def test_a_retry_reads_from_the_start(log):
 
 
 def test_a_task_is_cancelled_in_mid_stream_and_its_inputs_are_freed(log):
+    # A job's first task stores the driver's modules for good. Its result is held, so the count has no slack.
+    first = echo.remote(0)
+    treadle.get(first)
     records = _native.census()["owned_records"]
     endless = treadle.stream([treadle.put(bytes(20 * MIB))] * 100_000)
     task = treadle.remote(lambda values: (log.add(), sum(map(len, values)))).remote(endless)
