@@ -66,6 +66,9 @@ one that imports pandas, as before. With joblib's idle pool it took 0.15 s, agai
 - Finishing every file let a failed task's, which a cycle held, overwrite its retry's. Such files are now flushed and collected before the error leaves.
 - The lowest free descriptor missed a file that was opened beside another, since closed. One `poll` now counts the first 256.
 - The program's `gc.freeze` hid its files, and an async actor with no threads was not watched, although its coroutines can begin work. Watching it took a batched call from 46, 51 and 61 µs of CPU to 57, 61 and 84.
+- A worker stayed until the driver had acknowledged all its news, so a paused driver held up a drain for workers that owed nothing. It now stays only for a
+  change of its debts. The rest only starts or ends a wait for that worker, which its death ends too. Having the node keep the news, as it keeps kills, was not
+  built: a kill may arrive twice and late, but debts must arrive in order, and before the news of the death.
 
 ## The tests
 

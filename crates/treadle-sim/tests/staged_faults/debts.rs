@@ -1,5 +1,6 @@
 //! What the end of a job waits for, and what it reports, when a worker or an actor has debts.
 
+use treadle_core::node::Event;
 use treadle_core::owner::Ending;
 use treadle_core::protocol::timing::{KILLED_CALLS_LIMIT, WIND_DOWN_LIMIT};
 
@@ -51,4 +52,27 @@ fn a_silent_worker_is_waited_for_until_it_is_given_up_on() {
     assert!(cluster.owner(driver).await_exits());
     cluster.run_for(WIND_DOWN_LIMIT - KILLED_CALLS_LIMIT);
     assert!(!cluster.owner(driver).await_exits());
+}
+
+#[test]
+fn a_drained_worker_stays_for_a_silent_driver_only_to_say_that_its_debts_have_changed() {
+    for (before, after) in [(None, None), (Some("an upload"), None), (None, Some("an upload"))] {
+        let mut cluster = Cluster::start(2);
+        let driver = cluster.driver;
+        let (task, worker) = cluster.start_task(driver, 1);
+        before.into_iter().for_each(|work| cluster.owner(worker).declare_debts(Some(work.to_owned()), None));
+        cluster.run_for(seconds(1));
+        cluster.paused.insert(driver.into());
+        cluster.owner(worker).declare_debts(after.map(str::to_owned), None);
+        cluster.owner(worker).program_over();
+        cluster.finish(worker, task, Ending::Returned(output(task, 1, 1, &[])));
+        cluster.tell(worker.home, Event::DrainWithin(seconds(1)));
+        cluster.run_for(seconds(4));
+        assert_eq!(cluster.is_running(worker), before != after);
+        cluster.paused.clear();
+        cluster.run_until(|it| it.node(1).is_none().then_some(()));
+        cluster.owner(driver).ask_for_exits(false);
+        cluster.run_for(seconds(1));
+        assert!(!cluster.owner(driver).await_exits());
+    }
 }

@@ -72,7 +72,7 @@ impl Account {
 
     pub fn on_program_over(&mut self, worker: OwnerId) {
         self.asked.entry(worker).and_modify(|exit| *exit = Exit::Over);
-        if self.debts.get(&worker).is_some_and(|it| it.left_work.is_none() && it.output.is_none()) {
+        if self.debts.get(&worker).is_some_and(Debts::is_empty) {
             self.debts.remove(&worker);
         }
     }

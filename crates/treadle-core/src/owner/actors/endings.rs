@@ -7,7 +7,7 @@ use crate::owner::objects::Objects;
 use crate::owner::session::Context;
 use crate::protocol::ids::{OwnerId, RecordId};
 use crate::protocol::member::Health;
-use crate::protocol::message::{EndingNews, ListedActor, OwnerToOwner, actor_name};
+use crate::protocol::message::{Debts, EndingNews, ListedActor, OwnerToOwner, actor_name};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{CLOSE_OUTPUTS_WITHIN, KILLED_CALLS_LIMIT};
 use crate::{Map, Set};
@@ -55,6 +55,9 @@ impl Endings {
                 self.under_way.insert(worker, actor_name(&class, actor));
             }
             EndingNews::Owes(debts) => self.account.on_debts(ctx, worker, *debts),
+            EndingNews::StillOwesNothing(actor) => {
+                self.account.on_debts(ctx, worker, Debts { actor, ..Debts::default() })
+            }
             EndingNews::Busy => self.account.on_busy(worker),
             EndingNews::ProgramOver => self.account.on_program_over(worker),
             EndingNews::CutShort => _ = self.being_cut_short.remove(&worker),

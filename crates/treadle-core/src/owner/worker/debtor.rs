@@ -35,11 +35,15 @@ impl Debtor {
             return;
         }
         let has_left_work = debts.left_work.is_some();
+        let is_news = !debts.is_empty() || self.told.as_ref().is_some_and(|it| !it.is_empty());
         if self.told.replace(debts.clone()).is_some_and(|it| it.left_work.is_some()) != has_left_work {
             ctx.send_to_own_node(OwnerToNode::WorkerHasLeftWork(has_left_work));
         }
         self.unheard += 1;
-        tell_driver(ctx, EndingNews::Owes(Box::new(debts)));
+        tell_driver(
+            ctx,
+            if is_news { EndingNews::Owes(debts.into()) } else { EndingNews::StillOwesNothing(debts.actor) },
+        );
     }
 
     pub fn on_heard(&mut self) {

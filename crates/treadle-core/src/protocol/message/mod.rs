@@ -136,11 +136,10 @@ impl Message {
     /// news of the sender's death does not take its place, as it does for a release, a question or a task.
     pub(crate) fn must_outlive_its_sender(&self) -> bool {
         use OwnerToNode::{CrashActor, KeepStop, StopActor};
-        matches!(
-            self,
-            Self::OwnerToOwner(OwnerToOwner::Ending(_))
-                | Self::OwnerToNode(StopActor { .. } | CrashActor { .. } | KeepStop(_))
-        )
+        match self {
+            Self::OwnerToOwner(OwnerToOwner::Ending(news)) => news.must_outlive_its_sender(),
+            _ => matches!(self, Self::OwnerToNode(StopActor { .. } | CrashActor { .. } | KeepStop(_))),
+        }
     }
 
     pub(crate) fn left_stop(&self) -> Option<LeftStop> {

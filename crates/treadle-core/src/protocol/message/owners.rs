@@ -188,7 +188,7 @@ pub enum OwnerToOwner {
     Ending(EndingNews),
     /// From a driver that is about to end the job to a worker that has unread errors.
     PrintUnreadErrors,
-    /// From a driver that is about to end the job to a worker that has sent it `EndingNews::Owes`. Answered by
+    /// From a driver that is about to end the job to a worker that has told it its debts. Answered by
     /// `EndingNews::ProgramOver` or `EndingNews::Busy`.
     EndProgram,
     /// From a driver that is about to end the job to an actor that has no handle left, and may be in a call. Answered by
@@ -298,12 +298,21 @@ pub enum EndingNews {
     HasUnreadErrors(bool),
     /// Replaces what the worker has said before. Answered by `OwnerToOwner::DebtsHeard`.
     Owes(Box<Debts>),
+    /// Like `Owes`, from a worker that owes nothing and owed nothing before. It must only be asked to end its program.
+    StillOwesNothing(Option<RecordId>),
     /// The worker is in a task, so its program cannot end now.
     Busy,
     /// The worker's program has ended, or has no need to. Its last `Owes` is final.
     ProgramOver,
     /// The actor has said what it has open, in an `Owes`, and runs no more Python code.
     CutShort,
+}
+
+impl EndingNews {
+    /// The others only start or end a wait of the driver's for their sender, which the sender's death ends too.
+    pub(super) fn must_outlive_its_sender(&self) -> bool {
+        !matches!(self, Self::StillOwesNothing(_) | Self::Busy | Self::ProgramOver | Self::CutShort)
+    }
 }
 
 /// What would be lost if a worker were killed now, in words for people.
@@ -314,6 +323,12 @@ pub struct Debts {
     /// A file that its actor has open for writing.
     pub output: Option<String>,
     pub actor: Option<RecordId>,
+}
+
+impl Debts {
+    pub fn is_empty(&self) -> bool {
+        self.left_work.is_none() && self.output.is_none()
+    }
 }
 
 /// An actor of which the end of the job may have to give an account.
