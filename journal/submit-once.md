@@ -60,6 +60,17 @@ These are single runs, and three for a new id, of the `quick` profile on a busy 
 | An idle node's share of a core | 0.25% | 0.25% | 0.40% | 0.54% |
 | An idle node's own memory | 2.5 MiB | 2.5 MiB | 2.3 MiB | 3.1 MiB |
 
+A node first compared its facts with those at distances of 1, 2, 4 and so on in the order of ids. Each join moved most nodes' partners, and each partner cost a link.
+Now they are its successors in three shuffled rings, of which a join changes three. These are single runs of `treadle up`, with the links and the CPU time by its end.
+
+| | 100 nodes | 400 nodes |
+|---|---|---|
+| b26e5de2, which had no facts | 381 links, 3.1 s | 1,583 links, 35 s |
+| Distances (f9cae973) | 1,462 links, 7.8 s | 16,920 links, 95 s |
+| Rings | 837 links, 5.4 s | 3,564 links, 47 s |
+
+Once a cluster has had an id, retries or a stop, a joining node still greets every member. Between the machines of a large cluster, that goes through the grid's relays.
+
 ## What no design can do
 
 **A node with an empty folder that joins no other** has the same state, to the bit, as the first node of a new cluster, which must run the id. So it runs an id that a lost

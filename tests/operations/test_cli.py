@@ -132,6 +132,19 @@ def test_down_leaves_no_process_or_file(fault):
     assert leaks.leftovers() == []
 
 
+@pytest.mark.parametrize("has_own_folder", [False, True])
+def test_down_stops_a_node_that_is_still_joining(has_own_folder, tmp_path):
+    run("key", tmp_path / "key")
+    with socket.create_server(("127.0.0.1", 0)) as mute:
+        mute.settimeout(60)
+        options = [f"--join=127.0.0.1:{mute.getsockname()[1]}", f"--key-file={tmp_path}/key", "--cpus=1"]
+        options += [f"--dir={tmp_path}/node"] * has_own_folder
+        with running(COMMAND, "node", *options) as node, mute.accept()[0]:
+            assert "Stopped 1 node" in run("down")
+            assert node.poll() is not None
+    assert leaks.leftovers() == []
+
+
 def test_an_up_that_is_killed_takes_its_nodes_with_it(home):
     with subprocess.Popen([COMMAND, "up", "--nodes=200", "--cpus=1"]) as starting:
         while len(list(home.glob("*.json"))) < 2:

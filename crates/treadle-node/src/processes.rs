@@ -2,10 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use procfs::process::FDTarget;
 use rustix::process::{Pid, Signal, kill_process};
 
 const POLL: Duration = Duration::from_millis(2);
@@ -35,6 +36,17 @@ impl Process {
         let marked = procfs::process::all_processes().into_iter().flatten().flatten().filter(has_mark);
         let others = marked.map(|process| process.pid as u32).filter(|&pid| pid != std::process::id());
         others.filter_map(Self::running).collect()
+    }
+
+    /// Finds the processes whose first argument is `command`, and that have one of these canonical paths open.
+    pub fn holding(command: &str, paths: &HashSet<PathBuf>) -> Vec<Self> {
+        let holds = |process: &procfs::process::Process| {
+            let files = || process.fd().into_iter().flatten().flatten();
+            process.cmdline().unwrap_or_default().get(1).is_some_and(|first| first == command)
+                && files().any(|file| matches!(file.target, FDTarget::Path(path) if paths.contains(&path)))
+        };
+        let holders = procfs::process::all_processes().into_iter().flatten().flatten().filter(holds);
+        holders.filter_map(|process| Self::running(process.pid as u32)).collect()
     }
 
     /// Adds the descendants of these processes.

@@ -1,7 +1,7 @@
 //! Brings facts to the nodes that missed them. A node compares its facts with those of a few partners whenever they have
 //! changed, so a cluster in which nothing happens sends nothing.
 
-use std::iter;
+use twox_hash::XxHash3_64;
 
 use super::facts::Facts;
 use super::messages::{Comparison, Differences, Effect, Message};
@@ -13,6 +13,8 @@ use crate::protocol::timing::{ASK_VOTERS_EVERY, COMPARE_FACTS_EVERY};
 use crate::{Map, Set};
 
 const BUCKETS_IN_A_MESSAGE: usize = 32;
+/// One ring connects all nodes. The others make the way between any two short.
+const RINGS: u64 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Spreading {
@@ -32,18 +34,21 @@ struct Partner {
 }
 
 impl Spreading {
-    /// The partners are the running nodes at distances of 1, 2, 4 and so on in the order of ids. A node that is catching up
-    /// takes them all.
+    /// The partners are the next running node in each of a few shuffled rings. Each new partner may cost a link, and this way a
+    /// join or a death changes the partners of only a few nodes. A node that is catching up takes them all.
     pub fn choose_partners(&mut self, now: Time, roster: &Roster) {
         if roster.status(roster.me) == Some(MemberStatus::Draining) {
             self.leaving_since.get_or_insert(now);
         }
         let is_useful = |status| self.leaving_since.is_none() || status != MemberStatus::Draining;
         let others = roster.running().filter(|&(node, status)| node != roster.me && is_useful(status));
-        let mut ring = Vec::from_iter(others.map(|(node, _)| node));
-        ring.sort_unstable_by_key(|&node| (node < roster.me, node));
-        let distances = iter::successors(Some(1), |distance| Some(distance * 2));
-        let mut chosen = Set::from_iter(distances.map_while(|distance| ring.get(distance - 1).copied()));
+        let others = Vec::from_iter(others.map(|(node, _)| node));
+        let mut chosen = Set::default();
+        for ring in 0..RINGS {
+            let place = |node: NodeId| XxHash3_64::oneshot_with_seed(ring, &node.bits().to_le_bytes());
+            let (own_place, unchosen) = (place(roster.me), others.iter().filter(|&node| !chosen.contains(node)));
+            chosen.extend(unchosen.copied().min_by_key(|&node| place(node).wrapping_sub(own_place)));
+        }
         if roster.behind_at().is_some() && roster.is_majority(|node| roster.is_running(node)) {
             chosen.extend(roster.members().filter(|&node| node != roster.me && roster.is_running(node)));
         }

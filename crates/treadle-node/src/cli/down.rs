@@ -1,5 +1,5 @@
-//! `treadle down`: stops this machine's nodes and removes their processes and files, whether the nodes are running,
-//! paused or already dead.
+//! `treadle down`: stops this machine's nodes and removes their processes and files, whether the nodes are starting,
+//! running, paused or already dead.
 
 use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
@@ -34,15 +34,26 @@ impl Down {
         let names: HashSet<&String> = self.nodes.iter().collect();
         let chosen =
             |entry: &Entry| names.is_empty() || names.contains(&entry.node_id) || names.contains(&entry.address);
-        let live: Vec<Entry> = home.live()?.into_iter().filter(|entry| runs_here(entry) && chosen(entry)).collect();
-        warn_of_living_jobs(&live);
-        interrupt(live.iter().map(|entry| entry.pid))?;
-
+        let mut live = home.live()?;
         let mut folders = if names.is_empty() { Folder::all_in(&home)? } else { Vec::new() };
+        let starting = starting_nodes(&folders, &live);
+        live.retain(|entry| runs_here(entry) && chosen(entry));
+        warn_of_living_jobs(&live);
+        interrupt(live.iter().map(|entry| entry.pid).chain(starting.iter().map(|process| process.pid)))?;
+
         folders.extend(live.iter().map(|entry| entry.folder.clone()));
         sweep(&home, chosen, folders)?;
-        say(format_args!("Stopped {}.", count_nodes(live.len())))
+        say(format_args!("Stopped {}.", count_nodes(live.len() + starting.len())))
     }
+}
+
+/// A node has an entry only once it has started, and its cluster may list it well before that. But it holds the folder of its
+/// key from the first.
+fn starting_nodes(folders: &[PathBuf], entries: &[Entry]) -> Vec<Process> {
+    let known: HashSet<_> = entries.iter().filter_map(|entry| entry.key_file.parent()?.file_name()).collect();
+    let unknown = folders.iter().filter(|path| path.file_name().is_some_and(|name| !known.contains(name)));
+    let unknown: HashSet<PathBuf> = unknown.flat_map(|path| path.canonicalize()).collect();
+    if unknown.is_empty() { Vec::new() } else { Process::holding("node", &unknown) }
 }
 
 /// Names the jobs that have something on these nodes. A job's objects are freed when it ends, so these are living.
