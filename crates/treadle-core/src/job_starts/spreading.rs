@@ -13,8 +13,8 @@ use crate::protocol::timing::{ASK_VOTERS_EVERY, COMPARE_FACTS_EVERY};
 use crate::{Map, Set};
 
 const BUCKETS_IN_A_MESSAGE: usize = 32;
-/// One ring connects all nodes. The others make the way between any two short.
-const RINGS: u64 = 3;
+/// One ring connects all nodes. A second makes the way between any two short.
+const RINGS: u64 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Spreading {
@@ -34,7 +34,7 @@ struct Partner {
 }
 
 impl Spreading {
-    /// The partners are the next running node in each of a few shuffled rings. Each new partner may cost a link, and this way a
+    /// The partners are the next running node in each of the shuffled rings. Each new partner may cost a link, and this way a
     /// join or a death changes the partners of only a few nodes. A node that is catching up takes them all.
     pub fn choose_partners(&mut self, now: Time, roster: &Roster) {
         if roster.status(roster.me) == Some(MemberStatus::Draining) {
