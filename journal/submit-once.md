@@ -61,13 +61,14 @@ These are single runs, and three for a new id, of the `quick` profile on a busy 
 | An idle node's own memory | 2.5 MiB | 2.5 MiB | 2.3 MiB | 3.1 MiB |
 
 A node first compared its facts with those at distances of 1, 2, 4 and so on in the order of ids. Each join moved most nodes' partners, and each partner cost a link.
-Now they are its successors in three shuffled rings, of which a join changes three. These are single runs of `treadle up`, with the links and the CPU time by its end.
+Now they are its successors in two shuffled rings, so a join changes the partners of two others. These are single runs of `treadle up`, with the links and the CPU time by its end.
 
 | | 100 nodes | 400 nodes |
 |---|---|---|
 | b26e5de2, which had no facts | 381 links, 3.1 s | 1,583 links, 35 s |
 | Distances (f9cae973) | 1,462 links, 7.8 s | 16,920 links, 95 s |
-| Rings | 837 links, 5.4 s | 3,564 links, 47 s |
+| Three rings | 837 links, 5.4 s | 3,564 links, 47 s |
+| Two rings, as now | 700 links, 5.8 s | 2,988 links, 45 s |
 
 Once a cluster has had an id, retries or a stop, a joining node still greets every member. Between the machines of a large cluster, that goes through the grid's relays.
 
