@@ -27,7 +27,8 @@ const FILE: &str = "facts.jsonl";
 const STOP_PREFIX: &str = "stopped-";
 const LOCK_PREFIX: &str = "node-";
 
-pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
+/// `own_folder` is the node's, if `folder` is inside it. Should that go, as with its disk, it is not made again in its place.
+pub async fn keep_saved(folder: PathBuf, own_folder: Option<PathBuf>, context: Arc<Context>) -> Option<()> {
     let (starts, mut unsaved) = (&context.jobs.starts, context.jobs.starts.unsaved.subscribe());
     let mut file = FactFile::new(folder, context.member.id);
     let (mut batch, mut serial, mut is_failing) = (Vec::new(), 0, false);
@@ -41,7 +42,11 @@ pub async fn keep_saved(folder: PathBuf, context: Arc<Context>) -> Option<()> {
             });
             unsaved.mark_unchanged();
         }
-        let work = move || (file.exchange(&batch), file, batch);
+        let own_folder = own_folder.clone();
+        let work = move || {
+            let is_there = own_folder.map(fs::metadata).transpose().map_err(Error::from);
+            (is_there.and_then(|_| file.exchange(&batch)), file, batch)
+        };
         let outcome;
         (outcome, file, batch) = spawn_blocking(work).await.ok()?;
         match outcome {
