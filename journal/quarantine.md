@@ -19,7 +19,7 @@ An owner knows neither when its task starts nor what a node has to lose. The nod
 |---|---|---|
 | Owners keep the pace | b26e5de2 | See above. |
 | The same, but an owner first asks which nodes have room | Not built | In a busy cluster none has, and a task that waits in a queue starts at a time that its owner does not see. |
-| Pace only the nodes that hold data which cannot be computed again | Not built | It keeps all the old protection, but one large `put` would make each restart take 5 s for each node again. |
+| Let every node follow a trial of 2 s | 10605b10 | Four tasks that killed their nodes after 3 s destroyed 17 to 28 of 160 saved results, in 6 of 6 runs. b26e5de2 lost none in 3. |
 | Give everything a third copy first | Not built | Among few nodes, all three can be on nodes that take the work. |
 | **The node holds the work until it is safe** | | Chosen. |
 
@@ -32,6 +32,7 @@ An owner knows neither when its task starts nor what a node has to lose. The nod
 | The node first copies its last copies of what cannot be computed again, with no allowance. | `RepairPlanner::is_endangered` | Its death then loses nothing. |
 | Each lost node's work has one trial of 2 s. The node on trial reports its own survival. | `node/quarantine_gate.rs` | No loss waits for another, and nothing waits for the failure detector. |
 | After a failed trial or a second loss, work takes turns of 5 s, one in the cluster. | The same | Deadly work takes nodes no faster than they can be repaired. |
+| A node that holds what cannot be computed again always takes a turn. | The same | That loss. Where every node holds such data, long tasks again reach one more node every 5 s. |
 | A task has no more attempts at once than it has retries for. | `owner/tasks/speculation.rs` | An idempotent task takes as many nodes as any other, at most. |
 
 ## What it gains
@@ -50,9 +51,9 @@ Nine of those forty jobs still get an error that is not final, as before. Their 
 
 Work that strikes only after running for some time cannot be told from healthy work until then. If it needs three nodes and must start within 5 s, it is on three nodes when it strikes.
 A system can give up that limit, as b26e5de2 did, but no pace is safe either: tasks that all strike at noon take every node that has been given one by then.
-So the limit is kept, the manual says what remains, and such work takes turns from its second loss on.
+So the limit is kept wherever all data can be computed again, the manual says what remains, and such work takes turns from its second loss on.
 
-The same goes for a wave. Its lost nodes' trials run side by side, so work that caused the wave can cause one more of that size. The old steps of a third of the wave would have made that smaller.
+The same goes for a wave. Its lost nodes' trials run side by side, so work that caused the wave can cause one more of that size. Among holders of irreplaceable data it is a third of that size.
 
 ## How to measure it again
 

@@ -1,10 +1,8 @@
-# shows: sometimes
 """Four tasks kill their node three seconds after they start. The other nodes have one CPU each, so the retries need four of them.
 
-The saved results of other tasks must survive. Instead some are lost for good, in 6 of 6 runs. At b26e5de2, which took one more node
-every 5 s, none was. With `--control` the tasks strike after half a second.
+The saved results of other tasks must survive. With `--control` the tasks strike after half a second.
 
-Cause: the first retry survives its trial of 2 s, and the other three then start at the same moment (node/quarantine_gate.rs).
+Cause: the first retry survived its trial of 2 s, and the other three then started at the same moment (node/quarantine_gate.rs).
 """
 
 import os

@@ -442,6 +442,10 @@ impl Node {
                 let leave = self.ward.gate().ask(ctx.now(), node, quarantine, is_overdue);
                 ctx.send_to_node(node, NodeToNode::GateAnswered(quarantine, leave));
             }
+            NodeToNode::AskGateAsHolder(quarantine) => {
+                let leave = self.ward.gate().ask_as_holder(ctx.now(), node, quarantine);
+                ctx.send_to_node(node, NodeToNode::GateAnswered(quarantine, leave));
+            }
             NodeToNode::GateAnswered(quarantine, leave) => {
                 self.ward.on_answer(ctx, &mut self.executor, node, quarantine, leave)
             }

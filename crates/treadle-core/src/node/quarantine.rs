@@ -61,7 +61,7 @@ impl Ward {
         if held.is_empty() {
             return;
         }
-        let keeper = keeper_of_gate(ctx, peers);
+        let (keeper, is_holder) = (keeper_of_gate(ctx, peers), replicator.holds_irreplaceable_stripes());
         if keeper != ctx.me() {
             peers.watch(ctx, keeper);
         }
@@ -76,8 +76,14 @@ impl Ward {
             // A new keeper knows nothing of the trial, and the old one may have died of it.
             let is_overdue = held.refused.is_some_and(|(by, at)| by != keeper || now - at >= QUARANTINE_TURN);
             if keeper == ctx.me() {
-                let leave = self.gate.ask(now, keeper, quarantine, is_overdue);
+                let leave = if is_holder {
+                    self.gate.ask_as_holder(now, keeper, quarantine)
+                } else {
+                    self.gate.ask(now, keeper, quarantine, is_overdue)
+                };
                 self.on_answer(ctx, executor, keeper, quarantine, leave);
+            } else if is_holder {
+                ctx.send_to_node(keeper, NodeToNode::AskGateAsHolder(quarantine));
             } else {
                 ctx.send_to_node(keeper, NodeToNode::AskGate { quarantine, is_overdue });
             }

@@ -500,6 +500,10 @@ impl Replicator {
         self.repairer.planner().has_endangered_stripes()
     }
 
+    pub fn holds_irreplaceable_stripes(&self) -> bool {
+        self.table.groups().any(|(set, _)| set.is_irreplaceable())
+    }
+
     pub fn has_repairs_to_start(&self) -> bool {
         self.repairer.planner().has_work()
     }

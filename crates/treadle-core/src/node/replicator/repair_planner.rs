@@ -269,8 +269,7 @@ impl RepairPlanner {
     /// Whether these stripes cannot be computed again, and would be lost if the work that waits here brought this node down.
     fn is_endangered(&self, set: &ReplicaSet, view: &ClusterView) -> bool {
         !self.predecessors.is_empty()
-            && (!set.is_recomputable() || set.wants_spare())
-            && set.copies_wanted() > 1
+            && set.is_irreplaceable()
             && view.co_holders_where(set, |it| !it.is_silent).all(|node| self.predecessors.contains(&node))
     }
 

@@ -82,6 +82,11 @@ impl ReplicaSet {
         self.is_recomputable
     }
 
+    /// Whether only its copies keep the stripe, and it is meant to outlive a node.
+    pub fn is_irreplaceable(&self) -> bool {
+        (!self.is_recomputable || self.wants_spare) && self.copies_wanted() > 1
+    }
+
     pub fn recomputable_if(self, is_recomputable: bool) -> Self {
         Self { is_recomputable, ..self }
     }

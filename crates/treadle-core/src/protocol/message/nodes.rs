@@ -165,6 +165,8 @@ pub enum NodeToNode {
         quarantine: Quarantine,
         is_overdue: bool,
     },
+    /// The same, from a node that holds what cannot be computed again.
+    AskGateAsHolder(Quarantine),
     GateAnswered(Quarantine, Leave),
     /// To that keeper: the sender has outlived the trial that it was given.
     TrialSurvived(Quarantine),
