@@ -38,6 +38,9 @@ The membership changes with no agreement, so this is where the mistakes were. `t
 - A node died before its disk had the newcomer that it had welcomed, and each later ran alone. A welcome now waits for the disk.
 - News that a node had left arrived without what that node had known. Facts are now only fetched, and those about nodes come last.
 
+A later run broke one seed of 10,000. Five nodes joined four while a life's node was paused, and made a majority that had granted no lease. A welcome now passes on
+the leases that bind its sender.
+
 In the first row, a drained node was dropped from the count even by those who had not got its facts, which made two of five into half.
 
 ## After a restart of all nodes

@@ -223,10 +223,12 @@ impl Arbiter {
             Message::Greeting(presence) => {
                 self.add_facts(presence);
                 self.hear_of([from]);
-                let welcome = Message::Welcome(self.roster.members().collect(), self.facts.presence_of(self.roster.me));
+                let (members, own) = (self.roster.members().collect(), self.facts.presence_of(self.roster.me));
+                let welcome = Message::Welcome(members, own, self.voter.leases(now).collect());
                 self.send_once_saved(now, from, welcome);
             }
-            Message::Welcome(members, presence) => {
+            Message::Welcome(members, presence, leases) => {
+                self.voter.inherit(now, leases);
                 self.add_facts(presence);
                 self.hear_of(members);
                 self.greeting.welcomed_by.insert(from);

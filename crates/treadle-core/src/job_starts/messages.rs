@@ -1,5 +1,7 @@
 //! What arbiters say to each other, and to their daemons.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::facts::{Ballot, Fact, LatestLife, Subject};
@@ -10,8 +12,8 @@ use crate::protocol::time::Time;
 pub enum Message {
     /// From a node that has no vote yet, with its presence. Answered by `Welcome`.
     Greeting(Option<Fact>),
-    /// Has the sender's members, and its presence.
-    Welcome(Vec<NodeId>, Option<Fact>),
+    /// Has the sender's members, its presence, and the leases that bind it.
+    Welcome(Vec<NodeId>, Option<Fact>, Vec<Grant>),
     /// Has the digest of the sender's members.
     Ask(Tag, Question, u64),
     Answer(Tag, Answer),
@@ -29,6 +31,14 @@ pub struct Differences {
     pub facts: Vec<Fact>,
     pub is_all: bool,
     pub is_leaving: bool,
+}
+
+/// A lease that a voter has given, and for how much longer it binds that voter.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    pub subject: Subject,
+    pub life: JobId,
+    pub time_left: Duration,
 }
 
 /// When the asking node compared, by its own clock, and how many facts had been news to it by then.
