@@ -55,6 +55,9 @@ So the limit is kept wherever all data can be computed again, the manual says wh
 
 The same goes for a wave. Its lost nodes' trials run side by side, so work that caused the wave can cause one more of that size. Among holders of irreplaceable data it is a third of that size.
 
+Reading found three more ways for two holders to strike together, none of which has been run: both have outlived an innocent retry of the same loss; the gate's keeper
+changes during a turn; or a node becomes a holder while it runs the work. The turns also cost time: long retries on 16 holders start over 75 s.
+
 ## How to measure it again
 
 ```sh
