@@ -24,8 +24,6 @@ NEWEST_PYTHON ?= 3.15
 PROFILE ?= quick
 # The marks of the tests that `make test` leaves out.
 LEFT_OUT ?= known_issue or fixed_issue
-# Further targets that compile or install, which `make test` makes before any test that waits on a real clock.
-PREPARED ?=
 NODES ?= 5
 CLUSTERS ?= $(if $(filter 5,$(NODES)),3,1)
 DURATION ?= 540
@@ -41,9 +39,10 @@ HAS_LANES = $(shell [ $$(nproc) -ge 4 ] && [ -w /sys/fs/cgroup ] && unshare --ne
 NARROW = $(if $(HAS_LANES),--lanes 2,--dist worksteal --numprocesses 2)
 WIDE = $(if $(HAS_LANES),--lanes 8)
 ENVIRONMENTS := .venv-ray/bin/treadle .venv-libraries/bin/treadle .venv-needs/installed
+CARGO_TEST := cargo test --no-fail-fast --profile checked --workspace --exclude treadle-py
 LOCKS := packaging/locks
 
-.PHONY: build environments test test-quick lint test-compiling test-rust test-python test-disruptive test-crowded test-newest-python test-fixed-issues test-known-issues test-ray-libraries check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs lock format clean
+.PHONY: build environments test test-quick lint test-compiling rust-tests test-rust test-rust-units test-rust-programs test-python test-disruptive test-crowded test-newest-python test-fixed-issues test-known-issues test-ray-libraries check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs lock format clean
 
 build: $(BIN)/treadle
 	cargo build --locked --profile $(PROFILE) --package treadle-node --package treadle-py --package treadle-alloc
@@ -81,7 +80,7 @@ test:
 	$(MAKE) --jobs=1 test-compiling test-python test-disruptive
 
 test-compiling:
-	$(MAKE) --jobs --output-sync=line lint docs test-rust $(PREPARED)
+	$(MAKE) --jobs --output-sync=line lint docs test-rust
 
 test-quick: lint
 	cargo test --profile checked --workspace --exclude treadle-py --exclude treadle-sim
@@ -96,8 +95,17 @@ lint: build
 	$(BIN)/mypy
 	$(BIN)/python -m mypy.stubtest treadle._native --mypy-config-file pyproject.toml
 
-test-rust: $(BIN)/treadle
-	cargo test --no-fail-fast --profile checked --workspace --exclude treadle-py
+rust-tests:
+	$(CARGO_TEST) --no-run
+
+test-rust: test-rust-units test-rust-programs
+
+test-rust-units: $(BIN)/treadle rust-tests
+	$(CARGO_TEST) --lib --bins
+	$(CARGO_TEST) --doc
+
+test-rust-programs: $(BIN)/treadle rust-tests
+	$(CARGO_TEST) --test '*'
 
 test-python: build
 	$(BIN)/pytest $(NARROW) --durations 20 -m "not (disruptive or $(LEFT_OUT))"

@@ -11,7 +11,8 @@ test workers, each with a cluster, ran beside the compiler. Treadle reacts to lo
 
 - **Side by side,** at b26e5de2: 21 to 25 minutes.
 - **Lanes.** Each of pytest's workers has two cores, a memory group, and network and process namespaces (`tests/lanes.py`). Tests that flood
-  a machine get eight cores. Everything that compiles or installs ends before the first test that waits on a clock.
+  a machine get eight cores. Everything that compiles or installs ends before the first test that waits on a clock, but for the wheel. Its release build
+  kept 30 cores idle for minutes when it was in that phase, so it has two cores of its own.
 - **A lane for each test, not each worker,** was not built. A module's tests share a cluster, which would have to move between lanes.
 - **Temporary files on a private tmpfs** was not built. A node spills differently there, so most tests would test the wrong thing.
 
