@@ -94,7 +94,7 @@ pub fn kills_by_kernel() -> u64 {
         field(&read(Path::new("/sys/fs/cgroup").join(controllers).join(path).join(file)), "oom_kill")
     };
     let in_own_group = read("/proc/self/cgroup".into()).lines().find_map(in_group);
-    in_own_group.or_else(|| field(&read("/proc/vmstat".into()), "oom_kill")).unwrap_or(0)
+    in_own_group.or_else(|| field(&fs::read_to_string("/proc/vmstat").ok()?, "oom_kill")).unwrap_or(0)
 }
 
 fn limits(root: &Path) -> Vec<MemoryLimit> {
@@ -141,11 +141,11 @@ pub fn field(text: &str, name: &str) -> Option<u64> {
     lines.find_map(|mut words| if words.next()? == name { words.next()?.parse().ok() } else { None })
 }
 
-/// These files report no size, so `fs::read_to_string` would ask for it in vain, and then read them in small steps.
+/// The kernel gives each of these files in one read, so this asks neither for its size nor for its end.
 fn read(path: PathBuf) -> String {
-    let mut text = String::with_capacity(8 << 10);
-    let outcome = fs::File::open(path).and_then(|file| file.take(u64::MAX).read_to_string(&mut text));
-    outcome.map(|_| text).unwrap_or_default()
+    let mut text = [0; 8 << 10];
+    let length = fs::File::open(path).and_then(|mut file| file.read(&mut text)).unwrap_or(0);
+    String::from_utf8_lossy(&text[..length]).into_owned()
 }
 
 #[cfg(test)]

@@ -13,16 +13,19 @@ const STEP_BYTES: u64 = 1 << 20;
 
 /// Paces the writing of one file.
 pub struct WriteBack {
-    must_wait: bool,
+    file_bytes: u64,
+    /// This takes many system calls to find, and a file that is written directly never needs it.
+    must_wait: Option<bool>,
     unwritten_bytes: u64,
 }
 
 impl WriteBack {
     pub fn for_file_of(bytes: u64) -> Self {
-        Self { must_wait: bytes > memory_limits::room_for_unwritten_pages(), unwritten_bytes: 0 }
+        Self { file_bytes: bytes, must_wait: None, unwritten_bytes: 0 }
     }
 
     pub fn wrote(&mut self, file: &File, bytes: usize) -> io::Result<()> {
+        self.must_wait.get_or_insert_with(|| self.file_bytes > memory_limits::room_for_unwritten_pages());
         self.unwritten_bytes += bytes as u64;
         if self.unwritten_bytes >= STEP_BYTES { self.wait(file) } else { Ok(()) }
     }
@@ -39,7 +42,7 @@ impl WriteBack {
         self.unwritten_bytes = 0;
         let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
         // SAFETY: the descriptor is open, and the call touches none of this process's memory.
-        if self.must_wait && unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } != 0 {
+        if self.must_wait == Some(true) && unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) } != 0 {
             return Err(io::Error::last_os_error());
         }
         Ok(())
