@@ -29,6 +29,23 @@ files that are open for writing.
 | Call `threading._shutdown` | It has no time limit, and it closes the executors first, so a left thread that uses one fails, and the job succeeds. |
 | Count an actor's executors only between calls | Work that one call leaves beside an endless one would be killed unseen. Work that nobody waits for counts there too. |
 
+### A failed task's writers
+
+A flush before the error leaves settles a plain file, but a compressed one has its ending to write, and a bucket's has everything. Such writers are
+held, with the offset and the size of their files (`_worker/doubted_writers.py`). One whose file has changed, while its offset has not, gets a
+descriptor that cannot be written. An upload is dropped unless a later task has written to it.
+
+| Option | Why not |
+|---|---|
+| Close them as the task fails | Later tasks would fail on a shared log. |
+| End the worker with the task | Each failure beside a compressed log would cost a process and its globals. |
+| Ask the bucket whether the object has changed | The retry's worker may be uploading at the same moment. |
+| Fail the job when a writer is dropped | That is the right outcome of an ordinary retry. |
+| Settle only when the kernel lists a new file (14b8055e) | It missed an upload, and a second attempt at the same path. The collector's young generations show new writers instead. |
+
+Nothing records which task opened a writer, since that would cost every task. So an upload that earlier tasks have written to is dropped too, with
+a warning, if none writes to it after the first failure. b26e5de2 dropped every kept upload.
+
 ## What it costs
 
 A worker's CPU time for each empty call, in µs, in three alternating runs of the `quick` build on a busy machine:

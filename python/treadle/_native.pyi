@@ -145,7 +145,7 @@ class Hooks(Protocol):
         """The device and the inode of each file that a handler of `logging` has open."""
 
     def settle_files(self) -> None:
-        """Flushes the files on disk, and closes those that only a failed task had."""
+        """Flushes the files on disk, closes those that only a failed task had, and holds the other writers in doubt."""
 
     def follow_threads(self) -> None:
         """Makes threads know the call that they work for. This is called before each call that may be retried."""

@@ -1,5 +1,7 @@
 """As its job ends, a worker ends as a Python program does, so ordinary programs finish their work and succeed."""
 
+import gzip
+
 import pytest
 
 from support import ON_RAY
@@ -20,6 +22,14 @@ def write():
 def write_late():
     time.sleep(1)
     write()
+def upload():
+    import fsspec.spec
+    class Upload(fsspec.spec.AbstractBufferedFile):
+        def _upload_chunk(self, final=False):
+            with open(path, "wb") as file:
+                file.write(self.buffer.getvalue())
+    atexit.register(int)
+    return Upload(None, path, "wb")
 """
 # Each is the body of a function, which leads to the writing of the file.
 OF_ANY_WORKER = {
@@ -164,6 +174,21 @@ STALE_FILES = {
     "in a cycle": "cycle = [open(path, 'w')]; cycle.append(cycle); cycle[0].write('a stale buffer')",
     "compressed": "import gzip; cycle = [gzip.open(path, 'w')]; cycle.append(cycle); cycle[0].write(b'stale')",
     "kept": "sys.kept = open(path, 'w'); sys.kept.write('a stale buffer')",
+    "kept gzip": """
+import gzip
+sys.kept = gzip.open(path, "wt")
+sys.kept.write("stale")
+atexit.register(sys.kept.close)""",
+    "kept xz": "import lzma; sys.kept = lzma.open(path, 'a'); sys.kept.write(b'stale')",
+    "kept zip": "import zipfile; sys.kept = zipfile.ZipFile(path, 'w'); sys.kept.writestr('name', 'stale')",
+    "kept tar": "import tarfile; sys.kept = tarfile.open(path, 'w:gz')",
+    "kept parquet": """
+import pyarrow.parquet
+sys.kept = pyarrow.parquet.ParquetWriter(path, (table := pyarrow.table({"number": [1]})).schema)
+sys.kept.write_table(table)""",
+    "upload in a cycle": "cycle = [upload()]; cycle.append(cycle); cycle[0].write(b'stale')",
+    "kept upload": "sys.kept = upload(); sys.kept.write(b'stale'); atexit.register(sys.kept.close)",
+    "kept gzip upload": "import gzip; sys.kept = gzip.open(upload(), 'wt'); sys.kept.write('stale')",
 }
 
 
@@ -179,6 +204,41 @@ while not treadle.wait([ref], timeout=0.05)[0]:
 write()
 """
     assert submit(function(f"{STALE_FILES[name]}\n{ending}") + program).read_text() == "done"
+
+
+ON_ONE_WORKER = """
+def call(work, *arguments):
+    ref = treadle.remote(num_cpus=2)(work).remote(*arguments)
+    treadle.wait([ref])
+"""
+
+
+@pytest.mark.parametrize("name", ["kept", "kept gzip", "kept zip", "kept upload"])
+def test_a_task_may_replace_the_writer_that_failed_attempts_have_kept(name, submit):
+    program = "call(work); call(work); write(); call(lambda: delattr(sys, 'kept'))"
+    assert submit(ON_ONE_WORKER + function(f"{STALE_FILES[name]}\nraise ValueError") + program).read_text() == "done"
+
+
+@pytest.mark.parametrize("target", ["path", "upload()"])
+def test_a_log_that_a_failed_task_has_opened_keeps_every_line(target, submit):
+    program = f"""
+import gzip
+def work(number):
+    if number == 0:
+        sys.file = {target}
+        sys.log = gzip.open(sys.file, "wt")
+    print(number, file=sys.log)
+    with open(os.devnull, "w") as sys.other:
+        assert number % 2
+for number in range(5):
+    call(work, number)
+"""
+    assert gzip.decompress(submit(ON_ONE_WORKER + program).read_bytes()).split() == b"0 1 2 3 4".split()
+
+
+def test_a_kept_file_is_finished_although_a_later_task_fails(submit):
+    program = function("import gzip; sys.kept = gzip.open(path, 'wt'); sys.kept.write('done')")
+    assert gzip.decompress(submit(f"{ON_ONE_WORKER}{program}call(work); call(lambda: 1 / 0)").read_bytes()) == b"done"
 
 
 def test_the_executor_of_a_cancelled_task_is_not_waited_for(submit):

@@ -12,12 +12,12 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
-from itertools import compress, repeat
+from itertools import compress, filterfalse, repeat
 from types import FunctionType, ModuleType
 from typing import Any
 
 from treadle import _native
-from treadle._worker import left_work
+from treadle._worker import doubted_writers, left_work
 
 # A worker that has not wound down after 25 s is halted, so the threads get less, and the later steps still run.
 _WAIT_FOR_THREADS_SECONDS = 20
@@ -31,6 +31,8 @@ _MOST_MEMBERS = 64
 _finalized: list[Any] = []
 # This holds an object that is younger than the zygote's `gc.freeze`, so only the program's own can hide it.
 _witnesses: list[list[None]] = []
+# This holds an object from the last settling of files. While it is in a young generation, so are all newer ones.
+_since_settling: list[list[None]] = []
 
 
 def note_start() -> None:
@@ -39,8 +41,22 @@ def note_start() -> None:
 
 def settle_files() -> None:
     """Implements `Hooks.settle_files`. The flush of a pipe could block."""
-    _flush(list(filter(_is_seekable, _writable_files())))
-    gc.collect()
+    if _may_have_new_writers():
+        doubted_writers.give_up_stale(is_ending=False)
+        _flush(list(filter(_is_seekable, _writable_files())))
+        gc.collect()
+        doubted_writers.hold([*_writable_files(), *_other_writers(gc.get_objects())])
+    gc.collect(1)
+    _since_settling[:] = [[]]
+
+
+def _may_have_new_writers() -> bool:
+    """A search of the whole heap is too slow for each of many tasks that fail."""
+    new = gc.get_objects(0) + gc.get_objects(1)
+    if not (_since_settling and any(map(operator.is_, new, repeat(_since_settling[0])))):
+        new = _all_objects()
+    has_files = any(type(it) not in (io.BytesIO, io.StringIO) for it in _writable_among(new))
+    return has_files or any(map(doubted_writers.has_an_ending, _other_writers(new)))
 
 
 def _is_seekable(file: Any) -> bool:
@@ -55,6 +71,7 @@ def wind_down(close_actor: Callable[[], None] | None) -> None:
     An actor that is still in use is not closed, and its threads are not waited for, since nothing has told them to end.
     A step that fails does not keep the others from running.
     """
+    doubted_writers.give_up_stale(is_ending=True)
     # The collector may close the layers of a file in an order that drops what is buffered, so the files are held here.
     files = _writable_files()
     steps: list[Callable[[], object]] = [lambda: run_for_limited_time(finish_pools)]
@@ -131,17 +148,32 @@ def run_for_limited_time(step: Callable[[], object]) -> None:
     thread.join(_WAIT_FOR_THREADS_SECONDS)
 
 
-def _writable_files() -> list[Any]:
-    """Runs no Python code for each object, since the heap may be large."""
-    everything, files = gc.get_objects(), []
+def _all_objects() -> list[Any]:
+    everything = gc.get_objects()
     if _witnesses and not any(map(operator.is_, everything, repeat(_witnesses[0]))):
         gc.unfreeze()
         everything = gc.get_objects()
-    for file in compress(everything, map(issubclass, map(type, everything), repeat(_IO_BASE))):
+    return everything
+
+
+def _writable_files() -> list[Any]:
+    return _writable_among(_all_objects())
+
+
+def _writable_among(objects: list[Any]) -> list[Any]:
+    """Runs no Python code for each object, since the heap may be large."""
+    files = []
+    for file in compress(objects, map(issubclass, map(type, objects), repeat(_IO_BASE))):
         with contextlib.suppress(Exception):
             if file is not sys.stdout and file is not sys.stderr and not file.closed and file.writable():
                 files.append(file)
     return files
+
+
+def _other_writers(objects: list[Any]) -> list[Any]:
+    archive = getattr(sys.modules.get("tarfile"), "TarFile", ())
+    kinds = {kind for kind in set(map(type, objects)) if _closes_itself(kind) or issubclass(kind, archive)}
+    return list(compress(objects, map(kinds.__contains__, map(type, objects))))
 
 
 def _flush(files: list[Any]) -> None:
@@ -154,12 +186,10 @@ def _finish_files() -> None:
     """Flushes every file. A compressed file, an archive or a library's writer adds its ending when it is closed."""
     files = _writable_files()
     _flush(files)
-    everything, archive = gc.get_objects(), getattr(sys.modules.get("tarfile"), "TarFile", ())
-    self_closing = {kind for kind in set(map(type, everything)) if _closes_itself(kind)}
-    writers = [it for it in everything if type(it) in self_closing or issubclass(type(it), archive)]
-    for writer in _outermost_first([*files, *writers]):
+    writers = _outermost_first([*files, *_other_writers(gc.get_objects())])
+    for writer in filterfalse(doubted_writers.is_given_up, writers):
         with contextlib.suppress(Exception):
-            if type(writer) in self_closing:
+            if _closes_itself(type(writer)):
                 _finalized.append(writer)
                 writer.__del__()
             elif type(writer).__module__ == "_io":
@@ -172,6 +202,8 @@ def _finish_files() -> None:
 
 def _closes_itself(kind: type) -> bool:
     """Whether the class is like a file, and has a finalizer. Other finalizers may free what a daemon thread uses."""
+    if not any("__del__" in vars(base) for base in kind.__mro__):
+        return False
     members = {name: member for base in reversed(kind.__mro__) for name, member in vars(base).items()}
     is_like_a_file = ("close" in members or "flush" in members) and not issubclass(kind, _IO_BASE)
     return is_like_a_file and type(members.get("__del__")) is FunctionType

@@ -34,8 +34,6 @@ struct Notes {
     may_change: bool,
     exit_handlers: usize,
     descriptors_at_start: usize,
-    /// What was still open after the files of the last failed task had been settled.
-    settled: Vec<outputs::Output>,
     lowest_free_descriptor: RawFd,
     next_listing: Option<Instant>,
     is_listing_due: bool,
@@ -53,7 +51,6 @@ static NOTES: Mutex<Notes> = Mutex::new(Notes {
     may_change: false,
     exit_handlers: 0,
     descriptors_at_start: 0,
-    settled: Vec::new(),
     lowest_free_descriptor: 0,
     next_listing: None,
     is_listing_due: false,
@@ -91,19 +88,6 @@ pub fn note_start(py: Python<'_>) {
     let mut notes = notes(py);
     (notes.exit_handlers, notes.lowest_free_descriptor) = (exit_handlers, descriptors::lowest_free());
     notes.descriptors_at_start = descriptors::count_low();
-}
-
-/// A retry may write the same path, so what a failed function has written must reach its file now, and not as the worker ends.
-pub fn settle_files(py: Python<'_>) -> PyResult<()> {
-    if descriptors::count_low() == notes(py).descriptors_at_start {
-        return Ok(());
-    }
-    // A search of the heap is too slow to be repeated for a file that the worker keeps.
-    if outputs::list().iter().any(|it| !notes(py).settled.contains(it)) {
-        hooks::call(py, "settle_files", ())?;
-        notes(py).settled = outputs::list();
-    }
-    Ok(())
 }
 
 /// Returns once the task's result may leave.

@@ -104,7 +104,8 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     let now = clock::now();
     let took = lock(&task.started).map_or(Duration::ZERO, |started| now - started);
     if task.template.kind == Kind::Function && !matches!(ending, Ending::Returned(_)) {
-        _ = debts::settle_files(py);
+        // A retry may write the same paths, so nothing that this attempt has left open may reach them later.
+        _ = hooks::call(py, "settle_files", ());
     }
     // Printed lines must reach the driver before the task's result does. In a run of brief tasks, the output is drained
     // only before the last one's result, because draining costs a system call.

@@ -1,7 +1,5 @@
-"""A task puts a compressed file in a global, and fails. The driver then writes the same path. As the job ends, the worker closes
-its file, which puts an ending into the new one. With `--control` the task has the file in a local variable.
-
-Cause: `settle_files` can flush what a failed task has kept, but not close it, since later tasks may use it.
+"""A task puts a compressed file in a global, and fails. The driver then writes the same path. The worker must not put an ending
+into the new file as the job ends. With `--control` the task has the file in a local variable.
 """
 
 import contextlib
