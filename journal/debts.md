@@ -82,6 +82,8 @@ one that imports pandas, as before. With joblib's idle pool it took 0.15 s, agai
 - A worker whose exit had run out of time was asked again, which doubled the wait to a minute.
 - Finishing every file let a failed task's, which a cycle held, overwrite its retry's. Such files are now flushed and collected before the error leaves.
 - The lowest free descriptor missed a file that was opened beside another, since closed. One `poll` now counts the first 256.
+- The count at a worker's start could include a memory file that had just come over its link. A kept file then made up the number, and was lost:
+  in 65 of 3,552 workers, with 24 on two cores. With such descriptors left out, none of 2,352 lost one.
 - The program's `gc.freeze` hid its files, and an async actor with no threads was not watched, although its coroutines can begin work. Watching it took a batched call from 46, 51 and 61 µs of CPU to 57, 61 and 84.
 - A worker stayed until the driver had acknowledged all its news, so a paused driver held up a drain for workers that owed nothing. It now stays only for a
   change of its debts. The rest only starts or ends a wait for that worker, which its death ends too. Having the node keep the news, as it keeps kills, was not

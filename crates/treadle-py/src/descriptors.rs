@@ -34,8 +34,20 @@ pub fn lowest_free() -> RawFd {
 
 /// Counts the open descriptors below 256, with one system call. A program gets a higher one only while all of those are open.
 pub fn count_low() -> usize {
+    low().count()
+}
+
+/// Leaves out what the link's thread has just received or is reading. Once closed, that would hide a file that a task keeps.
+pub fn count_low_and_lasting() -> usize {
+    let paths = low().filter_map(|it| fs::read_link(format!("/proc/self/fd/{it}")).ok());
+    paths
+        .filter(|it| !["/memfd:", "/proc/", "/sys/"].iter().any(|start| it.to_string_lossy().starts_with(start)))
+        .count()
+}
+
+fn low() -> impl Iterator<Item = RawFd> {
     let mut all: [_; 256] = std::array::from_fn(|number| libc::pollfd { fd: number as RawFd, events: 0, revents: 0 });
     // SAFETY: the length is the array's own, and the call does not wait.
     unsafe { libc::poll(all.as_mut_ptr(), all.len() as libc::nfds_t, 0) };
-    all.iter().filter(|it| it.revents & libc::POLLNVAL == 0).count()
+    all.into_iter().filter(|it| it.revents & libc::POLLNVAL == 0).map(|it| it.fd)
 }

@@ -16,6 +16,8 @@ import stat
 import sys
 from typing import Any
 
+# A larger dictionary is data, not the attributes of a writer.
+_MOST_ATTRIBUTES = 256
 # Each has a descriptor, so the oldest of more are let go.
 _MOST_HELD_ON_DISK = 64
 
@@ -128,13 +130,14 @@ def _layers(writer: Any) -> list[Any]:
     layers = [writer]
     for layer in layers:
         members = gc.get_referents(layer)
-        members += [it for held in members if type(held) is dict for it in held.values()]
+        attributes = [it for it in members if type(it) is dict and len(it) < _MOST_ATTRIBUTES]
+        members += [it for held in attributes for it in held.values()]
         layers += {id(it): it for it in members if _is_file(it) and all(it is not seen for seen in layers)}.values()
     return layers
 
 
 def _is_file(value: object) -> bool:
-    return issubclass(type(value), io.IOBase) and type(value) not in (io.BytesIO, io.StringIO)
+    return issubclass(type(value), io.IOBase) and not issubclass(type(value), (io.BytesIO, io.StringIO))
 
 
 def _is_standard(value: object) -> bool:

@@ -87,7 +87,7 @@ pub fn note_start(py: Python<'_>) {
     let exit_handlers = count_exit_handlers(py);
     let mut notes = notes(py);
     (notes.exit_handlers, notes.lowest_free_descriptor) = (exit_handlers, descriptors::lowest_free());
-    notes.descriptors_at_start = descriptors::count_low();
+    notes.descriptors_at_start = descriptors::count_low_and_lasting();
 }
 
 /// Returns once the task's result may leave.
