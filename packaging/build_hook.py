@@ -40,7 +40,7 @@ class CargoBuildHook(BuildHookInterface):  # type: ignore[misc]
         for destination, built in _compile().items():
             subprocess.run(["strip", "-o", package / destination, built], check=True)
         notices = run_path(str(ROOT / "packaging/notices.py"))
-        text = "\n\n".join(map(notices["notice"], notices["shipped_crates"]()))
+        text = notices["all_notices"]()
         (package / "bin/THIRD-PARTY-NOTICES").write_text(text, "utf-8")
         build_data["force_include"][str(package)] = "treadle"
 

@@ -19,10 +19,22 @@ def shipped_crates() -> list[dict[str, Any]]:
     return [crate for crate in known if crate["source"] and (crate["name"], f"v{crate['version']}") in linked]
 
 
-def notice(crate: dict[str, Any]) -> str:
+def all_notices() -> str:
+    given: dict[str, str] = {}
+    return "\n\n".join(notice(crate, given) for crate in shipped_crates())
+
+
+def notice(crate: dict[str, Any], given: dict[str, str] | None = None) -> str:
+    """`given` has the texts that came earlier, each with its crate. Most crates carry the very same Apache licence."""
+    given, name = {} if given is None else given, f"{crate['name']} {crate['version']}"
     files = sorted(Path(crate["manifest_path"]).parent.rglob("*"))
-    texts = [file.read_text("utf-8") for file in files if file.name.upper().startswith(NOTICE_FILES) and file.is_file()]
-    return "\n\n".join([f"==== {crate['name']} {crate['version']}: {crate['license']} ====", *texts])
+    parts = [f"==== {name}: {crate['license']} ===="]
+    for file in files:
+        if file.name.upper().startswith(NOTICE_FILES) and file.is_file():
+            text = file.read_text("utf-8")
+            parts.append(f"{file.name} is the same as {given[text]}, above." if text in given else text)
+            given.setdefault(text, f"{file.name} of {name}")
+    return "\n\n".join(parts)
 
 
 def _cargo(*arguments: str) -> str:
