@@ -36,4 +36,4 @@ They did not cover heartbeats, storms, over 64 nodes, damaged or stalled disks, 
 ## What only the whole suite found
 
 Each part had passed its own tests. Together they kept a drained worker for a paused driver, opened a link for each pair of partners that a join had moved,
-made a vanished folder again, and passed the limits on a task's calls and on the wheel's size.
+made a vanished folder again, and exceeded the limits on a task's calls and on the wheel's size.
