@@ -286,7 +286,7 @@ impl Owner {
             return inheritance.on_stored(ctx, objects, report.attempt_id, report.result);
         }
         if let AttemptResult::Succeeded(TaskOutput { body: OutputBody::Stored(locations), .. }) = &mut report.result
-            && locations.striping.is_of_stage()
+            && locations.is_of_stage()
         {
             placement.on_stored_result(ctx, Arc::make_mut(locations));
         }

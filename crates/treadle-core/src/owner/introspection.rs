@@ -11,7 +11,7 @@ impl Owner {
     pub fn place_of(&self, object: ObjectId) -> Option<ObjectPlace> {
         let record = self.objects.get(object.record)?;
         let bytes = record.piece_bytes(object.index);
-        let holders = record.locations().into_iter().flat_map(|it| it.holders(it.stripe_of(object.index)));
+        let holders = record.locations().into_iter().flat_map(|it| it.holders_of(object.index));
         let holders = holders.filter(|&node| matches!(self.ctx.health(node), Health::Healthy | Health::Suspect));
         (bytes > 0).then(|| ObjectPlace { bytes, holders: holders.collect() })
     }

@@ -43,9 +43,7 @@ impl Outcome {
     /// Returns the endpoints from which this object can be fetched.
     pub(crate) fn sources(&self, object: ObjectId) -> SmallVec<[Endpoint; 2]> {
         match self {
-            Self::Stored(locations) => {
-                locations.holders(locations.stripe_of(object.index)).into_iter().map(Endpoint::Node).collect()
-            }
+            Self::Stored(locations) => locations.holders_of(object.index).into_iter().map(Endpoint::Node).collect(),
             Self::WithOwner => smallvec![object.record.owner.into()],
             Self::Value(_) | Self::Values(_) | Self::Failed(_) => SmallVec::new(),
         }

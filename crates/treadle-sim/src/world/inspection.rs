@@ -39,7 +39,7 @@ impl World {
                 let intact = !may_be_damaged || piece::open(&bytes, attempt_id.record.object(index)).is_some();
                 let listed = recorded_locations
                     .get(&attempt_id)
-                    .is_none_or(|locations| locations.holders(locations.stripe_of(index)).contains(&node));
+                    .is_none_or(|locations| locations.holders_of(index).contains(&node));
                 let replica = Replica { node, listed, on_disk: matches!(extent, Extent::Disk { .. }), intact };
                 inventory.entry((attempt_id, index)).or_default().push(replica);
             }

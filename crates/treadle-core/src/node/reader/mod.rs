@@ -449,7 +449,7 @@ fn is_worth_asking_makers(ctx: &Context, sources: &Sources, missing: &[usize]) -
     let (mut makers, mut bytes) = (Set::default(), 0);
     for &position in missing {
         if let Outcome::Stored(locations) = &sources.0[position].1
-            && locations.striping.is_of_stage()
+            && locations.is_of_stage()
         {
             makers.insert(locations.home);
             bytes += locations.mean_piece_bytes();

@@ -99,19 +99,14 @@ impl PullRequest {
         let expected_bytes = locations.mean_piece_bytes();
         let is_large = expected_bytes >= scale.of(SHARE_FROM_BYTES as u64);
         let redirect = if is_shareable && is_large { Redirect::Accepted } else { Redirect::Refused };
-        Self {
-            expected_bytes,
-            caching,
-            redirect,
-            ..request(locations.attempt, locations.holders(locations.stripe_of(object.index)))
-        }
+        Self { expected_bytes, caching, redirect, ..request(locations.attempt, locations.holders_of(object.index)) }
     }
 
     /// A reader of one index of a mapped stage runs where that index is gathered, unless the node there was too slow, too full or
     /// too busy. Such a node is also the worst one to ask, whereas each maker has only as much as it had the time to make.
     pub fn ask_maker_first(&mut self, ctx: &Context, outcome: &Outcome) {
         if let (Outcome::Stored(locations), [sink, maker]) = (outcome, &self.holders[..])
-            && locations.striping.is_of_stage()
+            && locations.is_of_stage()
             && *maker == locations.home
             && !ctx.is_on_this_machine(*sink)
         {

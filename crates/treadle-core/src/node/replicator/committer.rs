@@ -1,5 +1,8 @@
 //! Makes the first two replicas of a result.
 //!
+//! This is what makes a result saved. It is told which sink should have which pieces, and keeps count of who has acknowledged
+//! them. It knows nothing of links, packets or when bytes leave.
+//!
 //! The result is stored whole on this node, and is cut into stripes that are pushed to other nodes. The commit ends
 //! when the store has decided on the first replica and every stripe has been placed. If this node has no room, each
 //! stripe goes to one more node instead. If that fails too, and this node's disk is only stalled, the commit waits for
@@ -7,6 +10,7 @@
 //! While it is a peer's disk that is stalled, this node's store and the peers are tried in turn.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::pusher::{EndedPush, PushReason, Pusher, Replica};
@@ -129,13 +133,18 @@ impl Commit {
         self.pushes > 0 || matches!(self.first_replica, FirstReplica::Offered(_))
     }
 
-    fn other_holders(&self, stripe: u32) -> Holders {
-        self.locations.holders(stripe).into_iter().filter(|&node| node != self.locations.home).collect()
+    /// Lists the stripes, each with its holders other than this node.
+    fn other_holders(&self) -> Vec<(Range<u32>, Holders)> {
+        self.locations.holdings().map(|(indices, holders)| (indices, self.without_home(holders))).collect()
+    }
+
+    fn without_home(&self, holders: Holders) -> Holders {
+        holders.into_iter().filter(|&node| node != self.locations.home).collect()
     }
 
     /// Whether some stripe has no second replica, although the commit had nodes to push it to.
     fn lacks_a_second_replica(&self) -> bool {
-        !self.locations.striping.is_empty() && (0..self.locations.stripes()).any(|it| self.other_holders(it).is_empty())
+        !self.locations.striping.is_empty() && !self.locations.is_all_held_by(|node| node != self.locations.home)
     }
 
     fn refused_segment(&self) -> &Segment {
@@ -162,15 +171,14 @@ impl Commit {
         attempt_id: AttemptId,
     ) {
         let wanted = if self.locations.striping.is_empty() { 1 } else { 2 };
-        for stripe in 0..self.locations.stripes() {
-            let others = self.other_holders(stripe);
+        for (indices, others) in self.other_holders() {
             if others.len() >= wanted {
-                self.locations.set_holders(stripe, others);
+                self.locations.set_holders(indices.start, others);
                 continue;
             }
-            let replica = Replica::slice(attempt_id, self.refused_segment(), self.locations.indices_of(stripe));
+            let replica = Replica::slice(attempt_id, self.refused_segment(), indices);
             let set = ReplicaSet::new(others, self.second_copy).recomputable_if(self.is_recomputable);
-            pusher.push_first_replica(ctx, peers, store, replica, (stripe, self.is_already_saved), &set);
+            pusher.push_first_replica(ctx, peers, store, replica, self.is_already_saved, &set);
             self.pushes += 1;
         }
     }
@@ -217,10 +225,11 @@ impl Committer {
             return None;
         }
         let (pieces, bytes, home) = (segment.contents.index_limit(), segment.contents.bytes(), ctx.me());
-        let striping = match plan {
-            _ if !second_copy => Striping::default(),
-            StagePlan::Direct(striping) if striping.nodes().any(|node| node != home) => striping,
-            plan => pusher.targets().striping_for(ctx, peers, store.job_of(attempt_id), pieces, &plan),
+        let job = store.job_of(attempt_id);
+        let striping = if second_copy {
+            pusher.targets().striping_for(ctx, peers, job, pieces, plan)
+        } else {
+            Striping::default()
         };
         let is_of_stage = striping.is_of_stage();
         let largest = segment.contents.iter().map(|(_, it)| it.end - it.start).max();
@@ -234,9 +243,9 @@ impl Committer {
             moved: Vec::new(),
             origin: None,
         };
-        let with_target = |stripe| Some((stripe, locations.indices_of(stripe), locations.second_holder(stripe)?));
-        let mut stripes: Vec<_> = (0..locations.stripes()).filter_map(with_target).collect();
-        let read_here = stripes.iter().filter(|it| locations.holders(it.0)[0] == home).map(|it| it.1.clone());
+        let with_sink = |(indices, _): (Range<u32>, _)| locations.sink_of(indices.start).map(|sink| (indices, sink));
+        let mut stripes: Vec<_> = locations.holdings().filter_map(with_sink).collect();
+        let read_here = stripes.iter().map(|it| it.0.clone()).filter(|it| locations.holders_of(it.start)[0] == home);
         let role = if stripes.len() > 1 { Role::Backup { read_here: read_here.collect() } } else { Role::Primary };
 
         let seeks_room_until =
@@ -262,14 +271,14 @@ impl Committer {
         // If every node began with the first stripe, the last stripe's node would always seem to be late.
         let first = if is_of_stage { ctx.rng.usize(..=stripes.len()) } else { 0 };
         stripes.rotate_left(first);
-        for (stripe, indices, target) in stripes {
+        for (indices, sink) in stripes {
             let replica = Replica::slice(attempt_id, &segment, indices);
             pusher.push_second_replica(
                 ctx,
                 peers,
                 store,
                 replica,
-                (stripe, target),
+                sink,
                 (is_already_saved, is_recomputable, if accepts_one_copy { Time(0) } else { seeks_room_until }),
             );
         }
@@ -305,23 +314,23 @@ impl Committer {
         pusher: &mut Pusher,
         ended: EndedPush,
     ) {
-        let (attempt_id, holder) = (ended.stripe.attempt_id, ended.holder);
+        let (attempt_id, index, holder) = (ended.stripe.attempt_id, ended.stripe.indices.start, ended.holder);
         let commit = self.commit_mut(attempt_id);
         commit.pushes -= 1;
         match ended.reason {
-            PushReason::SecondReplica { stripe, is_optional, .. } => {
+            PushReason::SecondReplica { intended, is_optional } => {
                 let locations = &mut commit.locations;
-                if holder != locations.second_holder(stripe) {
-                    locations.set_holders(stripe, holder.into_iter().chain([locations.home]).collect());
+                if holder != Some(intended) {
+                    locations.set_holders(index, holder.into_iter().chain([locations.home]).collect());
                 }
                 // One replica is enough if the other nodes are gone, but not if they are full.
                 if holder.is_none() && ended.met_full_nodes && !is_optional && !commit.accepts_one_copy {
                     commit.second_replicas = Err(NoRoom);
                 }
             }
-            PushReason::FirstReplica { stripe, .. } => {
-                let holders = commit.other_holders(stripe).into_iter().chain(holder).collect();
-                commit.locations.set_holders(stripe, holders);
+            PushReason::FirstReplica { .. } => {
+                let others = commit.without_home(commit.locations.holders_of(index));
+                commit.locations.set_holders(index, others.into_iter().chain(holder).collect());
                 if let (None, FirstReplica::Pushed(refusal)) = (holder, commit.first_replica) {
                     commit.first_replica = FirstReplica::Unplaced(refusal);
                 }
@@ -427,11 +436,10 @@ impl Committer {
                 store.on_no_room_anywhere(ctx, attempt_id);
             }
             commit.first_replica = FirstReplica::Offered(offer);
-            for stripe in 0..commit.locations.stripes() {
+            for (indices, others) in commit.other_holders() {
                 // A first replica that another node took meanwhile is surplus, but its holder has announced it.
-                let others = commit.other_holders(stripe);
-                commit.locations.set_holders(stripe, others.iter().copied().chain([ctx.me()]).collect());
-                let id = StripeId { attempt_id, indices: commit.locations.indices_of(stripe) };
+                commit.locations.set_holders(indices.start, others.iter().copied().chain([ctx.me()]).collect());
+                let id = StripeId { attempt_id, indices };
                 stripes.push((id, ReplicaSet::new(others, commit.second_copy).recomputable_if(commit.is_recomputable)));
             }
             let whole = StripeId { attempt_id, indices: 0..commit.locations.pieces };

@@ -61,14 +61,12 @@ impl Replica {
 pub(super) enum PushReason {
     /// The second replica of a stripe of a new result, with the node that it is meant for.
     SecondReplica {
-        stripe: u32,
         intended: NodeId,
         /// The commit can do without this replica, so the push does not wait for a suspect node to recover.
         is_optional: bool,
     },
     /// The first replica of a stripe of a new result, for which this node had no room.
     FirstReplica {
-        stripe: u32,
         /// The value is saved already, so the commit had better fail than wait.
         is_optional: bool,
     },
@@ -162,11 +160,10 @@ impl Pusher {
         peers: &mut Peers,
         store: &Store,
         replica: Replica,
-        (stripe, intended): (u32, NodeId),
+        intended: NodeId,
         (is_optional, is_recomputable, seeks_room_until): (bool, bool, Time),
     ) {
-        let (reason, except) =
-            (PushReason::SecondReplica { stripe, intended, is_optional }, Holders::from_elem(ctx.me(), 1));
+        let (reason, except) = (PushReason::SecondReplica { intended, is_optional }, Holders::from_elem(ctx.me(), 1));
         let push = Push {
             seeks_room_until,
             ..Push::new(replica.whole(), reason, PushOrigin::Commit { is_recomputable }, except)
@@ -189,14 +186,14 @@ impl Pusher {
         peers: &mut Peers,
         store: &Store,
         replica: Replica,
-        (stripe, is_optional): (u32, bool),
+        is_optional: bool,
         set: &ReplicaSet,
     ) {
         let push = Push::joining(
             ctx,
             store,
             replica.whole(),
-            PushReason::FirstReplica { stripe, is_optional },
+            PushReason::FirstReplica { is_optional },
             set.co_holders().into(),
             set,
         );

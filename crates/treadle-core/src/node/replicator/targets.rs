@@ -78,13 +78,17 @@ impl TargetSelector {
         peers: &mut Peers,
         job: Option<JobId>,
         pieces: u32,
-        plan: &StagePlan,
+        plan: StagePlan,
     ) -> Striping {
+        let takes_grid = match plan {
+            StagePlan::Direct(striping) if striping.nodes().any(|node| node != ctx.me()) => return striping,
+            plan => plan == StagePlan::Grid,
+        };
         self.refresh_row(ctx, peers);
         self.used_at = ctx.now();
         if pieces >= STRIPE_FROM_PIECES {
             // A stage that takes the grid is read by every node, however few make it just now.
-            let set = self.node_set(job).filter(|_| *plan != StagePlan::Grid);
+            let set = self.node_set(job).filter(|_| !takes_grid);
             let row = set.map_or_else(|| self.grid_row_without_driver(peers, job), <[_]>::to_vec);
             if row.len() >= 2 {
                 return Striping::even(&row, pieces);

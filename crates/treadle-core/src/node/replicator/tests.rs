@@ -65,7 +65,7 @@ impl Fixture {
     fn outcome(&mut self) -> Option<Result<Set<NodeId>, NoRoom>> {
         let ReplicatorEvent::CommitEnded(_, result) = self.replicator.next_event()?;
         Some(result.map(|committed| match committed {
-            Committed::At(locations) => locations.holders(0).into_iter().collect(),
+            Committed::At(locations) => locations.holders_of(0).into_iter().collect(),
             Committed::Restored => panic!("no rerun was committed"),
         }))
     }

@@ -120,7 +120,7 @@ fn is_confined_to_one_machine(ctx: &Context, locations: &ReplicaLocations) -> bo
     let staying = ctx.cluster().member_states().filter(|state| state.status < MemberStatus::Expired);
     let staying = staying.filter(|state| !state.has_begun_to_drain()).map(|state| state.member.id);
     let machines: Set<u32> = staying.chain([ctx.node().id]).map(NodeId::machine).collect();
-    (0..locations.stripes()).map(|stripe| locations.holders(stripe)).any(|holders| {
+    locations.holdings().any(|(_, holders)| {
         let only = holders.first().map(|it| it.machine()).filter(|&it| holders.iter().all(|node| node.machine() == it));
         only.is_some_and(|only| machines.iter().any(|&other| other != only))
     })

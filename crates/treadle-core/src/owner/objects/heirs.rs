@@ -101,10 +101,10 @@ impl Objects {
         }
         // `copies=1` applies to large values. A small value was never exposed to the loss of another node, and stays so.
         record.set_wants_one_replica(false);
-        for stripe in (0..locations.stripes()).filter(|_| record.is_owed_a_spare()) {
-            let (request, stripes) = (ctx.new_request(), vec![(locations.stored_as(id), locations.indices_of(stripe))]);
+        for (indices, holders) in locations.holdings().filter(|_| record.is_owed_a_spare()) {
+            let (request, stripes) = (ctx.new_request(), vec![(locations.stored_as(id), indices)]);
             let message = OwnerToNode::MakeSpares { id: request, stripes, waits_for_room: true };
-            ctx.send_to_node(locations.holders(stripe)[0], message);
+            ctx.send_to_node(holders[0], message);
         }
         self.table.store_value(ctx, id, locations);
         self.unavailable.examine_soon(id);

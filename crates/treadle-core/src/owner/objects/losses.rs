@@ -150,8 +150,7 @@ impl Objects {
     pub(super) fn announce_any_loss(&mut self, ctx: &mut Context, id: RecordId, borrower: OwnerId) {
         let has_status = |node, status| ctx.cluster().status(node) == Some(status);
         let is_within_reach_of_others = |locations: &Arc<ReplicaLocations>| {
-            let is_alive = |&node: &NodeId| has_status(node, MemberStatus::Alive) && !ctx.is_dead(node);
-            (0..locations.stripes()).all(|stripe| locations.holders(stripe).iter().any(is_alive))
+            locations.is_all_held_by(|node| has_status(node, MemberStatus::Alive) && !ctx.is_dead(node))
         };
         let is_in_doubt = self.unavailable.declared(id).is_some()
             && has_status(ctx.node().id, MemberStatus::Degraded)
@@ -231,8 +230,8 @@ impl Objects {
 /// `recovery` uses these methods to keep each record's list of holders true.
 impl Objects {
     /// The caller has the record examined, if that may find a change.
-    pub fn set_holders(&mut self, id: RecordId, stripe: u32, holders: Holders) {
-        self.table.set_holders(id, stripe, holders);
+    pub fn set_holders(&mut self, id: RecordId, index: u32, holders: Holders) {
+        self.table.set_holders(id, index, holders);
     }
 
     /// Has this process's node watch the holders of a record that this process judges but does not own.

@@ -19,6 +19,7 @@ const INPUTS_SAMPLED: usize = 8;
 /// One of a task's inputs.
 pub(super) struct Sample<'a> {
     locations: &'a ReplicaLocations,
+    index: u32,
     stripe: u32,
     /// The size of all the task's inputs, if the others are like this one.
     all_bytes: u64,
@@ -45,9 +46,9 @@ pub(super) fn sample_inputs(
         let locations = objects.get(input.record)?.locations()?;
         let hot = (inputs > count).then(|| hot_piece_bytes(locations.pieces, input.index)).flatten();
         let all_bytes = hot.unwrap_or(locations.mean_piece_bytes()).saturating_mul(inputs as u64);
-        let stripe = (all_bytes >= LOCAL_FROM_BYTES).then(|| locations.stripe_of(input.index))?;
+        let stripe = (all_bytes >= LOCAL_FROM_BYTES).then(|| locations.striping.stripe_of(input.index))?;
         let gathered_on = locations.striping.node_of(stripe).filter(|_| inputs > count);
-        Some(Sample { locations, stripe, all_bytes, gathered_on, is_hot: hot.is_some() })
+        Some(Sample { locations, index: input.index, stripe, all_bytes, gathered_on, is_hot: hot.is_some() })
     };
     let mut samples: SmallVec<[Sample; INPUTS_SAMPLED]> = (0..count).filter_map(sample).collect();
     let size = |sample: &Sample| sample.locations.mean_piece_bytes().checked_ilog(4);
@@ -81,7 +82,7 @@ pub(super) fn preference_by_inputs(
         ))
     };
     let holder_of = |sample: &Sample| {
-        let mut holders = sample.gathered_on.into_iter().chain(sample.locations.holders(sample.stripe));
+        let mut holders = sample.gathered_on.into_iter().chain(sample.locations.holders_of(sample.index));
         holders.find(|&node| ctx.is_usable(node))
     };
     where_most_are_gathered(ctx, samples, column)
@@ -104,16 +105,17 @@ fn where_most_are_gathered(ctx: &Context, samples: &[Sample], column: Option<Col
 /// A sample from the node on which most of the inputs are gathered. Under a stage's map a plurality is enough.
 fn most_gathered<'s, 'a>(samples: &'s [Sample<'a>], is_usable: impl Fn(NodeId) -> bool) -> Option<&'s Sample<'a>> {
     let count = |sample: &Sample| samples.iter().filter(|other| other.gathered_on == sample.gathered_on).count();
-    let striped = samples.iter().filter(|it| it.gathered_on.is_some_and(&is_usable) && it.locations.stripes() > 1);
-    striped.max_by_key(|it| count(it)).filter(|it| 2 * count(it) > samples.len() || it.locations.striping.is_of_stage())
+    let striped =
+        samples.iter().filter(|it| it.gathered_on.is_some_and(&is_usable) && it.locations.holdings().len() > 1);
+    striped.max_by_key(|it| count(it)).filter(|it| 2 * count(it) > samples.len() || it.locations.is_of_stage())
 }
 
 /// Only stripes that went through the grid are in columns. A cluster of one row has none, and nor has a mapped stage.
 fn column_of(samples: &[Sample]) -> Option<Column> {
-    if samples.iter().any(|sample| sample.locations.striping.is_of_stage()) {
+    if samples.iter().any(|sample| sample.locations.is_of_stage()) {
         return None;
     }
-    let first = samples.iter().find(|sample| sample.gathered_on.is_some() && sample.locations.stripes() > 1)?;
+    let first = samples.iter().find(|sample| sample.gathered_on.is_some() && sample.locations.holdings().len() > 1)?;
     let is_elsewhere_in_column = |other: &Sample| {
         other.stripe == first.stripe && other.gathered_on.is_some() && other.gathered_on != first.gathered_on
     };
@@ -144,6 +146,7 @@ mod tests {
         });
         let samples = locations.each_ref().map(|it| Sample {
             locations: it,
+            index: 0,
             stripe: 0,
             all_bytes: 0,
             gathered_on: Some(it.home),

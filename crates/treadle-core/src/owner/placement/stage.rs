@@ -157,14 +157,12 @@ impl Stage {
             locations.striping = striping.clone();
         }
         let before = mem::take(&mut self.misses);
-        for (stripe, holders) in &locations.moved {
-            if let Some(node) = locations.second_holder(*stripe).filter(|node| !holders.contains(node)) {
-                let misses = before.get(&node).unwrap_or(&0) + 1;
-                self.misses.insert(node, misses);
-                if misses >= MISSES_TO_AVOID {
-                    let is_new = self.avoided_until.insert(node, now + AVOID_SINK_FOR).is_none();
-                    self.laggards.note_passed_over(now, node, is_new);
-                }
+        for node in locations.sinks_passed_over() {
+            let misses = before.get(&node).unwrap_or(&0) + 1;
+            self.misses.insert(node, misses);
+            if misses >= MISSES_TO_AVOID {
+                let is_new = self.avoided_until.insert(node, now + AVOID_SINK_FOR).is_none();
+                self.laggards.note_passed_over(now, node, is_new);
             }
         }
     }

@@ -192,8 +192,7 @@ impl LookAhead {
         // A node tells only its subscribers of partitions.
         ctx.subscribe_to_membership();
         let mut worst = Reach::Direct;
-        for stripe in locations.stripe_of(span.start)..=locations.stripe_of(span.end - 1) {
-            let holders = locations.holders(stripe);
+        for (_, holders) in locations.holdings_with(span.indices()) {
             self.holders.extend(holders.iter().map(|&node| (node, ctx.now())));
             worst = worst.max(holders.iter().map(|&node| Reach::of(ctx, node)).min().unwrap_or(Reach::Silent));
         }

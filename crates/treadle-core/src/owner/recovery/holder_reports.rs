@@ -75,10 +75,9 @@ impl HolderReports {
         if objects[id].has_trimmed(indices.clone()) {
             return;
         }
-        for stripe in locations.stripes_with(indices) {
-            let holders = locations.holders(stripe);
+        for (held, holders) in locations.holdings_with(indices) {
             if holders.contains(&node) {
-                objects.set_holders(attempt_id.record, stripe, holders.into_iter().filter(|&it| it != node).collect());
+                objects.set_holders(id, held.start, holders.into_iter().filter(|&it| it != node).collect());
                 objects.examine_soon(id);
             }
         }
@@ -98,13 +97,13 @@ impl HolderReports {
         node: NodeId,
         indices: Range<u32>,
     ) {
-        if node == locations.home && locations.moved.is_empty() {
+        if node == locations.home && locations.is_as_planned() {
             return;
         }
-        let stripes = Vec::from_iter(locations.stripes_with(indices).map(|it| (it, locations.holders(it))));
+        let holdings = Vec::from_iter(locations.holdings_with(indices));
         // The locations would have to be copied if they were changed while this still shared them.
         drop(locations);
-        for (stripe, mut holders) in stripes {
+        for (held, mut holders) in holdings {
             if !holders.contains(&node) {
                 if holders.iter().all(|&holder| ctx.health(holder) != Health::Healthy) {
                     objects.examine_soon(id);
@@ -113,7 +112,7 @@ impl HolderReports {
                 }
                 holders.retain(|&mut holder| ctx.health(holder) != Health::Dead);
                 holders.push(node);
-                objects.set_holders(id, stripe, holders);
+                objects.set_holders(id, held.start, holders);
                 // The new holder was not among those who were told to delete the pieces that have been freed.
                 objects.repeat_trim(id, node);
             }

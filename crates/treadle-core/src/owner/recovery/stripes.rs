@@ -193,7 +193,7 @@ impl<'a> Stripes<'a> {
         let attempt_id = locations.attempt_id(self.id);
         let is_healthy = |&node: &NodeId| self.ctx.health(node) == Health::Healthy;
         is_healthy(&locations.home)
-            && locations.moved.iter().all(|(_, holders)| holders.iter().any(is_healthy))
+            && locations.moved_holdings().all(|(_, holders)| holders.iter().any(is_healthy))
             && !self.damaged.0.contains_key(&attempt_id)
             && !self.unreadable.by_attempt.contains_key(&attempt_id)
     }
@@ -236,12 +236,12 @@ impl<'a> Stripes<'a> {
     /// Lists the pieces of each stripe that is wanted, with their holders.
     fn wanted(&self, locations: &ReplicaLocations) -> impl Iterator<Item = (Range<u32>, Holders)> {
         let attempt_id = locations.attempt_id(self.id);
-        let runs =
-            move |stripe| self.damaged.split(attempt_id, locations.indices_of(stripe), locations.holders(stripe));
+        let runs = move |(indices, holders)| self.damaged.split(attempt_id, indices, holders);
         let readable_alike = move |(run, holders): (Range<u32>, Holders)| {
             self.unreadable.split(attempt_id, run).into_iter().map(move |pieces| (pieces, holders.clone()))
         };
-        (0..locations.stripes())
+        locations
+            .holdings()
             .flat_map(runs)
             .flat_map(readable_alike)
             .filter(|(pieces, _)| self.record.wants_kept_pieces(pieces.clone()))

@@ -39,22 +39,22 @@ impl Holdings {
     /// freed. If any was lost, none counts: somebody still wanted that piece, and it takes the whole task to make it.
     pub fn locate(&self, attempt_id: AttemptId, locations: &mut Arc<ReplicaLocations>) -> RefCounts {
         let mut left = RefCounts::default();
-        if locations.moved.is_empty() && self.pieces(locations.home, attempt_id).contains(&(0..locations.pieces)) {
+        if locations.is_as_planned() && self.pieces(locations.home, attempt_id).contains(&(0..locations.pieces)) {
             left.add(0..locations.pieces);
             return left;
         }
-        // For each stripe, the pieces that each of its holders has.
-        let mut found = vec![Vec::<(NodeId, Range<u32>)>::new(); locations.stripes() as usize];
+        // By the first index of each stripe, the pieces that each of its holders has.
+        let mut found = Map::<u32, Vec<(NodeId, Range<u32>)>>::default();
         for &node in self.0.keys() {
             for pieces in self.pieces(node, attempt_id) {
-                for stripe in locations.stripes_with(pieces.clone()) {
-                    let Range { start, end } = locations.indices_of(stripe);
-                    found[stripe as usize].push((node, start.max(pieces.start)..end.min(pieces.end)));
+                for (Range { start, end }, _) in locations.holdings_with(pieces.clone()) {
+                    found.entry(start).or_default().push((node, start.max(pieces.start)..end.min(pieces.end)));
                 }
             }
         }
-        for (stripe, found) in (0..).zip(found) {
-            let (listed, by_node) = (locations.holders(stripe), || found.chunk_by(|a, b| a.0 == b.0));
+        for (held, listed) in Vec::from_iter(locations.holdings()) {
+            let found = found.remove(&held.start).unwrap_or_default();
+            let by_node = || found.chunk_by(|a, b| a.0 == b.0);
             let count = |of_node: &[(NodeId, Range<u32>)]| of_node.iter().map(|(_, it)| it.len()).sum::<usize>();
             let Some(fullest) = by_node().max_by_key(|it| count(it)) else {
                 if listed.iter().any(|node| self.0.contains_key(node)) {
@@ -65,7 +65,7 @@ impl Holdings {
             fullest.iter().for_each(|(_, pieces)| left.add(pieces.clone()));
             let holders: Holders = by_node().filter(|it| count(it) == count(fullest)).map(|it| it[0].0).collect();
             if !holders.iter().any(|node| listed.contains(node)) {
-                Arc::make_mut(locations).set_holders(stripe, holders);
+                Arc::make_mut(locations).set_holders(held.start, holders);
             }
         }
         left
@@ -90,7 +90,7 @@ mod tests {
         }
         assert!(holdings.locate(attempt_id(7), &mut locations).is_empty());
         let left = holdings.locate(attempt_id(6), &mut locations);
-        (left.support().iter().map(|it| (it.start, it.end)).collect(), locations.holders(1))
+        (left.support().iter().map(|it| (it.start, it.end)).collect(), locations.holders_of(4))
     }
 
     #[test]

@@ -69,10 +69,9 @@ fn lost_stripes(ctx: &Context, record: &Record, task: &Task) -> Option<Arc<LostS
         record.locations().filter(|_| is_plain && !record.has_refs_inside() && !record.lacks_wanted_pieces())?;
     // The other stripes of an adopted result are bound to another id than a rerun's would be.
     locations.origin.is_none().then_some(())?;
-    let is_lost = |&stripe: &u32| locations.holders(stripe).iter().all(|&node| ctx.health(node) != Health::Healthy);
-    let lost = (0..locations.stripes()).filter(is_lost).map(|stripe| locations.indices_of(stripe));
-    let stripes = Vec::from_iter(lost.filter(|indices| record.wants_kept_pieces(indices.clone())));
-    let is_partly_lost = (1..locations.stripes() as usize).contains(&stripes.len());
+    let lost = locations.holdings().filter(|(_, holders)| holders.iter().all(|&it| ctx.health(it) != Health::Healthy));
+    let stripes = Vec::from_iter(lost.map(|(indices, _)| indices).filter(|it| record.wants_kept_pieces(it.clone())));
+    let is_partly_lost = (1..locations.holdings().len()).contains(&stripes.len());
     is_partly_lost.then(|| Arc::new(LostStripes { attempt: locations.attempt, digest: task.digest, stripes }))
 }
 

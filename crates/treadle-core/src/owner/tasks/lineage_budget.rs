@@ -233,12 +233,10 @@ fn ask_for_copies(ctx: &mut Context, cut: &mut Cut, shortage_ends_at: Time) {
     }
     let mut by_holder = Map::<NodeId, Vec<_>>::default();
     for (id, locations) in &cut.results {
-        for stripe in 0..locations.stripes() {
-            let holder = locations.holders(stripe).into_iter().min_by_key(|&node| ctx.health(node));
+        for (indices, holders) in locations.holdings() {
+            let holder = holders.into_iter().min_by_key(|&node| ctx.health(node));
             match holder.filter(|&node| ctx.health(node) < Health::GivenUp) {
-                Some(node) => {
-                    by_holder.entry(node).or_default().push((locations.stored_as(*id), locations.indices_of(stripe)))
-                }
+                Some(node) => by_holder.entry(node).or_default().push((locations.stored_as(*id), indices)),
                 None => cut.unasked.push(*id),
             }
         }

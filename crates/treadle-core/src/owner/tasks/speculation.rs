@@ -247,11 +247,9 @@ impl Tasks {
         result: &AttemptResult,
     ) -> bool {
         let Some(locations) = stored_locations(result) else { return false };
-        let is_out_of_reach =
-            |stripe| locations.holders(stripe).iter().all(|&node| ctx.health(node) != Health::Healthy);
         self.in_flight.get(attempt_id).is_some_and(|attempt| attempt.is_straggler)
             && self.source_of_stream(attempt_id.record.task()) != Some(attempt_id.attempt)
-            && (0..locations.stripes()).any(is_out_of_reach)
+            && !locations.is_all_held_by(|node| ctx.health(node) == Health::Healthy)
     }
 
     /// Turns a result into a failure if its node found nobody to take a second replica, and is silent itself. The result is
@@ -265,7 +263,7 @@ impl Tasks {
     ) -> AttemptResult {
         let Some(locations) = stored_locations(&result) else { return result };
         let node = locations.home;
-        let has_one_replica = locations.moved.iter().any(|(_, holders)| holders[..] == [node]);
+        let has_one_replica = locations.moved_holdings().any(|(_, holders)| holders[..] == [node]);
         let may_run_again = |task: &Task| task.template.allows_speculation() && task.retries_left > 0;
         let is_at_risk = has_one_replica && ctx.health(node) != Health::Healthy && self.in_flight.contains(attempt_id);
         if !is_at_risk || !self.table.get(attempt_id.record).is_some_and(may_run_again) {

@@ -96,10 +96,9 @@ impl StandbyRecords {
         if locations.attempt != attempt_id.attempt {
             return false;
         }
-        for stripe in locations.stripes_with(indices) {
-            let holders = locations.holders(stripe);
+        for (held, holders) in Vec::from_iter(locations.holdings_with(indices)) {
             if !holders.contains(&node) {
-                Arc::make_mut(locations).set_holders(stripe, iter::once(node).chain(holders).collect());
+                Arc::make_mut(locations).set_holders(held.start, iter::once(node).chain(holders).collect());
             }
         }
         true

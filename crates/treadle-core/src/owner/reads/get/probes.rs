@@ -51,10 +51,9 @@ pub fn ask_holders_to_verify(ctx: &mut Context, objects: &Objects, spans: impl I
     let mut by_holder = Map::<_, Vec<_>>::default();
     for span in spans {
         let Some(locations) = objects.get(span.record).and_then(|it| it.locations()) else { continue };
-        for stripe in locations.stripe_of(span.start)..=locations.stripe_of(span.end - 1) {
-            let held = locations.indices_of(stripe);
+        for (held, holders) in locations.holdings_with(span.indices()) {
             let pieces = (locations.stored_as(span.record), held.start.max(span.start)..held.end.min(span.end));
-            for holder in locations.holders(stripe).into_iter().filter(|&it| !ctx.is_dead(it)) {
+            for holder in holders.into_iter().filter(|&it| !ctx.is_dead(it)) {
                 by_holder.entry(holder).or_default().push(pieces.clone());
             }
         }

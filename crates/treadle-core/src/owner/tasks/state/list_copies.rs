@@ -127,12 +127,13 @@ fn is_still_good(ctx: &Context, objects: &Objects, told: &Sources) -> bool {
 }
 
 fn leads_to_every_stripe(ctx: &Context, told: &ReplicaLocations, now: &ReplicaLocations) -> bool {
-    let is_found = |(stripe, holders): &(u32, Holders)| {
-        let named = told.holders(*stripe);
+    let is_found = |(index, holders): (u32, &Holders)| {
+        let named = told.holders_of(index);
         named.iter().any(|node| holders.contains(node) && ctx.is_usable(*node))
             || holders.iter().all(|node| named.contains(node) || ctx.health(*node) != Health::Healthy)
     };
-    (told.attempt, told.home, &told.origin) == (now.attempt, now.home, &now.origin) && now.moved.iter().all(is_found)
+    (told.attempt, told.home, &told.origin) == (now.attempt, now.home, &now.origin)
+        && now.moved_holdings().all(is_found)
 }
 
 #[cfg(test)]

@@ -213,11 +213,11 @@ impl ObjectTable {
         pieces.push(piece);
     }
 
-    pub fn set_holders(&mut self, id: RecordId, stripe: u32, holders: Holders) {
+    pub fn set_holders(&mut self, id: RecordId, index: u32, holders: Holders) {
         self.replicas.watch(holders.iter().copied());
         let has_original = self[id].rare.as_ref().is_some_and(|rare| rare.original.is_some());
         if let RecordState::Stored(locations) = &mut self[id].state {
-            Arc::make_mut(locations).set_holders(stripe, holders);
+            Arc::make_mut(locations).set_holders(index, holders);
             if has_original && locations.has_second_replicas() {
                 self.take_original(id);
             }

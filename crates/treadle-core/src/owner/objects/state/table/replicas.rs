@@ -10,7 +10,7 @@ use crate::protocol::replica_locations::ReplicaLocations;
 
 /// The replicas of a record with this many stripes are deleted only at the next tick. The end of a shuffle then costs each
 /// node a packet or two, instead of one for every record.
-const BATCH_DELETIONS_FROM_STRIPES: u32 = 8;
+const BATCH_DELETIONS_FROM_STRIPES: usize = 8;
 
 /// The results of a stage have the same holders, of which there may be a thousand, so this many share their messages.
 const MOST_DELETED_TOGETHER: usize = 256;
@@ -64,8 +64,7 @@ impl OwnedReplicas {
     }
 
     pub(super) fn watch_holders_of(&mut self, locations: &ReplicaLocations) {
-        let moved = locations.moved.iter().flat_map(|(_, holders)| holders);
-        self.watch(locations.striping.nodes().chain(moved.copied()).chain([locations.home]));
+        self.watch(locations.striping.nodes().chain(locations.other_holders()));
     }
 
     pub(super) fn watch(&mut self, nodes: impl Iterator<Item = NodeId>) {
@@ -76,7 +75,7 @@ impl OwnedReplicas {
     /// overtakes a deletion.
     pub(super) fn delete(&mut self, ctx: &mut Context, id: RecordId, locations: Arc<ReplicaLocations>) {
         let deletion = (locations.stored_as(id), locations);
-        if deletion.1.stripes() < BATCH_DELETIONS_FROM_STRIPES {
+        if deletion.1.holdings().len() < BATCH_DELETIONS_FROM_STRIPES {
             send_deletions(ctx, &[deletion]);
         } else {
             self.deletions_for_next_tick.push(deletion);
@@ -93,7 +92,7 @@ impl OwnedReplicas {
 
     pub(super) fn send_one_deletion(&mut self, ctx: &mut Context) {
         let Some((_, last)) = self.due_deletions.last() else { return };
-        let is_sibling = |(_, it): &&Deletion| it.striping.is_of_stage() && it.striping == last.striping;
+        let is_sibling = |(_, it): &&Deletion| it.is_of_stage() && it.striping == last.striping;
         let count = self.due_deletions.iter().rev().take(MOST_DELETED_TOGETHER).take_while(is_sibling).count().max(1);
         send_deletions(ctx, &self.due_deletions.split_off(self.due_deletions.len() - count));
     }
@@ -112,9 +111,7 @@ impl OwnedReplicas {
 /// The records must have the same striping.
 fn send_deletions(ctx: &mut Context, deletions: &[Deletion]) {
     let mut holders = deletions[0].1.all_holders();
-    for (_, locations) in &deletions[1..] {
-        holders.extend(locations.moved.iter().flat_map(|(_, holders)| holders).chain([&locations.home]));
-    }
+    holders.extend(deletions[1..].iter().flat_map(|(_, locations)| locations.other_holders()));
     holders.extend(deletions.get(1).into_iter().flat_map(|(_, locations)| locations.striping.nodes()));
     holders.sort_unstable();
     holders.dedup();
