@@ -204,6 +204,15 @@ impl FactFile {
     }
 }
 
+impl Drop for FactFile {
+    /// Closing is not enough, since a child that another thread is starting shares the lock until it has begun its program.
+    fn drop(&mut self) {
+        if let Some(lock) = &self.lock {
+            drop(lock.unlock());
+        }
+    }
+}
+
 fn lock_name(node: NodeId) -> String {
     format!("{LOCK_PREFIX}{:016x}", node.bits())
 }
@@ -246,6 +255,7 @@ mod tests {
         ending.exchange(&[]).unwrap();
         ending.exchange(&[presence(second, false)]).unwrap();
         assert_eq!(staying.exchange(&[]).unwrap().ended, []);
+        let _of_a_starting_child = ending.lock.as_ref().unwrap().try_clone().unwrap();
         drop(ending);
         assert_eq!(staying.exchange(&[]).unwrap().ended, [second]);
     }
