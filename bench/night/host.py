@@ -125,7 +125,9 @@ def main() -> None:
     kills, idle, available = figure("/proc/vmstat", "oom_kill"), idle_s(), []
     rounds, looks, timeline = [], [], {}
     scraper = threading.Thread(target=scrape_until, args=(stop, args.metrics, rounds))
-    follower = threading.Thread(target=follow_until, args=(stop, args.start, timeline))
+    follower = threading.Thread(
+        target=follow_until, args=(stop, args.start, timeline, lambda: rounds[-1][1] if rounds else [])
+    )
     scraper.start()
     follower.start()
     while len(available) < 2 or (not stop.wait(EVERY_S) and time.time() < args.start + args.seconds):

@@ -1,10 +1,12 @@
 """Each second of a machine's CPU, network, disk and memory, and the same for a whole cluster."""
 
+import contextlib
 import os
 import shutil
 import threading
 import time
 from collections import Counter
+from collections.abc import Callable
 from itertools import pairwise
 from statistics import median
 
@@ -12,6 +14,7 @@ import psutil
 
 MIB = 1 << 20
 STEP_S = 5
+NODE_LEVELS = ("tasks_queued", "tasks_running")
 
 Timeline = dict[str, list[int]]
 
@@ -34,19 +37,44 @@ def totals() -> Counter[str]:
     return used
 
 
+def cpu_by_program() -> dict[tuple[str, int], float]:
+    """What each node, worker and driver on this process's cores has used so far, in the unit of `totals`."""
+    cores, used = os.sched_getaffinity(0), {}
+    processes = {it.pid: it.info for it in psutil.process_iter(["name", "ppid", "cpu_times"])}
+
+    def is_below_a_node(pid: int) -> bool:
+        return pid in processes and (processes[pid]["name"] == "treadle" or is_below_a_node(processes[pid]["ppid"]))
+
+    for pid, info in processes.items():
+        with contextlib.suppress(psutil.Error, ProcessLookupError):
+            if is_below_a_node(pid):
+                kind = "nodes" if info["name"] == "treadle" else "workers"
+            elif info["name"].startswith("python") and "--defer-check" in psutil.Process(pid).cmdline():
+                kind = "drivers"
+            else:
+                continue
+            if os.sched_getaffinity(pid) <= cores:
+                used[kind, pid] = 100 * (info["cpu_times"].user + info["cpu_times"].system) / len(cores)
+    return used
+
+
 def levels() -> dict[str, int]:
     stored = shutil.disk_usage(os.environ["TREADLE_HOME"]).used
     return {"disk_used_mib": stored // MIB, "available_mib": psutil.virtual_memory().available // MIB}
 
 
-def follow_until(stop: threading.Event, start: float, timeline: Timeline) -> None:
+def follow_until(stop: threading.Event, start: float, timeline: Timeline, metrics: Callable[[], list[dict]]) -> None:
     """Adds to each series once for every second after the Unix time `start`, so that all hosts' series line up."""
-    before, seconds = totals(), 0
+    before, cpu_before, seconds = totals(), cpu_by_program(), 0
     while not stop.wait(start + (seconds := seconds + 1) - time.time()):
-        now = totals()
-        for name, figure in ({name: now[name] - before[name] for name in before} | levels()).items():
+        now, cpu = totals(), cpu_by_program()
+        figures = {name: now[name] - before[name] for name in before} | levels()
+        figures |= {name: sum(node.get(f"treadle_{name}", 0) for node in metrics()) for name in NODE_LEVELS}
+        for kind in ("nodes", "workers", "drivers"):
+            figures[f"{kind}_percent"] = sum(cpu[it] - cpu_before.get(it, 0) for it in cpu if it[0] == kind)
+        for name, figure in figures.items():
             timeline.setdefault(name, []).append(round(figure))
-        before = now
+        before, cpu_before = now, cpu
 
 
 def of_cluster(timelines: list[Timeline]) -> dict[str, dict[str, list[int]]]:
