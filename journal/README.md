@@ -225,6 +225,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 
 | Log | What it holds |
 |---|---|
+| [where-the-time-goes](runs/where-the-time-goes.md) | The heavy night on 400 machines: its limit, its phases, what the machines did, and why the last were last. |
 | [rules-for-guesses](runs/rules-for-guesses.md) | What the rules for values, endings, writers and ids cost, and what records under faults showed. |
 | [main-job-speed](runs/main-job-speed.md) | The main job's times at each stage. A hundred times Ray's speed was missed, at 63 to 73 times. |
 | [everyday-operations](runs/everyday-operations.md) | Rates of tasks, calls, puts and gets, against Ray's on the same machine. |

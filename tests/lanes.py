@@ -12,6 +12,7 @@ import shlex
 import subprocess
 import sys
 from collections.abc import Generator, Iterator
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -24,6 +25,7 @@ for group in $0; do echo $$ >$group/cgroup.procs || exit; done
 exec unshare --net --pid --fork --kill-child --mount-proc sh -c 'ip link set lo up && "$@"; exit' lane "$@"
 """
 LOG_TAIL_LINES = 60
+FOLDERS_OF_LONG_TESTS = {"faults", "fixed_issues"}
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -40,6 +42,34 @@ def pytest_cmdline_main(config: pytest.Config) -> Generator[None, int, int]:
             config.option.tx = [f"popen//python={stack.enter_context(_lane(lane, memory))}" for lane in lanes]
             config.option.dist = "worksteal"
         return (yield)
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    """Each worker starts with an equal slice of the list. Long tests go first in each, so that none is left to last."""
+    workers = getattr(config, "workerinput", {}).get("workercount", 1)
+    long = [item for item in items if item.path.parent.name in FOLDERS_OF_LONG_TESTS]
+    short = (item for item in items if item.path.parent.name not in FOLDERS_OF_LONG_TESTS)
+    dealt: list[pytest.Item] = []
+    for worker in range(workers):
+        front, share = long[worker::workers], (len(items) - len(dealt)) // (workers - worker)
+        dealt += [*front, *islice(short, max(share - len(front), 0))]
+    items[:] = [*dealt, *short]
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_call(item: pytest.Item) -> Generator[None]:
+    """Puts in a JUnit report how much of its lane each test used."""
+    before = _cpu_seconds()
+    try:
+        return (yield)
+    finally:
+        item.user_properties.append(("cpu_s", round(_cpu_seconds() - before, 1)))
+
+
+def _cpu_seconds() -> float:
+    pressure = os.environ.get(PRESSURE_VARIABLE)
+    return int(Path(pressure).with_name("cpu.stat").read_text().split()[1]) / 1e6 if pressure else 0
 
 
 @contextlib.contextmanager

@@ -35,7 +35,9 @@ def spent(host: Timeline, seconds: int) -> Counter[str]:
         shares["Taken by the machine's host"] += now["stolen_percent"]
         shares["Waiting for the disk"] += now["disk_wait_percent"]
         has_tasks = now["tasks_queued"] or now["tasks_running"]
-        shares["Idle, with tasks that wait for the network" if has_tasks else "Idle, with no task"] += now["idle_percent"]
+        shares["Idle, with tasks that wait for the network" if has_tasks else "Idle, with no task"] += now[
+            "idle_percent"
+        ]
     return shares
 
 
