@@ -40,9 +40,30 @@ its reader is submitted before it is written. A task carries no time of submissi
 |---|---|
 | A worker keeps its copy (b26e5de2). | After a save between batches, old and new workers differ in silence. |
 | It drops its copy (f9cae973). | A save in a batch gave 19 and 7 from one worker. |
-| The job keeps the first version that any task read. | Needs a record that all nodes share, and a generated module would go stale. Not built. |
+| The job keeps the first version that any task read. | A generated module would go stale. Not built. |
 | Importing it again raises. | Would fail `import rates; reload(rates)` in a task, which is right. Not built. |
-| **Using its members raises, until a task reloads it.** | Chosen. A worker that first imports it after the save still cannot know. |
+| **Using its members raises, until a task reloads it.** | Chosen for a worker that has it. With only that (6351fa91), a new worker gave 7 in a batch of 19s. |
+
+A new worker needs to know what others have read:
+
+| The record | Verdict |
+|---|---|
+| None: refuse a file that is newer than the job. | Fails a module that a task generates, and a node that is set up in mid-job. It also trusts two clocks. Used only where no record can be written. |
+| The driver lists its project at the start. | Every job would pay, and a home folder has no bound. Not built. |
+| An actor for the job. | A process for each such job, and imports would stall when its machine is silent. Not built. |
+| A folder on each node. | Misses nodes that share a file system. Not built. |
+| **An empty file for each version, beside the module.** | Chosen. Exactly those who share the file share the record. Separate copies on separate machines are not compared. |
+
+## A task that rewrites a module
+
+Dropping a module and importing it again now reads the file, as a reload does. But `sys.modules.pop(name, None)` leaves no trace in a worker that lacked the module.
+A file's time cannot say who wrote it: its clock ticks every few milliseconds, and a user may save during a long task. An audit hook would slow every task, and miss subprocesses.
+So when the file differs from the driver's, the import looks at the task's own functions, and raises if they name `sys.modules`.
+
+## Threads
+
+An old function shares its module's dict with the new one, so no thread can have an older version to itself. Importing all such modules before the first task would
+run them before a task had set its variables. So a module that is new to the worker makes other threads wait, and an import that must turn back a shared one raises.
 
 What the driver assigns to a module's variables does not travel. With `config.RATE = 2` after the import, a child of plain `multiprocessing` with `spawn` has the file's value too.
 
@@ -52,8 +73,11 @@ In f9cae973 an actor took each change at once. A running call saw it, and a coun
 
 - **Keeping the code of its creation, and raising for later calls,** would put an actor's state out of reach after any reload.
 - **Waiting without a limit** hangs an actor whose earlier call waits for a later one. So the wait is 10 seconds, and the call then raises.
-- **Only the classes that its code names are waited for.** Otherwise a driver that counts its instances could not pass them to a busy actor.
+- **Waiting for classes too** was the design of 6351fa91, for assignments to the classes that the actor's code names. Extending it to every change would stop a driver that counts its
+  instances, or registers a subclass, from calling a busy actor. So a changed member is a descriptor while older calls run, which gives each call its own version.
+- **Waiting at every reload** would make an actor with an endless call unreachable after a reload that it never uses. So a module that it lacks is judged when it is imported.
 - **Raising when both sides assign** would fail the counter, which is an ordinary program. The actor's assignment stays.
+- **Letting a change inside stay too** would ignore the driver's new model once the actor had filled a cache in the old. So that attribute raises, and other calls go on.
 
 f9cae973 also skipped a reload of the same code, to keep the workers. That left them with the data that the module had read before.
 

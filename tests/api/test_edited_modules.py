@@ -26,6 +26,17 @@ def start():
     import treadle
     treadle.init(runtime_env={"working_dir": "."} if "sent" in sys.argv else None)
 
+def refusal(ref):
+    try:
+        found = treadle.get(ref)
+    except (treadle.exceptions.RuntimeEnvSetupError, treadle.exceptions.UnsupportedError) as error:
+        return str(error)
+    sys.exit(f"got {found}")
+
+def wait_for(file):
+    while not file.exists():
+        time.sleep(0.01)
+
 def everywhere(function):
     '''Returns what the workers that there are give, and what new ones on each node do.'''
     old, new = treadle.remote(num_cpus=0.25)(function), treadle.remote(max_calls=1)(function)
@@ -225,14 +236,12 @@ def test_a_reload_of_the_same_code_reads_its_data_again(run):
     """)
 
 
-@pytest.mark.parametrize("change", ["Model.rate = 7", "set_vat(7); importlib.reload(rates)"], ids=["class", "module"])
 @pytest.mark.parametrize("kind", ["", "async "], ids=["threaded", "async"])
-def test_a_change_waits_for_an_actors_running_calls_or_is_refused(run, kind, change):
+def test_a_reload_waits_for_an_actors_running_calls_or_is_refused(run, kind):
     pause = "await asyncio.sleep" if kind else "time.sleep"
     run(f"""
         import asyncio
         set_vat(19); import rates; start()
-        class Model: rate = 19
         began, go = Path("began").absolute(), Path("go").absolute()
 
         @treadle.remote(max_concurrency=2)
@@ -242,7 +251,7 @@ def test_a_change_waits_for_an_actors_running_calls_or_is_refused(run, kind, cha
                 until = time.monotonic() + seconds
                 while time.monotonic() < until and not go.exists():
                     {pause}(0.01)
-                return min(Model.rate, rates.VAT)
+                return rates.VAT
 
         tills = Till.remote(), Till.remote()
         earlier = []
@@ -251,7 +260,7 @@ def test_a_change_waits_for_an_actors_running_calls_or_is_refused(run, kind, cha
             while not began.exists():
                 time.sleep(0.01)
             began.unlink()
-        {change}
+        set_vat(7); importlib.reload(rates)
         assert treadle.get([tills[1].vat.remote(), earlier[1]]) == [7, 19]
         for _ in range(2):
             try:
@@ -380,4 +389,164 @@ def test_threads_that_import_together_end_with_the_present_code(run):
                 threads.submit(__import__, "quick"); time.sleep(0.1); threads.submit(__import__, "slow")
             return __import__("quick").VAT, __import__("rates").VAT
         assert everywhere(look) == {(19, 7)}
+    """)
+
+
+@pytest.mark.parametrize("kind", ["", "async "], ids=["threaded", "async"])
+def test_a_running_call_and_its_subtask_import_what_it_was_submitted_with(run, kind):
+    pause = "await asyncio.sleep" if kind else "time.sleep"
+    run(f"""
+        import asyncio
+        set_vat(19); import rates; start()
+        go = Path("go").absolute()
+
+        @treadle.remote(max_concurrency=2)
+        class Till:
+            def ping(self): return 1
+            {kind}def vat(self):
+                while not go.exists():
+                    {pause}(0.01)
+                return treadle.remote(lambda: __import__("rates").VAT).remote(), __import__("rates").VAT
+
+        till = Till.remote()
+        earlier = till.vat.remote()
+        set_vat(7); importlib.reload(rates)
+        assert treadle.get(till.ping.remote()) == 1
+        go.touch()
+        for ref, vat in ((earlier, 19), (None, 7)):
+            subtask, own = treadle.get(ref or till.vat.remote())
+            assert treadle.get(subtask) == own == vat
+    """)
+
+
+def test_a_later_call_may_not_import_what_a_running_call_would_see(run):
+    run("""
+        import asyncio
+        set_vat(19); import rates; start()
+        go = Path("go").absolute()
+
+        @treadle.remote
+        class Till:
+            async def vat(self, waits):
+                while waits and not go.exists():
+                    await asyncio.sleep(0.01)
+                return __import__("rates").VAT
+
+        till = Till.remote()
+        earlier = till.vat.remote(True)
+        set_vat(7); importlib.reload(rates)
+        assert "Call again" in refusal(till.vat.remote(False))
+        go.touch()
+        assert treadle.get(earlier) == 19
+        assert treadle.get(till.vat.remote(False)) == 7
+    """)
+
+
+def test_an_actor_that_imports_a_helper_after_a_reload_has_what_the_helper_took(run):
+    run("""
+        set_vat(19); write("helper", "from rates import VAT"); import rates, helper; start()
+
+        @treadle.remote
+        class Till:
+            def vat(self, name): return __import__(name).VAT
+
+        till = Till.remote()
+        assert treadle.get(till.vat.remote("rates")) == 19
+        set_vat(7); importlib.reload(rates)
+        assert treadle.get([till.vat.remote(it) for it in ("rates", "helper", "rates")]) == [7, 19, 7]
+    """)
+
+
+@pytest.mark.parametrize("again", ["rates = importlib.reload(rates)", "forget(); import rates"])
+def test_a_task_that_rewrites_a_module_has_its_own_code_and_the_next_has_the_drivers(run, again):
+    run(f"""
+        set_vat(19); import rates; start()
+        def forget(): del sys.modules["rates"]
+        def rewrite():
+            import rates
+            Path(rates.__file__).write_text("VAT = 7"); {again}
+            return rates.VAT
+        on_a = treadle.remote(resources={{"a": 1}})
+        assert treadle.get(on_a(rewrite).remote()) == 7
+        assert treadle.get(on_a(lambda: __import__("rates").VAT).remote()) == 19
+    """)
+
+
+def test_a_task_that_drops_a_rewritten_module_which_its_worker_lacks_is_refused(run):
+    run("""
+        set_vat(19); write("tools", "import sys\\ndef forget(name): sys.modules.pop(name, None)"); import rates, tools
+        start()
+        def rewrite():
+            Path(importlib.util.find_spec("rates").origin).write_text("VAT = 7")
+            tools.forget("rates")
+            return __import__("rates").VAT
+        on_a = treadle.remote(resources={"a": 1})
+        assert "importlib.reload(rates)" in refusal(on_a(rewrite).remote())
+        assert treadle.get(on_a(lambda: importlib.reload(__import__("rates")).VAT).remote()) == 7
+    """)
+
+
+def test_a_thread_waits_while_another_runs_the_older_versions_of_a_module(run):
+    run("""
+        from concurrent.futures import ThreadPoolExecutor
+        set_vat(19); write("helper", "import time; from rates import VAT; time.sleep(0.3)")
+        import helper, rates; start()
+        set_vat(7); importlib.reload(rates)
+        def look():
+            with ThreadPoolExecutor() as threads:
+                taken = threads.submit(lambda: __import__("helper").VAT)
+                time.sleep(0.1)
+                return __import__("rates").vat(), taken.result()
+        assert everywhere(look) == {(7, 19)}
+    """)
+
+
+def test_an_import_that_would_show_other_threads_an_older_version_is_refused(run):
+    run("""
+        from concurrent.futures import ThreadPoolExecutor
+        set_vat(19); write("helper", "from rates import VAT"); write("slow", "import time; time.sleep(0.2)")
+        import helper, slow, rates; start()
+        set_vat(7); importlib.reload(rates)
+        @treadle.remote(max_calls=1)
+        def look(name, first="rates"):
+            __import__(first)
+            with ThreadPoolExecutor() as threads:
+                imported, seen = threads.submit(__import__, name), {rates.vat()}
+                while not imported.done():
+                    seen.add(rates.vat())
+                return seen, getattr(imported.result(), "VAT", None)
+        assert treadle.get(look.remote("slow")) == ({7}, None)
+        assert "before you start threads" in refusal(look.remote("helper"))
+        assert treadle.get(look.remote("helper", first="helper")) == ({7}, 19)
+        importlib.reload(helper)
+        assert treadle.get(look.remote("helper")) == ({7}, 7)
+    """)
+
+
+@pytest.mark.parametrize("pycache", ["pass", "Path('__pycache__').touch()"], ids=["recorded", "unwritable"])
+def test_new_workers_on_any_node_refuse_a_later_version_of_a_module_that_only_tasks_import(run, pycache):
+    run(f"""
+        {pycache}; set_vat(19); start()
+        vat = treadle.remote(max_calls=1)(lambda: __import__("rates").VAT)
+        on_a, on_b = (vat.options(resources={{node: 0.01}}) for node in "ab")
+        assert treadle.get(on_a.remote()) == 19
+        time.sleep(0.05); set_vat(7)
+        if "sent" in sys.argv:
+            assert treadle.get(on_b.remote()) == 19
+        else:
+            assert "Import it in the driver" in refusal(on_b.remote())
+        import rates
+        assert treadle.get([on_a.remote(), on_b.remote()]) == [7, 7]
+    """)
+
+
+def test_tasks_may_import_a_module_that_an_earlier_task_generates(run):
+    run("""
+        start()
+        folder = os.getcwd()
+        made = treadle.remote(lambda: Path(folder, "made.py").write_text("VAT = 19")).remote()
+        def vat():
+            treadle.get(made); sys.path.append(folder); importlib.invalidate_caches()
+            return __import__("made").VAT
+        assert everywhere(vat) == {19}
     """)

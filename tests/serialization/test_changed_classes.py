@@ -1,17 +1,19 @@
 """A task has a script's class as its submitter had it, whichever copies of it the worker reads."""
 
+import asyncio
 import enum
 import itertools
 import random
 import sys
 import threading
 from abc import ABC
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
 import treadle
-from treadle.exceptions import SerializationError
+from treadle.exceptions import SerializationError, UnsupportedError
 
 pytestmark = [pytest.mark.treadle_only("In Ray the last copy wins"), pytest.mark.usefixtures("one_worker")]
 
@@ -143,6 +145,98 @@ def test_an_actor_keeps_what_it_has_assigned_and_takes_the_rest(concurrency):
     kind.rate, kind.settings = 10, {}
     found = [treadle.get(counter.add.remote(*it)) for it in ((), (older,), (kind(),), ())]
     assert found == [(rate, {}) for rate in (3, 4, 5, 6)]
+
+
+def busy_actor(style, gate):
+    """Its `run` calls a function with an argument, once the gate is open if it is told to wait."""
+
+    class Threaded:
+        def run(self, waits, function, *arguments):
+            if waits:
+                gate.hold()
+            return function(*arguments)
+
+    class Async:
+        async def run(self, waits, function, *arguments):
+            if waits:
+                await asyncio.to_thread(gate.hold)
+            return function(*arguments)
+
+    return treadle.remote(max_concurrency=4, num_cpus=0)(Async if style == "async" else Threaded).remote()
+
+
+WITH_INSIDE = CHANGES | {
+    "inside": (lambda kind: kind.settings.update(rate=2), lambda it: it.settings["rate"]),
+    "classmethod": (lambda kind: setattr(kind, "rate", classmethod(lambda _: 2)), lambda it: 1 + callable(it.rate)),
+}
+
+
+@pytest.mark.parametrize("style", ["threaded", "async"])
+@pytest.mark.parametrize("change", WITH_INSIDE)
+def test_an_actors_running_calls_each_have_their_own_members(change, style, gate):
+    kind, (assign, read) = model(), WITH_INSIDE[change]
+    actor, older = busy_actor(style, gate), treadle.put(kind())
+    subtask = treadle.remote(read)
+    readers = [(read, kind()), (lambda refs: read(treadle.get(refs[0])), [older]), (subtask.remote, older)]
+    earlier = [actor.run.remote(True, *it) for it in readers]
+    assign(kind)
+    assert treadle.get([actor.run.remote(False, read, it) for it in (kind(), older)]) == [2, 2]
+    assert treadle.get(treadle.get(actor.run.remote(False, subtask.remote, kind()))) == 2
+    gate.open()
+    assert treadle.get([*earlier[:2], treadle.get(earlier[2])]) == [1, 1, 1]
+    assert treadle.get(actor.run.remote(False, read, older)) == 2
+
+
+def test_a_thread_of_no_call_is_refused_a_member_that_the_running_calls_disagree_on(gate):
+    kind, actor = model(), busy_actor("threaded", gate)
+
+    def in_a_thread(it):
+        with ThreadPoolExecutor() as threads:
+            return threads.submit(lambda: it.rate).result()
+
+    earlier = actor.run.remote(True, type, kind())
+    kind.rate = 2
+    with pytest.raises(UnsupportedError, match="wait for the calls first"):
+        treadle.get(actor.run.remote(False, in_a_thread, kind()))
+    gate.open()
+    treadle.get(earlier)
+    assert treadle.get(actor.run.remote(False, in_a_thread, kind())) == 2
+
+
+@pytest.mark.parametrize("is_assigned", [False, True])
+@pytest.mark.parametrize("concurrency", [1, 2])
+def test_what_an_actor_has_changed_inside_an_attribute_stays_until_the_driver_changes_it_too(concurrency, is_assigned):
+    kind = model()
+
+    @treadle.remote(max_concurrency=concurrency)
+    class Counter:
+        def add(self, *_):
+            kind.settings["rate"] += 1
+            return kind.settings["rate"]
+
+        def rate(self, *_):
+            return kind.rate
+
+    counter, older = Counter.remote(), treadle.put(kind())
+    if is_assigned:
+        kind.settings = {"rate": 1}
+    assert [treadle.get(counter.add.remote(*it)) for it in ((), (older,), (kind(),), ())] == [2, 3, 4, 5]
+    kind.settings["rate"] = 10
+    for _ in range(2):
+        with pytest.raises(UnsupportedError, match=r"inside Model\.settings.* Keep the actor's on self"):
+            treadle.get(counter.add.remote(kind()))
+    assert treadle.get(counter.rate.remote(kind())) == 1
+
+
+def test_what_a_running_call_changes_inside_an_older_attribute_is_not_dropped(gate):
+    kind, actor = model(), busy_actor("threaded", gate)
+    earlier = actor.run.remote(True, lambda it: it.settings.update(seen=True), kind())
+    kind.settings["rate"] = 2
+    assert treadle.get(actor.run.remote(False, lambda it: it.settings, kind())) == {"rate": 2}
+    gate.open()
+    treadle.get(earlier)
+    with pytest.raises(UnsupportedError, match="Keep the actor's on self"):
+        treadle.get(actor.run.remote(False, lambda it: it.settings, kind()))
 
 
 def test_an_attribute_that_cannot_be_pickled_stays_as_it_was_sent():

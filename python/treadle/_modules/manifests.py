@@ -17,7 +17,7 @@ from treadle import _native
 from treadle._modules import loads
 from treadle._modules.loads import Load
 from treadle._runtime_env.job_setup import JobSetup
-from treadle._serialization import class_updates
+from treadle._serialization import class_updates, running_calls
 
 _DIGEST_BYTES = 6
 # A file's times lag behind the clock by a tick of the kernel's.
@@ -32,9 +32,10 @@ class Manifest(NamedTuple):
     optimize: int = 0
     last_part: bytes = b""  # The name of the object that has the end of the log, and the names of the earlier ones.
     digests: bytes = b""  # That of each module's name, followed by that of its code.
+    began: float = 0  # When the edition's first task was submitted.
 
     def encode(self) -> bytes:
-        return marshal.dumps(tuple(self)) if self.length else b""
+        return marshal.dumps(tuple(self))
 
     @staticmethod
     def decode(encoded: bytes) -> Manifest:
@@ -91,7 +92,7 @@ class _Publisher:
     """A driver's account of its log to one job."""
 
     def __init__(self, job: str | None) -> None:
-        self.manifest = Manifest(job, optimize=sys.flags.optimize)
+        self.manifest = Manifest(job, optimize=sys.flags.optimize, began=time.time())
         self.reloads = 0  # How often code has been replaced since the job's first task.
         self._began: float | None = None
         self._parts: list[_native.ObjectRef[bytes]] = []
@@ -121,6 +122,7 @@ class _Publisher:
         self.manifest = old._replace(
             length=old.length + len(new),
             edition=old.edition + is_new_edition,
+            began=time.time() if is_new_edition else old.began,
             last_part=_native.name_of_ref(part),
         )
 
@@ -154,10 +156,13 @@ def reloads() -> int:
 def describe_code(environment: bytes | None) -> tuple[bytes, bytes, list[_native.ObjectRef[Any]], bool]:
     """Implements `Hooks.describe_code`."""
     identity = _native.identity()
-    manifest = received if identity["is_worker"] else _publisher(identity["job_id"]).update()
+    manifest, table = received if identity["is_worker"] else _publisher(identity["job_id"]).update(), None
+    present = running_calls.View(manifest, class_updates.present_table())
+    if any(it != present for it in running_calls.views.copy().values()):
+        _native.note_code_change()  # The answer depends on the call, so no template may keep it.
+        manifest, table = running_calls.own_view() or present
     if manifest.edition and environment is not None:
         setup = JobSetup.of_this_job().with_environment(environment)
         environment = setup._replace(edition=manifest.edition).encode_environment()
-    classes, refs = class_updates.describe()
-    parts = manifest.encode(), classes
-    return environment or b"", marshal.dumps(parts) if any(parts) else b"", refs, reloads() > 0 or bool(classes)
+    classes, refs = class_updates.describe(table)
+    return environment or b"", marshal.dumps((manifest.encode(), classes)), refs, reloads() > 0 or bool(classes)

@@ -10,18 +10,18 @@ import sys
 import time
 import traceback
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from importlib.machinery import SourceFileLoader
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
 from treadle import _native
-from treadle._modules import loads, manifests, replay, unpinned
+from treadle._modules import intentions, loads, manifests, replay, unpinned
 from treadle._modules.loads import Load
 from treadle._modules.manifests import Manifest, digest_of
 from treadle._runtime_env import variables
 from treadle._runtime_env.job_setup import CodePackage, JobSetup
-from treadle._serialization import class_updates
+from treadle._serialization import class_updates, running_calls
 from treadle._serialization.own_modules import is_own
 from treadle.exceptions import RuntimeEnvSetupError
 
@@ -38,8 +38,13 @@ _imported: dict[str, _Imported] = {}
 _entries: Counter[str] = Counter()
 # This worker's copies of what was sent, each with the driver's folder, or with `None` if it is meant to differ.
 _copies: dict[str, str | None] = {}
-_followed = b""
+# The members that the last task had in each of the driver's modules before it took other code from the file.
+_displaced: dict[str, tuple[ModuleType, dict[str, Any]]] = {}
+_followed: tuple[bytes, bool] | None = None
+# Whether a call has imported a module as it was before the latest manifest.
+_is_behind = False
 _is_following = True
+_job = ""
 
 
 def start(setup: JobSetup, copies: Mapping[CodePackage, str]) -> None:
@@ -47,6 +52,8 @@ def start(setup: JobSetup, copies: Mapping[CodePackage, str]) -> None:
 
     A wheel, a task's own `runtime_env` and a `PYTHONPATH` in `env_vars` each choose code for the workers.
     """
+    global _job
+    _job = str(_native.identity()["job_id"])
     of_job = {(it.source, it.digest) for it in JobSetup.of_this_job().code_packages if not it.source.endswith(".whl")}
     for package, copy in copies.items():
         top = package.source if package.is_working_dir else os.path.dirname(package.source)
@@ -66,21 +73,45 @@ def stop_following() -> None:
     class_updates.enter(b"", is_actor=False)
 
 
-def follow(task: _native.Task, wait_for_calls: Callable[[str], None] | None = None) -> None:
-    """Takes a task that is about to start. A worker never goes back to an older manifest.
-
-    `wait_for_calls` is told of each change before it is made, and may refuse it by raising.
-    """
-    global _followed
+def follow(task: _native.Task, *, is_concurrent: bool = False) -> None:
+    """Takes a task that is about to start. If it may run beside others, call `class_updates.end_call` after it."""
+    global _followed, _is_behind
     if not _is_following:
         return
-    modules, classes = marshal.loads(task.modules) if task.modules else (b"", b"")
-    if modules != _followed:
-        manifest = Manifest.decode(modules)
-        if manifest.job == _native.identity()["job_id"] and manifest.length >= manifests.received.length:
-            _catch_up(manifest, wait_for_calls)
-        _followed = modules
-    class_updates.enter(classes, is_actor=task.kind != "function", wait_for_calls=wait_for_calls)
+    brought = task.modules, task.kind != "function"
+    if _displaced and task.kind == "function":
+        _put_back()
+    while True:
+        if brought != _followed or _is_behind:
+            _followed, _is_behind = None, False
+            _take(*brought)
+            _followed = brought
+        if not is_concurrent:
+            return
+        running_calls.views[task] = running_calls.View(manifests.received, class_updates.present_table())
+        if not _is_behind:  # From now on a call that imports an older version sees this one.
+            replay.wait_until_shown()
+            return
+        del running_calls.views[task]
+
+
+def _take(brought: bytes, is_actor: bool) -> None:
+    """A worker never goes back to an older manifest."""
+    modules, classes = marshal.loads(brought) if brought else (b"", b"")
+    manifest = Manifest.decode(modules)
+    is_later = manifest.job == _job and manifest.length >= manifests.received.length
+    _catch_up(manifest if is_later else manifests.received)
+    class_updates.enter(classes, is_actor=is_actor)
+
+
+def _put_back() -> None:
+    while _displaced:
+        name, (module, members) = _displaced.popitem()
+        vars(module).clear()
+        vars(module).update(members)
+        sys.modules[name], (package, _, last) = module, name.rpartition(".")
+        if last in (siblings := loads.members_of(sys.modules.get(package))):
+            siblings[last] = module
 
 
 def prepare_task(classes_of_function: dict[type, dict[str, Any]]) -> None:
@@ -91,7 +122,7 @@ def prepare_task(classes_of_function: dict[type, dict[str, Any]]) -> None:
         class_updates.prepare(classes_of_function)
 
 
-def _catch_up(manifest: Manifest, wait_for_calls: Callable[[str], None] | None) -> None:
+def _catch_up(manifest: Manifest) -> None:
     """Reloads what the driver has. Only an actor meets another edition, but any worker may have had another file."""
     behind = {}
     for name, it in list(_imported.items()):
@@ -108,10 +139,11 @@ def _catch_up(manifest: Manifest, wait_for_calls: Callable[[str], None] | None) 
         has_it = place < it.length or (place == places[name][0] and it.code is not None and it.code == load.code)
         if not has_it and _stands_for(it.file, load):
             due.append((place, name, it))
-    if due and wait_for_calls:
-        wait_for_calls(f"a reload of {due[0][1]}")
-    manifests.received = manifest
-    _native.note_code_change()
+    if due:
+        running_calls.wait(f"a reload of {due[0][1]}")
+    if manifest != manifests.received:
+        manifests.received = manifest
+        _native.note_code_change()
     for place, name, it in due:
         replay.run(it.module, it.file, log, place, is_last=place == places[name][-1])
         _imported[name] = it._replace(code=None, length=place + 1)
@@ -125,16 +157,59 @@ def _history(manifest: Manifest) -> tuple[list[Load], dict[str, list[int]]]:
 
 
 def _choose_code(module: ModuleType, loader: SourceFileLoader, is_reload: bool) -> CodeType | None:
-    """Implements `loads.choose_code`. A task that reloads a module asks for what is in the file."""
-    name, manifest = loader.name, manifests.received
-    if not is_own(name) or (is_reload and name not in unpinned.watched and not _is_importing()):
+    """Implements `loads.choose_code`. A task that reloads a module, or drops it first, asks for what is in the file."""
+    name = loader.name
+    if not is_own(name):
         return None
     if _native.is_connected() and not _native.identity()["is_worker"]:  # A forked child has started a job of its own.
         return None
-    if (digest := manifest.digest_for(name)) is None:
-        return _unpinned_code(module, loader)
+    manifest = _manifest_for(name)
+    digest = manifest.digest_for(name)
+    is_asked_for = not _is_importing() if is_reload else name in _imported and intentions.may_drop_modules()
+    if digest is None:
+        is_left_alone = is_reload and is_asked_for and name not in unpinned.watched
+        return None if is_left_alone else _unpinned_code(module, loader)
+    if is_asked_for and name not in unpinned.watched:
+        if name in _imported and name not in _displaced and not _own_code_if(digest, loader):
+            old = module if is_reload else replay.module_of(name) or _imported[name].module
+            _displaced[name] = old, dict(vars(old))
+        return None
     unpinned.forget(name)
     _imported[name] = _Imported(module, loader.path, None, manifest.length)
+    try:
+        _agree_on(name, manifest)
+        return _pinned_code(module, loader, manifest, digest, is_reload)
+    except BaseException:
+        if not is_reload:
+            del _imported[name]
+        raise
+
+
+def _manifest_for(name: str) -> Manifest:
+    """A thread that is no call's own may be working for the oldest."""
+    view = running_calls.own_view() or next(iter(running_calls.views.copy().values()), None)
+    return view.manifest if view and view.manifest.digest_for(name) else manifests.received
+
+
+def _agree_on(name: str, manifest: Manifest) -> None:
+    """An actor's calls share a module, so it may be imported only when all that are running have the same version."""
+    global _is_behind
+    latest = manifests.received
+    if manifest.length < latest.length:
+        _is_behind = True
+    if any(it.manifest.edition != latest.edition for it in running_calls.views.copy().values()):
+        places = [at for at, it in enumerate(latest.fetch_log()) if it.name == name][1:]
+
+        def differs(view: running_calls.View) -> bool:
+            return any((at < view.manifest.length) != (at < manifest.length) for at in places)
+
+        running_calls.wait(f"a reload of {name}", differs)
+
+
+def _pinned_code(
+    module: ModuleType, loader: SourceFileLoader, manifest: Manifest, digest: bytes, is_reload: bool
+) -> CodeType | None:
+    name = loader.name
     if not manifest.has_reloads and (code := _own_code_if(digest, loader)):
         return code
     if not _native.is_connected() and not _history.cache_info().currsize:
@@ -142,6 +217,11 @@ def _choose_code(module: ModuleType, loader: SourceFileLoader, is_reload: bool) 
     log, places = _history(manifest)
     if not _stands_for(loader.path, last := log[places[name][-1]]):
         return None
+    if not is_reload and not _own_code_if(digest, loader) and intentions.may_drop_modules():
+        raise RuntimeEnvSetupError(
+            f"{loader.path} has other code than the driver has in {name}, and this task uses sys.modules, so it may "
+            f"want either. Reload {name} in the driver. Or have the task call importlib.reload({name}) instead."
+        )
     if manifest.has_reloads and is_reload:
         replay.skip_to_the_present()
     elif manifest.has_reloads:
@@ -192,6 +272,7 @@ def _stands_for(file: str, load: Load) -> bool:
 
 def _unpinned_code(module: ModuleType, loader: SourceFileLoader) -> CodeType | None:
     is_sent = loader.path.startswith(tuple(_copies))
-    code = loads.read_code(loader, loader.name) if is_sent else unpinned.read(module, loader)
+    edition = f"{_job}-{manifests.received.edition}"
+    code = loads.read_code(loader, loader.name) if is_sent else unpinned.read(module, loader, edition)
     _imported[loader.name] = _Imported(module, loader.path, code, manifests.received.length)
     return code

@@ -13,12 +13,14 @@ import importlib.util
 import math
 import sys
 import threading
+import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+from treadle._modules import other_threads
 from treadle._modules.earlier_imports import words_in
 from treadle._modules.loads import Load, members_of
 from treadle._modules.manifests import in_file
@@ -51,12 +53,17 @@ class _Thread(threading.local):
         self.running: list[str] = []
         # The place in the driver's log at which the load that is being run had ended.
         self.moment = math.inf
+        # While other threads may be looking, the modules that this import has made. It shows no others' older versions.
+        self.own: dict[str, list[ModuleType]] | None = None
 
 
 _thread = _Thread()
 _ends: tuple[Sequence[Load], list[int]] = (), []
 _versions: dict[str, list[_Version]] = {}
 _shown: dict[str, _Version] = {}
+# The thread that has the worker to itself for an import, if any.
+_alone: set[int] = set()
+_POLL_SECONDS = 0.001
 
 
 def needed_places(log: Sequence[Load]) -> dict[str, list[int]]:
@@ -113,11 +120,59 @@ def run_all(module: ModuleType, file: str, log: Sequence[Load], places: list[int
             assert module.__spec__ is not None
             module = importlib.util.module_from_spec(module.__spec__)
         steps.append(_Step(module, file, log, place, place == places[-1]))
-    _thread.waiting[:] = [it for it in _thread.waiting if it.name != name] + steps[1:]
+    with _unseen():
+        if _thread.own is not None:
+            _thread.own[name] = [it.module for it in steps] if steps[1:] else []
+            for it in _thread.own[name]:
+                other_threads.hold(it)
+        _thread.waiting[:] = [it for it in _thread.waiting if it.name != name] + steps[1:]
+        try:
+            _run(*steps[0])
+        finally:
+            _run_what_is_due()
+
+
+@contextlib.contextmanager
+def _unseen() -> Iterator[None]:
+    """Decides, for the whole of a thread's outermost import, whether it may show older versions to the process."""
+    if _thread.running or _thread.own is not None:
+        yield
+        return
+    _alone.add(threading.get_ident())
     try:
-        _run(*steps[0])
+        if other_threads.exist():
+            _alone.discard(threading.get_ident())
+            _thread.own = {}
+        yield
     finally:
-        _run_what_is_due()
+        _alone.discard(threading.get_ident())
+        own, _thread.own = _thread.own, None
+        for module in (it for modules in (own or {}).values() for it in modules):
+            other_threads.release(module)
+
+
+def wait_until_shown() -> None:
+    """An actor starts no call while one of its threads may be showing older versions."""
+    while _alone:
+        time.sleep(_POLL_SECONDS)
+
+
+def module_of(name: str) -> ModuleType | None:
+    return _shown[name].module if name in _shown else None
+
+
+def _refuse_if_shared(log: Sequence[Load], place: int) -> None:
+    """Raises if a load may use an older version of a module that other threads have."""
+    if _thread.own is None:
+        return
+    end = _ends_of(log)[place]
+    shared = {it.name for it in log[end + 1 :] if it.name in _versions and it.name not in _thread.own}
+    words, seen = words_in(log[place].code) if shared else set(), set[int]()
+    while named := {at for at in range(end + 1) if log[at].name.rpartition(".")[2] in words} - seen:
+        if found := shared & {log[at].name for at in named}:
+            raise other_threads.error_for(log[place].name, min(found))
+        seen |= named
+        words = words.union(*(words_in(log[at].code) for at in named))
 
 
 def run(module: ModuleType, file: str, log: Sequence[Load], place: int, *, is_last: bool) -> None:
@@ -144,11 +199,14 @@ def _run(module: ModuleType, file: str, log: Sequence[Load], place: int, is_last
     load = log[place]
     if load.code is None and is_last:
         raise unknown_code(load)
+    _refuse_if_shared(log, place)
     outer, _thread.moment = _thread.moment, _ends_of(log)[place]
     _thread.running.append(load.name)
     _show_all()
     members = members_of(module)
     before, version = dict(members), _Version(place, module, {})
+    if load.name not in _shown and "__builtins__" in before:  # An actor has imported it before any reload.
+        _versions[load.name] = [_shown.setdefault(load.name, _Version(-1, module, {}))]
     if load.name in _shown:
         _shown[load.name].members = dict(members_of(_shown[load.name].module))
     _versions.setdefault(load.name, []).append(version)
@@ -168,6 +226,7 @@ def _run(module: ModuleType, file: str, log: Sequence[Load], place: int, is_last
         _thread.moment = outer
         _thread.running.remove(load.name)
         _show_all()
+    _refuse_if_shared(log, place)  # Another thread may have imported it meanwhile.
 
 
 def _run_beneath(members: dict[str, Any], file: str, log: Sequence[Load], place: int) -> None:
@@ -209,6 +268,8 @@ def unknown_code(load: Load) -> RuntimeEnvSetupError:
 
 def _show_all() -> None:
     for name, versions in list(_versions.items()):
+        if _thread.own is not None and name not in _thread.own:
+            continue
         wanted = next((it for it in reversed(versions) if it.place <= _thread.moment), versions[0])
         if wanted is not (shown := _shown[name]):
             shown.members = dict(members_of(shown.module))

@@ -7,13 +7,15 @@ from __future__ import annotations
 
 import contextlib
 import os
+import sys
 import time
+import traceback
 from importlib.machinery import SourceFileLoader
 from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
 from treadle import _native
-from treadle._modules import loads
+from treadle._modules import intentions, loads, manifests, sightings
 from treadle._modules.earlier_imports import words_in
 from treadle.exceptions import RuntimeEnvSetupError
 
@@ -36,11 +38,14 @@ class _Refused(ModuleType):
     def __getattribute__(self, name: str) -> Any:
         if name.startswith("__") or name not in loads.members_of(self):
             return super().__getattribute__(name)
-        edited = sorted(module for module, it in watched.items() if it.is_edited)
-        raise RuntimeEnvSetupError(
-            f"{', '.join(edited)} was saved after tasks had imported it, and the driver has not imported it, so tasks "
-            "would run two versions. Import it in the driver and submit them again, or reload it in each task."
-        )
+        raise _error_for(", ".join(sorted(module for module, it in watched.items() if it.is_edited)))
+
+
+def _error_for(edited: str) -> RuntimeEnvSetupError:
+    return RuntimeEnvSetupError(
+        f"{edited} was saved after tasks had imported it, and the driver has not imported it, so tasks would run two "
+        "versions. Import it in the driver and submit them again, or reload it in each task."
+    )
 
 
 watched: dict[str, _Watched] = {}
@@ -48,14 +53,29 @@ _refused: list[ModuleType] = []
 look_at = 0.0
 
 
-def read(module: ModuleType, loader: SourceFileLoader) -> CodeType | None:
+def read(module: ModuleType, loader: SourceFileLoader, edition: str) -> CodeType | None:
+    """A task that imports a module again, or loads it by its path, asks for what is in the file."""
     version = _version_of(loader.path)
     code = loads.read_code(loader, loader.name)
-    watched[loader.name] = _Watched(module, loader, code, version)
+    is_edited = (
+        _is_imported_by_name()
+        and not (loader.name in watched and intentions.may_reload())
+        and not sightings.is_first_version(loader.path, manifests.digest_of(code), edition, manifests.received.began)
+    )
+    if is_edited and not intentions.may_reload():
+        raise _error_for(loader.name)
+    watched[loader.name] = _Watched(module, loader, code, version, is_edited)
     _native.prepare_each_task()
-    if _refused:
+    if _refused or is_edited:
         _refuse()
     return code
+
+
+def _is_imported_by_name() -> bool:
+    callers = (
+        frame.f_back for frame, _ in traceback.walk_stack(sys._getframe()) if frame.f_code.co_name == "exec_module"
+    )
+    return (caller := next(callers, None)) is not None and caller.f_code.co_name == "_load_unlocked"
 
 
 def forget(name: str) -> None:

@@ -1,37 +1,210 @@
-"""Tells what an actor has assigned to a class. That is its state, which no other process's members replace."""
+"""Has an actor's classes keep what the actor has changed, and show each running call the members that it was sent.
+
+No copy of a class replaces a member that has changed, here or in its sender. Only a call's table does, by `replace`.
+"""
 
 from __future__ import annotations
 
 import contextlib
+import marshal
 import threading
 import weakref
 from collections.abc import Iterator
+from typing import Any, NamedTuple, NoReturn
 
-from treadle._serialization.class_changes import function_in, members_of
+from cloudpickle import cloudpickle
+
+from treadle._serialization import class_changes, running_calls
+from treadle._serialization.class_changes import ABSENT, Change, fingerprint, function_in, members_of, stamps
+from treadle.exceptions import UnsupportedError
+
+
+class _Given(NamedTuple):
+    address: int
+    member: Any  # This keeps other objects from that address. A method is not held: it may keep its class alive.
+    contents: object
+
 
 is_actor = False
-# The address of each member as the actor was given it, with the member, so that no other object takes that address.
-_given: weakref.WeakKeyDictionary[type, dict[str, tuple[int, object]]] = weakref.WeakKeyDictionary()
-_ASSIGNED = 0, None
+by_call: list[_ByCall] = []
+_given: weakref.WeakKeyDictionary[type, dict[str, _Given]] = weakref.WeakKeyDictionary()
 _lock = threading.RLock()
 
 
-def assigned(kind: type) -> set[str]:
-    with _lock:
-        if not is_actor or (given := _given.get(kind)) is None:
-            return set()
-        present = {(name, id(it)) for name, it in members_of(kind).items()}
-        return {name for name, _ in present ^ {(name, address) for name, (address, _) in given.items()}}
+class _Conflict(NamedTuple):
+    """Stands for a member that has two sets of changes. Calls that do not use it go on."""
+
+    name: str
+
+    def __get__(self, *_: object) -> NoReturn:
+        raise UnsupportedError(
+            f"This actor has changed something inside {self.name}, and its caller has changed that attribute too, so "
+            "either version would lose a change. Keep the actor's on self, and pass the caller's as an argument."
+        )
+
+
+class _ByCall:
+    """Stands for a member while calls are running that were submitted before it changed."""
+
+    def __init__(self, kind: type, name: str) -> None:
+        self.kind, self.name = kind, name
+        self.versions: dict[int, _Given] = {}
+
+    def add(self, stamp: int, member: object) -> None:
+        if stamp not in self.versions:
+            self.versions.setdefault(stamp, _as_given(member)._replace(member=member))
+
+    def __get__(self, instance: object, owner: type | None = None) -> Any:
+        if (member := self._of_this_call()) is ABSENT:
+            return getattr(super(self.kind, owner if instance is None else instance), self.name)
+        return type(member).__get__(member, instance, owner) if hasattr(type(member), "__get__") else member
+
+    def __reduce__(self) -> Any:
+        member = self._of_this_call()
+        return (property, ()) if member is ABSENT else (min, ([member],))  # `min` only takes it out of the list.
+
+    def _of_this_call(self) -> Any:
+        newest, view = max(self.versions), running_calls.own_view()
+        if view is None:
+            is_of_no_call = threading.current_thread() is threading.main_thread() or running_calls.is_on_a_loop()
+            if is_of_no_call or not _has_older_calls(self.kind, self.name, newest):
+                return self.versions[newest].member
+        elif change := _change_in(view, self.kind, self.name):
+            if change.stamp not in self.versions:
+                self.add(change.stamp, class_changes.member_in(change, self.name))
+            return self.versions[change.stamp].member
+        elif 0 in self.versions:
+            return self.versions[0].member
+        raise UnsupportedError(
+            f"{self.kind.__name__}.{self.name} has changed since one of this actor's running calls was submitted, and "
+            "this thread cannot be given its own version. Pass the value as an argument, or wait for the calls first."
+        )
+
+
+def _change_in(view: running_calls.View, kind: type, name: str) -> Change | None:
+    return view.table.get(cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(kind), {}).get(name)
+
+
+def _has_older_calls(kind: type, name: str, stamp: int) -> bool:
+    return any(_is_older(view, kind, name, stamp) for view in running_calls.views.copy().values())
+
+
+def _as_given(member: object) -> _Given:
+    if function_in(member) or type(member) is _ByCall:
+        return _Given(id(member), None, None)
+    return _Given(id(member), member, fingerprint(member))
+
+
+def _has_changed_inside(given: _Given | None) -> bool:
+    return given is not None and given.contents is not None and fingerprint(given.member) != given.contents
+
+
+def _assigned(kind: type) -> set[str]:
+    present = {(name, id(it)) for name, it in members_of(kind).items()}
+    given = {(name, it.address) for name, it in _given[kind].items()}
+    return {name for name, _ in present ^ given} - {it.name for it in by_call if vars(kind).get(it.name) is it}
+
+
+def has(kind: type) -> bool:
+    return is_actor and kind in _given
 
 
 @contextlib.contextmanager
-def replacing(kind: type) -> Iterator[set[str]]:
-    """The block gives the class another process's members. It must leave out the names that it is given."""
+def copying(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) -> Iterator[set[str]]:
+    """The block gives the class a copy's members. It must leave out the names that it is given."""
     if not is_actor:
         yield set()
         return
+    if kind in _given and running_calls.others():
+        _wait_if_different(kind, members, sent_stamps)
     with _lock:
-        yield (kept := assigned(kind))
-        # A method is not held, since it may keep its class alive.
-        given = {name: (id(it), None if function_in(it) else it) for name, it in members_of(kind).items()}
-        _given[kind] = given | dict.fromkeys(kept, _ASSIGNED)
+        yield (kept := _kept(kind, members, sent_stamps) if kind in _given else set())
+        given = {name: it for name, it in _given.get(kind, {}).items() if name in kept}
+        _given[kind] = given | {name: _as_given(it) for name, it in members_of(kind).items() if name not in kept}
+
+
+def _kept(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) -> set[str]:
+    own, given = stamps.get(kind, {}), _given[kind]
+    kept = _assigned(kind) | {name for name in own | sent_stamps if own.get(name, 0) != sent_stamps.get(name, 0)}
+    for it in by_call:
+        if it.kind is kind:
+            kept.add(it.name)
+            if (stamp := sent_stamps.get(it.name, 0)) < max(it.versions):
+                it.add(stamp, members.get(it.name, ABSENT))
+    if running_calls.others():
+        return kept | given.keys()
+    conflicts = {name for name, it in given.items() if type(it.member) is _Conflict}
+    return kept | conflicts | {name for name in given.keys() - kept if _has_changed_inside(given[name])}
+
+
+def _wait_if_different(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) -> None:
+    """What a task has changed before it first sent the class has no stamp, and is only in the copy."""
+    own, assigned = stamps.get(kind, {}), _assigned(kind)
+    for name, given in list(_given[kind].items()):
+        if name in members and name not in assigned and own.get(name, 0) == sent_stamps.get(name, 0):
+            with contextlib.suppress(ValueError):  # Only plain data can be compared with its copy.
+                is_different = marshal.dumps(members[name], 2) != marshal.dumps(given.member, 2)
+                if is_different and not _has_changed_inside(given):
+                    running_calls.wait(f"a change to {kind.__name__}.{name}")
+
+
+def replace(kind: type, name: str, member: object, stamp: int) -> None:
+    """Gives the class a member that a caller has changed."""
+    if any(hasattr(type(it), "__set__") for it in (member, vars(kind).get(name))):
+        running_calls.wait(f"a change to {kind.__name__}.{name}", lambda it: _is_older(it, kind, name, stamp))
+    with _lock:
+        if name in _assigned(kind):
+            return
+        present, given, old_stamp = vars(kind).get(name, ABSENT), _given[kind], stamps.get(kind, {}).get(name, 0)
+        before = present.versions[max(present.versions)] if type(present) is _ByCall else given.get(name)
+        if before and before.member is not member and _is_in_conflict(before, member):
+            member = _Conflict(f"{kind.__name__}.{name}")
+        if type(present) is _ByCall:
+            present.add(stamp, member)
+            return
+        if not _has_older_calls(kind, name, stamp):
+            _store(kind, name, member)
+            return
+        split = _ByCall(kind, name)
+        split.add(stamp, member)
+        split.add(old_stamp, present)
+        by_call.append(split)
+        type.__setattr__(kind, name, split)
+        given.pop(name, None)
+        if name in members_of(kind):
+            given[name] = _as_given(split)
+
+
+def _is_older(view: running_calls.View, kind: type, name: str, stamp: int) -> bool:
+    return (change := _change_in(view, kind, name)) is None or change.stamp < stamp
+
+
+def _is_in_conflict(before: _Given, member: object) -> bool:
+    if type(before.member) is _Conflict:
+        return True
+    return _has_changed_inside(before) and fingerprint(before.member) != fingerprint(member)
+
+
+def _store(kind: type, name: str, member: object) -> None:
+    class_changes.set_member(kind, name, member)
+    _given[kind].pop(name, None)
+    if name in (members := members_of(kind)):
+        _given[kind][name] = _as_given(members[name])
+
+
+def settle() -> None:
+    """Call this when a call has ended. It puts back each member that the running calls now agree on."""
+    with _lock:
+        for it in list(by_call):
+            if _has_older_calls(it.kind, it.name, stamp := max(it.versions)):
+                continue
+            if vars(it.kind).get(it.name) is it:
+                newest = it.versions[stamp]
+                if any(_is_in_conflict(old, newest.member) for old in list(it.versions.values()) if old is not newest):
+                    _store(it.kind, it.name, _Conflict(f"{it.kind.__name__}.{it.name}"))
+                else:
+                    _store(it.kind, it.name, newest.member)
+                    if newest.contents is not None and it.name in _given[it.kind]:
+                        _given[it.kind][it.name] = newest
+                class_changes.note_replaced(it.kind)
+            by_call.remove(it)

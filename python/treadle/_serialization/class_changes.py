@@ -32,6 +32,7 @@ from treadle.exceptions import RayError, SerializationError
 
 STAMPS = "the stamps of the changed members"
 """Their key beside the members of a copy."""
+ABSENT: Any = object()
 _LONGEST_INLINE = 100
 _WRAPPERS = (classmethod, staticmethod)
 _HOOKS = ("__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs__", "__getnewargs_ex__")
@@ -45,6 +46,20 @@ class Change(NamedTuple):
 
 
 Table = dict[str, dict[str, Change]]
+
+
+def member_in(change: Change, name: str) -> Any:
+    if type(change.content) is ObjectRef:
+        return _native.get(change.content)[name]
+    return ABSENT if change.form == "deleted" else change.content
+
+
+def set_member(kind: type, name: str, member: object) -> None:
+    if member is not ABSENT:
+        setattr(kind, name, member)
+    else:
+        with contextlib.suppress(AttributeError):
+            delattr(kind, name)
 
 
 class _Watched:
@@ -62,7 +77,7 @@ class _Watched:
 
     def look_inside(self, kind: type) -> _Watched:
         members = members_of(kind)
-        self.contents = {name: _fingerprint(it) for name, it in members.items() if name not in self.methods}
+        self.contents = {name: fingerprint(it) for name, it in members.items() if name not in self.methods}
         self.globals = _globals_of(members)
         return self
 
@@ -175,6 +190,9 @@ def _store(kind: type, names: dict[str, bool]) -> None:
     members, pending = dict(vars(kind)), dict(names)
     own, changes = {name: stamps[kind][name] for name in pending}, _changes.setdefault(kind, {})
     large = {name: members[name] for name in pending if name in members and not _is_small(members[name])}
+    if kind in _watched:  # Otherwise the next look inside would take each of these for changed again.
+        taken = {name: members[name] for name in pending if name in members and not function_in(members[name])}
+        _watched[kind].contents |= {name: fingerprint(it) for name, it in taken.items()}
     refs = _put_together_or_apart(large)
     for name, is_in_globals in pending.items():
         if name in refs:
@@ -231,7 +249,7 @@ def _globals_of(members: dict[str, Any]) -> list[object]:
         seen.add(function)
         values = list(map(function.__globals__.get, cloudpickle._extract_code_globals(function.__code__)))
         pending += [it for it in values if type(it) is FunctionType]
-        found += map(_fingerprint, values)
+        found += map(fingerprint, values)
     return found
 
 
@@ -257,7 +275,7 @@ class _Fingerprinter(pickle.Pickler):
         return NotImplemented
 
 
-def _fingerprint(value: Any) -> object:
+def fingerprint(value: Any) -> object:
     if type(value) in SCALARS:
         return hash(value) if type(value) in (str, bytes) else marshal.dumps(value, 2)
     if issubclass(type(value), type | FunctionType | ModuleType):

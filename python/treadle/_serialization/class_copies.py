@@ -110,7 +110,7 @@ def _set_state_unless_own(kind: type, state: Any) -> Any:
     if _native.is_connected() and _is_own(kind):
         return kind
     members, extras = state
-    with actors_members.replacing(kind) as kept:
+    with actors_members.copying(kind, members, extras.get(STAMPS, {})) as kept:
         return _set_state(kind, ({name: it for name, it in members.items() if name not in kept}, extras))
 
 

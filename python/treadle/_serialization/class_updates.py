@@ -4,20 +4,18 @@ from __future__ import annotations
 
 import contextlib
 import marshal
-import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 from cloudpickle import cloudpickle
 
 from treadle import _native
 from treadle._native import ObjectRef
-from treadle._serialization import actors_members, class_changes
-from treadle._serialization.class_changes import STAMPS, Change, Table, stamps
+from treadle._serialization import actors_members, class_changes, running_calls
+from treadle._serialization.class_changes import ABSENT, STAMPS, Change, Table, stamps
 
 AS_SENT = "the members as they were sent"
 """Their key in a function's copy of a class, if that also keeps what tasks have assigned."""
-_ABSENT: Any = object()
 # The stamps of a member that is as it was before any change, and of one that must be set again before it is used.
 _UNCHANGED, _UNKNOWN = 0, -1
 
@@ -26,8 +24,6 @@ _encoded = b""
 _is_loading_function = False
 has_changes = False
 """Until some class has been changed, no task needs `prepare`."""
-# The classes that came with the code that this worker runs, and not only in values.
-_of_functions: weakref.WeakSet[type] = weakref.WeakSet()
 
 
 @contextlib.contextmanager
@@ -40,10 +36,10 @@ def loading_function() -> Iterator[None]:
         _is_loading_function = False
 
 
-def describe() -> tuple[bytes, list[ObjectRef[Any]]]:
+def describe(of_call: Table | None) -> tuple[bytes, list[ObjectRef[Any]]]:
     """Returns the table of what this process submits, and the refs that its tasks must keep alive."""
-    own = class_changes.table()
-    table = {key: _table.get(key, {}) | own.get(key, {}) for key in (*_table, *own)}
+    own, received = class_changes.table(), _table if of_call is None else of_call
+    table = {key: received.get(key, {}) | own.get(key, {}) for key in (*received, *own)}
     refs = [it.content for changes in table.values() for it in changes.values() if type(it.content) is ObjectRef]
 
     def plain(change: Change) -> tuple[Any, ...]:
@@ -54,7 +50,7 @@ def describe() -> tuple[bytes, list[ObjectRef[Any]]]:
     return marshal.dumps(encoded) if encoded else b"", refs
 
 
-def enter(encoded: bytes, *, is_actor: bool, wait_for_calls: Callable[[str], None] | None = None) -> None:
+def enter(encoded: bytes, *, is_actor: bool) -> None:
     """Takes the table of a task that is about to start. An actor's classes are its state, and never go back."""
     global _table, _encoded
     actors_members.is_actor = is_actor
@@ -66,11 +62,6 @@ def enter(encoded: bytes, *, is_actor: bool, wait_for_calls: Callable[[str], Non
             if name not in table.setdefault(key, {}) or stamp > table[key][name].stamp:
                 is_ref = form in ("stored", "inside", "globals")
                 table[key][name] = Change(stamp, form, _native.ref_named(content) if is_ref else content)
-    for kind in list(_of_functions) if wait_for_calls else ():
-        for name, it in table.get(cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(kind), {}).items():
-            is_new = it.form not in ("inside", "globals") and it.stamp > stamps.get(kind, {}).get(name, _UNCHANGED)
-            if wait_for_calls and is_new and name not in actors_members.assigned(kind):
-                wait_for_calls(f"a change to {kind.__name__}.{name}")
     _table = table
     _native.note_code_change()
     _note_changes()
@@ -80,6 +71,16 @@ def enter(encoded: bytes, *, is_actor: bool, wait_for_calls: Callable[[str], Non
                 own = stamps.get(kind, {})
                 _apply(kind, {name: it for name, it in changes.items() if it.stamp > own.get(name, _UNCHANGED)}, {})
     _encoded = encoded
+
+
+def present_table() -> Table:
+    return _table
+
+
+def end_call(task: _native.Task) -> None:
+    running_calls.views.pop(task, None)
+    if actors_members.by_call:
+        actors_members.settle()
 
 
 def _note_changes() -> None:
@@ -100,7 +101,7 @@ def prepare(copies: dict[type, dict[str, Any]]) -> None:
             sent_stamp = sent.get(STAMPS, {}).get(name, _UNCHANGED)
             wanted = changes[name].stamp if name in changes else sent_stamp
             if wanted == sent_stamp != own.get(name, _UNCHANGED):
-                _set(kind, name, sent.get(name, _ABSENT), wanted)
+                _set(kind, name, sent.get(name, ABSENT), wanted)
                 class_changes.note_replaced(kind)
         _apply(kind, {name: it for name, it in changes.items() if it.stamp != own.get(name)}, {})
 
@@ -115,20 +116,29 @@ def note_swapped(kind: type) -> None:
 @contextlib.contextmanager
 def corrected(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) -> Iterator[None]:
     """The block gives the class a copy's members. This then replaces those that the copy has out of date."""
+    if actors_members.has(kind):
+        yield
+        own = stamps.get(kind, {})
+        due = {name: it for name, it in _changes_of(kind).items() if it.stamp > own.get(name, _UNCHANGED)}
+        brought = {name: members.get(name, ABSENT) for name, it in due.items() if it.stamp == sent_stamps.get(name)}
+        _apply(kind, due, brought, is_for_a_value=True)
+        class_changes.note_replaced(kind)
+        return
     outdated = {name: it for name, it in _changes_of(kind).items() if it.stamp != sent_stamps.get(name)}
     present = stamps.get(kind, {})
-    newer = {name: vars(kind).get(name, _ABSENT) for name, it in outdated.items() if present.get(name) == it.stamp}
+    newer = {name: vars(kind).get(name, ABSENT) for name, it in outdated.items() if present.get(name) == it.stamp}
     yield
-    if _is_loading_function:
-        _of_functions.add(kind)
     if sent_stamps or kind in stamps:
         own = stamps.setdefault(kind, {})
         # A copy removes no member, not even one that was added for another task.
         for name in {name for name, it in own.items() if it} - members.keys() - class_changes.changed_here(kind):
-            _set(kind, name, _ABSENT, _UNCHANGED)
+            _set(kind, name, ABSENT, _UNCHANGED)
         own.update(dict.fromkeys(own, _UNCHANGED) | sent_stamps)
         _note_changes()
     _apply(kind, outdated, newer, is_for_a_value=not _is_loading_function)
+    for name, it in _changes_of(kind).items() if running_calls.views else ():
+        if name not in outdated:  # Calls may be running that were submitted before this change.
+            _set(kind, name, vars(kind).get(name, ABSENT), it.stamp)
     class_changes.note_replaced(kind)
 
 
@@ -146,18 +156,14 @@ def _apply(kind: type, changes: dict[str, Change], known: dict[str, Any], *, is_
         if name in known:
             member = known[name]
         else:
-            member = (
-                it.content if it.form == "inline" else _ABSENT if it.form == "deleted" else stored[it.content][name]
-            )
+            member = it.content if it.form == "inline" else ABSENT if it.form == "deleted" else stored[it.content][name]
         _set(kind, name, member, it.stamp)
     class_changes.note_replaced(kind)
 
 
 def _set(kind: type, name: str, member: object, stamp: int) -> None:
-    with actors_members.replacing(kind) as kept:
-        if name not in kept and member is not _ABSENT:
-            setattr(kind, name, member)
-        elif name not in kept:
-            with contextlib.suppress(AttributeError):
-                delattr(kind, name)
+    if actors_members.has(kind):
+        actors_members.replace(kind, name, member, stamp)
+    else:
+        class_changes.set_member(kind, name, member)
     stamps.setdefault(kind, {})[name] = stamp

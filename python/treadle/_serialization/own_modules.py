@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import os
 import sys
-from types import ModuleType
+from types import CodeType, ModuleType
 
 # This is asked at every import, so it must import nothing itself, as `sysconfig.get_path` would.
 _STANDARD_LIBRARY = os.path.dirname(os.__file__) + "/"
+_TREADLE = os.path.dirname(os.path.dirname(__file__)) + "/"
 
 
 def is_own(name: str) -> bool:
@@ -17,6 +18,10 @@ def is_own(name: str) -> bool:
     members = object.__getattribute__(module, "__dict__")  # Asking a lazy module would load it.
     file, package = members.get("__file__"), str(members.get("__name__")).partition(".")[0]
     return isinstance(file, str) and package not in ("treadle", "ray") and not is_installed(file)
+
+
+def is_own_code(code: CodeType) -> bool:
+    return not (code.co_filename.startswith(("<frozen ", _TREADLE)) or is_installed(code.co_filename))
 
 
 def is_installed(file: str) -> bool:

@@ -6,43 +6,35 @@ import inspect
 import os
 import queue
 import threading
-import time
 import traceback
 import types
-import weakref
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native
+from treadle._serialization.class_updates import end_call
 from treadle._session import current, job_ending
 from treadle._submission.actor_interface import BUILT_IN, is_method
 from treadle._submission.templates import CallDetails, details_of
 from treadle._worker import generators
 from treadle._worker.left_work import ACTORS_THREAD
-from treadle.exceptions import ActorDiedError, UnsupportedError
+from treadle.exceptions import ActorDiedError
 
 if TYPE_CHECKING:
     from treadle._native import Task
 
-# An earlier call may be waiting for a later one, so the later one cannot wait for ever.
-_WAIT_FOR_CALLS_SECONDS = 10
-# A call's thread may still be tidying up when its caller has the result.
-_WAIT_AGAIN_SECONDS = 0.5
-_POLL_SECONDS = 0.001
-
 
 class ActorHost:
     """Hosts an actor whose calls run one at a time, on the main thread. Other hosts derive from it."""
+
+    has_threads = False
 
     def __init__(self, cls: Callable[..., object]) -> None:
         self._class = _private_subclass(cls)
         self._instance: object = None
         self._methods: dict[str, Callable[..., Any]] = {}
         self._has_run_hook = False
-        # The calls that other threads have been given and have not ended, and those that were waited for in vain.
-        self._running: set[Task] = set()
-        self._overdue: weakref.WeakSet[Task] = weakref.WeakSet()
 
     def construct(self, /, *args: Any, **kwargs: Any) -> None:
         self._set_instance(self._class(*args, **kwargs))
@@ -58,19 +50,6 @@ class ActorHost:
     def dispatch(self, task: Task) -> Callable[..., object] | None:
         """Returns what the main thread should call for this task, or `None` if another thread has it."""
         return self._method(task)
-
-    def wait_for_calls(self, change: str) -> None:
-        """Calls share the actor's modules and classes, so those may change only when none is running."""
-        began = time.monotonic()
-        while running := self._running.copy():
-            is_overdue = any(it in self._overdue for it in running)
-            if time.monotonic() - began > (_WAIT_AGAIN_SECONDS if is_overdue else _WAIT_FOR_CALLS_SECONDS):
-                self._overdue.update(running)
-                raise UnsupportedError(
-                    f"This call was submitted after {change}, which the actor's running call of {running.pop().name} "
-                    "must not see. Call again when that has ended, or use a new actor."
-                )
-            time.sleep(_POLL_SECONDS)
 
     def cancel(self, task_id: str) -> None:
         """Does nothing, because only a coroutine can be interrupted. Other methods poll `is_canceled()`."""
@@ -130,9 +109,11 @@ def _private_subclass(cls: Any) -> type[Any]:
 class ThreadedHost(ActorHost):
     """Runs the calls of each concurrency group on that group's own threads."""
 
+    has_threads = True
+
     def __init__(self, cls: Callable[..., object], concurrency: Sequence[int]) -> None:
         super().__init__(cls)
-        self._groups = [_ThreadPool(size, self._running) for size in concurrency]
+        self._groups = [_ThreadPool(size) for size in concurrency]
 
     def dispatch(self, task: Task) -> None:
         self._groups[task.concurrency_group].submit(task, self._method(task))
@@ -141,8 +122,7 @@ class ThreadedHost(ActorHost):
 class _ThreadPool:
     """Runs calls on up to `size` threads, which are started as they are needed."""
 
-    def __init__(self, size: int, running: set[Task]) -> None:
-        self._running = running
+    def __init__(self, size: int) -> None:
         self._calls: queue.SimpleQueue[tuple[Task, Callable[..., object]]] = queue.SimpleQueue()
         self._unstarted = size
         self._idle = threading.Semaphore(0)
@@ -152,7 +132,6 @@ class _ThreadPool:
         if self._unstarted and not self._idle.acquire(blocking=False):
             threading.Thread(target=self._run_calls, name=ACTORS_THREAD, daemon=True).start()
             self._unstarted -= 1
-        self._running.add(task)
         self._calls.put((task, method))
 
     def _run_calls(self) -> None:
@@ -160,7 +139,7 @@ class _ThreadPool:
             while True:
                 task, method = self._calls.get()
                 task.run(method)
-                self._running.discard(task)
+                end_call(task)
                 del task, method
                 if self._unstarted:
                     self._idle.release()

@@ -10,6 +10,7 @@ from collections.abc import AsyncIterable, Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
+from treadle._serialization.class_updates import end_call
 from treadle._session import current
 from treadle._worker.actor_host import ActorHost, crash_worker
 from treadle._worker.generators import wait_for_room
@@ -24,6 +25,8 @@ _CANCEL_WITHIN_SECONDS = 3
 
 class AsyncHost(ActorHost):
     """Runs each method, async or not, on its concurrency group's event loop. The constructor runs on the first loop."""
+
+    has_threads = True
 
     def __init__(self, cls: Callable[..., object], groups: int) -> None:
         super().__init__(cls)
@@ -42,7 +45,6 @@ class AsyncHost(ActorHost):
         self._set_instance(instance)
 
     def dispatch(self, task: Task) -> None:
-        self._running.add(task)
         self._loops[task.concurrency_group].call_soon_threadsafe(self._start, task)
 
     def cancel(self, task_id: str) -> None:
@@ -80,7 +82,7 @@ class AsyncHost(ActorHost):
         call.add_done_callback(partial(self._forget, task))
 
     def _forget(self, task: Task, call: asyncio.Task[None]) -> None:
-        self._running.discard(task)
+        end_call(task)
         if self._calls.get(task.id) is call:  # If not, a retry of the task has taken its place.
             del self._calls[task.id]
         if call.cancelled():  # The call was cancelled before it began, so `_serve` never ran to end the task.

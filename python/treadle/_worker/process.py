@@ -68,8 +68,12 @@ class _Worker:
 
     def dispatch(self, task: Task) -> Callable[..., object] | None:
         if self._host is not None:
-            pinning.follow(task, self._host.wait_for_calls)
-            return self._host.dispatch(task)
+            try:
+                pinning.follow(task, is_concurrent=self._host.has_threads)
+                return self._host.dispatch(task)
+            except BaseException:
+                class_updates.end_call(task)
+                raise
         self._label_output(task.name)
         try:
             resource_variables = self._resource_variables or self._set_up(task.environment)

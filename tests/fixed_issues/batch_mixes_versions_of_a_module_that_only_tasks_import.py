@@ -1,6 +1,6 @@
-"""One batch runs two versions of a module that only its tasks import, if the file is saved meanwhile.
+"""One batch must not run two versions of a module that only its tasks import, if the file is saved meanwhile.
 
-Cause: a new worker cannot know what others have imported. With `--control`, the driver imports it too.
+Cause: a new worker has to learn what others have imported. With `--control`, the driver imports it too.
 """
 
 import importlib
@@ -36,7 +36,11 @@ with tempfile.TemporaryDirectory() as folder:
         source.write_text("VAT = 7")
         time.sleep(1)
         go.touch()
-        found = treadle.get([first, second])
+        try:
+            found = treadle.get([first, second])
+        except treadle.exceptions.RuntimeEnvSetupError as error:
+            print(f"ok: refused with {error}")
+            sys.exit("--control" in sys.argv)
 if found != [19, 19]:
     print(f"BUG: one batch gave {found}")
     sys.exit(1)
