@@ -187,6 +187,36 @@ def test_an_actors_running_calls_each_have_their_own_members(change, style, gate
     assert treadle.get(actor.run.remote(False, read, older)) == 2
 
 
+@pytest.mark.parametrize("style", ["threaded", "async"])
+def test_overlapping_calls_each_have_the_instances_that_their_class_had_listed(style, gate):
+    class Listed:
+        every = []  # noqa: RUF012
+        count = 0
+
+        def __init__(self):
+            Listed.every.append(self)
+            Listed.count += 1
+
+    actor = busy_actor(style, gate)
+    assert treadle.get(actor.run.remote(False, len, Listed().every)) == 1
+    refs = [actor.run.remote(False, lambda it: (it.count, len(it.every)), Listed()) for _ in range(100)]
+    assert treadle.get(refs) == [(count, count) for count in range(2, 102)]
+
+
+def test_a_property_with_a_setter_works_while_calls_disagree_on_it(gate):
+    kind, actor = model(), busy_actor("threaded", gate)
+
+    def assign(it):
+        it.rate = 3
+        return it.rate
+
+    earlier = actor.run.remote(True, assign, kind())
+    kind.rate = property(lambda it: it.doubled, lambda it, rate: setattr(it, "doubled", 2 * rate))
+    assert treadle.get(actor.run.remote(False, assign, kind())) == 6
+    gate.open()
+    assert treadle.get(earlier) == 3
+
+
 def test_a_thread_of_no_call_is_refused_a_member_that_the_running_calls_disagree_on(gate):
     kind, actor = model(), busy_actor("threaded", gate)
 

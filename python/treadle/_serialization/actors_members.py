@@ -9,7 +9,8 @@ import contextlib
 import marshal
 import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from typing import Any, NamedTuple, NoReturn
 
 from cloudpickle import cloudpickle
@@ -19,16 +20,23 @@ from treadle._serialization.class_changes import ABSENT, Change, fingerprint, fu
 from treadle.exceptions import UnsupportedError
 
 
-class _Given(NamedTuple):
+@dataclass(eq=False)
+class _Given:
     address: int
     member: Any  # This keeps other objects from that address. A method is not held: it may keep its class alive.
-    contents: object
+    contents: object  # `None` for a method, and until the pickle that has brought the member has been read.
+
+
+class _Thread(threading.local):
+    unread: list[_Given] | None = None
 
 
 is_actor = False
 by_call: list[_ByCall] = []
 _given: weakref.WeakKeyDictionary[type, dict[str, _Given]] = weakref.WeakKeyDictionary()
-_lock = threading.RLock()
+_thread = _Thread()
+lock = threading.RLock()
+"""A copy is read, or a table is taken, while no other thread does either."""
 
 
 class _Conflict(NamedTuple):
@@ -52,12 +60,29 @@ class _ByCall:
 
     def add(self, stamp: int, member: object) -> None:
         if stamp not in self.versions:
-            self.versions.setdefault(stamp, _as_given(member)._replace(member=member))
+            self.versions.setdefault(
+                stamp, _Given(id(member), member, None) if function_in(member) else _as_given(member)
+            )
 
     def __get__(self, instance: object, owner: type | None = None) -> Any:
-        if (member := self._of_this_call()) is ABSENT:
+        member = self._of_this_call()
+        if not hasattr(type(member), "__set__") and self.name in (own := _dict_of(instance)):
+            return own[self.name]
+        if member is ABSENT:
             return getattr(super(self.kind, owner if instance is None else instance), self.name)
         return type(member).__get__(member, instance, owner) if hasattr(type(member), "__get__") else member
+
+    def __set__(self, instance: object, value: object) -> None:
+        if hasattr(type(member := self._of_this_call()), "__set__"):
+            member.__set__(instance, value)
+        else:
+            object.__getattribute__(instance, "__dict__")[self.name] = value
+
+    def __delete__(self, instance: object) -> None:
+        if hasattr(type(member := self._of_this_call()), "__delete__"):
+            member.__delete__(instance)
+        elif _dict_of(instance).pop(self.name, ABSENT) is ABSENT:
+            raise AttributeError(self.name)
 
     def __reduce__(self) -> Any:
         member = self._of_this_call()
@@ -81,6 +106,13 @@ class _ByCall:
         )
 
 
+def _dict_of(instance: object) -> Any:
+    try:
+        return object.__getattribute__(instance, "__dict__")
+    except AttributeError:
+        return {}
+
+
 def _change_in(view: running_calls.View, kind: type, name: str) -> Change | None:
     return view.table.get(cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(kind), {}).get(name)
 
@@ -92,7 +124,21 @@ def _has_older_calls(kind: type, name: str, stamp: int) -> bool:
 def _as_given(member: object) -> _Given:
     if function_in(member) or type(member) is _ByCall:
         return _Given(id(member), None, None)
-    return _Given(id(member), member, fingerprint(member))
+    if _thread.unread is None:
+        return _Given(id(member), member, fingerprint(member))
+    _thread.unread.append(given := _Given(id(member), member, None))
+    return given
+
+
+def read(load: Callable[[], Any]) -> Any:
+    """Reads a pickle. A class in it may be given a member, such as a list, that is filled only afterwards."""
+    outer, _thread.unread = _thread.unread, (unread := list[_Given]())
+    try:
+        return load()
+    finally:
+        _thread.unread = outer
+        for it in unread:
+            it.contents = fingerprint(it.member)
 
 
 def _has_changed_inside(given: _Given | None) -> bool:
@@ -115,9 +161,7 @@ def copying(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) ->
     if not is_actor:
         yield set()
         return
-    if kind in _given and running_calls.others():
-        _wait_if_different(kind, members, sent_stamps)
-    with _lock:
+    with lock:
         yield (kept := _kept(kind, members, sent_stamps) if kind in _given else set())
         given = {name: it for name, it in _given.get(kind, {}).items() if name in kept}
         _given[kind] = given | {name: _as_given(it) for name, it in members_of(kind).items() if name not in kept}
@@ -137,22 +181,32 @@ def _kept(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) -> s
     return kept | conflicts | {name for name in given.keys() - kept if _has_changed_inside(given[name])}
 
 
-def _wait_if_different(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) -> None:
+def wait_if_different(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) -> None:
     """What a task has changed before it first sent the class has no stamp, and is only in the copy."""
-    own, assigned = stamps.get(kind, {}), _assigned(kind)
-    for name, given in list(_given[kind].items()):
-        if name in members and name not in assigned and own.get(name, 0) == sent_stamps.get(name, 0):
-            with contextlib.suppress(ValueError):  # Only plain data can be compared with its copy.
-                is_different = marshal.dumps(members[name], 2) != marshal.dumps(given.member, 2)
-                if is_different and not _has_changed_inside(given):
-                    running_calls.wait(f"a change to {kind.__name__}.{name}")
+    if not has(kind) or not running_calls.others():
+        return
+    with lock:
+        own, left_out = stamps.get(kind, {}), _assigned(kind) | {it.name for it in by_call if it.kind is kind}
+        names = [name for name in _given[kind] if name in members and own.get(name, 0) == sent_stamps.get(name, 0)]
+        names = [name for name in names if name not in left_out and _differs(members[name], _given[kind][name])]
+    if names:
+        running_calls.wait(f"a change to {kind.__name__}.{names[0]}")
+
+
+def _differs(member: Any, given: _Given) -> bool:
+    """Only plain data can be compared with its copy."""
+    try:
+        is_equal = given.contents is None or marshal.dumps(member, 2) == marshal.dumps(given.member, 2)
+    except ValueError:
+        return False
+    return not is_equal and not _has_changed_inside(given)
 
 
 def replace(kind: type, name: str, member: object, stamp: int) -> None:
     """Gives the class a member that a caller has changed."""
-    if any(hasattr(type(it), "__set__") for it in (member, vars(kind).get(name))):
-        running_calls.wait(f"a change to {kind.__name__}.{name}", lambda it: _is_older(it, kind, name, stamp))
-    with _lock:
+    with lock:
+        if kind not in _given:  # The actor has made this class itself.
+            _given[kind] = {name: _as_given(it) for name, it in members_of(kind).items()}
         if name in _assigned(kind):
             return
         present, given, old_stamp = vars(kind).get(name, ABSENT), _given[kind], stamps.get(kind, {}).get(name, 0)
@@ -194,7 +248,7 @@ def _store(kind: type, name: str, member: object) -> None:
 
 def settle() -> None:
     """Call this when a call has ended. It puts back each member that the running calls now agree on."""
-    with _lock:
+    with lock:
         for it in list(by_call):
             if _has_older_calls(it.kind, it.name, stamp := max(it.versions)):
                 continue
@@ -204,7 +258,7 @@ def settle() -> None:
                     _store(it.kind, it.name, _Conflict(f"{it.kind.__name__}.{it.name}"))
                 else:
                     _store(it.kind, it.name, newest.member)
-                    if newest.contents is not None and it.name in _given[it.kind]:
+                    if not function_in(newest.member) and it.name in _given[it.kind]:
                         _given[it.kind][it.name] = newest
                 class_changes.note_replaced(it.kind)
             by_call.remove(it)

@@ -29,12 +29,11 @@ from treadle._serialization import (
     own_members,
 )
 from treadle._serialization.class_changes import STAMPS
+from treadle._serialization.class_updates import unfilled
 from treadle.exceptions import SerializationError
 
 # The classes that this process has made from pickles, whoever read those.
 _copies: weakref.WeakSet[type] = weakref.WeakSet()
-# Those of them whose first pickle has not been read to the end.
-_unfilled: weakref.WeakSet[type] = weakref.WeakSet()
 # Those of them that have no members yet, but for what a hook that came by value has given them.
 _hooked: weakref.WeakSet[type] = weakref.WeakSet()
 # For each unfilled class, the lists around it that have been lent their later items, each with its own length.
@@ -47,7 +46,7 @@ _look_up, _make_class = cloudpickle._lookup_class_or_track, cloudpickle._make_sk
 @functools.wraps(_look_up)
 def _note_and_look_up(class_id: str | None, skeleton: type) -> Any:
     _copies.add(skeleton)
-    _unfilled.add(skeleton)
+    unfilled.add(skeleton)
     return _look_up(class_id, skeleton)
 
 
@@ -103,7 +102,7 @@ def _is_worker() -> bool:
 def _set_state_unless_own(kind: type, state: Any) -> Any:
     """A library such as Ray Data unpickles what workers have written without Treadle's unpickler."""
     missing_members.finish(kind)
-    _unfilled.discard(kind)
+    unfilled.discard(kind)
     for holder, length in _lent.pop(kind, ()):
         while len(holder) > length:  # It may be a `deque`, which has no slices.
             holder.pop()
@@ -140,21 +139,21 @@ def _set_state_of_copy(kind: type, state: Any) -> Any:
 
 def fill_early(kind: type, state: tuple[dict[str, Any], dict[str, Any]]) -> None:
     """Gives a new copy the members that `early_members` has chosen. Any other class has all of its own."""
-    if kind in _unfilled:
+    if kind in unfilled:
         _set_state(kind, state)
         if enums.GAINED in state[1]:
             enums.set_extras(kind, state[1])
 
 
 def hold_places(kind: type, places: dict[str, bool]) -> None:
-    if kind in _unfilled:
+    if kind in unfilled:
         missing_members.hold_places(kind, places)
 
 
 def lend_items(holder: list[Any], loan: tuple[type, list[Any]]) -> None:
     """Completes a list until a class inside it has been read. The rest of the pickle then appends those items."""
     kind, items = loan
-    if kind in _unfilled:
+    if kind in unfilled:
         _lent.setdefault(kind, []).append((holder, len(holder)))
         holder += items[len(holder) :]
 

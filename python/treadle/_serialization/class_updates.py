@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import marshal
+import weakref
 from collections.abc import Iterator
 from typing import Any
 
@@ -24,6 +25,8 @@ _encoded = b""
 _is_loading_function = False
 has_changes = False
 """Until some class has been changed, no task needs `prepare`."""
+unfilled: weakref.WeakSet[type] = weakref.WeakSet()
+"""The copies whose first pickle has not been read to the end."""
 
 
 @contextlib.contextmanager
@@ -62,12 +65,12 @@ def enter(encoded: bytes, *, is_actor: bool) -> None:
             if name not in table.setdefault(key, {}) or stamp > table[key][name].stamp:
                 is_ref = form in ("stored", "inside", "globals")
                 table[key][name] = Change(stamp, form, _native.ref_named(content) if is_ref else content)
-    _table = table
-    _native.note_code_change()
-    _note_changes()
-    if is_actor:
-        for key, changes in table.items():
-            if kind := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(key):
+    with actors_members.lock:
+        _table = table
+        _native.note_code_change()
+        _note_changes()
+        for key, changes in table.items() if is_actor else ():
+            if (kind := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(key)) and kind not in unfilled:
                 own = stamps.get(kind, {})
                 _apply(kind, {name: it for name, it in changes.items() if it.stamp > own.get(name, _UNCHANGED)}, {})
     _encoded = encoded
@@ -116,14 +119,22 @@ def note_swapped(kind: type) -> None:
 @contextlib.contextmanager
 def corrected(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) -> Iterator[None]:
     """The block gives the class a copy's members. This then replaces those that the copy has out of date."""
-    if actors_members.has(kind):
-        yield
-        own = stamps.get(kind, {})
-        due = {name: it for name, it in _changes_of(kind).items() if it.stamp > own.get(name, _UNCHANGED)}
-        brought = {name: members.get(name, ABSENT) for name, it in due.items() if it.stamp == sent_stamps.get(name)}
-        _apply(kind, due, brought, is_for_a_value=True)
-        class_changes.note_replaced(kind)
-        return
+    actors_members.wait_if_different(kind, members, sent_stamps)
+    with actors_members.lock if actors_members.is_actor else contextlib.nullcontext():
+        yield from (_brought_forward if actors_members.has(kind) else _replaced)(kind, members, sent_stamps)
+
+
+def _brought_forward(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) -> Iterator[None]:
+    """An actor has taken from the copy no member that has changed."""
+    yield
+    own = stamps.get(kind, {})
+    due = {name: it for name, it in _changes_of(kind).items() if it.stamp > own.get(name, _UNCHANGED)}
+    brought = {name: members.get(name, ABSENT) for name, it in due.items() if it.stamp == sent_stamps.get(name)}
+    _apply(kind, due, brought, is_for_a_value=True)
+    class_changes.note_replaced(kind)
+
+
+def _replaced(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) -> Iterator[None]:
     outdated = {name: it for name, it in _changes_of(kind).items() if it.stamp != sent_stamps.get(name)}
     present = stamps.get(kind, {})
     newer = {name: vars(kind).get(name, ABSENT) for name, it in outdated.items() if present.get(name) == it.stamp}
@@ -162,7 +173,7 @@ def _apply(kind: type, changes: dict[str, Change], known: dict[str, Any], *, is_
 
 
 def _set(kind: type, name: str, member: object, stamp: int) -> None:
-    if actors_members.has(kind):
+    if actors_members.is_actor:
         actors_members.replace(kind, name, member, stamp)
     else:
         class_changes.set_member(kind, name, member)

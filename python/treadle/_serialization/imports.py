@@ -17,6 +17,7 @@ from collections.abc import Iterable
 from types import ModuleType
 from typing import Any
 
+from treadle._serialization import actors_members
 from treadle._serialization.class_copies import STAND_INS
 from treadle.exceptions import RaySystemError, SerializationError
 
@@ -115,4 +116,5 @@ class _Unpickler(pickle.Unpickler):
 
 def loads(pickled: Any, buffers: Iterable[Any] | None = None) -> Any:
     """Does what `pickle.loads` does, for a pickle that Treadle wrote."""
-    return _Unpickler(_Source(pickled), buffers=buffers).load()
+    unpickler = _Unpickler(_Source(pickled), buffers=buffers)
+    return actors_members.read(unpickler.load) if actors_members.is_actor else unpickler.load()
