@@ -170,6 +170,10 @@ def _choose_code(module: ModuleType, loader: SourceFileLoader, is_reload: bool) 
         is_left_alone = is_reload and is_asked_for and name not in unpinned.watched
         return None if is_left_alone else _unpinned_code(module, loader)
     if is_asked_for and name not in unpinned.watched:
+        if _is_as_sent(loader.path) and not _own_code_if(digest, loader):  # The driver's file has moved on.
+            log, places = _history(manifest)
+            if (last := log[places[name][-1]]).code and _stands_for(loader.path, last):
+                return manifests.in_file(last.code, loader.path)
         if name in _imported and name not in _displaced and not _own_code_if(digest, loader):
             old = module if is_reload else replay.module_of(name) or _imported[name].module
             _displaced[name] = old, dict(vars(old))
@@ -217,7 +221,8 @@ def _pinned_code(
     log, places = _history(manifest)
     if not _stands_for(loader.path, last := log[places[name][-1]]):
         return None
-    if not is_reload and not _own_code_if(digest, loader) and intentions.may_drop_modules():
+    may_be_rewritten = not (is_reload or _is_as_sent(loader.path) or _own_code_if(digest, loader))
+    if may_be_rewritten and intentions.may_drop_modules():
         raise RuntimeEnvSetupError(
             f"{loader.path} has other code than the driver has in {name}, and this task uses sys.modules, so it may "
             f"want either. Reload {name} in the driver. Or have the task call importlib.reload({name}) instead."
@@ -241,6 +246,15 @@ def _code_for_a_child(digest: bytes, loader: SourceFileLoader) -> CodeType:
             "fetch the driver's. Import the module in the task, before it starts the child."
         )
     return code
+
+
+def _is_as_sent(file: str) -> bool:
+    """Whether this is a copy of one of the driver's files that no task has written to."""
+    with contextlib.suppress(OSError):
+        for copy in (copy for copy, top in _copies.items() if top and file.startswith(copy)):
+            status = os.stat(file)
+            return int(status.st_mtime) == _native.unpacked_time(file.removeprefix(copy), status.st_size)
+    return False
 
 
 def _is_importing() -> bool:
