@@ -460,7 +460,7 @@ def test_an_actor_that_imports_a_helper_after_a_reload_has_what_the_helper_took(
 @pytest.mark.parametrize("again", ["rates = importlib.reload(rates)", "forget(); import rates"])
 def test_a_task_that_rewrites_a_module_has_its_own_code_and_the_next_has_the_drivers(run, again):
     run(f"""
-        Path("unshared.txt").write_text(os.getcwd()); set_vat(19); import rates; start()
+        set_vat(19); import rates; start()
         def forget(): del sys.modules["rates"]
         def rewrite():
             import rates
@@ -475,7 +475,7 @@ def test_a_task_that_rewrites_a_module_has_its_own_code_and_the_next_has_the_dri
 def test_a_task_that_drops_a_rewritten_module_which_its_worker_lacks_is_refused(run):
     run("""
         set_vat(19); write("tools", "import sys\\ndef forget(name): sys.modules.pop(name, None)"); import rates, tools
-        Path("unshared.txt").write_text(os.getcwd()); start()
+        start()
         def rewrite():
             Path(importlib.util.find_spec("rates").origin).write_text("VAT = 7")
             tools.forget("rates")
