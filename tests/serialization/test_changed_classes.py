@@ -74,6 +74,13 @@ def test_tasks_from_before_and_after_an_assignment_each_have_their_own(change, g
     assert treadle.get(submit()) == [2] * 6
 
 
+def test_a_deletion_that_first_comes_with_a_newer_copy_is_made():
+    kind, has_rate = model(), treadle.remote(lambda it: hasattr(it, "rate"))
+    assert treadle.get(has_rate.remote(kind()))
+    del kind.rate
+    assert not treadle.get(has_rate.remote(kind()))
+
+
 def test_a_change_inside_an_attribute_prevails_once_the_class_has_been_sent_again():
     kind = model()
     older = treadle.put(kind())

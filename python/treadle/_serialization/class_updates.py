@@ -141,8 +141,9 @@ def _replaced(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) 
     yield
     if sent_stamps or kind in stamps:
         own = stamps.setdefault(kind, {})
-        # A copy removes no member, not even one that was added for another task.
-        for name in {name for name, it in own.items() if it} - members.keys() - class_changes.changed_here(kind):
+        # A copy removes no member, not even one that was added for another task, or that its sender has deleted.
+        changed = {name for name, it in own.items() if it} | (sent_stamps.keys() & vars(kind).keys())
+        for name in changed - members.keys() - class_changes.changed_here(kind):
             _set(kind, name, ABSENT, _UNCHANGED)
         own.update(dict.fromkeys(own, _UNCHANGED) | sent_stamps)
         _note_changes()
