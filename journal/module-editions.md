@@ -91,6 +91,9 @@ With 1,000 modules of 50 functions, on a machine loaded to three times its cores
 | The submitting thread's time for a task | 2.8 µs | 3.0 µs |
 | A task's round trip | 524 µs | 535 µs |
 
+Giving each call its own versions left a worker's CPU time for a plain task at 7.7 to 9.6 µs, against 7.6 to 10.5 at 6351fa91. For an async actor's call it is 35 to 53 µs,
+against 35 to 48. Those are six alternating runs on an overloaded machine, each the best of seven rounds of 5,000 calls.
+
 A reload costs new workers. A named run adopts nothing that is submitted after one.
 
 ## Measuring it again
