@@ -232,18 +232,49 @@ def test_a_conversion_inside_a_mark_does_not_mark_the_work_that_was_built_outsid
     assert [life.stdout.split() for life in two_lives(run, script)] == [["2"] * 9, ["4"] * 9]
 
 
-def test_a_mark_around_compute_covers_the_graph_but_for_what_declines(run):
+def test_a_mark_around_compute_covers_the_graph_until_some_work_declines(run):
     script = f"""{DASK}
     rows = pandas.DataFrame({{"key": numpy.arange(40) % 5, "value": 1}})
     frame = dask.dataframe.from_pandas(rows, npartitions=4).map_partitions(of_chunk, "frame", meta=rows[:0])
     ones = dask.array.ones(8, chunks=2)
+    with dask.annotate(resume=True):
+        print(frame.shuffle("key").groupby("key").value.sum().compute().sum())
+        print((ones + ones.map_blocks(of_chunk, "array", meta=ones._meta)[::-1]).sum().compute())
     with dask.annotate(resume=False):
         declined = dask.delayed(in_this_life)("declined")
     with dask.annotate(resume=True):
-        print(frame.shuffle("key").groupby("key").value.sum().compute().sum())
-        print(*dask.compute((ones + ones.map_blocks(of_chunk, "array", meta=ones._meta)[::-1]).sum(), declined))
+        print(*dask.compute(dask.delayed(step)("marked", 1), declined)[1:])
     crash_in(1)
     """
     first, second = two_lives(run, script)
-    assert first.ran == {"frame": 4, "array": 4, "declined": 1}
-    assert (second.ran, second.stdout) == ({"declined": 1}, "80\n24.0 2\n")
+    assert first.ran == {"frame": 4, "array": 4, "declined": 1, "marked": 1}
+    assert (second.ran, second.stdout) == ({"declined": 1}, "80\n24.0\n2\n")
+
+
+@pytest.mark.parametrize("is_imported_late", [False, True])
+def test_work_that_declined_runs_again_whatever_dask_drops(run, is_imported_late):
+    script = f"""
+    import dask, dask.array, dask.bag, dask.dataframe, numpy, os, pandas, treadle
+    from dask import annotate
+    {"" if is_imported_late else "import treadle.util.dask"}
+    life = lambda: int(open(path).read())
+    path = os.path.abspath("../life")
+    lives = life() + 1 if os.path.exists(path) else 1
+    with open(path, "w") as file: file.write(str(lives))
+    add_life = lambda chunk: chunk + life()
+    zeros, rows = dask.array.zeros(2, chunks=1, dtype=int), pandas.DataFrame({{"value": [0, 0]}})
+    with annotate(resume=False):
+        array = zeros.map_blocks(add_life, meta=zeros._meta)
+        frame = dask.dataframe.from_pandas(rows, npartitions=2).map_partitions(add_life, meta=rows[:0])
+        bag = dask.bag.from_sequence([0, 0], npartitions=2).map(add_life)
+    import treadle.util.dask
+    treadle.util.dask.enable_dask_on_treadle()
+    total = dask.delayed(lambda parts: int(numpy.asarray(parts).sum()))
+    with annotate(resume=True):
+        totals = [total(it) for whole in (array, frame, bag) for it in (whole, list(whole.to_delayed()))]
+        totals += [frame.value.sum(), frame.to_dask_array().sum(), dask.optimize(array)[0].sum()]
+        totals += [dask.dataframe.from_dask_array(array).sum(), bag.to_dataframe(meta={{"value": int}}).value.sum()]
+        print(*(it.compute() for it in totals))
+    crash_in(1)
+    """
+    assert [life.stdout.split() for life in two_lives(run, script)] == [["2"] * 11, ["4"] * 11]

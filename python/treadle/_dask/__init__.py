@@ -15,6 +15,7 @@ In this package, a "node" is a node of a Dask graph, and not a node of the clust
 | `zarr_chunks` | Does the same for the chunks of a Zarr array. |
 | `overwrites` | Has an overwrite of Parquet stop the folder's other writes. |
 | `annotations` | Finds each node's retries, and refuses the options that would not be obeyed. |
+| `declines` | Notices `annotate(resume=False)` as it is made. |
 | `settings` | Carries the driver's settings, such as pandas' options, to the tasks. |
 | `targets` | Refuses a delayed target of `store` whose copy would not write to the same place. |
 | `generators` | Refuses tasks that would repeat each other's random numbers. |

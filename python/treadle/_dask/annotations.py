@@ -14,6 +14,7 @@ from dask._task_spec import Task, convert_legacy_graph
 from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 
+from treadle._dask import declines
 from treadle._dask.nodes import Key
 from treadle.exceptions import UnsupportedError
 
@@ -68,9 +69,11 @@ def marked_in(nodes: Mapping[Key, Any], graph: Any) -> set[Key]:
     """Returns the nodes that a later life of a named run may adopt.
 
     A layer's own `resume` counts before that of the whole computation. A node that Dask has fused from marked and
-    unmarked ones has no mark. Nor does a conversion mark the work that it takes over.
+    unmarked ones has no mark. Nor does a conversion mark the work that it takes over. Dask drops many annotations, so
+    the whole computation has no mark once any work may have declined.
     """
-    overall, layers = dask.get_annotations().get("resume", False), _layers_of(graph)
+    overall = False if declines.may_have_occurred() else dask.get_annotations().get("resume", False)
+    layers = _layers_of(graph)
     if not overall and not any("resume" in (layer.annotations or ()) for layer in layers):
         return set()
     flattened = {id(layer) for built in _graphs_in(graph) for layer in _flattened_in(built)}

@@ -1,8 +1,5 @@
-"""A dataframe is built with `resume=False`, and computed inside `resume=True`. The run's next life adopts its old rows.
+"""A dataframe is built with `resume=False`, and computed inside `resume=True`. The next life must run it again.
 With `--control` it is an array.
-
-Cause: Dask keeps no annotation on a dataframe or on a converted collection, so `marked_in` in
-python/treadle/_dask/annotations.py sees only the mark around `compute`.
 """
 
 import os
