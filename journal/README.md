@@ -190,6 +190,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [pool-snapshot](pool-snapshot.md) | A pool takes a snapshot of its script, and the driver judges what has changed since. | A `map` that uses a global of 200 MB takes 0.1 to 0.2 s, against 2 s. |
 | [queue-ledgers](queue-ledgers.md) | A queue stages its puts, and all attempts at a task read one log. | No put is compared with another, and no attempt is claimed or refused. |
 | [pool-compares-modules](pool-compares-modules.md) | A pool imports the program's modules afresh, and raises if they differ. | The mirror gave answers that neither `fork` nor `spawn` gives. |
+| [pool-set-ups](pool-set-ups.md) | A pool runs a guarded script's set-ups of libraries again, and refuses a record of one that it lacks. | No process can see or copy all of a library's state. |
 | [draws-that-cannot-be-checked](draws-that-cannot-be-checked.md) | Whoever runs a Dask graph owns the record of draws, and a lost record refuses. | The workers' record came back empty, and let draws repeat. |
 | [unlike-blocks](unlike-blocks.md) | Ray Data's maps are left whole, and keys whose types would part a group are refused. | Divided maps turned three groups into six. |
 | [pool-on-actors](pool-on-actors.md) | `multiprocessing.Pool` runs on actors that share one queue. | Tasks cost an eighth as much for each chunk, but cannot keep a pool's promises about its processes. |

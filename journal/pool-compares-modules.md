@@ -39,23 +39,14 @@ set-ups, hashes and lazy connections had grown to 640 lines, and five lines of t
 | Any other record of such a set-up | Skipped | Still skipped. Refusing those would refuse `if MODEL is None:` and every cache whose function logs. |
 | The driver's change to an installed module | Missing | Missing, as under `spawn`: `tests/fixed_issues/pool_misses_a_change_to_an_installed_module.py` runs both. |
 
-A change at the top level of the script is the exception to that last row: `spawn` runs it again, and this pool does not.
-
-That, and the skipped set-up, stay open. None of these ways to end them was built.
-
-| Option | Why not |
-|---|---|
-| Run a guarded script again, as `spawn` does | A script that was written for `fork` may empty its output folder at its top level. A replaced process would then delete results. |
-| Run again only the statements that call a library for their effect | `shutil.rmtree(OUT)` has the same shape as `numpy.seterr(all="raise")`. |
-| Refuse those statements | It refuses `logging.basicConfig()`, `os.makedirs` and `treadle.init()`. |
-| Compare installed modules too | A cache, such as `re`'s, cannot be told from a setting. What `csv` and `locale` keep is in C, where no walk sees it. |
-| Compare a list of known settings | It mends those only. It cannot tell the top level from the main guard either, so it refuses programs on which `spawn` and this pool agree. |
+The rows on set-ups have since been replaced, and the top level is run again: see [pool-set-ups.md](pool-set-ups.md).
 
 ## What the comparison first took for equal
 
 A module that was loaded by its path, a table named like `__registry__`, a class that `types` or `abc` had made, and the items of a dict with its own `__reduce__`
 were not looked into. Under pytest, a module that a call imported was compared after that call, so a call that repeated the driver's change hid it.
-Comparing the attributes that an installed class leaves out of its pickle was not built: classes omit their caches and timestamps in the same way.
+So were docstrings, data that an installed module also holds, and the attributes that an installed class leaves out of its pickle. Those attributes are now
+compared, but for caches. A private one counts by the plain data in it, since it may lead to the whole of a library.
 
 ## The cost
 

@@ -40,7 +40,9 @@ turn and a prefix that depends on which sibling came first. Inputs now go by the
 
 A conversion such as `to_delayed` flattens a collection's graph into one layer, which gets the annotations that are in force at the conversion. Inside a mark,
 it so marked work that the user had built outside, and six kinds of conversion gave an earlier life's answer. Such a layer now counts as having no mark of its own.
-Dask has dropped the annotations of the work inside by then, so `resume=False` cannot be recovered there, nor on a dataframe.
+Dask has dropped the annotations of the work inside by then, so `resume=False` cannot be recovered there, nor on a dataframe. So a decline is noticed as it
+is made, and from then on a mark around `compute` counts for nothing in that process. Following the declined work through each conversion was not built: a missed one
+is a wrong answer, whereas adopting less costs only time.
 
 ## A module that is edited under its driver
 

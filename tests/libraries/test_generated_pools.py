@@ -435,8 +435,8 @@ def reset(): global READY; READY = False
 by_cache(), by_flag(), rates()
 with Pool(1) as pool:
     assert pool.apply(rates) == [2]
-    with pytest.raises(SerializationError, match="Assign READY in the initializer"): pool.apply(by_flag)
-    with pytest.raises(SerializationError, match="name_once.cache_clear"): pool.apply(by_cache)
+    with pytest.raises(SerializationError, match="Reset READY before Pool"): pool.apply(by_flag)
+    with pytest.raises(SerializationError, match="Reset the cache of name_once"): pool.apply(by_cache)
 name_once.cache_clear()
 with Pool(1, reset) as pool: assert (pool.apply(by_cache), pool.apply(by_flag)) == ("NOTICE", "HINT")
 """,

@@ -7,7 +7,10 @@
 | `_snapshot`, `_parcels` | Copy the script's globals as they are at `Pool()`. |
 | `_globals` | Gives the script's functions one set of those globals in each actor. |
 | `_caches`, `_views` | Copy what no pickle keeps: a cache's entries, and the memory that arrays share. |
-| `_unsent`, `_run_once` | Make a global raise if it cannot be copied, or must not be. |
+| `_unsent` | Makes a global raise if it cannot be copied. |
+| `_top_level` | Runs a guarded script's top level again, for what it does to libraries. |
+| `_run_once` | Finds the functions whose set-up of a library a copied global may skip. |
+| `_routines` | Reads from code which variables and libraries it may change. |
 | `_modules` | Imports the program's own modules afresh, and raises if they differ from the driver's. |
 | `_fingerprints` | Sums up those modules' variables for that comparison. |
 """

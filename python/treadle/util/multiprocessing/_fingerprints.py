@@ -2,7 +2,7 @@
 
 A variable is a module's global, or a part of a class, a function, a record or a small dict that a variable holds. Equal
 digests mean equal contents, and the same sharing of objects. What cannot be looked into is said to be so, and is never
-taken for equal. What belongs to an installed module counts only by its name.
+taken for equal. An installed module's functions and classes count only by their names.
 """
 
 from __future__ import annotations
@@ -14,6 +14,7 @@ import contextvars
 import enum
 import functools
 import hashlib
+import inspect
 import io
 import os
 import pickle
@@ -44,11 +45,16 @@ Home = tuple[Path, int]
 ORDER = "<order of keys>"
 _MOST_KEYS, _DEEPEST = 200, 8
 _SCALARS = frozenset({str, bytes, int, float, complex, bool, type(None), type(...), type(NotImplemented)})
-_OF_THE_IMPORT = frozenset({"__file__", "__cached__", "__doc__", "__annotate__", "__annotate_func__"})
+_OF_THE_IMPORT = frozenset({"__file__", "__cached__", "__annotate__", "__annotate_func__"})
 _PYTHONS_TABLES = frozenset(
     {"__all__", "__builtins__", "__path__", "__warningregistry__", "__slotnames__", "__dataclass_fields__"}
     | {"__annotations__", "__annotations_cache__", "__conditional_annotations__"}
 )
+_DATA = (dict, list, set, bytearray, types.SimpleNamespace)
+_TABLES = frozenset({"Counter", "defaultdict", "deque", "OrderedDict", "array", "ndarray", "DataFrame", "Series"})
+# Each process has its own path, streams, environment and log handlers.
+_OF_THE_PROCESS = frozenset({"sys", "os", "posix", "logging", "threading", "random", "treadle"})
+_OF_A_LOGGER = frozenset({"level", "parent", "propagate", "handlers", "disabled", "filters", "manager"})
 
 
 class Fingerprint(NamedTuple):
@@ -104,10 +110,19 @@ class Survey:
         for name, value in parts_of(module).items():
             self._add((module.__name__, name), value)
 
+    def name_of(self, value: Any) -> tuple[str, str] | None:
+        """Returns an installed module's name for this object, unless it is data that can be compared whole."""
+        if name := self.installed.get(id(value)):
+            self.installed_names.add(name)
+            kind = type(value)
+            is_data = kind in _DATA or kind.__name__ in _TABLES or (_is_own(kind) and not issubclass(kind, type))
+            return None if is_data and not _is_of_the_process(value, name) else name
+        return None
+
     def _add(self, path: Path, value: Any) -> None:
         self.objects[path], self.uses[path] = [], set()
         digest = _Digest(self, path)
-        is_new = id(value) not in self.homes and id(value) not in self.installed
+        is_new = id(value) not in self.homes and not self.name_of(value)
         is_holder = is_new and len(path) < _DEEPEST and _is_holder(value)
         try:
             if is_holder:
@@ -126,6 +141,14 @@ class Survey:
                 self._add((*path, name), part)
             if type(value) is dict:
                 self.fingerprints[*path, ORDER] = Fingerprint(hashlib.sha256(ascii([*parts]).encode()).digest())
+
+
+def digest_of(value: Any) -> bytes:
+    """A value that cannot be compared has a digest that no other has."""
+    (survey := Survey({}, set(), {}))._add(("",), value)
+    found = survey.fingerprints.values()
+    is_whole = not any(it.obstacle for it in found)
+    return hashlib.sha256(ascii(survey.fingerprints).encode()).digest() if is_whole else os.urandom(32)
 
 
 def _is_own(definition: Any) -> bool:
@@ -177,6 +200,8 @@ def _is_machinery(holder: Any, name: str, value: object) -> bool:
     if name[:2] == name[-2:] == "__":
         is_method = type(value) in (FunctionType, classmethod, staticmethod)
         is_table = issubclass(type(value), dict | list | set) and name not in _PYTHONS_TABLES and not frameworks
+        if name == "__doc__" and "__dataclass_fields__" in vars(holder):  # It may be made from the defaults' `repr`.
+            return str(value).startswith(f"{holder.__name__}(")
         return name in _OF_THE_IMPORT or not (is_method or is_table or type(value) in _SCALARS)
     if issubclass(kind, ModuleType):
         is_submodule = type(value) is ModuleType and vars(value).get("__name__") == f"{holder.__name__}.{name}"
@@ -187,6 +212,7 @@ def _is_machinery(holder: Any, name: str, value: object) -> bool:
 class _Digest:
     def __init__(self, survey: Survey, path: Path, *, keeps_homes: bool = True) -> None:
         self._survey, self._path, self.hash = survey, path, hashlib.sha256()
+        self._entered: set[int] = set()
         # The members of a set come in no order, so they cannot be numbered within the variable.
         self._homes, self._objects = (survey.homes, survey.objects[path]) if keeps_homes else ({}, [])
 
@@ -215,9 +241,11 @@ class _Digest:
             self._write("function", *name)
         elif kind.__module__ == "numpy.dtypes":
             self._write("dtype", repr(value))
-        elif name := survey.installed.get(id(value)):
-            survey.installed_names.add(name)
+        elif name := survey.name_of(value):
             self._write("installed", *name)
+            if id(value) not in self._entered and not _is_of_the_process(value, name):
+                self._entered.add(id(value))
+                self._add_all([_plain(it) for it in _omitted_by(value).items()])
         elif home := self._homes.get(id(value)) or survey.homes.get(id(value)):
             earlier = survey.fingerprints.get(home[0], Fingerprint(b""))
             if earlier.obstacle:
@@ -270,7 +298,7 @@ class _Digest:
             return [parts_of(value)]
         if issubclass(kind, set | frozenset):
             return [frozenset(value), attributes.of(value)]
-        unpickled = [parts_of(value), _items_of(value)] if _is_own(kind) else []
+        unpickled = [parts_of(value), _items_of(value)] if _is_own(kind) else [_omitted_by(value)]
         return [*_reduced(value), self._base_of(value), *unpickled]
 
     def _state_of_function(self, function: FunctionType) -> list[Any]:
@@ -279,7 +307,8 @@ class _Digest:
             return [dict(vars(function)["registry"])]
         code = function.__code__
         head = module, code.co_qualname if module in self._survey.rewritten else code
-        return [head, function.__defaults__, function.__kwdefaults__, function.__closure__, vars(function)]
+        names = function.__name__, function.__qualname__, function.__module__, function.__doc__
+        return [head, names, function.__defaults__, function.__kwdefaults__, function.__closure__, vars(function)]
 
     def _base_of(self, array: Any) -> object:
         """Says which array that has been met this one is a view of."""
@@ -353,6 +382,42 @@ def _reduced(value: Any) -> list[Any]:
     if isinstance(reduced, str):
         return [reduced]
     return [*reduced[:3], *(None if items is None else list(items) for items in reduced[3:5])]
+
+
+def _is_of_the_process(value: Any, name: tuple[str, str]) -> bool:
+    return not _OF_THE_PROCESS.isdisjoint({name[0].partition(".")[0], attributes.package_of(type(value))})
+
+
+def _omitted_by(value: Any) -> dict[str, Any]:
+    """Returns the attributes of an installed class's instance, which its pickle may omit, without its caches.
+
+    A private one is the class's own business but for the plain data in it. So are a logger's links to the others.
+    """
+    kind = type(value)
+    is_logger = attributes.package_of(kind) == "logging"
+    return {
+        name: _plain(it) if name.startswith("_") or is_logger else it
+        for name, it in sorted(attributes.of(value).items())
+        if "cache" not in name.lower()
+        and not _is_computed(inspect.getattr_static(kind, name, None))
+        and not (is_logger and name in _OF_A_LOGGER)
+    }
+
+
+def _is_computed(member: Any) -> bool:
+    """Whether this is like `cached_property`, and leaves its result in the instance."""
+    is_function = type(member) in (FunctionType, types.MethodDescriptorType)
+    return hasattr(type(member), "__get__") and not hasattr(type(member), "__set__") and not is_function
+
+
+def _plain(value: Any, depth: int = 0) -> Any:
+    """Returns the numbers, texts and containers in this value. Any other object counts as its class."""
+    if (kind := type(value)) in _SCALARS:
+        return value
+    if depth >= _DEEPEST or kind not in (tuple, list, set, frozenset, dict):
+        return kind.__qualname__
+    parts = (_plain(it, depth + 1) for it in (value.items() if kind is dict else value))
+    return frozenset(parts) if kind in (set, frozenset) else tuple(parts)
 
 
 def _items_of(value: Any) -> list[Any]:

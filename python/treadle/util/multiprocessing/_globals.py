@@ -24,7 +24,7 @@ from treadle import _native
 from treadle._objects.resumable import is_transient
 from treadle._serialization.imports import loads
 from treadle.exceptions import ObjectLostError, SerializationError, UnsupportedError
-from treadle.util.multiprocessing import _caches, _parcels
+from treadle.util.multiprocessing import _caches, _parcels, _top_level
 from treadle.util.multiprocessing._modules import FreshModules, object_of_module
 from treadle.util.multiprocessing._parcels import (
     Catalog,
@@ -79,9 +79,15 @@ class Globals:
         self._in_use: list[Contents] = []
         self._keep_classes()
         self._stand_for_script(sys.modules["__main__"])
+        self._rerun = _top_level.Rerun()
+        if top := catalog.top_level:
+            self._rerun.run(top, _namespace(Module("__main__", top.file)))
         self.modules = FreshModules(catalog.modules)
 
     def initialize(self) -> None:
+        if self._rerun.refusal:
+            raise self._rerun.refusal
+        self._load([parcel for slot, parcel in self._parcel_of.items() if self._rerun.needs(*slot)], [])
         for home in self._catalog.parted_in_modules:
             object_of_module(*home).flags.writeable = False
         self._load([self._start], [])
@@ -213,6 +219,8 @@ class Globals:
 
     def _unpack(self, label: Label, pickled: bytes, buffers: list[Any]) -> Contents:
         needs = [contents[parcel] for parcel in label.needs]
+        if records := [it for it in label.records if it.state not in self._rerun.records]:
+            return Contents([Unsent(failure := records[0].objection())], needs, failure=failure)
         try:
             value, objects = loads(pickled, [_writable(it) for it in buffers])
             _caches.fill()
@@ -220,6 +228,8 @@ class Globals:
             what = repr(self._slot_of[label.id][1]) if label.id in self._slot_of else "A value"
             failure = f"{what} could not be loaded in the pool's process: {type(error).__name__}: {error}"
             return Contents([Unsent(failure)], needs, failure=failure)
+        if split := self._rerun.objection_to(self._slot_of.get(label.id, ("", ""))[1], value, objects):
+            return Contents([Unsent(split)], needs, failure=split)
         return Contents([value, *objects], needs)
 
     def _add_to_snapshot(self, parcel: bytes, loaded: Contents) -> None:

@@ -110,6 +110,9 @@ class DriversModules:
         self.used.add(home[0])
         return home
 
+    def has(self, value: object) -> bool:
+        return id(value) in self._survey.homes
+
     def name_of(self, value: object) -> Path | None:
         """Returns the variable whose value this is, although a process may have an unequal one there."""
         home = self._survey.homes.get(id(value))

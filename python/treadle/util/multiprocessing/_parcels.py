@@ -15,7 +15,7 @@ import re
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -32,6 +32,9 @@ from treadle.util.multiprocessing import _caches
 from treadle.util.multiprocessing._caches import CACHED
 from treadle.util.multiprocessing._fingerprints import Home, Path
 from treadle.util.multiprocessing._modules import Modules, object_of_module
+from treadle.util.multiprocessing._routines import codes_in
+from treadle.util.multiprocessing._run_once import Record
+from treadle.util.multiprocessing._top_level import TopLevel
 from treadle.util.multiprocessing._views import Views, is_large_array
 
 
@@ -58,6 +61,7 @@ class Label(NamedTuple):
     needs: frozenset[bytes]
     names: frozenset[Slot]  # The globals that its functions use.
     finds_any: bool  # Whether they may look up any global, as `globals()` can.
+    records: list[Record]  # What may keep them from setting up a library.
 
 
 class Catalog(NamedTuple):
@@ -74,6 +78,7 @@ class Catalog(NamedTuple):
     start: bytes  # The parcel of the initializer and its arguments.
     argv: list[str]
     authkey: bytes  # A manager's proxies need it.
+    top_level: TopLevel | None
 
 
 @dataclass(eq=False)
@@ -228,13 +233,6 @@ def _found_at_run_time(function: FunctionType) -> list[str]:
     return [name for text in texts for name in re.findall(r"@(\w+)", text)]
 
 
-def codes_in(code: CodeType) -> Iterator[CodeType]:
-    yield code
-    for constant in code.co_consts:
-        if type(constant) is CodeType:
-            yield from codes_in(constant)
-
-
 def _subclasses_in_script(kind: type) -> dict[Slot, dict[str, Any]]:
     """A class leads to its subclasses, since `__subclasses__` finds them."""
     script = vars(sys.modules["__main__"])
@@ -340,6 +338,8 @@ class Packer(_GlobalsPickler):
             return Call(object_at, *place)
         is_numbered = type(obj) not in IMMUTABLE and has_identity(obj)
         if (is_numbered or (obj is self._value and type(obj) in IMMUTABLE)) and (home := self._home_of(obj)):
+            if travels_by_value(obj) and obj.__module__ == "__main__":  # A result must name it as the driver's own.
+                self.objects[id(obj)] = obj
             return Call(object_of_module, *home)
         if is_numbered:
             self.objects[id(obj)] = obj

@@ -36,6 +36,7 @@ from treadle.exceptions import (
     RayActorError,
     RayError,
     RaySystemError,
+    SerializationError,
     TaskInterruptedError,
     UnsupportedError,
 )
@@ -84,7 +85,7 @@ class Start(NamedTuple):
 
     differing: list[Path]
     missing: set[str]
-    refusal: UnsupportedError | None
+    refusal: Exception | None
 
 
 class PoolActor:
@@ -93,7 +94,7 @@ class PoolActor:
         drift.apply()
         self._globals = Globals(catalog)
         # The refusal is kept, because an error of a constructor would reach the caller only as the actor's death.
-        self._refusal: UnsupportedError | None = None
+        self._refusal: Exception | None = None
         try:
             if self._globals.modules.lacks_any(catalog.used):
                 raise UnsupportedError(
@@ -101,7 +102,7 @@ class PoolActor:
                 )
             self._globals.initialize()
             self._globals.modules.watch_imports()
-        except UnsupportedError as error:
+        except (UnsupportedError, SerializationError) as error:
             self._refusal = error
 
     def start(self) -> Start:

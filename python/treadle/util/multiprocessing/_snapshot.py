@@ -21,10 +21,14 @@ from typing import Any
 
 import treadle
 from treadle._serialization import file_views
-from treadle.util.multiprocessing import _parcels, _run_once, _views
+from treadle.exceptions import SerializationError
+from treadle.util.multiprocessing import _parcels, _views
 from treadle.util.multiprocessing._fingerprints import Home
 from treadle.util.multiprocessing._modules import DriversModules, variable_of_module
 from treadle.util.multiprocessing._parcels import Call, Catalog, Label, Message, Place, Slot, Summaries, Summary
+from treadle.util.multiprocessing._routines import routines_of
+from treadle.util.multiprocessing._run_once import Records
+from treadle.util.multiprocessing._top_level import Script
 from treadle.util.multiprocessing._unsent import Unsent
 
 _order = itertools.count()
@@ -57,11 +61,10 @@ class Snapshot:
         self._fixed: dict[int, Place] = {}
         self._parcels: dict[bytes, _Parcel] = {}
         summaries, start = Summaries(_is_top_level), (initializer, initargs)
-        for slot, (value, namespace) in _in_order(_globals_named_by(summaries, start)):
-            if objection := _run_once.objection_to(slot[1], value, namespace):
-                parcel = self._pack(Call(Unsent, objection), summaries, is_later=False)
-            else:
-                parcel = self._pack_global(slot, value, summaries, is_later=False)
+        script, fresh = Script(), () if isinstance(modules.sent.fresh, bool) else modules.sent.fresh
+        self._records = Records(script.literals(), fresh, script.routines(), routines_of(initializer), modules.has)
+        for slot, (value, _) in _in_order(_globals_named_by(summaries, start, script.names_in_lambdas())):
+            parcel = self._pack_global(slot, value, summaries, is_later=False)
             self._first[slot] = _Version(value, summaries.digest(value), parcel)
         start_id = self._pack(start, summaries, is_later=False).label.id
         for parcel, number in self._places.values():
@@ -80,8 +83,10 @@ class Snapshot:
         fixed, authkey = list(self._fixed.values()), bytes(multiprocessing.current_process().authkey)
         parted = self._parted_arrays()
         used = frozenset(modules.used)
+        self._first_records = {it for label in labels for it in label.records}
+        top = script.top_level(fresh, has_records=bool(self._first_records))
         self.catalog: Any = treadle.put(
-            Catalog(labels, slots, fixed, modules.sent, used, *parted, writable, start_id, sys.argv, authkey)
+            Catalog(labels, slots, fixed, modules.sent, used, *parted, writable, start_id, sys.argv, authkey, top)
         )
 
     def _parted_arrays(self) -> tuple[list[Place], list[Home]]:
@@ -101,12 +106,14 @@ class Snapshot:
         """The script's refs and handles must not outlive it because of a pool that has ended."""
         self.catalog, self._shared = None, []
         self._modules.release()
+        self._records = Records({}, (), [], (), bool)
         for table in (self._places, self._later_places, self._first, self._latest, self._fixed, self._parcels):
             table.clear()
 
     def message_for(self, value: object, *, is_for_later_function: bool) -> Message:
         summaries = Summaries(lambda it: id(it) in self._fixed)
         self._modules.forget_the_present()
+        self._records.forget()
         parcels: dict[bytes, _Parcel] = {}
         changes: dict[Slot, tuple[bytes, bool]] = {}
         fixed: list[Any] = []
@@ -114,6 +121,9 @@ class Snapshot:
         def add_changes_for(definition: Any) -> None:
             for slot, parcel, is_replaced in self._changes_for(definition, summaries):
                 parcels[parcel.label.id], changes[slot] = parcel, (parcel.label.id, is_replaced)
+            for record in self._records.of([definition]) if changes else ():
+                if record not in self._first_records:
+                    raise SerializationError(record.objection())
 
         def place_of(definition: Any) -> Place | None:
             if id(definition) in self._fixed:
@@ -199,9 +209,8 @@ class Snapshot:
 
         packer = _parcels.Packer(value, summaries, place_of, lambda it: self._modules.home_of(it, is_later=is_later))
         ref, objects = treadle.put(packer), [value, *packer.objects.values()]
-        label = Label(
-            os.urandom(12), ref, next(_order), frozenset(packer.needs), frozenset(packer.names), packer.finds_any
-        )
+        names, records = frozenset(packer.names), self._records.of(packer.objects.values())
+        label = Label(os.urandom(12), ref, next(_order), frozenset(packer.needs), names, packer.finds_any, records)
         guarded = [value, *(() if is_later else filter(_is_top_level, packer.objects.values()))]
         parcel = _Parcel(objects, list(needs), label, [(it, summaries.of(it).digest) for it in guarded])
         if not is_later:
@@ -250,7 +259,7 @@ def _is_top_level(value: Any) -> bool:
 _Found = dict[Slot, tuple[object, dict[str, Any]]]
 
 
-def _globals_named_by(summaries: Summaries, start: tuple[Any, tuple[Any, ...]]) -> _Found:
+def _globals_named_by(summaries: Summaries, start: tuple[Any, tuple[Any, ...]], others: set[str]) -> _Found:
     scripts = [vars(sys.modules["__main__"])]
     if _parcels.travels_by_value(start[0]) and hasattr(start[0], "__globals__"):
         scripts.append(start[0].__globals__)
@@ -258,7 +267,7 @@ def _globals_named_by(summaries: Summaries, start: tuple[Any, tuple[Any, ...]]) 
         (_parcels.module_of(namespace), name): namespace
         for namespace in scripts
         for name, value in namespace.copy().items()
-        if _is_top_level(value)
+        if _is_top_level(value) or name in others
     }
     return _reach(summaries, definitions, [start], {})
 

@@ -240,6 +240,10 @@ class Pool:
     `UnsupportedError`, unless the initializer assigns the same value. `fresh_imports` lists the modules and globals
     that may differ, such as `["models", "config.STARTED"]`, or is `True` for all.
 
+    Under a main guard, each process runs again what the script's top level does to libraries. A function that may skip
+    a library's set-up because this process has run it raises `SerializationError`, unless `fresh_imports` lists that
+    library.
+
     If this process has no cluster yet, the pool connects to `ray_address`, or to the cluster that `init` would find. If
     there is none, the pool starts a node with `processes` CPUs.
     """

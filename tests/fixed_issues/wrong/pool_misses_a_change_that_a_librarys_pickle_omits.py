@@ -1,9 +1,8 @@
 # also: --also-held
-"""The driver changes an object of one of its modules, and a pool's process has the old value, with no error.
+"""The driver puts an attribute on its module's frame, which no pickle has. A pool must have it, or be refused.
 
-Cause: an object of an installed class is compared by its pickle, which omits an attribute that was put on a frame. With
-`--also-held`, the object is a global of an installed module too, and so counts only by its name. With `--control`, the
-initializer makes the change too.
+With `--also-held`, the object is a global of an installed module too. With `--control`, the initializer makes the
+change too.
 """
 
 import importlib
@@ -28,7 +27,8 @@ with tempfile.TemporaryDirectory() as folder:
     try:
         with treadle.init(num_cpus=1, object_store_memory=64 << 20), Pool(1, initializer) as pool:
             found = pool.apply(shop.rate)
-    except UnsupportedError:
+    except UnsupportedError as error:
+        assert "shop.PRICES" in str(error) and "--control" not in sys.argv, error
         print("ok: the pool was refused")
         sys.exit(0)
 if found != 2:

@@ -1,6 +1,6 @@
-"""A pool's process lacks a library's setting that the script makes at its top level. Both `fork` and `spawn` have it.
+"""A pool's process has a library's setting that the script makes at its top level, as under `fork` and `spawn`.
 
-Cause: the script is not run again, and installed modules are not compared. With `--control`, the initializer sets it too.
+With `--control`, the initializer sets it too.
 """
 
 import decimal
