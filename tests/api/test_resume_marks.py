@@ -254,14 +254,11 @@ def test_a_mark_around_compute_covers_the_graph_until_some_work_declines(run):
 @pytest.mark.parametrize("is_imported_late", [False, True])
 def test_work_that_declined_runs_again_whatever_dask_drops(run, is_imported_late):
     script = f"""
-    import dask, dask.array, dask.bag, dask.dataframe, numpy, os, pandas, treadle
+    import dask, dask.array, dask.bag, dask.dataframe, numpy, pandas, treadle
     from dask import annotate
     {"" if is_imported_late else "import treadle.util.dask"}
-    life = lambda: int(open(path).read())
-    path = os.path.abspath("../life")
-    lives = life() + 1 if os.path.exists(path) else 1
-    with open(path, "w") as file: file.write(str(lives))
-    add_life = lambda chunk: chunk + life()
+    with open("life", "w") as file: file.write(str(LIFE))
+    add_life = lambda chunk: chunk + int(open("life").read())
     zeros, rows = dask.array.zeros(2, chunks=1, dtype=int), pandas.DataFrame({{"value": [0, 0]}})
     with annotate(resume=False):
         array = zeros.map_blocks(add_life, meta=zeros._meta)

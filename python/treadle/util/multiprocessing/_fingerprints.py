@@ -394,10 +394,14 @@ def _omitted_by(value: Any) -> dict[str, Any]:
     A private one is the class's own business but for the plain data in it. So are a logger's links to the others.
     """
     kind = type(value)
+    try:
+        found = attributes.of(value)
+    except AttributeError:  # A native class, such as `TypeVar`, may have a dict that it does not show.
+        return {}
     is_logger = attributes.package_of(kind) == "logging"
     return {
         name: _plain(it) if name.startswith("_") or is_logger else it
-        for name, it in sorted(attributes.of(value).items())
+        for name, it in sorted(found.items())
         if "cache" not in name.lower()
         and not _is_computed(inspect.getattr_static(kind, name, None))
         and not (is_logger and name in _OF_A_LOGGER)

@@ -121,7 +121,7 @@ def _start_of(step: dis.Instruction) -> tuple[int | None, int | None]:
 
 
 def _constant_of(step: dis.Instruction) -> object:
-    return step.argval if step.opname in ("LOAD_CONST", "LOAD_SMALL_INT") else ABSENT
+    return step.argval if step.opname in ("LOAD_CONST", "LOAD_SMALL_INT", "LOAD_COMMON_CONSTANT") else ABSENT
 
 
 class Routine:

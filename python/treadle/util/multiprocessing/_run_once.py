@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import functools
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from itertools import takewhile
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -146,7 +146,4 @@ def _state_of(value: Any) -> Any:
 def _is_empty(value: Any) -> bool:
     if type(value) is threading.Event:
         return not value.is_set()
-    try:
-        return len(value) == 0
-    except TypeError:
-        return False
+    return issubclass(type(value), str | bytes | Mapping | Sequence | Set) and len(value) == 0
