@@ -24,7 +24,7 @@ A wrong yes costs a rerun or an error.
 
 ## What failed on the way
 
-Of 24 programs that were tried on the first version, these went wrong.
+Of 24 small programs that were tried on the first version, these went wrong.
 
 - It ran every statement up to the last set-up. An audit hook holds back Python's writes, but PyArrow rewrote a file from C++. Now a statement
   runs only if it may set up a library or makes something that one uses. An unknown extension's effects are still repeated, as under `spawn`.
@@ -32,6 +32,15 @@ Of 24 programs that were tried on the first version, these went wrong.
   now counts as changed.
 - The top level overwrote the driver's later environment, changed folder twice, and was refused for a log with `filemode="w"`.
 - A library that keeps a script's class has another than the calls, which get the driver's copy. Such a class is found by what survives a collection.
+
+## The cost
+
+`Pool(4)` and a first `map`, in a guarded script that calls `logging.basicConfig()`. Three pools each, on 32 cores under a load of about 200.
+
+| The script | Before | Now |
+|---|---|---|
+| Imports little | 0.21 to 0.96 s | 0.47 to 0.77 s |
+| Imports pandas, which no call uses | 0.24 to 0.71 s | 0.92 to 1.8 s |
 
 ## What stays as under `spawn`
 

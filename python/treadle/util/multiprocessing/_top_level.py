@@ -18,6 +18,7 @@ import logging
 import os
 import re
 import sys
+import sysconfig
 import threading
 import traceback
 import typing
@@ -51,7 +52,8 @@ _IGNORED = {"os": "chdir", "atexit": "register", "signal": "signal"}
 
 def _source_of_script() -> tuple[str, str]:
     file = getattr(sys.modules["__main__"], "__file__", None) or ""
-    return file, "".join(linecache.getlines(file)) if own_modules.is_own("__main__") else ""
+    is_own = own_modules.is_own("__main__") and os.path.dirname(file) != sysconfig.get_path("scripts")
+    return file, "".join(linecache.getlines(file)) if is_own else ""
 
 
 _source_of_script()  # The cache then has the text as it was when the script began, though it be edited.
