@@ -395,11 +395,26 @@ impl Node {
                 replicator.steps.forget(ctx, (node, id));
                 self.invitations.close(Offer::Push(node, id));
             }
+            NodeToNode::Push { id, attempt_id, ref indices, seeks_refuge: true, .. }
+                if replicator.is_no_refuge_for(&StripeId { attempt_id, indices: indices.clone() }) =>
+            {
+                self.invitations.close(Offer::Push(node, id));
+                replicator.turn_away(ctx, (node, id));
+            }
             NodeToNode::Push { id, attempt_id, job, indices, body: PushBody::InSteps(contents), origin, .. } => {
                 let header = StepsHeader { stripe: StripeId { attempt_id, indices }, job, contents, origin };
                 replicator.steps.verify(ctx, store, (node, id), header);
             }
-            NodeToNode::Push { id, attempt_id, job, indices, body: PushBody::Whole(segment), origin, needs_room } => {
+            NodeToNode::Push {
+                id,
+                attempt_id,
+                job,
+                indices,
+                body: PushBody::Whole(segment),
+                origin,
+                needs_room,
+                ..
+            } => {
                 if !self.invitations.admits(ctx, Offer::Push(node, id), segment.contents.bytes()) {
                     return;
                 }
@@ -438,18 +453,7 @@ impl Node {
             NodeToNode::KeepResult(left) => {
                 ctx.send_to_owner(left.report.attempt_id.record.owner, NodeToOwner::ResultLeft(left))
             }
-            NodeToNode::AskGate { quarantine, is_overdue } => {
-                let leave = self.ward.gate().ask(ctx.now(), node, quarantine, is_overdue);
-                ctx.send_to_node(node, NodeToNode::GateAnswered(quarantine, leave));
-            }
-            NodeToNode::AskGateAsHolder(quarantine) => {
-                let leave = self.ward.gate().ask_as_holder(ctx.now(), node, quarantine);
-                ctx.send_to_node(node, NodeToNode::GateAnswered(quarantine, leave));
-            }
-            NodeToNode::GateAnswered(quarantine, leave) => {
-                self.ward.on_answer(ctx, &mut self.executor, node, quarantine, leave)
-            }
-            NodeToNode::TrialSurvived(quarantine) => self.ward.gate().on_survived(node, quarantine),
+            NodeToNode::Refuge(message) => replicator.on_refuge_message(ctx, node, message),
             NodeToNode::StopLeft(left) => self.on_stop_left(*left),
             NodeToNode::JobHistory(message) => ctx.emit(Effect::JobHistory { from: node, message }),
 

@@ -16,7 +16,7 @@
 //! - `replicator`: gives each stored result two replicas, and replaces replicas that are lost.
 //! - `executor`: runs tasks and actors in workers.
 //! - `drain`: takes the node out of the cluster without losing anything.
-//! - `quarantine` and `quarantine_gate`: when the work of a lost node may start here.
+//! - `quarantine`: when the work of a lost node may start here.
 //! - `load_meter`: what a scaler is told of the node.
 //!
 //! Only four files have an `impl Node`. This one has the public API, `inbox` routes what comes from outside,
@@ -38,7 +38,6 @@ mod left_stops;
 mod load_meter;
 mod memory_gauge;
 mod quarantine;
-mod quarantine_gate;
 mod reader;
 mod replicator;
 mod router;

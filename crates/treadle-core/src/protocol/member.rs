@@ -54,11 +54,6 @@ impl Member {
         self.at(self.http_port)
     }
 
-    /// The usable node for which this is least keeps the quarantine's gate. It is the least likely to be given that work itself.
-    pub(crate) fn rank_as_gatekeeper(&self) -> impl Ord + use<> {
-        (self.resources.cpu, self.resources.named().count(), self.id)
-    }
-
     pub fn zone_name(&self) -> Option<&str> {
         self.labels.get(ZONE_LABEL).map(String::as_str)
     }

@@ -216,22 +216,18 @@ pub enum Strategy {
         node: NodeId,
         soft: bool,
     },
-    /// No user asks for this. An owner gives it to a task whose attempt was lost with a node.
-    Quarantined(Quarantine),
+    /// No user asks for this. An owner gives it to work that was `lost` with a node, and may have brought that node down. An actor
+    /// stays suspect for `probation_s` seconds after its constructor. See `node/quarantine.rs`.
+    Quarantined {
+        lost: NodeId,
+        probation_s: u32,
+    },
 }
 
 impl Strategy {
-    pub fn quarantine(self) -> Option<Quarantine> {
-        if let Self::Quarantined(quarantine) = self { Some(quarantine) } else { None }
+    pub fn is_quarantined(self) -> bool {
+        matches!(self, Self::Quarantined { .. })
     }
-}
-
-/// Marks work that may have brought its node down. See `node/quarantine.rs`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Quarantine {
-    pub lost: NodeId,
-    /// The work had been lost with another node shortly before.
-    pub is_repeat: bool,
 }
 
 /// A pickled function or class. It is sent to each node, and to each worker, only once.

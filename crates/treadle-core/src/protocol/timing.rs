@@ -273,15 +273,12 @@ pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(8);
 /// How long a rerun that must be tried again waits for the tasks that its last try started, before it cancels them.
 pub const LEFTOVERS_LIMIT: Duration = Duration::from_secs(300);
-/// One node runs the work that was lost with another for this long, before any further node starts such work.
-pub const QUARANTINE_TRIAL: Duration = Duration::from_secs(2);
-/// Work that is likely to bring down its node starts on further nodes this often, so that each death is noticed before the next.
-pub const QUARANTINE_TURN: Duration = Duration::from_secs(5);
-const _: () = assert!(fit_within(&[QUARANTINE_TRIAL, TICK, TICK], QUARANTINE_TURN));
-/// The longest that such work waits for its node to copy what only that node has.
-pub const QUARANTINE_AWAITS_COPIES_FOR: Duration = Duration::from_secs(15);
-/// Work that is lost twice within this time is likely to be the cause.
-pub const REMEMBER_LOST_NODES_FOR: Duration = Duration::from_secs(300);
+/// Work that was lost with a node waits this long at most for its next node to copy results that can probably be computed again.
+pub const GUARD_RECOMPUTABLE_FOR: Duration = Duration::from_secs(2);
+/// It waits for the copies of those that cannot, unless copying has made no headway for this long.
+pub const REFUGE_STALLED_AFTER: Duration = Duration::from_secs(15);
+/// An actor that was lost with a node is suspected of having brought it down for at least this long after its restart.
+pub const LEAST_PROBATION: Duration = Duration::from_secs(512);
 /// Until a shortage of room has lasted this long, new objects wait, and nothing that protects a saved result is given up.
 pub const SHORTAGE_LASTS_AFTER: Duration = HARMLESS_PAUSE;
 /// A shortage that has cost nothing is over once no object has lacked room for this long.

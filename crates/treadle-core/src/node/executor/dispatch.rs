@@ -7,17 +7,17 @@ use super::actor_host::{MissedCall, ReadyCalls};
 use super::clients::Client;
 use super::tasks::Task;
 use super::{Executor, ExecutorEvent};
+use crate::BUDGET;
 use crate::node::context::Context;
 use crate::node::reader::send_ahead_if_bulk;
 use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Execution, InputPieces, NodeToOwner, RetirePolicy, StreamId,
 };
-use crate::protocol::task::{Kind, Quarantine};
+use crate::protocol::task::{Kind, Strategy};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{EXTRA_SLOT_DELAY, TICK};
 use crate::protocol::wire::Blobs;
-use crate::{BUDGET, Set};
 
 impl Executor {
     pub fn grants_due_at(&self, now: Time) -> Option<Time> {
@@ -135,22 +135,38 @@ impl Executor {
         self.workers.has_begun_to_hold()
     }
 
-    /// The quarantines of the tasks that could otherwise start now.
-    pub fn quarantines_held(&mut self) -> Set<Quarantine> {
-        self.workers.held(&self.tasks).into_iter().map(|(_, quarantine)| quarantine).collect()
+    /// Whether some task could start now, but for its quarantine.
+    pub fn holds_suspect_work(&mut self) -> bool {
+        !self.workers.held(&self.tasks).is_empty()
     }
 
-    /// Lets those tasks start that are in this quarantine. Returns whether any is an actor's constructor.
-    pub fn release_from_quarantine(&mut self, quarantine: Quarantine) -> bool {
-        let mut has_actor = false;
-        for (id, _) in self.workers.held(&self.tasks).into_iter().filter(|&(_, it)| it == quarantine) {
+    /// Lets those tasks start. Returns the actors' constructors among them, each with its actor's probation.
+    pub fn release_suspect_work(&mut self) -> Vec<(AttemptId, Duration)> {
+        let mut constructors = Vec::new();
+        for id in self.workers.held(&self.tasks) {
             for &attempt_id in &self.workers.get(id).expect("the worker was just listed").unsent {
                 self.tasks.release_from_quarantine(attempt_id);
-                has_actor |= self.tasks[attempt_id].batch.template.kind == Kind::Actor;
+                let template = &self.tasks[attempt_id].batch.template;
+                if let (Kind::Actor, Strategy::Quarantined { probation_s, .. }) = (template.kind, template.strategy) {
+                    constructors.push((attempt_id, Duration::from_secs(probation_s.into())));
+                }
             }
             self.workers.mark_dirty(id);
         }
-        has_actor
+        constructors
+    }
+
+    pub fn runs_suspect_tasks(&self) -> bool {
+        self.tasks.iter().any(|(_, task)| task.batch.template.strategy.is_quarantined() && !task.is_held)
+    }
+
+    pub fn has_task(&self, attempt_id: AttemptId) -> bool {
+        self.tasks.get(attempt_id).is_some()
+    }
+
+    /// Whether the actor that this attempt constructed is still here.
+    pub fn hosts(&self, constructor: AttemptId) -> bool {
+        self.actors.epoch_of(constructor.record) == Some(constructor.attempt)
     }
 
     fn host_actor(&mut self, ctx: &mut Context, constructor: AttemptId, worker: OwnerId) {

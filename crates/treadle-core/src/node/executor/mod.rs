@@ -606,7 +606,7 @@ impl Executor {
             _ if !task.has_inputs() => PendingReason::Fetching,
             TaskState::Queued => PendingReason::WaitingForEarlierCall,
             TaskState::Assigned(worker)
-                if task.held_for.is_some() && self.workers.get(worker).is_some_and(Worker::is_attached) =>
+                if task.is_held && self.workers.get(worker).is_some_and(Worker::is_attached) =>
             {
                 PendingReason::Quarantined
             }

@@ -19,7 +19,7 @@ use crate::protocol::ids::{AttemptId, JobId, OwnerId, RecordId};
 use crate::protocol::message::{Batch, Execution, InputIndices, InputPieces, ReadMiss, TaskSpec};
 use crate::protocol::profile::{Micros, Usage};
 use crate::protocol::resources::Resources;
-use crate::protocol::task::{Function, Kind, Quarantine};
+use crate::protocol::task::{Function, Kind};
 use crate::protocol::time::Time;
 use crate::protocol::wire::Blob;
 use crate::serial_map::SerialMap;
@@ -50,7 +50,7 @@ pub(super) struct Task {
     /// The owner has cancelled the task after the task was sent to a worker.
     pub is_cancelled: bool,
     /// This is set while the task may not be sent to a worker, because it may have brought down another node.
-    pub held_for: Option<Quarantine>,
+    pub is_held: bool,
     /// The task returns a stream, and its worker has reported an item.
     pub has_yielded: bool,
     /// The task is the last call that its actor's worker is sent until the worker has started it.
@@ -134,7 +134,7 @@ impl Task {
         streamed_inputs.iter().for_each(|inputs| inputs.add_budget(ctx.scale(), parts, &mut input_size));
         let rank = Rank { depth: Reverse(spec.depth), is_rerun: Reverse(batch.restarted), arrival: ctx.new_id() };
         Self {
-            held_for: batch.template.strategy.quarantine(),
+            is_held: batch.template.strategy.is_quarantined(),
             input_size,
             streamed_inputs,
             job,
@@ -231,7 +231,7 @@ impl Task {
         let (ours, theirs) = (&self.batch.template, &other.batch.template);
         ours.function == theirs.function
             && ours.environment == theirs.environment
-            && self.held_for == other.held_for
+            && self.is_held == other.is_held
             && self.may_share_a_worker()
     }
 }
@@ -415,7 +415,7 @@ impl TaskTable {
     }
 
     pub fn release_from_quarantine(&mut self, attempt_id: AttemptId) {
-        self.known(attempt_id).held_for = None;
+        self.known(attempt_id).is_held = false;
     }
 
     pub fn end_window_with(&mut self, attempt_id: AttemptId) {

@@ -17,7 +17,7 @@ use crate::protocol::ids::{AttemptId, FunctionId, JobId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{ChildPolicy, NodeToOwner, RetirePolicy};
 use crate::protocol::resources::GPU;
-use crate::protocol::task::{Function, Kind, Quarantine, Template, Tenure};
+use crate::protocol::task::{Function, Kind, Template, Tenure};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
     DISK_UNUSABLE_AFTER, HARMLESS_PAUSE, KEEP_IDLE_WORKER, KEEP_SURPLUS_WORKER, SUSPECT_AFTER, TICK, WIND_DOWN_LIMIT,
@@ -444,7 +444,7 @@ impl WorkerPool {
             if let Some(worker) = self.workers.get_mut(&id)
                 && is_ready(worker, &self.idle, tasks)
             {
-                if tasks[worker.unsent[0]].held_for.is_none() {
+                if !tasks[worker.unsent[0]].is_held {
                     return Some((id, mem::take(&mut worker.unsent)));
                 }
                 self.has_begun_to_hold = true;
@@ -458,15 +458,12 @@ impl WorkerPool {
         self.has_begun_to_hold
     }
 
-    /// Returns the workers whose tasks wait for nothing but the end of their quarantine. Such tasks are in the same one.
-    pub fn held(&mut self, tasks: &TaskTable) -> Vec<(OwnerId, Quarantine)> {
-        let quarantine_of = |id: OwnerId| {
-            let worker = self.workers.get(&id).filter(|worker| is_ready(worker, &self.idle, tasks))?;
-            Some((id, tasks[worker.unsent[0]].held_for?))
-        };
-        let held = Vec::from_iter(self.held.iter().copied().filter_map(quarantine_of));
-        (self.held, self.has_begun_to_hold) = (held.iter().map(|&(id, _)| id).collect(), false);
-        held
+    /// Returns the workers whose tasks wait for nothing but the end of their quarantine.
+    pub fn held(&mut self, tasks: &TaskTable) -> Vec<OwnerId> {
+        let is_held = |worker: &Worker| is_ready(worker, &self.idle, tasks) && tasks[worker.unsent[0]].is_held;
+        self.held.retain(|id| self.workers.get(id).is_some_and(is_held));
+        self.has_begun_to_hold = false;
+        self.held.iter().copied().collect()
     }
 
     /// Sends a function to a worker that does not have it yet.

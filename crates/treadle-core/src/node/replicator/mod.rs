@@ -19,6 +19,7 @@
 //! - `replica_table` lists the other holders of each stripe, and `repair_planner` decides from that list what to copy.
 //!   A new reason to copy a stripe belongs in the planner. `repairer` carries the plan out.
 //! - `steps` copies a large stripe from disk to disk.
+//! - `refuges` keeps a replica off the nodes that run work which may bring them down.
 //! - `early_repairs` limits what is copied while a holder is only suspect.
 //! - `restorer` stores the lost stripes of a result that has been computed again.
 //! - `gaps` knows which pieces each holder cannot serve, so that a replica with gaps is kept but not counted.
@@ -38,6 +39,7 @@ mod gaps;
 mod job_records;
 mod pusher;
 mod receiver;
+mod refuges;
 mod repair_planner;
 mod repair_waiters;
 mod repairer;
@@ -77,7 +79,6 @@ use self::spares::Spares;
 use self::stage_plans::StagePlans;
 use self::steps::ReceivedSteps;
 pub(super) use self::steps::StepsHeader;
-use crate::Set;
 use crate::node::cluster::{Peers, Transfer};
 use crate::node::context::Context;
 use crate::node::event::{Effect, IoResult, JobRecordCopies};
@@ -85,11 +86,12 @@ use crate::node::memory_gauge::Tables;
 use crate::node::store::{Admission, ReplyTo, Role, Store, StripeId, StripeSet};
 use crate::protocol::ids::{AttemptId, JobId, NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberStatus};
-use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RequestId};
+use crate::protocol::message::{NodeToNode, PushOrigin, PushResult, RefugeMessage, RequestId};
 use crate::protocol::report::Obstacle;
 use crate::protocol::segment::Segment;
 use crate::protocol::striping::StagePlan;
 use crate::protocol::time::Time;
+use crate::protocol::timing::RETRY_REPAIR_AFTER;
 
 #[derive(Debug, Default)]
 pub(crate) struct Replicator {
@@ -104,6 +106,7 @@ pub(crate) struct Replicator {
     /// The reruns whose stripes have been restored, and that have yet to be reported.
     restored: Vec<AttemptId>,
     repairer: Repairer,
+    has_news_of_refuges: bool,
     scrubber: Scrubber,
     spares: Spares,
     spare_requests: SpareRequests,
@@ -486,22 +489,9 @@ impl Replicator {
 
     /// Watches the other holders, and works out afresh which stripes need copying.
     pub fn assess(&mut self, ctx: &mut Context, peers: &mut Peers) {
-        self.repairer.assess(ctx, peers, &self.table, &self.co_holder_verification);
+        let endangered = self.pusher.refuges.endangered(ctx, peers, &self.table);
+        self.repairer.assess(ctx, peers, &self.table, &self.co_holder_verification, endangered);
         self.spare_requests.answer_if_done(ctx, &self.table, self.repairer.planner());
-    }
-
-    /// While the work of these `lost` nodes waits here, what cannot be computed again is copied at once, unless a node that
-    /// answers and is none of them has it too. Returns whether any such copy is still to come.
-    pub fn secure_last_copies(&mut self, ctx: &mut Context, peers: &mut Peers, lost: Set<NodeId>) -> bool {
-        let is_any_lost = !lost.is_empty();
-        if self.repairer.set_predecessors(lost) && is_any_lost {
-            self.assess(ctx, peers);
-        }
-        self.repairer.planner().has_endangered_stripes()
-    }
-
-    pub fn holds_irreplaceable_stripes(&self) -> bool {
-        self.table.groups().any(|(set, _)| set.is_irreplaceable())
     }
 
     pub fn has_repairs_to_start(&self) -> bool {
@@ -537,6 +527,54 @@ impl Replicator {
     /// Lists every node that shares a stripe with this node. A node may be listed more than once.
     pub fn co_holders(&self) -> impl Iterator<Item = NodeId> {
         self.table.co_holders()
+    }
+}
+
+/// These methods keep a replica off the nodes that are exposed to suspect work.
+impl Replicator {
+    /// Work that may bring this node down waits here. Returns whether it may start, because each stripe has a refuge or can have none.
+    pub fn secure(&mut self, ctx: &mut Context, peers: &mut Peers) -> bool {
+        let now = ctx.now();
+        let exposed_at = self.pusher.refuges.begin_or_go_on_waiting(now);
+        self.has_news_of_refuges = false;
+        self.assess(ctx, peers);
+        let suspects = Vec::from_iter(peers.within_reach(ctx).filter(|&node| !peers.is_healthy(ctx, node)));
+        let is_awaited = |set: &ReplicaSet| {
+            let may_yet_find_one = || suspects.iter().any(|node| !set.co_holders().contains(node));
+            self.pusher.refuges.lacks_refuge(ctx, peers, set)
+                && (!self.repairer.planner().finds_no_refuge_for(set) || may_yet_find_one())
+        };
+        let left: u64 = self.table.groups().filter(|(set, _)| is_awaited(set)).map(|(_, group)| group.bytes).sum();
+        // These replicas are not in the table yet, and were placed without regard to this exposure.
+        let has_unlisted =
+            self.pusher.has_unguarded_commits(exposed_at) || self.receiver.has_unanswered_from_before(exposed_at);
+        let is_amid_a_long_copy = self.longest_promising_push(now) >= RETRY_REPAIR_AFTER;
+        (left == 0 && !has_unlisted) || self.pusher.refuges.has_stalled(now, left, is_amid_a_long_copy)
+    }
+
+    /// No suspect work waits here any more. The node stays exposed while any runs.
+    pub fn stop_securing(&mut self, ctx: &mut Context, has_running_work: bool) {
+        self.has_news_of_refuges = false;
+        self.pusher.refuges.stop_waiting(ctx, has_running_work);
+    }
+
+    pub fn on_refuge_message(&mut self, ctx: &mut Context, from: NodeId, message: RefugeMessage) {
+        self.pusher.refuges.on_message(ctx, from, message);
+        self.has_news_of_refuges = true;
+    }
+
+    pub fn has_news_of_refuges(&self) -> bool {
+        self.has_news_of_refuges
+    }
+
+    pub fn is_no_refuge_for(&self, stripe: &StripeId) -> bool {
+        self.pusher.refuges.is_exposed() && self.table.get(stripe).is_none()
+    }
+
+    pub fn turn_away(&mut self, ctx: &mut Context, (from, id): (NodeId, RequestId)) {
+        self.steps.forget(ctx, (from, id));
+        self.pusher.refuges.note_told(from);
+        ctx.send_to_node(from, NodeToNode::Pushed { id, push_result: PushResult::Exposed });
     }
 }
 
@@ -584,7 +622,7 @@ impl Replicator {
         from: NodeId,
         stripes: Vec<(AttemptId, Range<u32>)>,
     ) {
-        for stripe in self.spares.on_offer(ctx, peers, (store, &self.table), from, stripes) {
+        for stripe in self.spares.on_offer(ctx, peers, (store, &self.table, &self.pusher.refuges), from, stripes) {
             self.on_replica_lost(ctx, store, from, &stripe);
         }
     }
@@ -645,6 +683,7 @@ impl Replicator {
     pub fn on_node_died(&mut self, node: NodeId) {
         self.co_holder_verification.on_node_died(node);
         self.spares.on_node_died(node);
+        self.pusher.refuges.on_node_died(node);
         self.pusher.targets().forget_refusals_by(node);
     }
 }

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::refuges::Refuges;
 use super::repair_planner::Goal;
 use super::replica_table::ReplicaSet;
 use super::steps::{load_step, step_bytes};
@@ -35,6 +36,7 @@ const LEAST_REFUSALS: usize = 8;
 #[derive(Debug, Default)]
 pub(super) struct Pusher {
     targets: TargetSelector,
+    pub refuges: Refuges,
     outgoing: Map<RequestId, Outgoing>,
     ended: VecDeque<EndedPush>,
     abandoned: Map<RequestId, AbandonedPush>,
@@ -148,6 +150,12 @@ impl Pusher {
         self.outgoing.values().filter_map(move |outgoing| Some((outgoing.to?, outgoing.transfer(now))))
     }
 
+    /// Whether the second replica of an irreplaceable result has been in flight since this time or earlier.
+    pub fn has_unguarded_commits(&self, since: Time) -> bool {
+        let is_unguarded = |it: &Outgoing| matches!(it.push.origin, PushOrigin::Commit { is_recomputable: false });
+        self.outgoing.values().any(|it| it.to.is_some() && it.sent_at <= since && is_unguarded(it))
+    }
+
     /// Returns for how long the oldest push has been in flight to a node that has not refused its latest replica.
     pub fn longest_promising_push(&self, now: Time) -> Duration {
         let promising = self.in_flight(now).filter(|&(node, _)| !self.targets.has_refused(node));
@@ -171,6 +179,7 @@ impl Pusher {
         let is_in_wrong_zone = peers.membership().spans_zones() && intended.shares_zone_with(ctx.me());
         if may_push_to(ctx, peers, intended)
             && !is_in_wrong_zone
+            && !push.passes_over(&self.refuges, intended)
             && push.machine_to_avoid(ctx, peers) != Some(intended.machine())
         {
             let to = self.faster_target(ctx, peers, store, &push, intended).unwrap_or(intended);
@@ -229,7 +238,7 @@ impl Pusher {
                 bytes if bytes >= ctx.scale().of(RESERVE_FROM_BYTES) => {
                     ctx.send_to_node(node, NodeToNode::OfferPush { id, bytes })
                 }
-                _ => push.send_bytes(ctx, store, node, id),
+                _ => push.send_bytes(ctx, store, &self.refuges, node, id),
             }
         }
         self.outgoing.insert(id, Outgoing { push, to, sent_at: ctx.now() });
@@ -243,7 +252,7 @@ impl Pusher {
                     self.withdraw(ctx, by, id);
                 }
             }
-            Some(push) => push.send_bytes(ctx, store, by, id),
+            Some(push) => push.send_bytes(ctx, store, &self.refuges, by, id),
             None => self.withdraw(ctx, by, id),
         }
     }
@@ -345,6 +354,20 @@ impl Pusher {
         push: &Push,
         is_allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
+        let is_best = |node| is_allowed(node) && !push.passes_over(&self.refuges, node);
+        let best = self.choose_target(ctx, peers, store, push, is_best);
+        let may_have_passed_over = push.seeks_refuge(&self.refuges) && self.refuges.knows_of_exposed_nodes();
+        best.or_else(|| may_have_passed_over.then(|| self.choose_target(ctx, peers, store, push, is_allowed))?)
+    }
+
+    fn choose_target(
+        &self,
+        ctx: &mut Context,
+        peers: &Peers,
+        store: &Store,
+        push: &Push,
+        is_allowed: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
         let job = store.job_of(push.stripe.attempt_id);
         let is_promising = |node: NodeId| {
             is_allowed(node) && push.refused_by.iter().all(|refuser| refuser.machine() != node.machine())
@@ -378,6 +401,7 @@ impl Pusher {
         let is_as_safe = |node: NodeId| {
             (node.machine() != me.machine() || to.machine() == me.machine())
                 && (!node.shares_zone_with(me) || to.shares_zone_with(me))
+                && !push.passes_over(&self.refuges, node)
         };
         let (is_untried, now) = (push.untried(ctx.now(), peers), ctx.now());
         let is_allowed =
@@ -427,6 +451,7 @@ impl Pusher {
                 self.targets.note_refusal(ctx.now(), node);
                 push.wait_for_disk(node, ctx.now() + RETRY_REPAIR_AFTER);
             }
+            PushResult::Exposed => self.refuges.on_turned_away(node),
             PushResult::Stalled | PushResult::Declined => push.except.push(node),
         }
         self.try_next_target(ctx, peers, store, push);
@@ -541,12 +566,26 @@ impl Push {
         !self.asked_for_room.is_empty()
     }
 
-    fn send_bytes(&self, ctx: &mut Context, store: &Store, to: NodeId, id: RequestId) {
+    fn send_bytes(&self, ctx: &mut Context, store: &Store, refuges: &Refuges, to: NodeId, id: RequestId) {
         let StripeId { attempt_id, indices } = self.stripe.clone();
         let (body, origin, job) = (self.body.clone(), self.origin.clone(), store.job_of(attempt_id));
         ctx.counters.bytes_pushed += body.contents().bytes();
         let needs_room = self.asked_for_room.contains(&to);
-        ctx.send_to_node(to, NodeToNode::Push { id, attempt_id, job, indices, body, origin, needs_room });
+        // A node that is known to be exposed is sent such a replica only because no other would take it.
+        let seeks_refuge = self.seeks_refuge(refuges) && !refuges.is_known_exposed(to);
+        ctx.send_to_node(to, NodeToNode::Push { id, attempt_id, job, indices, body, origin, needs_room, seeks_refuge });
+    }
+
+    /// Whether this replica may be the only one on a node that is not exposed.
+    fn seeks_refuge(&self, refuges: &Refuges) -> bool {
+        match self.origin {
+            PushOrigin::Commit { is_recomputable } => !is_recomputable && refuges.is_exposed(),
+            PushOrigin::Repair(_) => self.origin.is_irreplaceable() || refuges.is_exposed(),
+        }
+    }
+
+    fn passes_over(&self, refuges: &Refuges, node: NodeId) -> bool {
+        self.seeks_refuge(refuges) && refuges.is_known_exposed(node) && !self.lacking.contains(&node)
     }
 
     /// Describes a push whose receiver joins existing `holders`, and announces itself to them and to the owner.

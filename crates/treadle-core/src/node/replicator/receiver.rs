@@ -11,12 +11,13 @@ use crate::node::store::{Admission, Store, StripeId};
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::{Message, NodeToNode, PushOrigin, PushResult, RequestId};
 use crate::protocol::segment::Segment;
+use crate::protocol::time::Time;
 use crate::protocol::timing::DISK_UNUSABLE_AFTER;
 
 #[derive(Debug, Default)]
 pub(super) struct Receiver {
-    /// The pushes that have arrived and have not been answered, by their sender and id.
-    unanswered: Map<(NodeId, RequestId), (StripeId, PushOrigin)>,
+    /// The pushes that have arrived and have not been answered, by their sender and id, each with when it arrived.
+    unanswered: Map<(NodeId, RequestId), (StripeId, PushOrigin, Time)>,
 }
 
 impl Receiver {
@@ -61,8 +62,13 @@ impl Receiver {
             ctx.send_to_node(from, NodeToNode::Pushed { id, push_result });
             return false;
         }
-        self.unanswered.insert((from, id), (stripe.clone(), origin));
+        self.unanswered.insert((from, id), (stripe.clone(), origin, ctx.now()));
         true
+    }
+
+    /// Whether an irreplaceable replica that had arrived by this time has yet to be admitted.
+    pub fn has_unanswered_from_before(&self, time: Time) -> bool {
+        self.unanswered.values().any(|(_, origin, at)| *at <= time && origin.is_irreplaceable())
     }
 
     /// Tells the node that pushed a replica whether the store has kept it, and records a kept replica in the table.
@@ -76,7 +82,7 @@ impl Receiver {
         (from, id): (NodeId, RequestId),
         admission: Admission,
     ) -> StripeId {
-        let (stripe, origin) = self.unanswered.remove(&(from, id)).expect("each push is answered once");
+        let (stripe, origin, _) = self.unanswered.remove(&(from, id)).expect("each push is answered once");
         let push_result = match admission {
             // This node began to drain while the store was making room. It may be about to leave, so it must not be
             // counted on.

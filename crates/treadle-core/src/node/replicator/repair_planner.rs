@@ -76,7 +76,7 @@ impl ClusterView {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Goal {
     AnotherReplica,
-    /// Another holder is suspect. It may come back, so the new replica takes only room that nothing else needs.
+    /// Another holder is suspect, or all are exposed. That may pass, so the new replica takes only room that nothing else needs.
     EarlyReplica,
     /// The stripe has the replicas that it asked for, and gets another only where there is room already. A third replica
     /// is not put on the machines of the first two, unless the cluster has only one.
@@ -125,8 +125,8 @@ pub(super) struct RepairPlanner {
     /// Says which of the equally urgent shortages has the next turn.
     turn: usize,
     early: EarlyRepairs,
-    /// The nodes whose lost work is about to start here. While there are any, this node may be the next to go.
-    predecessors: Set<NodeId>,
+    /// The groups that need a replica on a node that is not exposed. See `refuges`.
+    endangered: Set<ReplicaSet>,
     running: Map<StripeId, Running>,
     charged_from_memory: u64,
     charged_from_disk: u64,
@@ -148,8 +148,6 @@ struct Safety {
 struct Shortage {
     goal: Goal,
     safety: Safety,
-    /// See [`RepairPlanner::is_endangered`].
-    is_endangered: bool,
     /// The stripe of the group that was considered last.
     cursor: Option<StripeId>,
     /// While a draining co-holder is expected to make the copies itself, this holds the group's size and when that size
@@ -230,15 +228,15 @@ impl RepairPlanner {
         let mut known = mem::take(&mut self.shortages);
         self.shortfall = Shortfall::default();
         for (set, group) in table.groups() {
-            let need = self.judge(now, set, group.bytes, view);
+            let has_failed = known.get(set).is_some_and(|it| it.has_failed);
+            let need = self.judge(now, set, (group.bytes, has_failed), view);
             let goal = if let Need::Copy(goal) = need { goal } else { Goal::AnotherReplica };
             if need == Need::Nothing || !view.has_target(set, goal) {
                 continue;
             }
             let is_dependable = |it: CoHolder| it.health == Health::Healthy && !it.is_draining;
-            let is_endangered = self.is_endangered(set, view);
             let safety = Safety {
-                has_another_healthy_replica: !is_endangered
+                has_another_healthy_replica: !self.endangered.contains(set)
                     && view.co_holders_where(set, is_dependable).next().is_some(),
                 is_recomputable: set.is_recomputable() && !set.wants_spare(),
                 may_need_no_copy: matches!(goal, Goal::EarlyReplica | Goal::SpareReplica { .. }),
@@ -246,7 +244,6 @@ impl RepairPlanner {
             let fresh = Shortage {
                 goal,
                 safety,
-                is_endangered,
                 cursor: None,
                 left_to_co_holder: None,
                 has_failed: false,
@@ -254,7 +251,7 @@ impl RepairPlanner {
                 retry_at: now,
                 unread: Unread::default(),
             };
-            let mut shortage = Shortage { goal, safety, is_endangered, ..known.swap_remove(set).unwrap_or(fresh) };
+            let mut shortage = Shortage { goal, safety, ..known.swap_remove(set).unwrap_or(fresh) };
             shortage.left_to_co_holder = match shortage.left_to_co_holder {
                 _ if need != Need::CopyByCoHolder => None,
                 Some(seen) if seen.0 == group.bytes || shortage.should_this_node_copy(now) => Some(seen),
@@ -266,25 +263,18 @@ impl RepairPlanner {
         (self.may_start, self.has_ticked) = (true, true);
     }
 
-    /// Whether these stripes cannot be computed again, and would be lost if the work that waits here brought this node down.
-    fn is_endangered(&self, set: &ReplicaSet, view: &ClusterView) -> bool {
-        !self.predecessors.is_empty()
-            && set.is_irreplaceable()
-            && view.co_holders_where(set, |it| !it.is_silent).all(|node| self.predecessors.contains(&node))
+    /// This counts from the next assessment.
+    pub fn set_endangered(&mut self, groups: Set<ReplicaSet>) {
+        self.endangered = groups;
     }
 
-    /// Returns whether that is a change, which counts from the next assessment.
-    pub fn set_predecessors(&mut self, nodes: Set<NodeId>) -> bool {
-        mem::replace(&mut self.predecessors, nodes) != self.predecessors
-    }
-
-    /// Whether any endangered stripe lacked a copy at the last assessment, and can be expected to get one.
-    pub fn has_endangered_stripes(&self) -> bool {
-        !self.predecessors.is_empty() && self.shortages.values().any(|it| it.is_endangered && !it.has_failed)
+    /// Whether no node would take another replica of these stripes, which were endangered at the last assessment.
+    pub fn finds_no_refuge_for(&self, set: &ReplicaSet) -> bool {
+        self.endangered.contains(set) && self.shortages.get(set).is_none_or(|it| it.has_failed)
     }
 
     /// Decides what one group needs, and adds the group's bytes to the shortfall.
-    fn judge(&mut self, now: Time, set: &ReplicaSet, bytes: u64, view: &ClusterView) -> Need {
+    fn judge(&mut self, now: Time, set: &ReplicaSet, (bytes, has_failed): (u64, bool), view: &ClusterView) -> Need {
         let wanted = set.copies_wanted();
         let is_reachable = |co_holder: CoHolder| co_holder.health < Health::GivenUp;
         let is_healthy = |co_holder: CoHolder| co_holder.health == Health::Healthy;
@@ -325,16 +315,18 @@ impl RepairPlanner {
                 .filter(|&zone| set.second_copy() && safe.iter().all(|it| it.zone() == Some(zone)));
             let goal =
                 goal.or(only_zone.map(|than| Goal::AnotherZone { than }).filter(|&goal| view.has_target(set, goal)));
-            self.shortfall.to_move += if goal.is_some() { bytes } else { 0 };
+            let refuge =
+                Some(Goal::EarlyReplica).filter(|&it| self.endangered.contains(set) && view.has_target(set, it));
+            self.shortfall.to_move += if goal.is_some() || (refuge.is_some() && !has_failed) { bytes } else { 0 };
             self.shortfall.last_copies += if safe.is_empty() { bytes } else { 0 };
-            return goal.map_or(Need::Nothing, Need::Copy);
+            return goal.or(refuge).map_or(Need::Nothing, Need::Copy);
         }
         let is_staying = |co_holder: CoHolder| is_reachable(co_holder) && !co_holder.is_draining;
         let is_expected_back = |node: &NodeId| !view.co_holders[node].is_silent || !self.early.is_alarming(now, *node);
         if is_short {
             Need::Copy(Goal::AnotherReplica)
         } else if 1 + view.co_holders_where(set, is_reachable).filter(is_expected_back).count() < wanted
-            || self.is_endangered(set, view)
+            || self.endangered.contains(set)
         {
             Need::Copy(Goal::EarlyReplica)
         } else if 1 + view.co_holders_where(set, is_staying).count() < wanted {
@@ -449,9 +441,7 @@ impl RepairPlanner {
         let (bytes, set) = table.get(stripe).expect("only a stripe that is in the table is started");
         let (charge, charged) = (bytes.max(LEAST_CHARGE_BYTES), *self.charged(from_disk));
         let fits = (charged == 0 || charged + charge <= BUDGET_BYTES)
-            && (goal != Goal::EarlyReplica
-                || self.shortages.get(set).is_some_and(|it| it.is_endangered)
-                || self.early.try_to_spend(charge));
+            && (goal != Goal::EarlyReplica || self.endangered.contains(set) || self.early.try_to_spend(charge));
         if fits {
             *self.charged(from_disk) += charge;
             let running = Running { set: set.clone(), charge, from_disk };

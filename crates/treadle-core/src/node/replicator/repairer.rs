@@ -4,7 +4,7 @@
 use super::co_holder_verification::CoHolderVerification;
 use super::pusher::{EndedPush, PushReason, Pusher, Replica};
 use super::repair_planner::{ClusterView, CoHolder, Goal, RepairPlanner};
-use super::replica_table::ReplicaTable;
+use super::replica_table::{ReplicaSet, ReplicaTable};
 use super::steps::{sound_bytes, step_bytes};
 use super::targets::can_take_replicas;
 use crate::node::cluster::Peers;
@@ -55,10 +55,6 @@ impl Repairer {
         &self.planner
     }
 
-    pub fn set_predecessors(&mut self, nodes: Set<NodeId>) -> bool {
-        self.planner.set_predecessors(nodes)
-    }
-
     /// Describes the cluster to the planner, which then works out which stripes need copying.
     pub fn assess(
         &mut self,
@@ -66,7 +62,9 @@ impl Repairer {
         peers: &mut Peers,
         table: &ReplicaTable,
         verification: &CoHolderVerification,
+        endangered: Set<ReplicaSet>,
     ) {
+        self.planner.set_endangered(endangered);
         let mut view = cluster_view(ctx, peers, table);
         // A replica that its holder cannot read is no safer than one whose holder does not answer.
         for (_, co_holder) in view.co_holders.iter_mut().filter(|(node, _)| verification.has_failed(ctx.now(), **node))

@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 
+use super::refuges::Refuges;
 use super::replica_table::{ReplicaSet, ReplicaTable};
 use crate::Map;
 use crate::node::cluster::Peers;
@@ -45,7 +46,7 @@ impl Spares {
         &self,
         ctx: &mut Context,
         peers: &Peers,
-        (store, table): (&Store, &ReplicaTable),
+        (store, table, refuges): (&Store, &ReplicaTable, &Refuges),
         from: NodeId,
         stripes: Stripes,
     ) -> Vec<StripeId> {
@@ -56,6 +57,7 @@ impl Spares {
         };
         let has_enough = |set: &ReplicaSet| {
             1 + set.whole().filter(|node| *node != from && is_staying(node)).count() >= set.copies_wanted()
+                && !refuges.relies_on(from, set)
         };
         let (agreed, refused): (Stripes, Stripes) = stripes.into_iter().partition(|stripe| {
             let stripe = &stripe_id(stripe.clone());

@@ -35,6 +35,7 @@ impl Actors {
         self.all.insert(
             id,
             Actor {
+                constructed_at: ctx.now(),
                 state,
                 instance,
                 process,
@@ -109,7 +110,7 @@ impl Actors {
         AttemptId { record: id, attempt: epoch }: AttemptId,
     ) {
         let actor = self.all.get_mut(&id).expect("a constructor runs only while its actor lives");
-        actor.instance = Some((node, epoch));
+        (actor.instance, actor.constructed_at) = (Some((node, epoch)), ctx.now());
         actor.class =
             tasks.get(id).map(|it| it.template.name.trim_end_matches(".__init__").to_owned()).unwrap_or_default();
         actor.group = tasks.get(id).and_then(|it| it.template.resources.group());
@@ -336,6 +337,7 @@ impl Actors {
         if may_restart {
             let lost_with =
                 self.all[&id].instance.map(|(node, _)| node).filter(|&it| ctx.health(it) >= Health::GivenUp);
+            let lost_with = lost_with.map(|node| (node, ctx.now() - self.all[&id].constructed_at));
             self.halt_instance(ctx, id);
             self.publish(ctx, id, ActorState::Starting);
             self.all[&id].process.into_iter().for_each(|process| tasks.note_predecessor(id, process));

@@ -83,6 +83,7 @@ struct Actor {
     state: ActorState,
     /// The node and the epoch of the instance that is running.
     instance: Option<(NodeId, Attempt)>,
+    constructed_at: Time,
     /// The worker that ran the constructor last.
     process: Option<OwnerId>,
     /// The latest instance that its node has called frozen, until that instance answers again. The instance may still be in

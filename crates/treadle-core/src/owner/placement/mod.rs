@@ -67,8 +67,7 @@ use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
 use self::estimates::Estimates;
 pub use self::group_views::GroupViews;
 use self::locality::{preference_by_inputs, sample_inputs};
-use self::quarantine::LostNodes;
-pub use self::quarantine::release_from_quarantine;
+pub use self::quarantine::{quarantine, release_from_quarantine};
 pub use self::round::{DispatchOptions, Room};
 use self::stage::Stage;
 use super::objects::Objects;
@@ -109,7 +108,6 @@ pub struct Placement {
     demand: ClusterDemand,
     /// The stages, by the number of returns that their tasks have.
     stages: Map<u32, Stage>,
-    lost_nodes: LostNodes,
     groups: GroupViews,
     /// How many unfinished tasks this process had at the latest round or tick.
     unfinished_tasks: usize,
@@ -216,11 +214,6 @@ impl Placement {
             class.nodes.get_mut(&node).into_iter().for_each(|capacity| capacity.on_recalled(has_more));
             (class.is_dirty, self.is_dirty) = (true, true);
         }
-    }
-
-    /// Puts a task in quarantine, because its node has died or fallen silent.
-    pub fn quarantine(&mut self, ctx: &Context, template: &mut Arc<Template>, lost: NodeId) {
-        self.lost_nodes.quarantine(ctx, template, lost);
     }
 
     pub fn prefer_own_node(&mut self) {

@@ -171,15 +171,15 @@ impl Placement {
         let is_limited = pass.is_for_anywhere()
             && key.strategy != Strategy::Spread
             && !key.label_selector.has_fallbacks()
-            && key.strategy.quarantine().is_none();
+            && !key.strategy.is_quarantined();
         let fan_out = class.fan_out(ctx.now(), is_limited.then(|| self.slots_worth_using(class)).flatten());
         round.with_room.extend(class.positions().take(fan_out).filter(|&it| pass.has_room(&class.nodes[it])));
-        if let Some(quarantine) = key.strategy.quarantine() {
+        if let Strategy::Quarantined { lost, .. } = key.strategy {
             // The class has only just been made, so the job's other classes know better which nodes are busy.
             let alike = &self.classes_by_resources[&key.resources];
             let is_filled =
                 |node| alike.iter().any(|&it| self.classes[it].nodes.get(&node).is_some_and(NodeCapacity::is_filled));
-            let order = filling_order(ctx, quarantine.lost);
+            let order = filling_order(ctx, lost);
             round.with_room.make_contiguous().sort_by_cached_key(|&position| {
                 let node = class.node_at(position);
                 (is_filled(node), order(node, class.nodes[position].slots))

@@ -197,28 +197,13 @@ fn every_owner_fills_the_same_nodes_with_a_lost_nodes_work_and_passes_over_those
             scheduler.place(100, &[]);
         }
         Arc::make_mut(&mut scheduler.template).strategy = strategy;
-        scheduler.placement.quarantine(&scheduler.ctx, &mut scheduler.template, sample_node(2));
+        super::quarantine(&mut scheduler.template, sample_node(2), Duration::ZERO);
         scheduler.place(1, &[])[0]
     };
     let chosen = first_choice(Context::sample_driver(), Strategy::Default, &[]);
     assert_eq!(first_choice(Context::sample_worker(), Strategy::Spread, &[]), chosen);
     assert_eq!(first_choice(Context::sample_driver(), Strategy::Default, &[3, 4]), sample_node(1));
     assert_eq!(first_choice(Context::sample_driver(), Strategy::Default, &[1, 4]), sample_node(3));
-}
-
-#[test]
-fn work_counts_as_lost_twice_only_if_its_earlier_node_went_lately_and_has_not_come_back() {
-    let (soon, late) = (Duration::from_secs(20), crate::protocol::timing::REMEMBER_LOST_NODES_FOR);
-    for (health, after, is_repeat) in
-        [(Health::Dead, soon, true), (Health::Dead, late, false), (Health::Healthy, soon, false)]
-    {
-        let Scheduler { mut ctx, mut placement, mut template, .. } = Scheduler::new(Strategy::Default);
-        placement.quarantine(&ctx, &mut template, sample_node(2));
-        ctx.set_health(&[sample_node(2).into()], health);
-        ctx.pass_time(after);
-        placement.quarantine(&ctx, &mut template, sample_node(3));
-        assert_eq!(template.strategy.quarantine().map(|it| it.is_repeat), Some(is_repeat));
-    }
 }
 
 #[test]

@@ -185,7 +185,7 @@ impl Tasks {
             ctx.send_to_owner(ctx.driver_id(), OwnerToOwner::Ending(news));
         }
         let (template, restarted) = (&task.template, is_rerun || task.has_constructed());
-        let is_retry = task.has_spent_a_retry() || template.strategy.quarantine().is_some();
+        let is_retry = task.has_spent_a_retry() || template.strategy.is_quarantined();
         let restores = if is_rerun { lost_stripes(ctx, &objects[id], task) } else { None };
         let outgoing = OutgoingTask { spec, template, inline_bytes, call, restarted, restores, is_retry };
         ctx.send_task(node, outgoing, || placement.estimate(template.function));

@@ -6,13 +6,14 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Tasks;
 use super::silent_sources::Silence;
 use super::state::in_flight::AttemptInFlight;
 use super::state::table::{Task, TaskState};
 use crate::owner::objects::Objects;
-use crate::owner::placement::Placement;
+use crate::owner::placement::{Placement, quarantine};
 use crate::owner::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, RecordId};
@@ -96,7 +97,7 @@ impl Tasks {
         let has_attempt_left = task.may_retry() && self.in_flight.of(id.serial).len() <= task.retries_left as usize;
         let may_run_twice = has_attempt_left && (task.template.is_idempotent || attempt.is_result_stalled);
         if task.template.kind != Kind::Method && ctx.health(node) >= Health::GivenUp && !was_drained {
-            placement.quarantine(ctx, &mut self.table[id].template, node);
+            quarantine(&mut self.table[id].template, node, Duration::ZERO);
         }
         let task = &self.table[id];
         match (ctx.health(node), task.template.kind) {
@@ -115,7 +116,7 @@ impl Tasks {
             _ if attempt.is_straggler => {}
             (health, Kind::Function) if may_run_twice => {
                 if health == Health::Suspect {
-                    placement.quarantine(ctx, &mut self.table[id].template, node);
+                    quarantine(&mut self.table[id].template, node, Duration::ZERO);
                 }
                 self.speculate(ctx, objects, placement, attempt_id)
             }

@@ -1,11 +1,13 @@
 //! The start of a task: backpressure, and what a task keeps alive when it is submitted or run again.
 
+use std::time::Duration;
+
 use super::advancing::watch_inline_input;
 use super::state::permit::Permit;
 use super::state::table::{Dependencies, Task, TaskState, Totals};
 use super::{TaskEvent, Tasks};
 use crate::owner::objects::Objects;
-use crate::owner::placement::{Placement, release_from_quarantine};
+use crate::owner::placement::{Placement, quarantine, release_from_quarantine};
 use crate::owner::session::Context;
 use crate::owner::types::{Backpressure, Submission, Target};
 use crate::protocol::ids::{NodeId, ObjectId, OperationId, RecordId, Span};
@@ -172,16 +174,19 @@ impl Tasks {
     }
 
     /// Runs the constructor of an actor whose instance has ended. The caller has spent one of the constructor's retries.
+    /// `lost_with` has the node that the instance was lost with, and how long it had lived there.
     pub fn restart_constructor(
         &mut self,
         ctx: &mut Context,
         objects: &mut Objects,
         placement: &mut Placement,
         id: RecordId,
-        lost_with: Option<NodeId>,
+        lost_with: Option<(NodeId, Duration)>,
     ) {
-        match lost_with.filter(|&node| !ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain)) {
-            Some(node) => placement.quarantine(ctx, &mut self.table[id].template, node),
+        match lost_with
+            .filter(|&(node, _)| !ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain))
+        {
+            Some((node, lived)) => quarantine(&mut self.table[id].template, node, lived),
             None => release_from_quarantine(&mut self.table[id].template),
         }
         self.table[id].set_state(TaskState::Waiting);

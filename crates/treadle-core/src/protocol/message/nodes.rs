@@ -13,7 +13,6 @@ use crate::protocol::report::Obstacle;
 use crate::protocol::resume::{Life, RunState};
 use crate::protocol::segment::{Contents, Segment};
 use crate::protocol::speed::Speed;
-use crate::protocol::task::Quarantine;
 use crate::protocol::wire::{Blob, Blobs};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +69,8 @@ pub enum NodeToNode {
         indices: Range<u32>,
         /// The receiver has been sent `MakeRoom` for this replica. The push may overtake that message, and so repeats it.
         needs_room: bool,
+        /// The replica should not be kept by a node that is exposed to work which may bring it down.
+        seeks_refuge: bool,
         body: PushBody,
         origin: PushOrigin,
     },
@@ -159,17 +160,7 @@ pub enum NodeToNode {
     LeavingNoted(MemberState),
     /// From a draining node to one that stays, which sends it on as `ResultLeft`.
     KeepResult(Box<super::LeftResult>),
-    /// To the keeper of the quarantine's gate: asks whether the sender may start this work. It `is_overdue` if the trial of such
-    /// work on another node has not ended well in time. Answered by `GateAnswered`.
-    AskGate {
-        quarantine: Quarantine,
-        is_overdue: bool,
-    },
-    /// The same, from a node that holds what cannot be computed again.
-    AskGateAsHolder(Quarantine),
-    GateAnswered(Quarantine, Leave),
-    /// To that keeper: the sender has outlived the trial that it was given.
-    TrialSurvived(Quarantine),
+    Refuge(RefugeMessage),
     /// To the stop's receiver, or from a draining node to one that stays, which sends it on.
     StopLeft(Box<super::LeftStop>),
     /// A request or a reply about job records, between two shells that cannot dial each other. The core never opens it.
@@ -213,6 +204,10 @@ impl PushOrigin {
         }
     }
 
+    pub fn is_irreplaceable(&self) -> bool {
+        !self.is_recomputable() || matches!(self, Self::Repair(repair) if repair.wants_spare)
+    }
+
     pub fn is_spare(&self) -> bool {
         matches!(self, Self::Repair(repair) if repair.is_spare)
     }
@@ -249,6 +244,8 @@ pub enum PushResult {
     NoRoomUnlessMade,
     /// The receiver has no room while its disk is stalled, so it is worth asking again later.
     Stalled,
+    /// The push seeks a refuge, and the receiver is exposed.
+    Exposed,
     /// The receiver is leaving, or the record's owner is dead.
     Declined,
     /// The replica was damaged on its way, so it is worth sending again.
@@ -293,13 +290,19 @@ pub enum FetchStatus {
     Unavailable(Duration),
 }
 
-/// Whether a node may start work that is in quarantine.
+/// What holders tell each other while one is exposed to work that may bring it down. See `node/replicator/refuges.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Leave {
-    Refused,
-    /// Other nodes wait until it has survived for this long, or that work has ended.
-    OnTrial(Duration),
-    Granted,
+pub enum RefugeMessage {
+    /// From an exposed node to a co-holder, for its pledge.
+    Ask {
+        ticket: u64,
+    },
+    Answer {
+        ticket: u64,
+        has_pledged: bool,
+    },
+    /// To each node that has been asked, refused or turned away.
+    ExposureEnded,
 }
 
 /// Whether a reader may be sent to an earlier reader of the same piece.
