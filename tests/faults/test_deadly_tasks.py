@@ -1,8 +1,9 @@
-"""Tasks and actors that kill their node are not retried on several more nodes at once."""
+"""Tasks and actors that kill their node take as few more as they can, and no saved object with them."""
 
 import os
 import signal
 import time
+import zlib
 
 import pytest
 
@@ -82,3 +83,46 @@ def test_tasks_that_kill_their_nodes_destroy_no_saved_object(gate, cpus, delay):
                 treadle.get(ref, timeout=90)
         assert_dead(nodes, 1 + 3 // cpus)
         assert treadle.get(saved, timeout=60) == [bytes([number]) * 150_000 for number in range(120)]
+
+
+@pytest.mark.parametrize("retries", [0, 3], ids=["results with no retries", "results that differ each time"])
+@pytest.mark.parametrize("nodes_each", [1, 2], ids=["a node each", "two nodes each"])
+def test_retries_that_take_several_machines_at_one_moment_destroy_no_saved_object(gate, nodes_each, retries):
+    def run(doomed, folder):
+        node = treadle.get_runtime_context().get_node_id()
+        if node != doomed:
+            (folder / f"retry-{node}").touch()
+        gate.hold()
+
+    with connected_fleet(1, networked=True, cpus=0) as fleet:
+        [doomed] = fleet.start_machine(1, cpus=3, resources="deadly=3")
+        machines = [fleet.start_machine(1, cpus=1, resources="deadly=1") for _ in range(3)]
+        if nodes_each == 2:
+            machines = [[node, fleet.start_on(node.host, cpus=1)] for [node] in machines]
+        makers = [node for machine in machines for node in machine]
+        eventually(lambda: sum(node["Alive"] for node in treadle.nodes()) == len(makers) + 2)
+        make = treadle.remote(max_retries=retries)(lambda: os.urandom(150_000))
+        places = [NodeAffinitySchedulingStrategy(makers[nth % len(makers)].node_id, soft=False) for nth in range(90)]
+        saved = [make.options(scheduling_strategy=place).remote() for place in places]
+        digests = treadle.get([treadle.remote(lambda value: zlib.crc32(value)).remote(ref) for ref in saved])
+        first = NodeAffinitySchedulingStrategy(doomed.node_id, soft=True)
+        task = treadle.remote(max_retries=1, resources={"deadly": 1}, scheduling_strategy=first)(run)
+        refs = [task.remote(doomed.node_id, fleet.folder) for _ in range(3)]
+        gate.wait_for(3)
+        fleet.kill(doomed)
+        eventually(lambda: len(list(fleet.folder.glob("retry-*"))) == len(refs))
+        fleet.kill(*makers)
+        assert [zlib.crc32(value) for value in treadle.get(saved, timeout=60)] == digests
+
+
+def test_a_silent_nodes_idempotent_tasks_all_start_again_before_it_is_given_up_on(gate):
+    with connected_fleet(3, cpus=1) as fleet:
+        [silent] = fleet.start(cpus=3)
+        eventually(lambda: len(treadle.nodes()) == 4)
+        there = NodeAffinitySchedulingStrategy(silent.node_id, soft=True)
+        task = treadle.remote(idempotent=True, scheduling_strategy=there)(lambda: gate.hold())
+        _running = [task.remote() for _ in range(3)]
+        gate.wait_for(3)
+        silent.freeze()
+        gate.wait_for(6)
+        assert all(node["Alive"] for node in treadle.nodes())

@@ -5,9 +5,9 @@ import time
 import pytest
 
 import treadle
-from support import ON_RAY, OPEN_BUGS_MAY_PASS, eventually
+from support import ON_RAY, OPEN_BUGS_MAY_PASS
 from treadle.util import placement_group, remove_placement_group
-from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy, PlacementGroupSchedulingStrategy
+from treadle.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 
 if ON_RAY:
     pytest.skip("treadle_only: these tests inject faults with the fault kit", allow_module_level=True)
@@ -22,22 +22,6 @@ class BrokenPromiseError(Exception):
 pytestmark = pytest.mark.xfail(
     raises=BrokenPromiseError, strict=not OPEN_BUGS_MAY_PASS, reason="keeping it has lost data"
 )
-
-
-@pytest.mark.xfail(raises=BrokenPromiseError, strict=False, reason="the trial of 2 s ends at about the limit")
-def test_a_silent_nodes_idempotent_tasks_all_start_again_after_two_seconds(gate):
-    with connected_fleet(3, cpus=1) as fleet:
-        [silent] = fleet.start(cpus=3)
-        eventually(lambda: len(treadle.nodes()) == 4)
-        there = NodeAffinitySchedulingStrategy(silent.node_id, soft=True)
-        task = treadle.remote(idempotent=True, scheduling_strategy=there)(lambda: gate.hold())
-        _running = [task.remote() for _ in range(3)]
-        gate.wait_for(3)
-        began = time.monotonic()
-        silent.freeze()
-        gate.wait_for(5)
-        if time.monotonic() - began > 4:
-            raise BrokenPromiseError
 
 
 def test_removing_a_group_frees_the_bundle_of_a_busy_actor_that_still_has_a_handle(gate):

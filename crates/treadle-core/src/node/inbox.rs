@@ -454,6 +454,7 @@ impl Node {
                 ctx.send_to_owner(left.report.attempt_id.record.owner, NodeToOwner::ResultLeft(left))
             }
             NodeToNode::Refuge(message) => replicator.on_refuge_message(ctx, node, message),
+            NodeToNode::Sibling(message) => self.ward.on_message(node, message),
             NodeToNode::StopLeft(left) => self.on_stop_left(*left),
             NodeToNode::JobHistory(message) => ctx.emit(Effect::JobHistory { from: node, message }),
 

@@ -4,6 +4,8 @@
 //! replicator has found a refuge for its stripes (`replicator/refuges.rs`). So it does not matter when the work strikes, or on how
 //! many nodes at once. The work already has its slot, its worker and its inputs, so where nothing must be copied it waits for one round trip.
 //!
+//! The work may take the whole machine. So if the cluster has another, this machine's other nodes are exposed too, and find refuges first.
+//!
 //! **Left to others.** Owners mark the work, and put it on as few nodes as they can (`owner/placement/quarantine.rs`).
 
 use std::time::Duration;
@@ -11,10 +13,12 @@ use std::time::Duration;
 use super::cluster::Peers;
 use super::context::Context;
 use super::executor::Executor;
-use super::replicator::Replicator;
-use crate::Map;
-use crate::protocol::ids::AttemptId;
+use super::replicator::{Danger, Replicator};
+use crate::protocol::ids::{AttemptId, NodeId};
+use crate::protocol::member::Health;
+use crate::protocol::message::{NodeToNode, RequestId, SiblingMessage};
 use crate::protocol::time::Time;
+use crate::{Map, Set};
 
 #[derive(Debug, Default)]
 pub(super) struct Ward {
@@ -22,10 +26,21 @@ pub(super) struct Ward {
     has_running_work: bool,
     /// The restarted actors that are still suspect, by their constructors, each with its probation and when that began.
     actors: Map<AttemptId, (Duration, Time)>,
+    /// The nodes of this machine that have suspect work, each with its warning while that has yet to be answered.
+    warned_by: Map<NodeId, Option<RequestId>>,
+    has_answered_a_warning: bool,
+    /// The nodes of this machine that have been warned of this node's work.
+    warned: Set<NodeId>,
+    /// The warning of the work that is held now, and the nodes that have yet to answer it.
+    warning: Option<(RequestId, Set<NodeId>)>,
+    has_news: bool,
 }
 
 impl Ward {
-    /// Call this when the executor has begun to hold more work, and when the replicator has news of refuges.
+    pub fn needs_review(&self, replicator: &Replicator, executor: &Executor) -> bool {
+        self.has_news || executor.has_begun_to_hold() || replicator.has_news_of_refuges()
+    }
+
     pub fn review(
         &mut self,
         ctx: &mut Context,
@@ -33,17 +48,67 @@ impl Ward {
         replicator: &mut Replicator,
         executor: &mut Executor,
     ) {
-        if !executor.holds_suspect_work() {
-            replicator.stop_securing(ctx, self.has_running_work);
-        } else if replicator.secure(ctx, peers) {
-            let constructors = executor.release_suspect_work().into_iter();
-            self.actors.extend(constructors.map(|(constructor, probation)| (constructor, (probation, ctx.now()))));
-            self.has_running_work = true;
-            replicator.stop_securing(ctx, true);
+        self.has_news = false;
+        let holds_work = executor.holds_suspect_work();
+        let are_siblings_secure = holds_work && self.warn_siblings(ctx, peers);
+        let danger = self.danger(holds_work);
+        replicator.set_danger(ctx, danger);
+        if danger.waits && replicator.secure(ctx, peers) {
+            for (&sibling, warning) in &mut self.warned_by {
+                warning.take().into_iter().for_each(|id| send(ctx, sibling, SiblingMessage::Secured(id)));
+                self.has_answered_a_warning = true;
+            }
+            if are_siblings_secure {
+                let constructors = executor.release_suspect_work().into_iter();
+                self.actors.extend(constructors.map(|(constructor, probation)| (constructor, (probation, ctx.now()))));
+                (self.has_running_work, self.warning) = (true, None);
+            }
+            replicator.set_danger(ctx, self.danger(holds_work && !are_siblings_secure));
+        }
+        self.warning.take_if(|_| !holds_work);
+        if !holds_work && !self.has_running_work {
+            self.warned.drain().for_each(|sibling| send(ctx, sibling, SiblingMessage::WorkEnded));
+        }
+    }
+
+    fn danger(&mut self, holds_work: bool) -> Danger {
+        self.has_answered_a_warning &= !self.warned_by.is_empty();
+        Danger {
+            waits: holds_work || self.warned_by.values().any(Option::is_some),
+            has_own_work: holds_work || self.has_running_work,
+            runs_here: self.has_running_work,
+            runs_on_machine: self.has_running_work || self.has_answered_a_warning,
+        }
+    }
+
+    /// Returns whether every other node of this machine that answers has found refuges for the work that is held here.
+    fn warn_siblings(&mut self, ctx: &mut Context, peers: &mut Peers) -> bool {
+        let (_, awaited) = self.warning.get_or_insert_with(|| {
+            let (id, spans_machines) = (ctx.new_request_id(), peers.membership().other_machines() > 0);
+            let is_sibling = |&node: &NodeId| spans_machines && ctx.is_on_this_machine(node);
+            let siblings = Set::from_iter(peers.membership().others().filter(is_sibling));
+            siblings.iter().for_each(|&sibling| send(ctx, sibling, SiblingMessage::Warning(id)));
+            self.warned.extend(&siblings);
+            (id, siblings)
+        });
+        awaited.retain(|&sibling| peers.is_healthy(ctx, sibling) && peers.status(sibling).is_running());
+        awaited.iter().for_each(|&sibling| peers.watch(ctx, sibling));
+        awaited.is_empty()
+    }
+
+    pub fn on_message(&mut self, sibling: NodeId, message: SiblingMessage) {
+        self.has_news = true;
+        match (message, &mut self.warning) {
+            (SiblingMessage::Warning(id), _) => _ = self.warned_by.insert(sibling, Some(id)),
+            (SiblingMessage::WorkEnded, _) => _ = self.warned_by.remove(&sibling),
+            (SiblingMessage::Secured(id), Some((latest, awaited))) if id == *latest => _ = awaited.remove(&sibling),
+            (SiblingMessage::Secured(_), _) => {}
         }
     }
 
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers, replicator: &mut Replicator, executor: &mut Executor) {
+        self.warned_by.retain(|&sibling, _| peers.health(ctx, sibling) < Health::GivenUp);
+        self.warned_by.keys().for_each(|&sibling| peers.watch(ctx, sibling));
         if self.has_running_work {
             self.actors.retain(|&constructor, (probation, since)| {
                 *since = if executor.has_task(constructor) { ctx.now() } else { *since };
@@ -54,7 +119,13 @@ impl Ward {
         self.review(ctx, peers, replicator, executor);
     }
 
-    pub fn has_running_work(&self) -> bool {
-        self.has_running_work
+    pub fn is_exposed(&self) -> bool {
+        self.has_running_work || !self.warned_by.is_empty()
+    }
+}
+
+fn send(ctx: &mut Context, sibling: NodeId, message: SiblingMessage) {
+    if !ctx.is_dead(sibling) {
+        ctx.send_to_node(sibling, NodeToNode::Sibling(message));
     }
 }

@@ -154,7 +154,7 @@ impl Node {
             Work::WorkerDeadlines => executor.kill_overdue_workers(ctx),
             Work::GrantSlots => executor.grant_slots(ctx),
             Work::FeedWorkers => executor.feed_workers(ctx),
-            Work::Quarantine if executor.has_begun_to_hold() || replicator.has_news_of_refuges() => {
+            Work::Quarantine if self.ward.needs_review(replicator, executor) => {
                 self.ward.review(ctx, cluster.peers_mut(), replicator, executor)
             }
             Work::Quarantine => {}
@@ -192,7 +192,7 @@ impl Node {
             Work::WorkerDeadlines => self.executor.next_worker_deadline(),
             Work::GrantSlots => self.executor.grants_due_at(self.ctx.now()),
             Work::FeedWorkers => now_if(self.executor.has_workers_to_feed()),
-            Work::Quarantine => now_if(self.executor.has_begun_to_hold() || self.replicator.has_news_of_refuges()),
+            Work::Quarantine => now_if(self.ward.needs_review(&self.replicator, &self.executor)),
             Work::Pipeline => now_if(self.executor.may_have_tasks_to_pipeline()),
             Work::FeedActors => now_if(self.executor.has_actors_to_feed(&self.ctx)),
             Work::Backpressure => self.executor.backpressure_due_at(),
@@ -301,7 +301,7 @@ impl Node {
             Periodic::Replicas => !self.store.parts().is_empty() || self.replicator.has_waiters(),
             Periodic::Workers | Periodic::Leases | Periodic::Actors => self.executor.has_jobs(),
             Periodic::IsolationWarnings | Periodic::Demands | Periodic::HealthReports => !peers.processes().is_empty(),
-            Periodic::Quarantine => self.ward.has_running_work(),
+            Periodic::Quarantine => self.ward.is_exposed(),
             Periodic::Drain => peers.is_leaving(),
             Periodic::FallbackPaths => self.router.has_fallback_paths_to_review(),
             Periodic::Probes => self.router.has_probes_to_send() || peers.detector().unhealthy().next().is_some(),

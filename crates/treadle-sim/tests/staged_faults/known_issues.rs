@@ -118,6 +118,7 @@ fn a_call_is_answered_in_time_although_its_actor_is_restarted_on_a_node_that_is_
     let fault_at = cluster.now;
     cluster.kill_node(first.home);
     assert_eq!(cluster.start_attempt(actor).home, cluster.node_id(2));
+    cluster.run_for(seconds(2));
     cluster.cut_off(2);
     cluster.run_for(PROMISED_LIMIT - (cluster.now - fault_at));
     assert!(cluster.owner(driver).take_answer(get).is_some(), "no answer");

@@ -1,12 +1,13 @@
 //! Work that brings down its nodes loses no data, and work that is innocent hardly waits.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use treadle_core::owner::{Ending, Status};
-use treadle_core::protocol::ids::{NodeId, ObjectId};
+use treadle_core::protocol::ids::{NodeId, ObjectId, OwnerId, RecordId};
 use treadle_core::protocol::resources::{CPU, Resources};
-use treadle_core::protocol::task::{Returns, Strategy, Template};
-use treadle_core::protocol::timing::TICK;
+use treadle_core::protocol::task::{Kind, Returns, Strategy, Template};
+use treadle_core::protocol::timing::{LEAST_PROBATION, TICK};
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
@@ -86,4 +87,127 @@ fn an_innocent_task_starts_again_at_once() {
     let worker = cluster.start_attempt(task);
     assert!(cluster.now - lost_at <= seconds(1));
     cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[])));
+}
+
+/// Fills these machines with tasks or actors, and destroys them one by one. Returns once all that work has started again.
+fn lose_full_machines(cluster: &mut Cluster, machines: &[usize], kind: Kind) -> Vec<(OwnerId, RecordId)> {
+    let start = |cluster: &mut Cluster| {
+        let (worker, assignment) = cluster.start_next_attempt();
+        let task = assignment.task;
+        if kind == Kind::Actor {
+            cluster.finish(worker, task, Ending::Returned(output(task, 1, SMALL, &[])));
+        }
+        (worker, task)
+    };
+    for &machine in machines.iter().chain(machines) {
+        cluster.submit(cluster.driver, Template { kind, retries: 1, ..cluster.template(machine, Returns::Fixed(1)) });
+        start(cluster);
+    }
+    for &machine in machines {
+        cluster.kill_node(cluster.node_id(machine));
+        cluster.prove_dead(cluster.node_id(machine));
+    }
+    Vec::from_iter((0..2 * machines.len()).map(|_| start(cluster)))
+}
+
+/// Returns results that cannot be computed again, from each of these machines.
+fn save_on(cluster: &mut Cluster, machines: std::ops::Range<usize>) -> Vec<ObjectId> {
+    let save = |machine| {
+        let task =
+            cluster.submit(cluster.driver, Template { retries: 0, ..cluster.template(machine, Returns::Fixed(12)) });
+        let worker = cluster.start_attempt(task);
+        cluster.finish(worker, task, Ending::Returned(output(task, 12, LARGE, &[])));
+        (0..12).map(move |index| task.object(index))
+    };
+    machines.flat_map(save).collect()
+}
+
+fn strike_together(cluster: &mut Cluster, work: &[(OwnerId, RecordId)]) -> usize {
+    let nodes = BTreeSet::from_iter(work.iter().map(|(worker, _)| worker.home));
+    nodes.iter().for_each(|&node| cluster.kill_node(node));
+    nodes.iter().for_each(|&node| cluster.prove_dead(node));
+    nodes.len()
+}
+
+fn assert_readable(cluster: &mut Cluster, saved: &[ObjectId]) {
+    saved.iter().for_each(|&object| assert_eq!(cluster.get(cluster.driver, object), Ok(())));
+}
+
+/// Starts machines that have none of what has been saved so far, and returns them.
+fn add_machines(cluster: &mut Cluster, machines: std::ops::Range<usize>) -> Vec<usize> {
+    machines.clone().for_each(|machine| cluster.start_node(machine));
+    cluster.run_for(seconds(5));
+    machines.collect()
+}
+
+#[test]
+fn the_work_of_a_wave_loses_nothing_whenever_it_strikes_together() {
+    for (kind, delay) in [(Kind::Function, 0), (Kind::Function, 1000), (Kind::Actor, 0), (Kind::Actor, 400)] {
+        let mut cluster = Cluster::start(8);
+        let saved = save_on(&mut cluster, 0..8);
+        let wave = add_machines(&mut cluster, 8..11);
+        let work = lose_full_machines(&mut cluster, &wave, kind);
+        cluster.run_for(seconds(delay));
+        assert!(strike_together(&mut cluster, &work) >= 3);
+        assert_readable(&mut cluster, &saved);
+    }
+}
+
+#[test]
+fn what_is_saved_on_an_exposed_node_has_a_refuge_at_once() {
+    let mut cluster = Cluster::start(6);
+    let wave = add_machines(&mut cluster, 6..8);
+    let work = lose_full_machines(&mut cluster, &wave, Kind::Function);
+    let saved = Vec::from_iter((0..40).map(|nth| cluster.put(cluster.driver, LARGE + nth)));
+    let made = Vec::from_iter(work.iter().flat_map(|&(worker, _)| {
+        let template = cluster.template(worker.home.machine() as usize, Returns::Fixed(12));
+        let task = cluster.submit(cluster.driver, Template { retries: 0, resources: Resources::default(), ..template });
+        let worker = cluster.start_attempt(task);
+        cluster.finish(worker, task, Ending::Returned(output(task, 12, LARGE, &[])));
+        (0..12).map(move |index| task.object(index))
+    }));
+    assert!(made.iter().all(|&object| cluster.replicas(object).len() == 2));
+    assert!(strike_together(&mut cluster, &work) >= 2);
+    assert_readable(&mut cluster, &[saved, made].concat());
+}
+
+#[test]
+fn work_that_needs_every_node_starts_once_each_holds_everything() {
+    let mut cluster = Cluster::start(4);
+    let saved = save_on(&mut cluster, 0..4);
+    let wave = add_machines(&mut cluster, 4..8);
+    let began_at = cluster.now;
+    let mut work = lose_full_machines(&mut cluster, &wave, Kind::Function);
+    assert!(cluster.now - began_at <= seconds(5));
+    work.retain(|(worker, _)| worker.home != cluster.node_id(0));
+    assert_eq!(strike_together(&mut cluster, &work), 3);
+    assert_readable(&mut cluster, &saved);
+}
+
+#[test]
+fn an_actor_that_has_outlived_its_probation_costs_no_more_copies() {
+    let mut cluster = Cluster::start(3);
+    let wave = add_machines(&mut cluster, 3..6);
+    lose_full_machines(&mut cluster, &wave, Kind::Actor);
+    let mut copies_after = |duration| {
+        cluster.run_for(duration);
+        let object = cluster.put(cluster.driver, LARGE);
+        cluster.run_for(seconds(2));
+        cluster.replicas(object).len()
+    };
+    assert_eq!([LEAST_PROBATION / 2, LEAST_PROBATION / 2].map(&mut copies_after), [3, 2]);
+}
+
+#[test]
+fn a_silent_nodes_idempotent_tasks_all_start_again_as_soon_as_it_is_suspect() {
+    let mut cluster = Cluster::start(5);
+    save_on(&mut cluster, 0..5);
+    (0..4).for_each(|machine| _ = cluster.start_task(cluster.driver, machine));
+    let template = Template { is_idempotent: true, ..cluster.template(4, Returns::Fixed(1)) };
+    (0..2).for_each(|_| _ = cluster.submit(cluster.driver, template.clone()));
+    (0..2).for_each(|_| _ = cluster.start_next_attempt());
+    let silent_at = cluster.now;
+    cluster.kill_node(cluster.node_id(4));
+    let [first, second] = [(); 2].map(|()| cluster.start_next_attempt().0.home);
+    assert!(first != second && cluster.now - silent_at <= seconds(4), "{:?}", cluster.now - silent_at);
 }

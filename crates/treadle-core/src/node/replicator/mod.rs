@@ -68,6 +68,7 @@ use self::job_records::JobRecords;
 pub(super) use self::pusher::Replica;
 use self::pusher::{PushReason, Pusher};
 use self::receiver::Receiver;
+pub(super) use self::refuges::Danger;
 use self::repair_planner::Shortfall;
 use self::repair_waiters::RepairWaiters;
 use self::repairer::Repairer;
@@ -489,7 +490,7 @@ impl Replicator {
 
     /// Watches the other holders, and works out afresh which stripes need copying.
     pub fn assess(&mut self, ctx: &mut Context, peers: &mut Peers) {
-        let endangered = self.pusher.refuges.endangered(ctx, peers, &self.table);
+        let endangered = self.pusher.refuges.review(ctx, peers, &self.table);
         self.repairer.assess(ctx, peers, &self.table, &self.co_holder_verification, endangered);
         self.spare_requests.answer_if_done(ctx, &self.table, self.repairer.planner());
     }
@@ -532,17 +533,22 @@ impl Replicator {
 
 /// These methods keep a replica off the nodes that are exposed to suspect work.
 impl Replicator {
-    /// Work that may bring this node down waits here. Returns whether it may start, because each stripe has a refuge or can have none.
-    pub fn secure(&mut self, ctx: &mut Context, peers: &mut Peers) -> bool {
-        let now = ctx.now();
-        let exposed_at = self.pusher.refuges.begin_or_go_on_waiting(now);
+    pub fn set_danger(&mut self, ctx: &mut Context, danger: Danger) {
         self.has_news_of_refuges = false;
+        self.pusher.refuges.set_danger(ctx, danger);
+    }
+
+    /// Returns whether the suspect work that waits may start, because each stripe has a refuge or can have none.
+    pub fn secure(&mut self, ctx: &mut Context, peers: &mut Peers) -> bool {
+        let (now, exposed_at) = (ctx.now(), self.pusher.refuges.exposed_since().expect("work that waits exposes"));
         self.assess(ctx, peers);
+        let planner = self.repairer.planner();
         let suspects = Vec::from_iter(peers.within_reach(ctx).filter(|&node| !peers.is_healthy(ctx, node)));
         let is_awaited = |set: &ReplicaSet| {
-            let may_yet_find_one = || suspects.iter().any(|node| !set.co_holders().contains(node));
-            self.pusher.refuges.lacks_refuge(ctx, peers, set)
-                && (!self.repairer.planner().finds_no_refuge_for(set) || may_yet_find_one())
+            let may_yet_find_one =
+                || set.is_irreplaceable() && suspects.iter().any(|it| !set.co_holders().contains(it));
+            self.pusher.refuges.is_undecided(set)
+                || (planner.is_endangered(set) && (planner.has_taker_for(set) || may_yet_find_one()))
         };
         let left: u64 = self.table.groups().filter(|(set, _)| is_awaited(set)).map(|(_, group)| group.bytes).sum();
         // These replicas are not in the table yet, and were placed without regard to this exposure.
@@ -550,12 +556,6 @@ impl Replicator {
             self.pusher.has_unguarded_commits(exposed_at) || self.receiver.has_unanswered_from_before(exposed_at);
         let is_amid_a_long_copy = self.longest_promising_push(now) >= RETRY_REPAIR_AFTER;
         (left == 0 && !has_unlisted) || self.pusher.refuges.has_stalled(now, left, is_amid_a_long_copy)
-    }
-
-    /// No suspect work waits here any more. The node stays exposed while any runs.
-    pub fn stop_securing(&mut self, ctx: &mut Context, has_running_work: bool) {
-        self.has_news_of_refuges = false;
-        self.pusher.refuges.stop_waiting(ctx, has_running_work);
     }
 
     pub fn on_refuge_message(&mut self, ctx: &mut Context, from: NodeId, message: RefugeMessage) {

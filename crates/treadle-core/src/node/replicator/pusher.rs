@@ -354,10 +354,16 @@ impl Pusher {
         push: &Push,
         is_allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let is_best = |node| is_allowed(node) && !push.passes_over(&self.refuges, node);
-        let best = self.choose_target(ctx, peers, store, push, is_best);
-        let may_have_passed_over = push.seeks_refuge(&self.refuges) && self.refuges.knows_of_exposed_nodes();
-        best.or_else(|| may_have_passed_over.then(|| self.choose_target(ctx, peers, store, push, is_allowed))?)
+        let mut choose = |is_best: &dyn Fn(NodeId) -> bool| {
+            self.choose_target(ctx, peers, store, push, |node| is_allowed(node) && is_best(node))
+        };
+        if !push.seeks_refuge(&self.refuges) || !self.refuges.knows_of_exposed_nodes() {
+            return choose(&|_| true);
+        }
+        let holders = if let PushOrigin::Repair(origin) = &push.origin { &origin.holders[..] } else { &[] };
+        choose(&|node| !push.passes_over(&self.refuges, node))
+            .or_else(|| choose(&|node| holders.iter().all(|holder| holder.machine() != node.machine())))
+            .or_else(|| choose(&|_| true))
     }
 
     fn choose_target(

@@ -1,20 +1,32 @@
 //! Keeps a replica of each irreplaceable stripe off the nodes that are *exposed* to suspect work. See `node/quarantine.rs`.
 //!
-//! An exposed node asks its co-holders for a *pledge*: to start no suspect work until they have another refuge for what the two share.
+//! An exposed node asks its co-holders for a *pledge*: to allow no suspect work until they have another refuge for what the two share.
 //! A stripe for which nobody has pledged is *endangered*, and the planner copies it until somebody has, or every node holds it.
+//! A pledge covers a node or its whole machine. For want of the latter, a stripe is copied only until every machine holds it.
 //!
 //! Pledges must not go round in a circle. So each exposure has a ticket, as in Ricart and Agrawala's mutual exclusion. A node pledges
 //! only to a ticket that is earlier than its own, and takes its later tickets after all that it has seen. No node keeps a gate, and no
 //! clock matters.
 
 use super::replica_table::{ReplicaSet, ReplicaTable};
+use super::targets::can_take_replicas;
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::protocol::ids::NodeId;
-use crate::protocol::message::{NodeToNode, RefugeMessage};
+use crate::protocol::message::{NodeToNode, Pledge, RefugeMessage};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{GUARD_RECOMPUTABLE_FOR, REFUGE_STALLED_AFTER};
 use crate::{Map, Set};
+
+/// The suspect work of this node, and of the other nodes of its machine.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Danger {
+    /// Some of it waits for this node to find refuges.
+    pub waits: bool,
+    pub has_own_work: bool,
+    pub runs_here: bool,
+    pub runs_on_machine: bool,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Refuges {
@@ -24,16 +36,18 @@ pub(super) struct Refuges {
     exposed: Set<NodeId>,
     /// The nodes that know this one to be.
     told: Set<NodeId>,
+    /// The groups that lacked a pledge at the last review, and for which an answer may yet bring one.
+    undecided: Set<ReplicaSet>,
 }
 
 #[derive(Debug)]
 struct Exposure {
     ticket: u64,
     began_at: Time,
-    has_running_work: bool,
-    /// It is set while work waits for refuges.
+    danger: Danger,
     wait: Option<Wait>,
-    answers: Map<NodeId, Answer>,
+    /// Each node that has been asked, with its answer.
+    answers: Map<NodeId, Option<Pledge>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,34 +57,21 @@ struct Wait {
     least_left: (u64, Time),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Answer {
-    Awaited,
-    Pledged,
-    Refused,
-}
-
 /// These methods follow this node's own exposure.
 impl Refuges {
-    /// Returns when the exposure began.
-    pub fn begin_or_go_on_waiting(&mut self, now: Time) -> Time {
-        let own = self.own.get_or_insert_with(|| {
-            self.latest_ticket += 1;
-            let (has_running_work, wait, answers) = Default::default();
-            Exposure { ticket: self.latest_ticket, began_at: now, has_running_work, wait, answers }
-        });
-        own.wait.get_or_insert(Wait { began_at: now, least_left: (u64::MAX, now) });
-        own.began_at
-    }
-
-    pub fn stop_waiting(&mut self, ctx: &mut Context, has_running_work: bool) {
-        match &mut self.own {
-            Some(own) if has_running_work => (own.has_running_work, own.wait) = (true, None),
-            Some(_) => {
-                self.own = None;
-                self.told.drain().for_each(|node| send(ctx, node, RefugeMessage::ExposureEnded));
-            }
-            None => {}
+    pub fn set_danger(&mut self, ctx: &mut Context, danger: Danger) {
+        let (now, is_exposed) = (ctx.now(), danger.waits || danger.runs_on_machine);
+        // Work of its own changes what a node can pledge, and so needs a new ticket.
+        if self.own.take_if(|own| !is_exposed || own.danger.has_own_work != danger.has_own_work).is_some() {
+            self.told.drain().for_each(|node| send(ctx, node, RefugeMessage::ExposureEnded));
+        }
+        if is_exposed {
+            let own = self.own.get_or_insert_with(|| {
+                self.latest_ticket += 1;
+                Exposure { ticket: self.latest_ticket, began_at: now, danger, wait: None, answers: Map::default() }
+            });
+            let wait = own.wait.unwrap_or(Wait { began_at: now, least_left: (u64::MAX, now) });
+            (own.danger, own.wait) = (danger, danger.waits.then_some(wait));
         }
     }
 
@@ -83,47 +84,56 @@ impl Refuges {
         now - least_left.1 >= REFUGE_STALLED_AFTER
     }
 
+    pub fn exposed_since(&self) -> Option<Time> {
+        self.own.as_ref().map(|own| own.began_at)
+    }
+
     pub fn is_exposed(&self) -> bool {
         self.own.is_some()
     }
 
-    /// A task that may be run again may yet prove not to be deterministic, so its result is copied too if that is quickly done.
-    fn guards(&self, now: Time, set: &ReplicaSet) -> bool {
-        let is_early = |own: &Exposure| own.wait.is_some_and(|it| now - it.began_at < GUARD_RECOMPUTABLE_FOR);
-        set.is_irreplaceable() || (set.second_copy() && self.own.as_ref().is_some_and(is_early))
-    }
-
     /// Asks for the pledges that are missing, and returns the groups for which none can be expected.
-    pub fn endangered(&mut self, ctx: &mut Context, peers: &Peers, table: &ReplicaTable) -> Set<ReplicaSet> {
+    pub fn review(&mut self, ctx: &mut Context, peers: &Peers, table: &ReplicaTable) -> Set<ReplicaSet> {
         let mut endangered = Set::default();
+        self.undecided.clear();
         if self.own.is_none() && !peers.is_leaving() {
             return endangered;
         }
-        let now = ctx.now();
-        for set in Vec::from_iter(table.groups().map(|(set, _)| set).filter(|set| self.guards(now, set))) {
+        // A task that may be run again may yet prove not to be deterministic, so its result is copied too if that is quickly done.
+        let wait = self.own.as_ref().and_then(|own| own.wait);
+        let guards_all = wait.is_some_and(|it| ctx.now() - it.began_at < GUARD_RECOMPUTABLE_FOR);
+        let takers = peers.membership().others().filter(|&node| can_take_replicas(ctx, peers, node));
+        let machines = Set::from_iter(takers.filter(|&node| !ctx.is_on_this_machine(node)).map(NodeId::machine));
+        for (set, _) in table.groups().filter(|(set, _)| set.is_irreplaceable() || (guards_all && set.second_copy())) {
             let holders = Vec::from_iter(set.whole().filter(|&node| is_dependable(ctx, peers, node)));
             // A node that leaves may be the refuge on which the others rely.
-            let is_left_to_exposed = !holders.is_empty() && holders.iter().all(|node| self.exposed.contains(node));
-            let mut has_hope = !(peers.is_leaving() && is_left_to_exposed);
-            if let Some(own) = &mut self.own {
-                has_hope &= holders.iter().any(|node| own.answers.get(node) != Some(&Answer::Refused));
-                for &node in &holders {
-                    own.answers.entry(node).or_insert_with(|| {
-                        self.told.insert(node);
-                        send(ctx, node, RefugeMessage::Ask { ticket: own.ticket });
-                        Answer::Awaited
-                    });
-                }
+            if peers.is_leaving() && !holders.is_empty() && holders.iter().all(|node| self.exposed.contains(node)) {
+                endangered.insert(set.clone());
             }
-            endangered.extend((!has_hope).then(|| set.clone()));
+            let Some(own) = &mut self.own else { continue };
+            for &node in &holders {
+                own.answers.entry(node).or_insert_with(|| {
+                    self.told.insert(node);
+                    send(ctx, node, RefugeMessage::Ask { ticket: own.ticket });
+                    None
+                });
+            }
+            let is_on_every_machine = machines.iter().all(|&it| holders.iter().any(|node| node.machine() == it));
+            let suffices = |node: &NodeId| match own.answers[node] {
+                Some(Pledge::Machine) if !ctx.is_on_this_machine(*node) => true,
+                Some(Pledge::Machine | Pledge::Node) => is_on_every_machine,
+                Some(Pledge::Nothing) | None => false,
+            };
+            if !holders.iter().any(suffices) && (own.danger.has_own_work || !is_on_every_machine) {
+                let is_undecided = holders.iter().any(|node| own.answers[node].is_none());
+                (if is_undecided { &mut self.undecided } else { &mut endangered }).insert(set.clone());
+            }
         }
         endangered
     }
 
-    /// Whether this node's death could lose these stripes, as far as it has been told.
-    pub fn lacks_refuge(&self, ctx: &Context, peers: &Peers, set: &ReplicaSet) -> bool {
-        let has_pledged = |node| self.own.as_ref().is_some_and(|own| own.answers.get(&node) == Some(&Answer::Pledged));
-        self.guards(ctx.now(), set) && !set.whole().any(|node| has_pledged(node) && is_dependable(ctx, peers, node))
+    pub fn is_undecided(&self, set: &ReplicaSet) -> bool {
+        self.undecided.contains(set)
     }
 }
 
@@ -134,22 +144,28 @@ impl Refuges {
             RefugeMessage::Ask { ticket } => {
                 self.latest_ticket = self.latest_ticket.max(ticket);
                 self.exposed.insert(from);
-                let yields = |own: &Exposure| !own.has_running_work && (ticket, from) < (own.ticket, ctx.me());
-                let has_pledged = self.own.as_ref().is_none_or(yields);
-                self.told.extend((!has_pledged).then_some(from));
-                send(ctx, from, RefugeMessage::Answer { ticket, has_pledged });
+                let pledge = self.own.as_ref().map_or(Pledge::Machine, |own| {
+                    let is_later = (ticket, from) < (own.ticket, ctx.me());
+                    match own.danger {
+                        Danger { runs_on_machine: false, .. } if is_later => Pledge::Machine,
+                        Danger { runs_here: false, has_own_work, .. } if is_later || !has_own_work => Pledge::Node,
+                        _ => Pledge::Nothing,
+                    }
+                });
+                self.told.extend((pledge != Pledge::Machine).then_some(from));
+                send(ctx, from, RefugeMessage::Answer { ticket, pledge });
             }
-            RefugeMessage::Answer { ticket, has_pledged } => {
-                self.exposed.extend((!has_pledged).then_some(from));
+            RefugeMessage::Answer { ticket, pledge } => {
+                self.exposed.extend((pledge != Pledge::Machine).then_some(from));
                 if let Some(own) = self.own.as_mut().filter(|own| own.ticket == ticket) {
-                    own.answers.insert(from, if has_pledged { Answer::Pledged } else { Answer::Refused });
+                    own.answers.insert(from, Some(pledge));
                 }
             }
             RefugeMessage::ExposureEnded => {
                 self.exposed.remove(&from);
-                if let Some(own) = self.own.as_mut().filter(|own| own.answers.get(&from) == Some(&Answer::Refused)) {
-                    own.answers.remove(&from);
-                }
+                let was_refused =
+                    |own: &&mut Exposure| matches!(own.answers.get(&from), Some(Some(Pledge::Node | Pledge::Nothing)));
+                self.own.as_mut().filter(was_refused).map(|own| own.answers.remove(&from));
             }
         }
     }

@@ -268,9 +268,13 @@ impl RepairPlanner {
         self.endangered = groups;
     }
 
-    /// Whether no node would take another replica of these stripes, which were endangered at the last assessment.
-    pub fn finds_no_refuge_for(&self, set: &ReplicaSet) -> bool {
-        self.endangered.contains(set) && self.shortages.get(set).is_none_or(|it| it.has_failed)
+    pub fn is_endangered(&self, set: &ReplicaSet) -> bool {
+        self.endangered.contains(set)
+    }
+
+    /// Whether these stripes lacked a replica at the last assessment, and their latest copy has not failed.
+    pub fn has_taker_for(&self, set: &ReplicaSet) -> bool {
+        self.shortages.get(set).is_some_and(|it| !it.has_failed)
     }
 
     /// Decides what one group needs, and adds the group's bytes to the shortfall.

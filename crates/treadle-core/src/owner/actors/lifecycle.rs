@@ -13,6 +13,7 @@ use crate::protocol::ids::{Attempt, AttemptId, NodeId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{ActorState, OwnerToNode, OwnerToOwner, RequestId, Standing};
 use crate::protocol::task::Strategy;
+use crate::protocol::time::Time;
 use crate::{Map, Set};
 
 fn silent(actor: RecordId) -> ActorState {
@@ -35,7 +36,7 @@ impl Actors {
         self.all.insert(
             id,
             Actor {
-                constructed_at: ctx.now(),
+                constructed_at: Time(0),
                 state,
                 instance,
                 process,

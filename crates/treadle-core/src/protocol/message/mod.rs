@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::inheritance::{Inheritance, LineageEntry, SavedLineage, SavedRecord, SavedTask, TransferredTask};
 pub use self::nodes::{
-    DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, PushBody, PushOrigin, PushResult,
-    RESERVE_FROM_BYTES, Redirect, RefugeMessage, RepairOrigin,
+    DriverState, DriverStatus, FetchOptions, FetchStatus, GossipUpdate, NodeToNode, Pledge, PushBody, PushOrigin,
+    PushResult, RESERVE_FROM_BYTES, Redirect, RefugeMessage, RepairOrigin, SiblingMessage,
 };
 pub use self::notices::{LeftResult, NodeToOwner, RetirePolicy, UnreadablePieces};
 pub use self::observability::{

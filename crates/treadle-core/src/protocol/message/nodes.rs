@@ -161,6 +161,7 @@ pub enum NodeToNode {
     /// From a draining node to one that stays, which sends it on as `ResultLeft`.
     KeepResult(Box<super::LeftResult>),
     Refuge(RefugeMessage),
+    Sibling(SiblingMessage),
     /// To the stop's receiver, or from a draining node to one that stays, which sends it on.
     StopLeft(Box<super::LeftStop>),
     /// A request or a reply about job records, between two shells that cannot dial each other. The core never opens it.
@@ -299,10 +300,27 @@ pub enum RefugeMessage {
     },
     Answer {
         ticket: u64,
-        has_pledged: bool,
+        pledge: Pledge,
     },
     /// To each node that has been asked, refused or turned away.
     ExposureEnded,
+}
+
+/// What a holder will keep free of suspect work, until the stripes that it shares with the asker have another refuge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pledge {
+    Nothing,
+    Node,
+    Machine,
+}
+
+/// What the nodes of one machine tell each other of work that may bring it down. See `node/quarantine.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SiblingMessage {
+    /// The sender would start such work. Answered by `Secured`.
+    Warning(RequestId),
+    Secured(RequestId),
+    WorkEnded,
 }
 
 /// Whether a reader may be sent to an earlier reader of the same piece.
