@@ -1,66 +1,63 @@
-# A node decides when it may risk the work of a lost node
+# While a lost node's work runs again, irreplaceable data keeps a copy away from it
 
 ## The problem
 
-A task may be what brought its node down. If its retries take two more nodes at once, both copies of some object go. At b26e5de2 each owner therefore gave such work
-one more node every 5 s, through one gate for the whole cluster. That failed in both directions.
+A task may be what brought its node down. If its retries take two more nodes at once, both copies of some object go. Two designs paced the
+retries, so that each death would be repaired before the next. Pacing failed in both directions.
 
-| What was seen | Why |
-|---|---|
-| One lost task started again after 81 s among 20 nodes, and after 293 s among 100, beside idle nodes. | A step was spent on each node that was *sent* the task, although the node was busy and never started it. |
-| Forty jobs that lost a tenth of their machines took 56 to 61 s, against 29 s. | They all queued at the gate. |
-| Six idempotent tasks that froze their nodes lost 4 of 168 objects. | The next node started them a second after the last was suspect, before it had replaced what they shared. And their attempts had no limit until a node was given up on. |
+| What was seen | Where | Why |
+|---|---|---|
+| One lost task started again after 81 s among 20 nodes, and after 293 s among 100, beside idle nodes. | b26e5de2 | A step of 5 s was spent on each node that was *sent* the task, although the node was busy. |
+| Forty jobs that lost a tenth of their machines took 56 to 61 s, against 29 s. | b26e5de2 | They all queued at one gate. |
+| Four tasks that killed their nodes after 3 s destroyed 17 to 28 of 160 saved results, in 6 of 6 runs. | 10605b10 | The first node survived its trial of 2 s, and all the others followed. |
+| Long retries on 16 holders of puts would start over 75 s. | 6351fa91 | Such holders took turns of 5 s. |
 
-An owner knows neither when its task starts nor what a node has to lose. The node knows both.
+No pace is safe: tasks that all strike at noon take every node that has been given one by then. Each fix moved the guess, and cost innocent tasks more.
 
 ## The options
 
 | Option | Commit | Why not |
 |---|---|---|
-| Owners keep the pace | b26e5de2 | See above. |
-| The same, but an owner first asks which nodes have room | Not built | In a busy cluster none has, and a task that waits in a queue starts at a time that its owner does not see. |
-| Let every node follow a trial of 2 s | 10605b10 | Four tasks that killed their nodes after 3 s destroyed 17 to 28 of 160 saved results, in 6 of 6 runs. b26e5de2 lost none in 3. |
-| Give everything a third copy first | Not built | Among few nodes, all three can be on nodes that take the work. |
-| **The node holds the work until it is safe** | | Chosen. |
+| Owners keep a pace | b26e5de2 | See above. |
+| One node tries the work for 2 s | 10605b10 | See above. |
+| Holders of irreplaceable data take turns of 5 s | 6351fa91 | Work that strikes after 6 s still takes them together. |
+| Two nodes that share such data never run retries at once | Not built | It is safe, but a restarted actor would block the other node for good, and so would retries that wait for each other. |
+| Give everything a third copy first | Not built | It copies far too much, and all three can be on nodes that take the work. |
+| Gossip which nodes run retries | Not built | Each start would be news to the whole cluster, and two nodes could still start before either had heard. |
+| **Each node makes sure of a refuge, by asking its co-holders** | | Chosen. |
 
 ## The choice
 
-| Rule | Where | What it ends |
+A node is *exposed* while it runs such work. Each of its irreplaceable stripes then has a holder that is not, or every node holds it.
+
+| Rule | Where | Why |
 |---|---|---|
-| All owners fill nodes in one order, with their own busy nodes last. | `owner/placement/quarantine.rs` | Work that fits on one node takes only that one, however late it strikes. |
-| The work gets its slot, worker and inputs as usual, and is then held. | `node/quarantine.rs` | A busy node costs a recall, not a step. |
-| The node first copies its last copies of what cannot be computed again, with no allowance. | `RepairPlanner::is_endangered` | Its death then loses nothing. |
-| Each lost node's work has one trial of 2 s. The node on trial reports its own survival. | `node/quarantine_gate.rs` | No loss waits for another, and nothing waits for the failure detector. |
-| After a failed trial or a second loss, work takes turns of 5 s, one in the cluster. | The same | Deadly work takes nodes no faster than they can be repaired. |
-| A node that holds what cannot be computed again always takes a turn. | The same | That loss. Where every node holds such data, long tasks again reach one more node every 5 s. |
+| All owners fill nodes in one order, with their own busy nodes last. | `owner/placement/quarantine.rs` | Work that fits on one node exposes only that one. |
+| The work gets its slot, worker and inputs as usual, and is then held. | `node/quarantine.rs` | A busy node costs a recall, and nothing more. |
+| The node asks its co-holders for pledges, and copies what has none. | `node/replicator/refuges.rs` | Usually only what it shared with the lost node lacks one, and that had to be copied anyway. |
+| Of two nodes that both wait, the one with the earlier ticket is given the pledge. | The same | Pledges form no circle. Only the later node copies, and it stops if the earlier one's work ends first. |
+| An exposed node's new results go to nodes that are not, as do all repairs of irreplaceable data. | `node/replicator/pusher.rs` | A retry may save something and strike at once. An exposed receiver turns such a push away, so stale knowledge costs only time. |
+| A refuge neither gives up its spare replica nor drains before there is another. | `spares.rs`, `repair_planner.rs` | Those are Treadle's own acts. |
+| The other nodes of the machine are exposed too. | `node/quarantine.rs` | A task that exhausts a machine takes them all. |
+| An actor stays suspect for twice its earlier life, and at least 512 s. | `owner/placement/quarantine.rs` | If it did for good, every node of a spot cluster would be exposed in the end. Past that point it is doing what it has never done. |
 | A task has no more attempts at once than it has retries for. | `owner/tasks/speculation.rs` | An idempotent task takes as many nodes as any other, at most. |
 
-## What it gains
-
-These are single runs on one very busy machine, with a node for each CPU. The old figures are from another day.
-
-| | b26e5de2 | Now |
-|---|---|---|
-| A killed node's task starts again, with 15 of 19 nodes busy | 81 s | under 1 s |
-| The same with 79 of 99, for a task and for an actor | 293 s and 267 s | under 1 s |
-| Forty jobs of 29 s lose a tenth of 100 machines | 56 to 61 s | 41 s |
-
-Nine of those forty jobs still get an error that is not final, as before. Their lost results take 5 s to compute, and may not be started for 15 of the 20 s that a reader waits.
+With k of N nodes exposed, about (k/N)² of the irreplaceable data gets a third copy, in room that nothing else needs. If all are exposed, it is copied to all.
 
 ## What no design can have
 
-Work that strikes only after running for some time cannot be told from healthy work until then. If it needs three nodes and must start within 5 s, it is on three nodes when it strikes.
-A system can give up that limit, as b26e5de2 did, but no pace is safe either: tasks that all strike at noon take every node that has been given one by then.
-So the limit is kept wherever all data can be computed again, the manual says what remains, and such work takes turns from its second loss on.
+**First attempts.** Before any node has died, a deadly task differs in nothing from another. To be safe from it, a system would have to keep a copy of everything
+away from every task, on machines that run nothing. Two first attempts that strike together are therefore like any two machines that fail together, which two copies do not outlast.
 
-The same goes for a wave. Its lost nodes' trials run side by side, so work that caused the wave can cause one more of that size. Among holders of irreplaceable data it is a third of that size.
+**No room.** If no other node can take a copy, the work must either start without one or perhaps never. It starts, as it does when copying has made no headway for 15 s.
+The data is then as safe as from any other failure of that node.
 
-Reading found three more ways for two holders to strike together, none of which has been run: both have outlived an innocent retry of the same loss; the gate's keeper
-changes during a turn; or a node becomes a holder while it runs the work. The turns also cost time: long retries on 16 holders start over 75 s.
+**Results that only seem to be recomputable.** A task that may be retried is taken to be deterministic, and only a rerun can show that it is not. To guard all such results,
+each retry would wait for a tenth of its node's data after a wave, which in a heavy night is a gigabyte. So they are copied for 2 s at most, which covers a small job whole.
 
 ## How to measure it again
 
 ```sh
 cargo test --profile checked -p treadle-sim --test staged_faults quarantine
-.venv/bin/pytest tests/faults/test_deadly_tasks.py tests/fixed_issues -k 'deadly or freeze_one or quarantine'
+.venv/bin/pytest tests/faults/test_deadly_tasks.py tests/fixed_issues -k 'deadly or freeze_one or quarantine or kill_their'
 ```
