@@ -250,7 +250,7 @@ impl World {
             Effect::TaskTaken { old, new } => self.oracle.transferred(old, new),
             Effect::WindDown => python.wind_down(),
             Effect::Halt => {
-                python.halt();
+                python.halt().into_iter().for_each(|actor| self.oracle.named_handle_dropped(actor));
                 self.oracle.stopped_work(id.into());
             }
             Effect::Exit => python.exit(),

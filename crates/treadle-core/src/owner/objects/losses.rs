@@ -320,7 +320,9 @@ impl Objects {
             return self.unavailable.last_good(id).filter(|_| self.unavailable.is_being_located(id));
         }
         let is_silent = self.table.borrows(id) && ctx.health(id.owner) != Health::Healthy;
-        is_silent.then(|| ctx.last_known_good(id.owner)).into_iter().chain(self.delayed.since(id)).min()
+        // The start of a silence is forgotten once it has ended in death.
+        let silent_since = || ctx.last_known_good(id.owner).min(self.lookups.asked_at(id).unwrap_or(ctx.now()));
+        is_silent.then(silent_since).into_iter().chain(self.delayed.since(id)).min()
     }
 
     pub fn set_delayed_since(&mut self, ctx: &mut Context, id: RecordId, since: Option<Time>) {

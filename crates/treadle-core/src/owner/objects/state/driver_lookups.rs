@@ -103,6 +103,11 @@ impl DriverLookups {
         self.deadlines.entry(id).or_insert(Some(now + LOSS_DEADLINE));
     }
 
+    /// When the driver was first asked about a record, if its deadline has yet to pass.
+    pub fn asked_at(&self, id: RecordId) -> Option<Time> {
+        Some((*self.deadlines.get(&id)?)?.earlier_by(LOSS_DEADLINE))
+    }
+
     pub fn is_overdue(&self, id: RecordId) -> bool {
         !self.deadlines.is_empty() && self.deadlines.get(&id) == Some(&None)
     }
