@@ -52,7 +52,16 @@ A new worker needs to know what others have read:
 | The driver lists its project at the start. | Every job would pay, and a home folder has no bound. Not built. |
 | An actor for the job. | A process for each such job, and imports would stall when its machine is silent. Not built. |
 | A folder on each node. | Misses nodes that share a file system. Not built. |
-| **An empty file for each version, beside the module.** | Chosen. Exactly those who share the file share the record. Separate copies on separate machines are not compared. |
+| **An empty file for each version, beside the module.** | Chosen. Exactly those who share the file share the record. |
+
+With only that (3071ba35), `rsync` to machines with their own copies gave 19 on one and 7 on the next. It keeps `st_mtime`, so a read-only copy passed too.
+
+| For a file whose `st_ctime` is later than the job's start | Verdict |
+|---|---|
+| Refuse it. | Fails a generated module, and a machine that is set up in mid-job. Not built. |
+| Ask only the driver's machine. | That machine may itself be the one that had not imported it. Not built. |
+| Report every first import to one node. | Every job with such a module would pay, and stall when that node is silent. Not built. |
+| **Enter it in every node's record, until one has had the same code from the start.** | Chosen. A job in which no such file changes sends nothing. |
 
 ## A task that rewrites a module
 

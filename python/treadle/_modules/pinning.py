@@ -36,6 +36,8 @@ class _Imported(NamedTuple):
 _imported: dict[str, _Imported] = {}
 # The entries of the module path in which a module stands for the driver's of that name.
 _entries: Counter[str] = Counter()
+# The module path before any task had added to it.
+_job_path: set[str] = set()
 # This worker's copies of what was sent, each with the driver's folder, or with `None` if it is meant to differ.
 _copies: dict[str, str | None] = {}
 # The members that the last task had in each of the driver's modules before it took other code from the file.
@@ -63,6 +65,7 @@ def start(setup: JobSetup, copies: Mapping[CodePackage, str]) -> None:
     chosen = tuple(copy for copy, top in _copies.items() if top is None)
     others = {*map(os.path.abspath, named)}
     _entries.update(it for it in sys.path if it not in others and not f"{it}/".startswith(chosen))
+    _job_path.update(sys.path)
     loads.choose_code = _choose_code
 
 
@@ -275,18 +278,25 @@ def _own_code_if(digest: bytes, loader: SourceFileLoader) -> CodeType | None:
 
 def _stands_for(file: str, load: Load) -> bool:
     """It does not if it was chosen for the workers, or if a task has put its folder on the path or named its file."""
-    depth = load.name.count(".") + 1 + (os.path.basename(file) == "__init__.py")
     originals = (top + file.removeprefix(copy) for copy, top in _copies.items() if top and file.startswith(copy))
     if load.file in (file, *originals):
         return True
-    entry, path = file.rsplit("/", depth)[0], load.name.replace(".", "/")
+    entry, path = _entry_of(file, load.name), load.name.replace(".", "/")
     is_put_there = sys.path.count(entry) > _entries[entry] and os.path.exists(load.file)
     return entry in _entries and not is_put_there and file in (f"{entry}/{path}.py", f"{entry}/{path}/__init__.py")
+
+
+def _entry_of(file: str, name: str) -> str:
+    """Returns the entry of the module path in which this file is the module of this name."""
+    return file.rsplit("/", name.count(".") + 1 + (os.path.basename(file) == "__init__.py"))[0]
 
 
 def _unpinned_code(module: ModuleType, loader: SourceFileLoader) -> CodeType | None:
     is_sent = loader.path.startswith(tuple(_copies))
     edition = f"{_job}-{manifests.received.edition}"
-    code = loads.read_code(loader, loader.name) if is_sent else unpinned.read(module, loader, edition)
+    is_of_job = _entry_of(loader.path, loader.name) in _job_path
+    code = (
+        loads.read_code(loader, loader.name) if is_sent else unpinned.read(module, loader, edition, is_of_job=is_of_job)
+    )
     _imported[loader.name] = _Imported(module, loader.path, code, manifests.received.length)
     return code

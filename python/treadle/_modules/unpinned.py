@@ -15,7 +15,7 @@ from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
 from treadle import _native
-from treadle._modules import intentions, loads, manifests, sightings
+from treadle._modules import intentions, loads, manifests, other_nodes, sightings
 from treadle._modules.earlier_imports import words_in
 from treadle.exceptions import RuntimeEnvSetupError
 
@@ -53,14 +53,18 @@ _refused: list[ModuleType] = []
 look_at = 0.0
 
 
-def read(module: ModuleType, loader: SourceFileLoader, edition: str) -> CodeType | None:
-    """A task that imports a module again, or loads it by its path, asks for what is in the file."""
+def read(module: ModuleType, loader: SourceFileLoader, edition: str, *, is_of_job: bool) -> CodeType | None:
+    """A task that imports a module again, or loads it by its path, asks for what is in the file.
+
+    `is_of_job` is false in a folder that a task has put on the path, which may be its machine's alone.
+    """
     version = _version_of(loader.path)
     code = loads.read_code(loader, loader.name)
+    sighting = sightings.Sighting(loader.path, manifests.digest_of(code), edition, manifests.received.began)
     is_edited = (
         _is_imported_by_name()
         and not (loader.name in watched and intentions.may_reload())
-        and not sightings.is_first_version(loader.path, manifests.digest_of(code), edition, manifests.received.began)
+        and not sightings.is_first_version(sighting, other_nodes.ask if is_of_job else lambda _: ())
     )
     if is_edited and not intentions.may_reload():
         raise _error_for(loader.name)
