@@ -22,6 +22,7 @@ from treadle._serialization.tables import polars_reader, polars_survives_arrow
 from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.captured_refs import refs_inside, take_class_copies
+from treadle._worker.kept_files import guard_kept_files, review_kept_files
 from treadle._worker.left_work import left_work, log_files
 from treadle._worker.process import encode_error
 from treadle._worker.thread_pools import call_of_thread, follow_thread_pools, follow_threads
@@ -45,6 +46,7 @@ __all__ = [
     "failure_error",
     "follow_thread_pools",
     "follow_threads",
+    "guard_kept_files",
     "iterate_asynchronously",
     "join_polars",
     "join_pyarrow",
@@ -61,6 +63,7 @@ __all__ = [
     "ref_future",
     "ref_list",
     "refs_inside",
+    "review_kept_files",
     "settle_files",
     "take_class_copies",
 ]

@@ -144,6 +144,14 @@ class Hooks(Protocol):
     def log_files(self) -> list[tuple[int, int]]:
         """The device and the inode of each file that a handler of `logging` has open."""
 
+    def review_kept_files(
+        self, descriptors: list[int], has_returned: bool, is_between_results: bool
+    ) -> tuple[str | None, bool]:
+        """Takes the files that are open for writing. Names one that needs an exit, and says whether any is followed."""
+
+    def guard_kept_files(self, may_be_a_repeat: bool) -> None:
+        """Keeps the task that is about to start from finishing a kept file over what has been written there since."""
+
     def settle_files(self) -> None:
         """Flushes the files on disk, closes those that only a failed task had, and holds the other writers in doubt."""
 
@@ -802,6 +810,12 @@ def serve(
 
 def watch_mapped_files(copies: str) -> None:
     """Shows the node, ahead of each result, the files in this folder that were written through mappings."""
+
+def run_exit_handlers(run: Callable[[], object]) -> None:
+    """Makes the call. If it is slow, the job fails unless it returns."""
+
+def report_lost_output(what: str) -> None:
+    """Fails the job, for a file that this worker could not finish."""
 
 def declare_last_debts() -> None:
     """Tells the driver what this worker's program has left at its end."""

@@ -328,7 +328,7 @@ class JobStoppedError(RaySystemError):
 
 
 class OutputCutShortError(RayError):
-    """`shutdown` had to kill an actor with no handle left, which was still writing a file."""
+    """A file that a task had kept open, or a dropped actor's, was not finished, or `atexit` functions were cut short."""
 
 
 class RuntimeEnvSetupError(RayError):

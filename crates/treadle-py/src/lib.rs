@@ -95,6 +95,8 @@ mod _native {
     #[pymodule_export]
     use crate::worker::{
         debts::declare_last_debts,
+        debts::report_lost_output,
+        debts::run_exit_handlers,
         mapped_files::watch_mapped_files,
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},

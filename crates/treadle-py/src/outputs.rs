@@ -39,6 +39,10 @@ pub fn note_logs(py: Python<'_>) {
 
 /// Leaves out the logs that were last noted. This needs no GIL.
 pub fn list() -> Vec<Output> {
+    among(&descriptors::of_program().unwrap_or_default()).into_iter().map(|(_, output)| output).collect()
+}
+
+pub fn among(descriptors: &[RawFd]) -> Vec<(RawFd, Output)> {
     let output = |descriptor: RawFd| {
         // SAFETY: these calls only read the state of a descriptor, if it is still open, into plain data.
         let (flags, file) = unsafe {
@@ -52,5 +56,5 @@ pub fn list() -> Vec<Output> {
         // Shared memory is mapped, and has no buffer.
         (output.path.parent() != Some("/dev/shm".as_ref()) && !lock(&LOGS).contains(&output.identity)).then_some(output)
     };
-    descriptors::of_program().unwrap_or_default().into_iter().filter_map(output).collect()
+    descriptors.iter().filter_map(|&it| Some((it, output(it)?))).collect()
 }

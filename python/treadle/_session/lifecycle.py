@@ -338,7 +338,7 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
     `init` may be called again afterwards. Inside a task or an actor, this does nothing. It always waits for the
     node that it stops, whatever `wait_for_processes` says. It first waits for the actors that have just ended
     to finish their files, until 25 s pass in which no further one begins to end, and for what tasks have left running.
-    It raises `OutputCutShortError` if a dropped actor had to be killed while it was writing a file.
+    It raises `OutputCutShortError` if a file that a task had kept open, or a dropped actor's, could not be finished.
     """
     with _driver.lock, _driver.changing():
         if _native.is_connected() and _native.identity()["is_worker"]:
@@ -349,7 +349,7 @@ def shutdown(*, wait_for_processes: bool = False) -> None:
                 with contextlib.suppress(RayError):  # An actor that is out of reach is passed over.
                     _native.wait(awaited, len(awaited), _WIND_DOWN_SECONDS)
             failure, lost_output = _native.await_endings()
-            if failure and not job_ending.fail_if_submitted(f"a last call may be lost. {failure.splitlines()[0]}"):
+            if failure and not job_ending.fail_if_submitted(failure.splitlines()[0]):
                 _fail_for(lost_output)
         finally:
             _end_job()

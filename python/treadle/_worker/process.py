@@ -20,7 +20,8 @@ from treadle._submission.templates import ActorDetails, details_of
 from treadle._worker import generators, waking, zeroed_arrays
 from treadle._worker.actor_host import ActorHost, ThreadedHost
 from treadle._worker.lacks import FAULTS_OF_A_MACHINE, is_a_lack, is_a_taken_name, may_be_a_reruns_lack
-from treadle._worker.wind_down import note_start, wind_down
+from treadle._worker.wind_down import wind_down
+from treadle._worker.writers import note_start
 
 if TYPE_CHECKING:
     from treadle._native import Task

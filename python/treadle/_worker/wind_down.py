@@ -7,45 +7,43 @@ import contextlib
 import gc
 import io
 import operator
+import os
 import sys
 import threading
 import time
 import traceback
 from collections.abc import Callable
-from itertools import compress, filterfalse, repeat
+from functools import partial
+from itertools import filterfalse, repeat
 from types import FunctionType, ModuleType
 from typing import Any
 
 from treadle import _native
-from treadle._worker import doubted_writers, left_work
+from treadle._worker import doubted_writers, kept_files, left_work, writers
+from treadle._worker.writers import all_objects, closes_itself, other_writers, writable_among, writable_files
 
 # A worker that has not wound down after 25 s is halted, so the threads get less, and the later steps still run.
 _WAIT_FOR_THREADS_SECONDS = 20
 # A process that outlives its program by this long is killed with the worker.
 _WAIT_FOR_PROCESSES_SECONDS = 2
-_IO_BASE = io.IOBase.__mro__[1]
 # These bound the search for the file that a writer writes to.
 _MOST_LINKS = 3
 _MOST_MEMBERS = 64
 # The objects whose finalizers have been called. Python would call those again if the objects were freed.
 _finalized: list[Any] = []
-# This holds an object that is younger than the zygote's `gc.freeze`, so only the program's own can hide it.
-_witnesses: list[list[None]] = []
 # This holds an object from the last settling of files. While it is in a young generation, so are all newer ones.
 _since_settling: list[list[None]] = []
 
 
-def note_start() -> None:
-    _witnesses.append([])
-
-
 def settle_files() -> None:
     """Implements `Hooks.settle_files`. The flush of a pipe could block."""
+    kept_files.give_up_stale()
     if _may_have_new_writers():
         doubted_writers.give_up_stale(is_ending=False)
-        _flush(list(filter(_is_seekable, _writable_files())))
+        _flush_for_a_failed_task()
         gc.collect()
-        doubted_writers.hold([*_writable_files(), *_other_writers(gc.get_objects())])
+        confirmed = kept_files.of_returned_tasks()
+        doubted_writers.hold([it for it in writers.all_open() if not any(map(operator.is_, confirmed, repeat(it)))])
     gc.collect(1)
     _since_settling[:] = [[]]
 
@@ -54,9 +52,18 @@ def _may_have_new_writers() -> bool:
     """A search of the whole heap is too slow for each of many tasks that fail."""
     new = gc.get_objects(0) + gc.get_objects(1)
     if not (_since_settling and any(map(operator.is_, new, repeat(_since_settling[0])))):
-        new = _all_objects()
-    has_files = any(type(it) not in (io.BytesIO, io.StringIO) for it in _writable_among(new))
-    return has_files or any(map(doubted_writers.has_an_ending, _other_writers(new)))
+        new = all_objects()
+    has_files = any(type(it) not in (io.BytesIO, io.StringIO) for it in writable_among(new))
+    return has_files or any(map(doubted_writers.has_an_ending, other_writers(new)))
+
+
+def _flush_for_a_failed_task() -> None:
+    """An error here may be the one that the task has failed for. A file of a task that has returned is judged apart."""
+    confirmed = set(map(id, kept_files.of_returned_tasks()))
+    for file in filter(_is_seekable, writable_files()):
+        if id(file) not in confirmed:
+            with contextlib.suppress(Exception):
+                file.flush()
 
 
 def _is_seekable(file: Any) -> bool:
@@ -71,17 +78,37 @@ def wind_down(close_actor: Callable[[], None] | None) -> None:
     An actor that is still in use is not closed, and its threads are not waited for, since nothing has told them to end.
     A step that fails does not keep the others from running.
     """
+    kept_files.give_up_stale()
     doubted_writers.give_up_stale(is_ending=True)
+    _hear_of_failed_writes()
     # The collector may close the layers of a file in an order that drops what is buffered, so the files are held here.
-    files = _writable_files()
+    files = writable_files()
     steps: list[Callable[[], object]] = [lambda: run_for_limited_time(finish_pools)]
     if close_actor is not None:
         steps = [close_actor, gc.collect, lambda: _flush(files), _end_main_thread, join_threads]
-    for step in *steps, atexit._run_exitfuncs, _finish_files, _say_what_is_left:
+    for step in *steps, _run_exit_handlers, _finish_files, _say_what_is_left:
         try:
             step()
         except BaseException:
             traceback.print_exc()
+
+
+def _hear_of_failed_writes() -> None:
+    """Python only prints the error of a finalizer or of an `atexit` function, which may be what closes a file."""
+    show = sys.unraisablehook
+
+    def hear(unraisable: sys.UnraisableHookArgs) -> None:
+        writers.report_if_of_a_disk(error := unraisable.exc_value)
+        for frame, _ in traceback.walk_tb(unraisable.exc_traceback):
+            if error and frame.f_code.co_name == "close" and writers.is_an_upload(file := frame.f_locals.get("self")):
+                writers.report_failed_write(ascii(writers.name_of(file)), error)
+        show(unraisable)
+
+    sys.unraisablehook = hear
+
+
+def _run_exit_handlers() -> None:
+    _native.run_exit_handlers(atexit._run_exitfuncs)
 
 
 def _end_main_thread() -> None:
@@ -148,70 +175,38 @@ def run_for_limited_time(step: Callable[[], object]) -> None:
     thread.join(_WAIT_FOR_THREADS_SECONDS)
 
 
-def _all_objects() -> list[Any]:
-    everything = gc.get_objects()
-    if _witnesses and not any(map(operator.is_, everything, repeat(_witnesses[0]))):
-        gc.unfreeze()
-        everything = gc.get_objects()
-    return everything
-
-
-def _writable_files() -> list[Any]:
-    return _writable_among(_all_objects())
-
-
-def _writable_among(objects: list[Any]) -> list[Any]:
-    """Runs no Python code for each object, since the heap may be large."""
-    files = []
-    for file in compress(objects, map(issubclass, map(type, objects), repeat(_IO_BASE))):
-        with contextlib.suppress(Exception):
-            if file is not sys.stdout and file is not sys.stderr and not file.closed and file.writable():
-                files.append(file)
-    return files
-
-
-def _other_writers(objects: list[Any]) -> list[Any]:
-    archive = getattr(sys.modules.get("tarfile"), "TarFile", ())
-    kinds = {kind for kind in set(map(type, objects)) if _closes_itself(kind) or issubclass(kind, archive)}
-    return list(compress(objects, map(kinds.__contains__, map(type, objects))))
-
-
 def _flush(files: list[Any]) -> None:
-    for file in files:
+    for file in filterfalse(doubted_writers.is_given_up, files):
         with contextlib.suppress(Exception):
-            file.flush()
+            writers.attempt(file, file.flush)
 
 
 def _finish_files() -> None:
     """Flushes every file. A compressed file, an archive or a library's writer adds its ending when it is closed."""
-    files = _writable_files()
+    files = writable_files()
     _flush(files)
-    writers = _outermost_first([*files, *_other_writers(gc.get_objects())])
-    for writer in filterfalse(doubted_writers.is_given_up, writers):
+    for writer in filterfalse(doubted_writers.is_given_up, _outermost_first(files + other_writers(gc.get_objects()))):
         with contextlib.suppress(Exception):
-            if _closes_itself(type(writer)):
+            if closes_itself(type(writer)):
                 _finalized.append(writer)
-                writer.__del__()
-            elif type(writer).__module__ == "_io":
-                writer.flush()
+                finish = writer.__del__
             else:
-                writer.close()
+                finish = partial(_write_out, writer) if type(writer).__module__ == "_io" else writer.close
+            writers.attempt(writer, finish, writers.output_of(writer))
     _flush(files)
-    _native.flush_c_streams()
+    writers.flush_c_streams()
 
 
-def _closes_itself(kind: type) -> bool:
-    """Whether the class is like a file, and has a finalizer. Other finalizers may free what a daemon thread uses."""
-    if not any("__del__" in vars(base) for base in kind.__mro__):
-        return False
-    members = {name: member for base in reversed(kind.__mro__) for name, member in vars(base).items()}
-    is_like_a_file = ("close" in members or "flush" in members) and not issubclass(kind, _IO_BASE)
-    return is_like_a_file and type(members.get("__del__")) is FunctionType
+def _write_out(file: Any) -> None:
+    """A daemon thread may still use the file, so it stays open. NFS reports a full disk only as a descriptor is closed."""
+    file.flush()
+    if type(file) is io.FileIO and writers.is_a_named_file(file.fileno()):
+        os.close(os.dup(file.fileno()))
 
 
-def _outermost_first(writers: list[Any]) -> list[Any]:
+def _outermost_first(found: list[Any]) -> list[Any]:
     """Puts each writer before those that it refers to, since it may write to them as it is closed."""
-    unvisited, ordered = {id(writer) for writer in writers}, []
+    unvisited, ordered = {id(writer) for writer in found}, []
 
     def visit(holder: object, links_left: int) -> None:
         if is_writer := id(holder) in unvisited:
@@ -223,6 +218,6 @@ def _outermost_first(writers: list[Any]) -> list[Any]:
         if is_writer:
             ordered.append(holder)
 
-    for writer in writers:
+    for writer in found:
         visit(writer, 0)
     return ordered[::-1]

@@ -59,8 +59,22 @@ impl Owner {
 
     /// From the first such call on, the driver asks this worker to end its program before the job ends.
     pub fn declare_debts(&mut self, left_work: Option<String>, output: Option<String>) {
-        let debts = Debts { left_work, output, actor: self.worker.last_calls().actor() };
+        let actor = self.worker.last_calls().actor();
+        let debts = Debts { left_work, output, actor, ..self.debts().cloned().unwrap_or_default() };
         self.worker.debtor_mut().declare(&mut self.ctx, debts);
+    }
+
+    pub fn declare_exit_handlers(&mut self, are_running: bool) {
+        let told = self.debts().cloned().unwrap_or_default();
+        if told.is_in_exit_handlers != are_running {
+            let debts = Debts { is_in_exit_handlers: are_running, actor: self.worker.last_calls().actor(), ..told };
+            self.worker.debtor_mut().declare(&mut self.ctx, debts);
+        }
+    }
+
+    /// Fails the job. `what` is a sentence for people.
+    pub fn report_lost_output(&mut self, what: String) {
+        self.ctx.send_to_owner(self.ctx.driver_id(), OwnerToOwner::Ending(EndingNews::LostOutput(what)));
     }
 
     pub fn are_debts_heard(&self) -> bool {
@@ -146,7 +160,7 @@ impl Owner {
 
     pub(super) fn print_failed_endings(&mut self) {
         for failure in self.actors.endings_mut().review(&self.ctx) {
-            self.printing.print_text(&mut self.ctx, &format!("A last call may be lost. {failure}"));
+            self.printing.print_text(&mut self.ctx, &failure);
         }
     }
 

@@ -378,6 +378,8 @@ pub const GIL_RELEASED_WITHIN: Duration = Duration::from_secs(1);
 const _: () = assert!(fit_within(&[WIND_DOWN_LIMIT, GIL_RELEASED_WITHIN, TICK, TICK], PROMISED_LIMIT));
 /// How long a result waits for the driver to hear what its worker would take with it in a crash.
 pub const DEBTS_HEARD_WITHIN: Duration = Duration::from_secs(5);
+/// `atexit` functions that have run for this long fail the job unless they return.
+pub const EXIT_HANDLERS_OWED_AFTER: Duration = Duration::from_secs(1);
 /// How often a worker checks whether what its tasks have left has ended.
 pub const LOOK_AT_DEBTS_EVERY: Duration = Duration::from_millis(200);
 /// How often a worker checks whether its idle threads and processes have begun any work.

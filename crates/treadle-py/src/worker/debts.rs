@@ -4,15 +4,19 @@
 //! or a descendant. While it has, a thread of the extension's asks again between results.
 
 use std::os::fd::RawFd;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
 use pyo3::prelude::*;
 use treadle_core::protocol::message::Debts;
-use treadle_core::protocol::timing::{DEBTS_HEARD_WITHIN, LOOK_AT_DEBTS_EVERY, LOOK_FOR_DEBTS_EVERY, TICK};
+use treadle_core::protocol::timing::{
+    DEBTS_HEARD_WITHIN, EXIT_HANDLERS_OWED_AFTER, LOOK_AT_DEBTS_EVERY, LOOK_FOR_DEBTS_EVERY, TICK,
+};
 
 use super::children::{faults_of_reaped_children, has_children};
+use super::kept_files::{self, Open};
 use crate::interpreter::Cached;
 use crate::session::{self, Session};
 use crate::sync::lock;
@@ -33,7 +37,6 @@ struct Notes {
     /// The program has threads or processes that could begin work with no task's help.
     may_change: bool,
     exit_handlers: usize,
-    descriptors_at_start: usize,
     lowest_free_descriptor: RawFd,
     next_listing: Option<Instant>,
     is_listing_due: bool,
@@ -50,7 +53,6 @@ static NOTES: Mutex<Notes> = Mutex::new(Notes {
     has_descendants: false,
     may_change: false,
     exit_handlers: 0,
-    descriptors_at_start: 0,
     lowest_free_descriptor: 0,
     next_listing: None,
     is_listing_due: false,
@@ -64,7 +66,9 @@ fn notes(_: Python<'_>) -> MutexGuard<'static, Notes> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Moment {
-    TaskFinished,
+    TaskFinished {
+        has_returned: bool,
+    },
     /// What such a task has left is no loss, since it fails, is run again or was given up.
     TaskCutShort,
     BetweenResults,
@@ -75,6 +79,7 @@ enum Moment {
 pub struct EndedTask {
     pub took: Duration,
     pub has_finished: bool,
+    pub has_returned: bool,
     pub is_actors: bool,
     /// This is false for an actor, some of whose threads are Treadle's.
     pub has_threads: bool,
@@ -87,23 +92,26 @@ pub fn note_start(py: Python<'_>) {
     let exit_handlers = count_exit_handlers(py);
     let mut notes = notes(py);
     (notes.exit_handlers, notes.lowest_free_descriptor) = (exit_handlers, descriptors::lowest_free());
-    notes.descriptors_at_start = descriptors::count_low_and_lasting();
+    descriptors::note_start();
 }
 
 /// Returns once the task's result may leave.
 pub fn on_task_ended(py: Python<'_>, session: &Session, task: EndedTask) -> PyResult<()> {
     // Even the briefest task can give work to an executor that has its threads.
-    let cannot_leave_work = task.took < LEAST_RUN_TIME && !task.has_threads && !notes(py).may_change;
-    if cannot_leave_work && !task.ends_a_run {
+    let is_plain = task.took < LEAST_RUN_TIME && !task.has_threads && !notes(py).may_change && !kept_files::are_any();
+    if is_plain && !task.ends_a_run && (task.is_actors || !kept_files::has_heap_changed(py)) {
         return Ok(());
     }
     // Such a function can still have opened a file, for which its worker must be known to the driver.
-    if cannot_leave_work && !task.is_actors && (session.with(|owner| owner.debts().is_some())? || !has_more_to_end(py))
-    {
-        return await_driver(py, session);
+    if is_plain && !task.is_actors {
+        let open = Open::now(py);
+        if !open.has_outputs() && (!has_more_to_end(py, &open) || session.with(|owner| owner.debts().is_some())?) {
+            return if task.ends_a_run { await_driver(py, session) } else { Ok(()) };
+        }
     }
     notes(py).is_actor = task.is_actors;
-    look(py, session, if task.has_finished { Moment::TaskFinished } else { Moment::TaskCutShort })?;
+    let finished = Moment::TaskFinished { has_returned: task.has_returned };
+    look(py, session, if task.has_finished { finished } else { Moment::TaskCutShort })?;
     await_driver(py, session)
 }
 
@@ -111,6 +119,38 @@ pub fn on_task_ended(py: Python<'_>, session: &Session, task: EndedTask) -> PyRe
 pub fn look_between_tasks(py: Python<'_>, session: &Session) -> PyResult<bool> {
     look(py, session, Moment::BetweenResults)?;
     Ok(session.with(|owner| owner.debts().is_some_and(|it| it.left_work.is_some()))?)
+}
+
+/// Only slow handlers become a debt. Libraries have brief ones in most workers, and a machine may be lost at any moment.
+#[pyfunction]
+pub fn run_exit_handlers(run: &Bound<'_, PyAny>) -> PyResult<()> {
+    let session = session::connect::current(run.py())?;
+    let (running, has_ended) = mpsc::channel::<()>();
+    let declare = |are_running| {
+        _ = session.with(|owner| owner.declare_exit_handlers(are_running));
+        session.flush();
+    };
+    let result = thread::scope(|scope| {
+        _ = thread::Builder::new().name("treadle-exit".to_owned()).spawn_scoped(scope, move || {
+            threads::block_signals();
+            if has_ended.recv_timeout(EXIT_HANDLERS_OWED_AFTER) == Err(RecvTimeoutError::Timeout) {
+                declare(true);
+            }
+        });
+        let result = run.call0();
+        drop(running);
+        result
+    });
+    declare(false);
+    result.map(drop)
+}
+
+#[pyfunction]
+pub fn report_lost_output(py: Python<'_>, what: String) -> PyResult<()> {
+    let session = session::connect::current(py)?;
+    session.with(|owner| owner.report_lost_output(what))?;
+    session.flush();
+    Ok(())
 }
 
 #[pyfunction]
@@ -124,7 +164,7 @@ pub fn declare_last_debts(py: Python<'_>) -> PyResult<()> {
 }
 
 fn look(py: Python<'_>, session: &Session, moment: Moment) -> PyResult<()> {
-    let is_a_result = matches!(moment, Moment::TaskFinished | Moment::TaskCutShort);
+    let is_a_result = matches!(moment, Moment::TaskFinished { .. } | Moment::TaskCutShort);
     let (others, told) = {
         let state = session.state()?;
         (state.running.len().saturating_sub(is_a_result.into()), state.owner.debts().cloned())
@@ -143,8 +183,15 @@ fn look(py: Python<'_>, session: &Session, moment: Moment) -> PyResult<()> {
         let found = hooks::call(py, "left_work", (may_have_descendants, others == 0, excuses, may_wait))?;
         (left_work, has_descendants, may_change) = found.extract::<(Option<String>, _, _)>()?;
     }
-    let output = if is_actor && moment != Moment::Exit { output(py, moment, &before) } else { None };
-    let has_more_to_end = !is_actor && !is_known && has_more_to_end(py);
+    let (output, has_more_to_end) = match moment {
+        Moment::Exit => (None, false),
+        _ if is_actor => (output(py, moment, &before), false),
+        _ => {
+            let open = Open::now(py);
+            let has_more_to_end = !is_known && has_more_to_end(py, &open);
+            (open.debt(py, moment == Moment::TaskFinished { has_returned: true }, !is_a_result)?, has_more_to_end)
+        }
+    };
     let mut notes = notes(py);
     let mut state = session.state()?;
     // An older look may add to a newer one, but not take from it. What runs beside a task may be that task's own.
@@ -182,10 +229,9 @@ fn look(py: Python<'_>, session: &Session, moment: Moment) -> PyResult<()> {
 }
 
 /// Whether the program has registered an exit handler, or has kept a descriptor.
-fn has_more_to_end(py: Python<'_>) -> bool {
+fn has_more_to_end(py: Python<'_>, open: &Open) -> bool {
     let exit_handlers = count_exit_handlers(py);
-    let notes = notes(py);
-    (exit_handlers, descriptors::count_low()) != (notes.exit_handlers, notes.descriptors_at_start)
+    open.has_new_descriptors || exit_handlers != notes(py).exit_handlers
 }
 
 /// Names a file that the actor has open for writing.

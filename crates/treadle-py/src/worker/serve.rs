@@ -18,7 +18,7 @@ use treadle_core::protocol::wire::Blob;
 
 use super::task::{Task, ancestry, finish, running};
 use super::title::ProcessTitle;
-use super::{debts, functions};
+use super::{debts, functions, kept_files};
 use crate::cancellation::Cancellation;
 use crate::clock;
 use crate::current_folder;
@@ -139,6 +139,7 @@ pub fn serve<'py>(
                 if functions::must_park_before(assignment.template.function) {
                     dispatch_cache.park_refs(py);
                 }
+                kept_files::before_task(py, assignment.attempt.0 > 0);
                 super::current_group::enter(&assignment.template);
                 is_actor |= assignment.template.kind == Kind::Actor;
                 heap::prepare_for(&assignment.template);

@@ -76,3 +76,37 @@ fn a_drained_worker_stays_for_a_silent_driver_only_to_say_that_its_debts_have_ch
         assert!(!cluster.owner(driver).await_exits());
     }
 }
+
+#[test]
+fn a_kept_file_or_a_begun_exit_fails_the_job_unless_the_driver_hears_that_it_is_finished() {
+    for (has_file, is_cut_off) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut cluster = Cluster::start(2);
+        let driver = cluster.driver;
+        let (task, worker) = cluster.start_task(driver, 1);
+        cluster.owner(worker).declare_debts(None, has_file.then(|| "rows.gz".to_owned()));
+        cluster.finish(worker, task, Ending::Returned(output(task, 1, 1, &[])));
+        cluster.owner(worker).declare_exit_handlers(!has_file);
+        cluster.run_for(seconds(1));
+        if is_cut_off {
+            cluster.cut_off(1);
+        }
+        cluster.owner(driver).ask_for_exits(false);
+        cluster.owner(worker).declare_exit_handlers(false);
+        cluster.owner(worker).declare_debts(None, None);
+        cluster.owner(worker).program_over();
+        cluster.run_until(|it| (!it.owner(driver).await_exits()).then_some(()));
+        assert_eq!(cluster.owner(driver).conclude_endings().lost_output.is_some(), is_cut_off);
+    }
+}
+
+#[test]
+fn a_failed_write_fails_the_job_although_its_worker_then_exits_in_good_order() {
+    let mut cluster = Cluster::start(2);
+    let driver = cluster.driver;
+    let (_, worker) = cluster.start_task(driver, 1);
+    cluster.owner(worker).report_lost_output("The disk is full.".to_owned());
+    cluster.owner(worker).declare_debts(None, None);
+    cluster.owner(worker).program_over();
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.owner(driver).conclude_endings().lost_output.as_deref(), Some("The disk is full."));
+}

@@ -66,6 +66,24 @@ impl Account {
         self.debts.get_mut(&worker)?.output.take()
     }
 
+    /// Says what is lost if the job ends now, besides left work and the files of actors.
+    pub fn unmade_exit(&self, ctx: &Context) -> Option<String> {
+        self.debts.iter().find_map(|(&worker, debts)| match &debts.output {
+            Some(file) if debts.actor.is_none() => Some(format!(
+                "A task had kept {file} open for writing at {}, and its worker crashed, was killed, was silent or was still \
+                 busy when the job ended. So that file may be incomplete. Close it in the task that writes to it.",
+                node_of(ctx, worker)
+            )),
+            _ if debts.is_in_exit_handlers => Some(format!(
+                "A worker at {} was killed in its atexit functions, which have {} s, so what they write may be incomplete. Do \
+                 such work in a task.",
+                node_of(ctx, worker),
+                WIND_DOWN_LIMIT.as_secs()
+            )),
+            _ => None,
+        })
+    }
+
     pub fn on_busy(&mut self, worker: OwnerId) {
         self.asked.entry(worker).and_modify(|exit| *exit = Exit::Busy);
     }
@@ -92,16 +110,16 @@ impl Account {
         self.asked.len() > before
     }
 
-    /// Returns whether this must be called again. A worker that is in a task is asked again, for a while, if it has left work.
+    /// Returns whether this must be called again. A worker that is in a task is asked again, for a while, if it must exit.
     pub fn await_exits(&mut self, ctx: &mut Context) -> bool {
         let (waited, mut must_wait) = (ctx.now() - self.asked_at, false);
         for (&worker, exit) in &mut self.asked {
-            let has_left_work = self.debts.get(&worker).is_some_and(|it| it.left_work.is_some());
-            if *exit == Exit::Busy && has_left_work && waited < KILLED_CALLS_LIMIT {
+            let must_exit = self.debts.get(&worker).is_some_and(Debts::needs_an_exit);
+            if *exit == Exit::Busy && must_exit && waited < KILLED_CALLS_LIMIT {
                 *exit = Exit::Awaited;
                 ctx.send_to_owner(worker, OwnerToOwner::EndProgram);
             }
-            let patience = if has_left_work { Health::Suspect } else { Health::Healthy };
+            let patience = if must_exit { Health::Suspect } else { Health::Healthy };
             must_wait |= *exit == Exit::Awaited && ctx.health(worker) <= patience;
         }
         must_wait && waited < KILLED_CALLS_LIMIT + WIND_DOWN_LIMIT
@@ -112,9 +130,12 @@ impl Account {
     }
 }
 
+fn node_of(ctx: &Context, worker: OwnerId) -> String {
+    ctx.cluster().member_state(worker.home).map_or_else(|| worker.home.to_string(), |it| it.member.address())
+}
+
 fn describe(ctx: &Context, worker: OwnerId, work: &str) -> String {
-    let node =
-        ctx.cluster().member_state(worker.home).map_or_else(|| worker.home.to_string(), |it| it.member.address());
+    let node = node_of(ctx, worker);
     format!(
         "What finished tasks had left running at {node} was killed, so its work may be cut short: {work}. Have the task wait \
          for it."

@@ -31,12 +31,12 @@ pub struct Endings {
     first_failure: Option<String>,
 }
 
-/// What a job has lost by the way in which its actors ended, for people.
+/// What a job has lost by the way in which its workers ended, for people.
 #[derive(Debug, Default)]
 pub struct Conclusion {
     /// The first failure of any kind.
     pub failure: Option<String>,
-    /// The first file that an actor was writing when it was cut short.
+    /// The first file that was left unfinished, or the first exit that was cut short.
     pub lost_output: Option<String>,
 }
 
@@ -58,6 +58,7 @@ impl Endings {
             EndingNews::StillOwesNothing(actor) => {
                 self.account.on_debts(ctx, worker, Debts { actor, ..Debts::default() })
             }
+            EndingNews::LostOutput(what) => self.lose_output(what),
             EndingNews::Busy => self.account.on_busy(worker),
             EndingNews::ProgramOver => self.account.on_program_over(worker),
             EndingNews::CutShort => _ = self.being_cut_short.remove(&worker),
@@ -74,8 +75,14 @@ impl Endings {
     }
 
     fn add_failure(&mut self, what: String) {
-        self.first_failure.get_or_insert_with(|| what.clone());
-        self.unprinted_failures.push(what);
+        self.first_failure.get_or_insert_with(|| format!("a last call may be lost. {what}"));
+        self.unprinted_failures.push(format!("A last call may be lost. {what}"));
+    }
+
+    fn lose_output(&mut self, what: String) {
+        self.first_failure.get_or_insert_with(|| format!("output may be lost. {what}"));
+        self.unprinted_failures.push(format!("Output may be lost. {what}"));
+        self.first_lost_output.get_or_insert(what);
     }
 
     /// The actor has ended in good order, and will not exit as a program.
@@ -200,6 +207,7 @@ impl Endings {
             ));
         }
         unwanted.into_iter().for_each(|(worker, actor)| self.lose_output_of(worker, &actor));
+        self.account.unmade_exit(ctx).into_iter().for_each(|what| self.lose_output(what));
         self.unprinted_failures = self.review(ctx);
         Conclusion { failure: self.first_failure.clone(), lost_output: self.first_lost_output.clone() }
     }

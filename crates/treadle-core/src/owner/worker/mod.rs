@@ -436,8 +436,8 @@ impl Worker {
 
     pub fn on_cut_short(&mut self, ctx: &mut Context, output: Option<String>) {
         if output.is_some() || self.debtor.told().is_some() {
-            let left_work = self.debtor.told().and_then(|it| it.left_work.clone());
-            self.debtor.declare(ctx, Debts { left_work, output, actor: self.last_calls.actor() });
+            let told = self.debtor.told().cloned().unwrap_or_default();
+            self.debtor.declare(ctx, Debts { output, actor: self.last_calls.actor(), ..told });
         }
         self.debtor.answer_cut(ctx);
         self.retirement.on_cut_short();

@@ -300,6 +300,8 @@ pub enum EndingNews {
     Owes(Box<Debts>),
     /// Like `Owes`, from a worker that owes nothing and owed nothing before. It must only be asked to end its program.
     StillOwesNothing(Option<RecordId>),
+    /// Says, for people, which file the worker could not finish. Nothing takes this back.
+    LostOutput(String),
     /// The worker is in a task, so its program cannot end now.
     Busy,
     /// The worker's program has ended, or has no need to. Its last `Owes` is final.
@@ -320,14 +322,21 @@ impl EndingNews {
 pub struct Debts {
     /// The threads, the executors' work and the processes that its finished tasks have left.
     pub left_work: Option<String>,
-    /// A file that its actor has open for writing.
+    /// A file that its actor has open for writing, or that its functions have kept open.
     pub output: Option<String>,
+    /// Its `atexit` functions have begun, and have yet to return.
+    pub is_in_exit_handlers: bool,
     pub actor: Option<RecordId>,
 }
 
 impl Debts {
     pub fn is_empty(&self) -> bool {
-        self.left_work.is_none() && self.output.is_none()
+        self.left_work.is_none() && self.output.is_none() && !self.is_in_exit_handlers
+    }
+
+    /// Whether the job fails unless the worker exits as a program. What becomes of an actor's file depends on its handles.
+    pub fn needs_an_exit(&self) -> bool {
+        self.left_work.is_some() || self.is_in_exit_handlers || (self.output.is_some() && self.actor.is_none())
     }
 }
 

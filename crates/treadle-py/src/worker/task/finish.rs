@@ -121,6 +121,7 @@ pub fn end(py: Python<'_>, task: &Task, ending: Ending) -> PyResult<()> {
     let ended = debts::EndedTask {
         took,
         has_finished: !matches!(ending, Ending::Cancelled | Ending::Blocked { .. }),
+        has_returned: matches!(ending, Ending::Returned(_)),
         is_actors: task.template.kind != Kind::Function,
         has_threads: has_other_threads,
         ends_a_run,
