@@ -3,6 +3,7 @@
 import os
 import shutil
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +12,7 @@ import pandas as pd
 import psutil
 import pytest
 import ray.data
-from pyarrow.fs import S3FileSystem
+from pyarrow.fs import FileSelector, S3FileSystem
 from ray.data.datasource import BlockBasedFileDatasink
 
 from support import eventually
@@ -98,29 +99,99 @@ def test_an_unfinished_write_stops_every_mode_but_overwrite(tmp_path: Path, monk
     assert ray.data.read_csv(output).count() == 8 and len(os.listdir(output)) == 4
 
 
-def test_a_failed_write_to_an_object_store_stops_its_rerun(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.fixture
+def lake(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[dict[str, Any]]:
+    """Gives the settings of pyarrow's S3 for a server with the bucket `lake`, and a job."""
     for name, value in ENVIRONMENT.items():
         monkeypatch.setenv(name, value)
     with minio(tmp_path) as server, ray.init(num_cpus=2):
-        credentials = {"access_key": server["key"], "secret_key": server["secret"], "region": "us-east-1"}
-        fs = S3FileSystem(endpoint_override=server["endpoint_url"], allow_bucket_creation=True, **credentials)
-        fs.create_dir("lake")
+        settings = {"access_key": server["key"], "secret_key": server["secret"], "region": "us-east-1"}
+        settings["endpoint_override"] = server["endpoint_url"]
+        S3FileSystem(allow_bucket_creation=True, **settings).create_dir("lake")
+        yield settings
 
-        def fail_after_another(row: Any) -> Any:
-            if row["id"] == 3:
-                eventually(lambda: list(tmp_path.glob("data/lake/rows/*.csv")))
-                raise ZeroDivisionError
-            return row
 
-        rows = ray.data.range(4, override_num_blocks=4)
-        with pytest.raises(ray.exceptions.UserCodeException):
-            rows.map(fail_after_another).write_csv("lake/rows", filesystem=fs)
-        with pytest.raises(UnfinishedWriteError, match=r"lake/rows/\w+.csv"):
-            rows.write_csv("lake/rows", filesystem=fs)
-        for mode in "overwrite", "append":
+def failing_after_a_file(rows: Any, folder: Path, pattern: str) -> Any:
+    def fail(row: Any) -> Any:
+        if row["id"] == 3 and not (folder / "mended").exists():
+            eventually(lambda: list(folder.glob(pattern)))
+            raise ZeroDivisionError
+        return row
+
+    return rows.map(fail)
+
+
+def test_a_write_to_s3_is_staged(lake: dict[str, Any], tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    rows, fs = ray.data.range(8, override_num_blocks=4), S3FileSystem(**lake)
+    with pytest.raises(ray.exceptions.UserCodeException):
+        rows.map(lambda row: {"id": 1 // (7 - int(row["id"]))}).write_csv("lake/rows", filesystem=fs, concurrency=1)
+    assert not list(tmp_path.glob("data/lake/rows/*"))
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        end_write_at("committed", "raise", patch.setattr)
+        rows.write_csv("lake/rows", filesystem=fs)
+    with pytest.raises(UnfinishedWriteError, match=r"lake/rows/\w+.csv"):
+        rows.write_csv("lake/rows", filesystem=fs)
+    for mode in "overwrite", "append":
+        rows.write_csv("lake/rows", filesystem=fs, mode=mode)
+    assert ray.data.read_csv("lake/rows", filesystem=fs).count() == 16
+    assert not list(tmp_path.glob("data/lake/rows/_started*"))
+
+    address = f"s3://{lake['access_key']}:{lake['secret_key']}@lake/parts?region=us-east-1&scheme=http"
+    address += f"&endpoint_override={lake['endpoint_override'].removeprefix('http://')}"
+    rows.map(lambda row: row | {"half": row["id"] % 2}).write_parquet(address, partition_cols=["half"])
+    assert sorted(pd.read_parquet("lake/parts", filesystem=fs)["id"]) == list(range(8))
+    rows.write_json("lake/packed", filesystem=fs, arrow_open_stream_args={"compression": "gzip"})
+    assert all(
+        fs.open_input_file(it.path).read(2) == b"\x1f\x8b" for it in fs.get_file_info(FileSelector("lake/packed"))
+    )
+
+
+def test_a_failed_write_that_is_not_staged_stops_every_rerun(lake: dict[str, Any], tmp_path: Path) -> None:
+    rows = ray.data.range(4, override_num_blocks=4)
+    fs = S3FileSystem(default_metadata={"Content-Type": "text/csv"}, **lake)
+    with pytest.raises(ray.exceptions.UserCodeException):
+        failing_after_a_file(rows, tmp_path, "data/lake/rows/*.csv").write_csv("lake/rows", filesystem=fs)
+    with pytest.raises(UnfinishedWriteError, match=r"lake/rows/\w+.csv") as refusal:
+        rows.write_csv("lake/rows", filesystem=fs)
+    for path in refusal.value.files:
+        fs.delete_file(path)
+    for mode in "append", "overwrite":
+        with pytest.raises(UnfinishedWriteError, match="late request"):
             rows.write_csv("lake/rows", filesystem=fs, mode=mode)
-        assert ray.data.read_csv("lake/rows", filesystem=fs).count() == 8
-        assert not list(tmp_path.glob("data/lake/rows/_started*"))
+    fs.delete_file(*refusal.value.markers)
+    for mode in "overwrite", "append":
+        rows.write_csv("lake/rows", filesystem=fs, mode=mode)
+    assert ray.data.read_csv("lake/rows", filesystem=fs).count() == 8
+
+
+@pytest.mark.parametrize("place", ["folder", "bucket"])
+@pytest.mark.parametrize("failure", ["task", "commit"])
+def test_a_checkpoint_keeps_what_was_committed(
+    place: str, failure: str, lake: dict[str, Any], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    from ray.data.checkpoint import CheckpointConfig
+    from ray.data.checkpoint.checkpoint_writer import BatchBasedCheckpointWriter as Writer
+
+    for number in range(4):
+        (tmp_path / "input").mkdir(exist_ok=True)
+        pd.DataFrame({"id": [number]}).to_parquet(tmp_path / f"input/{number}.parquet")
+    fs, output = (S3FileSystem(**lake), "lake/rows") if place == "bucket" else (None, str(tmp_path / "rows"))
+    config = CheckpointConfig(id_column="id", checkpoint_path=str(tmp_path / "notes"))
+    monkeypatch.setattr(ray.data.DataContext.get_current(), "checkpoint_config", config)
+
+    def write() -> None:
+        rows = ray.data.read_parquet(str(tmp_path / "input"), override_num_blocks=4)
+        failing_after_a_file(rows, tmp_path, "notes/*[0-9].parquet").write_parquet(output, filesystem=fs)
+
+    with monkeypatch.context() as patch, pytest.raises((ray.exceptions.UserCodeException, ZeroDivisionError)):
+        if failure == "commit":
+            patch.setattr(Writer, "commit_checkpoint", lambda *_: 1 / 0)
+        write()
+    before = {*pd.read_parquet(output, filesystem=fs)["id"]}
+    (tmp_path / "mended").touch()
+    write()
+    assert before and sorted(pd.read_parquet(output, filesystem=fs)["id"]) == [0, 1, 2, 3]
+    assert not list(tmp_path.glob("**/rows/_started*"))
 
 
 @pytest.mark.usefixtures("job")

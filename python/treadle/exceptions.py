@@ -328,7 +328,7 @@ class JobStoppedError(RaySystemError):
 
 
 class OutputCutShortError(RayError):
-    """A file that a task had kept open, or a dropped actor's, was not finished, or `atexit` functions were cut short."""
+    """A task's kept file or a dropped actor's was not finished, or a worker's `atexit` functions were cut short."""
 
 
 class RuntimeEnvSetupError(RayError):

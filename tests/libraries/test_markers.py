@@ -191,6 +191,28 @@ def test_a_direct_write_to_a_store_with_whole_seconds_lists_exactly_its_own_file
         assert refusal_of(Marking(folder).will_add).files == ["lake/rows/own"]
 
 
+def test_a_write_that_cannot_be_fenced_stops_every_other_although_it_has_left_no_file(tmp_path):
+    folder = Folder(LocalFileSystem(), str(tmp_path))
+    with contextlib.suppress(InterruptedError), Marking(folder) as direct:
+        direct.enter(Entry("lasting"), Entry("direct"), Entry("tasks"))
+        assert "under way" in str(refusal_of(write, tmp_path, "new", overwrites=True))
+        direct.check()
+        raise InterruptedError
+    for overwrites in False, True:
+        error = refusal_of(write, tmp_path, "new", overwrites=overwrites)
+    os.remove(*error.markers)
+    assert write(tmp_path, "new") == ["new"]
+
+
+def test_a_request_that_may_yet_arrive_stops_other_writes(tmp_path):
+    folder = Folder(fsspec.filesystem("memory"), str(tmp_path))
+    with contextlib.suppress(InterruptedError), Marking(folder) as first:
+        first.enter(Entry("file", "on its way"))
+        raise InterruptedError
+    for begin in Marking(folder).will_add, Marking(folder).stop_others:
+        assert "late request" in str(refusal_of(begin))
+
+
 def test_a_direct_write_to_a_store_without_times_stops_appends_and_lists_nothing(tmp_path):
     inner = PyFileSystem(FSSpecHandler(fs := fsspec.filesystem("memory")))
     folder = arrow_folder(SubTreeFileSystem(str(tmp_path), inner), "rows")

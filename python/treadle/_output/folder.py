@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
 
+import fsspec
 from fsspec import AbstractFileSystem
 from fsspec.implementations.arrow import ArrowFSWrapper
 from fsspec.implementations.local import LocalFileSystem
@@ -65,3 +66,23 @@ def arrow_folder(fs: Any, path: str) -> Folder:
     inner = getattr(getattr(fs, "handler", None), "fs", None)
     is_wrapper = isinstance(inner, AbstractFileSystem) and not isinstance(inner, LocalFileSystem)
     return Folder(inner if is_wrapper else ArrowFSWrapper(fs, skip_instance_cache=True), path.rstrip("/"))
+
+
+def s3fs_like(fs: Any) -> Any:
+    """Returns s3fs with the settings of pyarrow's S3, which gives no access to uploads. Some settings have no match."""
+    settings = fs.__reduce__()[1][0]
+    if settings["role_arn"] or settings["default_metadata"] or settings["proxy_options"]["host"]:
+        return None
+    if (endpoint := settings["endpoint_override"]) and "://" not in endpoint:
+        endpoint = f"{settings['scheme']}://{endpoint}"
+    return fsspec.filesystem(
+        "s3",
+        anon=settings["anonymous"],
+        endpoint_url=endpoint or None,
+        key=settings["access_key"] or None,
+        secret=settings["secret_key"] or None,
+        token=settings["session_token"] or None,
+        use_ssl=settings["scheme"] != "http",
+        client_kwargs={"region_name": settings["region"] or None, "verify": settings.get("tls_ca_file_path") or None},
+        config_kwargs={"s3": {"addressing_style": "virtual" if settings["force_virtual_addressing"] else "auto"}},
+    )

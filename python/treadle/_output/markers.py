@@ -35,13 +35,15 @@ class Entry(NamedTuple):
     | `file` | puts the file `name` in place. The detail is the id of its upload, if it has one. |
     | `append` | appends to the file `name`. The detail is the size that this had. |
     | `direct` | writes files whose names only its library knows. |
+    | `tasks` | has tasks write those. |
     | `lasting` | has its marker for as long as its query runs. |
+    | `noted` | has its files in Ray Data's checkpoint, whose rerun removes those that do not count. |
     | `overwrite` | removes older files. |
     | `seal` | is recording its rows in a checkpoint. |
     | `unreadable` | is another user's, who has hidden its entries. |
     """
 
-    kind: Literal["file", "append", "direct", "lasting", "overwrite", "seal", "unreadable"]
+    kind: Literal["file", "append", "direct", "tasks", "lasting", "noted", "overwrite", "seal", "unreadable"]
     name: str = ""
     detail: str = ""
 
@@ -66,7 +68,8 @@ class Left(NamedTuple):
 
     marker: str
     kinds: set[str]
-    """Those of its entries, and `untimed` if the store cannot tell which files a `direct` write has changed."""
+    """Those of its entries, `untimed` if the store cannot tell which files a `direct` write has changed, and `unfenced`
+    if nothing keeps a late request or task of the write from adding a file."""
     files: list[str]
     former_sizes: dict[str, int]
     """These are of the files that it has appended to."""
@@ -147,6 +150,12 @@ def left_by(marker: Marker) -> Left:
     files = list(itertools.compress(named, concurrently(lambda path: _is_there(folder, path), named)))
     sizes = {_path_of(folder, entry): int(entry.detail) for entry in entries if entry.kind == "append"}
     grown = {path: size for path, size in sizes.items() if size_of(folder, path) > size}
+    can_abort = uploads.has_uploads(folder.fs)
+    requested = {_path_of(folder, it) for it in entries if it.kind == "file" and not (can_abort and it.detail)}
+    if "direct" in kinds or (not folder.is_local and requested.difference(files)):
+        kinds.add("unfenced")
+    if "noted" in kinds:
+        return Left(marker.path, kinds, [], {})
     if "direct" not in kinds:
         return Left(marker.path, kinds, files, grown)
     changed = _changed_since(marker)

@@ -88,8 +88,20 @@ class Marking:
         self._overwritten.update(self.stop_others())
 
     def stop_others(self) -> list[Marker]:
-        for other in (others := self._others()):
+        """Raises if one cannot be stopped, since it could add a file after this write has removed the older ones."""
+        others = self._others()
+        states: list[State | None] = [self._at(markers.state_of, other) for other in others]
+        direct = [it for it, state in zip(others, states, strict=True) if state and Entry("direct") in state.entries]
+        ended = self._await_ends(lambda entries: Entry("direct") in entries) if direct else []
+        if (alive := {*direct} - {*ended}) and alive.intersection(self._others()):
+            raise UnfinishedWriteError(
+                f"Another write to {self._folder.path} is under way, and cannot be stopped. Overwrite the output when "
+                "that has ended."
+            )
+        for other in others:
             self._at(markers.void, other)
+        if not self._folder.is_local or direct:
+            _refuse([left for other in others if "unfenced" in (left := self._at(markers.left_by, other)).kinds])
         return others
 
     def declare(self, files: Iterable[Staged]) -> None:
@@ -169,8 +181,10 @@ class Marking:
         self._pulsing.close()
         if self.marker:
             self._at(markers.void, self.marker)
-            # A library's own tasks may still be writing.
-            if Entry("direct") not in self._entered and not _stops(self._at(markers.left_by, self.marker)):
+            left: Left = self._at(markers.left_by, self.marker)
+            if self._folder.is_local and Entry("tasks") not in self._entered:
+                left.kinds.discard("unfenced")  # This process has stopped writing, and made no request.
+            if not _stops(left):
                 self._at(markers.remove, self.marker, self._extensions)
 
     def _appends_to_ours(self, entries: list[Entry]) -> bool:
@@ -221,11 +235,7 @@ class Marking:
 
     def _refuse_files_of(self, others: Iterable[Marker], replaces: Callable[[str], bool]) -> list[Left]:
         found: list[Left] = [self._at(markers.left_by, other) for other in others]
-        if stopping := [left for left in found if _stops(left, replaces)]:
-            error = UnfinishedWriteError("\n".join(map(_describe, stopping)))
-            error.markers = [left.marker for left in stopping]
-            error.files = sorted({path for left in stopping for path in (*left.files, *left.former_sizes)})
-            raise error
+        _refuse([left for left in found if _stops(left, replaces)])
         return found
 
     def _name_of(self, target: str) -> str:
@@ -233,12 +243,20 @@ class Marking:
         return str(posixpath.relpath(f"/{strip(target)}", f"/{strip(self._folder.path)}"))
 
 
+def _refuse(stopping: list[Left]) -> None:
+    if stopping:
+        error = UnfinishedWriteError("\n".join(map(_describe, stopping)))
+        error.markers = [left.marker for left in stopping]
+        error.files = sorted({path for left in stopping for path in (*left.files, *left.former_sizes)})
+        raise error
+
+
 def _adds_files(entries: list[Entry]) -> bool:
     return not entries or any(entry.kind != "append" for entry in entries)
 
 
 def _stops(left: Left, replaces: Callable[[str], bool] = lambda _: False) -> bool:
-    has_unlisted = left.kinds & {"seal", "unreadable", "untimed"}
+    has_unlisted = left.kinds & {"seal", "unreadable", "unfenced"}
     return bool(left.former_sizes or has_unlisted or not all(map(replaces, left.files)))
 
 
@@ -252,8 +270,17 @@ def _describe(left: Left) -> str:
         )
     elif "unreadable" in left.kinds:
         advice = "Only its user can read the marker. Have that user write again, or overwrite the output."
-    elif "untimed" in left.kinds:
-        advice = "This store does not say which files are its. Overwrite the output, or delete those and the marker."
+    elif "unfenced" in left.kinds and not left.former_sizes:
+        advice = (
+            "It could not be staged, so a late request or a cut-off task of it may still add a file. Write to another "
+        )
+        advice += "folder. Or, once its job has ended and no node is out of reach, "
+        if "noted" in left.kinds:
+            advice += "delete only the marker and write again under the same checkpoint."
+        elif left.kinds & {"untimed", "overwrite"}:
+            advice += "delete the marker and overwrite the output."
+        else:
+            advice += "delete these files, any that it has added since, and the marker. Then write again."
     elif left.former_sizes:
         advice = (
             "Cut each of these files back to its former size, unless it has been replaced or added to since. Then "

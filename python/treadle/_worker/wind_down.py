@@ -198,7 +198,7 @@ def _finish_files() -> None:
 
 
 def _write_out(file: Any) -> None:
-    """A daemon thread may still use the file, so it stays open. NFS reports a full disk only as a descriptor is closed."""
+    """The file stays open for daemon threads, but NFS reports a full disk only as a descriptor is closed."""
     file.flush()
     if type(file) is io.FileIO and writers.is_a_named_file(file.fileno()):
         os.close(os.dup(file.fileno()))

@@ -1,4 +1,4 @@
-"""Finds the program's open writers in the heap, says which file each leads to, and reports a write of theirs that fails."""
+"""Finds the program's open writers in the heap, says which file each leads to, and reports their failed writes."""
 
 from __future__ import annotations
 

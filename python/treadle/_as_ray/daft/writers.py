@@ -32,6 +32,7 @@ from treadle._output.folder import Folder, absolute, arrow_folder, concurrently
 from treadle._output.markers import Entry
 from treadle._output.marking import Marking
 from treadle._output.staging import Batch, Staging
+from treadle.exceptions import UnsupportedError
 
 # The saved partitions of each write that is under way. Daft may pickle a source, which would keep its refs for good.
 _inputs: dict[str, list[Any]] = {}
@@ -241,6 +242,7 @@ def _write_here(
     """Under a checkpoint, each task's rows are written and sealed by themselves if the output allows that."""
     from daft.runners.partitioning import LocalPartitionSet
 
+    output = _folder_at(str(options["root_dir"]), options["io_config"]) if "root_dir" in options else None
     spool, handovers = Spool(uuid.uuid4().hex, None, [*_checkpoints.values()]), list[Handover]()
     partitions = _spooling(Writing(spool, handovers), lambda: list(runner.run_iter(query)))
     unsealed = {task.call: task.seals for task in handovers if treadle.get(task.seals)}
@@ -249,7 +251,7 @@ def _write_here(
         parts.setdefault(partition.partition().task_id(), []).append(partition)
     results = LocalPartitionSet()
     with contextlib.ExitStack() as own:
-        (_until_finalized.get() or own).enter_context(_marking_and_sealing(spool, unsealed, options))
+        (_until_finalized.get() or own).enter_context(_marking_and_sealing(spool, unsealed, output, options))
         for call, part in (parts or {b"": partitions}).items():
             written, metadata = _stream_to_output(part, query.schema(), add_write)
             for result in written.value.values():
@@ -260,17 +262,19 @@ def _write_here(
 
 
 @contextlib.contextmanager
-def _marking_and_sealing(spool: Spool, unsealed: dict[bytes, Any], options: dict[str, Any]) -> Iterator[None]:
+def _marking_and_sealing(
+    spool: Spool, unsealed: dict[bytes, Any], output: Folder | None, options: dict[str, Any]
+) -> Iterator[None]:
     """Surrounds a write by Daft's local engine. A data sink has no folder, so its marker is in the checkpoint's."""
     from daft.daft import WriteMode
 
     used = {number for seals in treadle.get([*unsealed.values()]) for number, _ in seals}
     with contextlib.ExitStack() as stack:
         places = [spool.checkpoints[number] for number in used]
-        of_checkpoints = [stack.enter_context(Marking(it)) for it in itertools.starmap(_folder_at, places) if it]
+        of_checkpoints = [stack.enter_context(Marking(it)) for it in itertools.starmap(_folder_at, places)]
         for marking in of_checkpoints:
             marking.will_add(is_lasting=True)
-        if "root_dir" in options and (output := _folder_at(str(options["root_dir"]), options["io_config"])):
+        if output:
             marking = stack.enter_context(Marking(output))
             if spool.checkpoints:
                 marking.will_skip_sealed_rows()
@@ -283,18 +287,22 @@ def _marking_and_sealing(spool: Spool, unsealed: dict[bytes, Any], options: dict
             spool.copy_to_checkpoints(treadle.get(seals))
 
 
-def _folder_at(path: str, io_config: Any) -> Folder | None:
-    """Returns nothing in a store that only Daft's engine can reach, since that cannot delete a marker."""
+def _folder_at(path: str, io_config: Any) -> Folder:
+    """Daft's engine can neither read nor delete a marker, so a store that only it can reach is refused."""
     from daft.filesystem import _resolve_paths_and_filesystem
 
     protocol, _, rest = path.rpartition("://")
     if protocol.lower() in ("", "file"):
         return Folder(fsspec.filesystem("file"), absolute(os.path.expanduser(rest)))
-    try:
+    with contextlib.suppress(NotImplementedError):
         (resolved,), fs = _resolve_paths_and_filesystem(f"{protocol.lower()}://{rest}", io_config)
-    except NotImplementedError:
-        return None
-    return arrow_folder(fs, resolved)
+        if not resolved.startswith("gvfs://"):  # That file system can only add files.
+            return arrow_folder(fs, resolved)
+    raise UnsupportedError(
+        f"Only Daft's engine can reach {protocol}://, so a write that failed there would leave no marker, and its "
+        "rerun would double rows. Nothing has been written. If the store has an S3 endpoint, use s3:// with "
+        "S3Config(endpoint_url=...). Otherwise write to a folder, and copy that to the store."
+    )
 
 
 def _stream_to_output(partitions: list[Any], schema: Any, add_write: Callable[[Any], Any]) -> Any:

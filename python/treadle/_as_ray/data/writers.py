@@ -1,10 +1,11 @@
-"""Stages the files that Data writes to a folder, and commits those of the attempts that count.
+"""Stages the files that Data writes to a folder or to S3, and commits those of the attempts that count.
 
-Every attempt at one of Data's tasks writes the same file names. An object store replaces a whole file at once, so a
-repeat does no harm there. In a folder, an attempt that wakes late would cut short the file of its successor.
+A program's own sink, and a write to another store, cannot be staged. Every attempt at one of their tasks writes the
+same file names, unless it writes several files, whose names depend on the rows. So such a write is a task of its own,
+whose every attempt is given the same saved blocks.
 
-If a task writes several files, their names depend on the rows. So such a write, unless it is staged, is a task of its
-own, whose every attempt is given the same saved blocks.
+Under a checkpoint a task notes its files before it stages them, and a rerun removes those of a note that is pending. So
+the caller commits each task's files as it ends, and only then its note.
 
 Data's readers skip a hidden name only at the top of what they read, so they are taught to skip markers and permits at
 any depth.
@@ -26,9 +27,10 @@ from unittest import mock
 from fsspec.implementations.local import LocalFileSystem
 
 import treadle
+from treadle._output import uploads
 from treadle._output.attempt import Attempt, Staged
 from treadle._output.errands import Errands, call_under, current_umask
-from treadle._output.folder import Folder, absolute, arrow_folder, is_hidden
+from treadle._output.folder import Folder, absolute, arrow_folder, is_hidden, s3fs_like
 from treadle._output.markers import Entry
 from treadle._output.marking import Marking
 from treadle._output.staging import Batch, Staging
@@ -45,7 +47,11 @@ class _Files(SimpleNamespace):
 
 def _stage(sink: Any, folder: Folder, blocks: Any, context: Any) -> _Files:
     """Data puts what this returns in the one block that the task gives."""
-    open_stream, sink = sink.open_output_stream, copy.copy(sink)
+    from pyarrow import fs
+    from ray.data._internal.planner.plan_write_op import PENDING_CHECKPOINTS_KWARG_NAME
+
+    sink = copy.copy(sink)
+    open_stream, sink.filesystem = sink.open_output_stream, fs.LocalFileSystem()
 
     def open_in_any_folder(path: str) -> Any:
         """A file's name may lead into a folder that only the real output has."""
@@ -56,26 +62,35 @@ def _stage(sink: Any, folder: Folder, blocks: Any, context: Any) -> _Files:
     with Attempt() as attempt, attempt.stand_in_for(folder) as scratch:
         sink.path, sink.try_create_dir = scratch, True
         sink.write(blocks, context)
-    return _Files(files=attempt.staged, contents=attempt.contents, size=attempt.size)
+    notes = context.kwargs.pop(PENDING_CHECKPOINTS_KWARG_NAME, [])  # The task would commit them next.
+    return _Files(files=attempt.staged, contents=attempt.contents, size=attempt.size, notes=notes)
 
 
-def _summary_of(block: Any) -> tuple[int, int, list[Staged], int]:
+def _summary_of(block: Any) -> tuple[int, int, list[Staged], int, list[Any]]:
     staged = block["write_return"][0]
-    return block["num_rows"][0], block["size_bytes"][0], staged.files, staged.size
+    return block["num_rows"][0], block["size_bytes"][0], staged.files, staged.size, staged.notes
 
 
 def _contents_of(block: Any) -> Any:
     return block["write_return"][0].contents
 
 
-def _commit(staging: Staging, marking: Marking, blocks: Iterable[Any]) -> tuple[int, int, list[None]]:
+def _commit(staging: Staging, marking: Marking, blocks: Iterable[Any], checkpoint: Any) -> tuple[int, int, list[None]]:
     """Returns the fields of Data's `WriteResult`."""
+    from ray.data.checkpoint.checkpoint_writer import CheckpointWriter
+
+    commit_note = checkpoint and CheckpointWriter.create(checkpoint).commit_checkpoint
     errands, waiting = Errands(), list[Batch]()
     all_rows = all_bytes = tasks = 0
     for block in blocks:
-        rows, size, files, staged_bytes = treadle.get(errands.start(_summary_of, block))
+        rows, size, files, staged_bytes, notes = treadle.get(errands.start(_summary_of, block))
         all_rows, all_bytes, tasks = all_rows + rows, all_bytes + size, tasks + 1
-        waiting.append(staging.hold(Batch(files, block, _contents_of), staged_bytes))
+        if notes:
+            staging.commit([Batch(files, block, _contents_of)])
+            for note in notes:
+                commit_note(note)
+        else:
+            waiting.append(staging.hold(Batch(files, block, _contents_of), staged_bytes))
     marking.will_add({file.target for batch in waiting for file in batch.files}.__contains__)
     staging.commit(waiting)
     return all_rows, all_bytes, [None] * tasks
@@ -84,27 +99,28 @@ def _commit(staging: Staging, marking: Marking, blocks: Iterable[Any]) -> tuple[
 def _folder_of(sink: Any) -> Folder:
     from pyarrow import fs
 
-    if isinstance(sink.filesystem.unwrap(), fs.LocalFileSystem):
+    if isinstance(given := sink.filesystem.unwrap(), fs.LocalFileSystem):
         return Folder(LocalFileSystem(), absolute(sink.path))
-    return arrow_folder(sink.filesystem.unwrap(), sink.path)
+    if given.type_name == "s3" and (s3 := s3fs_like(given)):
+        return Folder(s3, sink.path.rstrip("/"))
+    return arrow_folder(given, sink.path)
 
 
-def _can_be_staged(dataset: Any, sink: Any, folder: Folder) -> bool:
-    return (
-        type(sink).__module__.startswith("ray.data.")  # A program's own sink may use its path in any way.
-        and folder.is_local
-        and sink.supports_distributed_writes
-        and dataset.context.checkpoint_config is None  # A checkpoint says that a task's files are in place.
-    )
+def _staged_folder(staging: Staging, sink: Any, folder: Folder) -> Folder | None:
+    # A program's own sink may use its path in any way.
+    if sink._skip_write or not (type(sink).__module__.startswith("ray.data.") and sink.supports_distributed_writes):
+        return None
+    if folder.is_local:
+        return staging.folder(folder.fs, folder.path)
+    is_plain_upload = uploads.has_uploads(folder.fs) and not sink.open_stream_args.get("metadata")
+    return staging.callers_folder(folder.fs, folder.path) if is_plain_upload else None
 
 
 def _write_directly(write: Callable[[], None], dataset: Any, sink: Any, folder: Folder) -> None:
     with Marking(folder) as marking:
         marking.will_add(is_lasting=True)
-        # Data's own checkpoints note each file before it is written, and remove it in a rerun.
-        has_files = not sink._skip_write and (not folder.is_local or os.path.isdir(folder.path))
-        if has_files and dataset.context.checkpoint_config is None:
-            marking.enter(Entry("direct"))
+        if not sink._skip_write and (not folder.is_local or os.path.isdir(folder.path)):
+            marking.enter(Entry("direct"), Entry("tasks"), *[Entry("noted")] * bool(dataset.context.checkpoint_config))
         token = _marking.set(marking)
         try:
             with mock.patch.object(sink, "on_write_complete", partial(_finish_and_call, sink.on_write_complete)):
@@ -157,20 +173,24 @@ def _patch_dataset(module: Any) -> None:
         if overwrites := datasink.mode == SaveMode.OVERWRITE:
             Marking(folder).stop_others()
         datasink.on_write_start()  # This applies the `mode`, only once.
-        if datasink._skip_write or not _can_be_staged(dataset, datasink, folder):
-            _write_directly(partial(write, dataset, datasink, **options), dataset, datasink, folder)
-            return
+        checkpoint = dataset.context.checkpoint_config
         with Staging() as staging:
-            marking = staging.marking(folder := staging.folder(folder.fs, folder.path))
-            if type(datasink.filename_provider) is FilenameProvider:
+            if not (output := _staged_folder(staging, datasink, folder)):
+                _write_directly(partial(write, dataset, datasink, **options), dataset, datasink, folder)
+                return
+            marking = staging.marking(output)
+            if checkpoint:
+                marking.will_add(is_lasting=True)
+                marking.enter(Entry("noted"))
+            elif type(datasink.filename_provider) is FilenameProvider:
                 marking.will_add()  # Its names are new, so this is known before the query has run.
             if overwrites:  # Its old files have gone already, so a later overwrite must find it from now on.
                 marking.enter(Entry("lasting"), Entry("overwrite"))
             staged = copy.copy(datasink)
-            staged.write = partial(_stage, datasink, folder)
+            staged.write = partial(_stage, datasink, output)
             staged._is_staged = True
             with contextlib.closing(run_tasks(dataset, staged, **options)) as blocks:
-                result = module.WriteResult(*_commit(staging, marking, blocks))
+                result = module.WriteResult(*_commit(staging, marking, blocks, checkpoint))
         module.logger.info("Data sink %s finished. %d rows written.", datasink.get_name(), result.num_rows)
         datasink.on_write_complete(result)
 

@@ -1,8 +1,7 @@
-"""A task keeps a compressed file open for later tasks. Its row is lost, and the job succeeds, if the worker is in another task as
-the job ends. With `--slow-handler` the worker is idle, but an `atexit` function takes a minute. With `--full-disk` the last write
-fails. With `--control` none of that happens.
+"""A task keeps a compressed file open for later tasks, and its worker is in another task as the job ends. With
+`--slow-handler` the worker is idle, but an `atexit` function takes a minute. With `--full-disk` the last write fails.
 
-Cause: only an actor's open files are debts, and nothing reports an ending that fails (`_worker/wind_down.py`).
+`shutdown` must raise. With `--control` none of that happens, and the file must be whole.
 """
 
 # also: --slow-handler
@@ -17,6 +16,7 @@ import tempfile
 import time
 
 import treadle
+from treadle.exceptions import OutputCutShortError
 
 flag = "--control" if "--control" in sys.argv else "".join(sys.argv[1:])
 
@@ -44,7 +44,12 @@ with tempfile.TemporaryDirectory() as folder:
         busy = stay_busy.remote(f"{folder}/busy")
         while not os.path.exists(f"{folder}/busy"):
             time.sleep(0.05)
-    treadle.shutdown()
+    try:
+        treadle.shutdown()
+    except OutputCutShortError as error:
+        is_right = flag != "--control" and f"{folder}/rows" in str(error)
+        print("ok:" if is_right else "BUG:", error)
+        sys.exit(not is_right)
     try:
         with gzip.open(f"{folder}/rows") as file:
             is_whole = file.read() == b"row"

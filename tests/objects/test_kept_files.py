@@ -1,0 +1,184 @@
+"""A file that a task keeps open is finished, or its job fails. One to which an exit would add nothing fails no job."""
+
+import gzip
+import subprocess
+import sys
+
+import pytest
+
+from support import ON_RAY
+from support.command import attempt
+
+pytestmark = pytest.mark.treadle_only("Ray kills its workers with their job")
+
+if not ON_RAY:
+    from faultkit import Fleet
+
+PRELUDE = """
+import atexit, gzip, logging, os, resource, sqlite3, sys, tempfile, time, treadle, zipfile
+path = sys.argv[1]
+def upload(fails=False):
+    import fsspec.spec, socket
+    class Upload(fsspec.spec.AbstractBufferedFile):
+        def _upload_chunk(self, final=False):
+            if fails:
+                raise RuntimeError("the bucket is away")
+            with open(path, "wb") as file:
+                file.write(self.buffer.getvalue())
+    sys.connection = socket.socketpair()
+    return Upload(None, path, "wb")
+def fill_disk():
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+def call(work, *arguments):
+    ref = treadle.remote(num_cpus=1, max_retries=0)(work).remote(*arguments)
+    treadle.wait([ref])
+    return ref
+"""
+CRASH = "treadle.get(call(work)); call(lambda: os._exit(1))"
+OWED = {
+    "plain": "sys.kept = open(path, 'w'); sys.kept.write('row')",
+    "gzip": "sys.kept = gzip.open(path, 'wb'); sys.kept.write(b'row')",
+    "appended gzip": "sys.kept = gzip.open(path, 'at'); sys.kept.write('row')",
+    "appended zip": "sys.kept = zipfile.ZipFile(open(path, 'ab'), 'w'); sys.kept.writestr('name', 'row')",
+    "native": "import pyarrow; sys.kept = pyarrow.output_stream(path, compression='gzip'); sys.kept.write(b'row')",
+    "upload": "sys.kept = upload(); sys.kept.write(b'row')",
+    "one of many": "others = [open(os.devnull) for _ in range(100)]; sys.kept = gzip.open(path, 'wb')",
+}
+LOGS = {
+    "appended": "sys.kept = open(path, 'a'); sys.kept.write('row')",
+    "descriptor": "os.write(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT), b'row')",
+    "logging": "logging.getLogger().addHandler(logging.FileHandler(path, 'w')); logging.warning('row')",
+    "mapping": "import numpy; sys.kept = numpy.memmap(path, mode='w+', shape=3); sys.kept[:] = list(b'row')",
+    "sqlite": "sys.kept = sqlite3.connect(path); sys.kept.execute('create table row (a)')",
+    "sqlite's log": """
+sys.kept = sqlite3.connect(path + ".db")
+sys.kept.executescript("pragma journal_mode=wal; create table row (a)")
+with open(path, "w") as file: file.write("row")""",
+    "scratch": "sys.kept = tempfile.NamedTemporaryFile(dir=os.path.dirname(path)); open(path, 'w').write('row')",
+}
+
+
+def function(body):
+    return "def work(*_):\n" + "".join(f"    {line}\n" for line in body.splitlines())
+
+
+@pytest.fixture
+def out(tmp_path):
+    return tmp_path / "out"
+
+
+@pytest.fixture
+def run(out):
+    def run(body, program, status):
+        source = f"{PRELUDE}{function(body)}treadle.init(num_cpus=1)\n{program}"
+        done = subprocess.run([sys.executable, "-c", source, out], capture_output=True, text=True, check=False)
+        assert done.returncode == status, done.stderr
+        return done.stderr
+
+    return run
+
+
+@pytest.mark.parametrize("name", OWED)
+def test_a_crash_fails_the_job_that_has_kept_a_file(name, run, out):
+    assert str(out) in run(OWED[name], CRASH, 75)
+
+
+@pytest.mark.parametrize("name", OWED)
+def test_a_file_that_a_later_task_closes_is_no_longer_owed(name, run):
+    run(OWED[name], "treadle.get([call(work), call(lambda: sys.kept.close())]); call(lambda: os._exit(1))", 0)
+
+
+@pytest.mark.parametrize("name", LOGS)
+def test_a_crash_costs_a_log_nothing(name, run, out):
+    run(LOGS[name], CRASH, 0)
+    assert b"row" in out.read_bytes()
+
+
+def test_a_log_has_the_lines_of_brief_tasks_that_ran_before_a_crash(run, out):
+    body = "if _[0] == 1500: sys.kept = open(path, 'a')\nif _[0] >= 1500: sys.kept.write('row')"
+    body += "\nif _[0] == 2999: time.sleep(0.5); os._exit(1)"
+    program = "task = treadle.remote(max_retries=0)(work)\nrefs = [task.remote(it) for it in range(3000)]\n"
+    run(body, program + "treadle.get(refs[:-1]); treadle.wait(refs[-1:])", 0)
+    assert out.read_text() == "row" * 1499
+
+
+def test_a_log_that_is_wrapped_later_is_owed(run):
+    wrap = "call(lambda: setattr(sys, 'over', gzip.GzipFile(fileobj=sys.kept)))"
+    run("sys.kept = open(path, 'ab')", f"call(work); {wrap}; call(lambda: os._exit(1))", 75)
+
+
+def test_the_file_of_a_task_that_fails_or_crashes_is_not_owed(run):
+    program = "call(work, 0); call(lambda: os._exit(1)); call(work, 1)"
+    run("file = gzip.open(path, 'wb')\nif _[0]: os._exit(1)\nraise ValueError", program, 0)
+
+
+def test_a_busy_worker_has_a_moment_to_finish_its_file(run, out):
+    busy = "treadle.remote(lambda: (os.mkdir(path + '.busy'), time.sleep(1))).remote()"
+    run(OWED["gzip"], f"call(work); {busy}\nwhile not os.path.exists(path + '.busy'): time.sleep(0.01)", 0)
+    assert gzip.decompress(out.read_bytes()) == b"row"
+
+
+def test_a_kept_upload_is_finished_although_a_later_task_fails(run, out):
+    run(OWED["upload"], "call(work); call(lambda: 1 / 0)", 0)
+    assert out.read_bytes() == b"row"
+
+
+LAST_WRITES = {
+    "plain": OWED["plain"] + "; fill_disk()",
+    "log": LOGS["appended"] + "; fill_disk()",
+    "gzip": OWED["gzip"] + "; fill_disk()",
+    "closed at exit": OWED["gzip"] + "; atexit.register(sys.kept.close); atexit.register(fill_disk)",
+    "upload": "sys.kept = upload(fails=True); sys.kept.write(b'row')",
+    "upload closed at exit": "sys.kept = upload(fails=True); atexit.register(sys.kept.close)",
+    "parquet": """
+import pyarrow.parquet
+sys.kept = pyarrow.parquet.ParquetWriter(path, (table := pyarrow.table({"number": [1]})).schema)
+sys.kept.write_table(table)
+fill_disk()""",
+}
+USERS = {
+    "function": "treadle.get(call(work))",
+    "actor": "treadle.get(treadle.remote(type('Actor', (), {'work': work})).remote().work.remote())",
+}
+
+
+@pytest.mark.parametrize("user", USERS)
+@pytest.mark.parametrize("name", LAST_WRITES)
+def test_a_last_write_that_fails_fails_the_job(name, user, run):
+    assert "could not finish" in run(LAST_WRITES[name], USERS[user], 75)
+
+
+@pytest.mark.parametrize("user", USERS)
+@pytest.mark.parametrize(("seconds", "status"), [(2, 0), (600, 75)])
+def test_exit_handlers_that_are_cut_short_fail_the_job(user, seconds, status, run):
+    run(f"atexit.register(time.sleep, {seconds})", USERS[user], status)
+
+
+@pytest.mark.parametrize("then", ["pass", "call(lambda: delattr(sys, 'kept'))"])
+def test_a_kept_file_does_not_spoil_what_has_been_written_there_since(then, run, out):
+    program = f"call(work); open(path, 'w').write('a rerun'); {then}"
+    assert "has written that file since" in run(OWED["gzip"], program, 75)
+    assert out.read_text() == "a rerun"
+
+
+def test_a_kept_plain_file_has_nothing_left_to_write_over_a_reruns(run, out):
+    run(OWED["plain"], "call(work); open(path, 'w').write('a rerun')", 0)
+    assert out.read_text() == "a rerun"
+
+
+@pytest.mark.parametrize(("body", "status"), [(OWED["gzip"], 75), (LOGS["appended"], 0)], ids=["gzip", "log"])
+def test_a_lost_machine_fails_a_submitted_job_only_for_a_file_that_is_owed(body, status, out):
+    program = """
+from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+import signal
+[other] = [it["NodeID"] for it in treadle.nodes() if it["Resources"].get("other")]
+treadle.get(treadle.remote(scheduling_strategy=NodeAffinitySchedulingStrategy(other, False))(work).remote())
+os.kill(int(sys.argv[2]), signal.SIGKILL)
+while sum(it["Alive"] for it in treadle.nodes()) > 1:
+    time.sleep(0.1)
+"""
+    with Fleet(cpus=1) as fleet:
+        [node], [other] = fleet.start(), fleet.start(resources="other=1")
+        source = PRELUDE + function(body) + "treadle.init()" + program
+        done = attempt("submit", "--address", node.address, "python", "-c", source, out, str(other.pid))
+    assert done.returncode == status, done
