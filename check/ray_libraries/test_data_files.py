@@ -172,15 +172,12 @@ def test_a_checkpoint_keeps_what_was_committed(
     from ray.data.checkpoint import CheckpointConfig
     from ray.data.checkpoint.checkpoint_writer import BatchBasedCheckpointWriter as Writer
 
-    for number in range(4):
-        (tmp_path / "input").mkdir(exist_ok=True)
-        pd.DataFrame({"id": [number]}).to_parquet(tmp_path / f"input/{number}.parquet")
     fs, output = (S3FileSystem(**lake), "lake/rows") if place == "bucket" else (None, str(tmp_path / "rows"))
     config = CheckpointConfig(id_column="id", checkpoint_path=str(tmp_path / "notes"))
     monkeypatch.setattr(ray.data.DataContext.get_current(), "checkpoint_config", config)
 
     def write() -> None:
-        rows = ray.data.read_parquet(str(tmp_path / "input"), override_num_blocks=4)
+        rows = ray.data.range(4, override_num_blocks=4)
         failing_after_a_file(rows, tmp_path, "notes/*[0-9].parquet").write_parquet(output, filesystem=fs)
 
     with monkeypatch.context() as patch, pytest.raises((ray.exceptions.UserCodeException, ZeroDivisionError)):
@@ -189,9 +186,12 @@ def test_a_checkpoint_keeps_what_was_committed(
         write()
     before = {*pd.read_parquet(output, filesystem=fs)["id"]}
     (tmp_path / "mended").touch()
+    with monkeypatch.context() as patch, pytest.raises(UnfinishedWriteError, match="its checkpoint"):
+        patch.setattr(ray.data.DataContext.get_current(), "checkpoint_config", None)
+        write()
     write()
     assert before and sorted(pd.read_parquet(output, filesystem=fs)["id"]) == [0, 1, 2, 3]
-    assert not list(tmp_path.glob("**/rows/_started*"))
+    assert not list(tmp_path.glob("**/rows/_started*")) and not (tmp_path / "notes").exists()
 
 
 @pytest.mark.usefixtures("job")

@@ -41,6 +41,10 @@ OWED = {
     "appended gzip": "sys.kept = gzip.open(path, 'at'); sys.kept.write('row')",
     "appended zip": "sys.kept = zipfile.ZipFile(open(path, 'ab'), 'w'); sys.kept.writestr('name', 'row')",
     "native": "import pyarrow; sys.kept = pyarrow.output_stream(path, compression='gzip'); sys.kept.write(b'row')",
+    "appended native": """
+import pyarrow.fs
+sys.kept = pyarrow.fs.LocalFileSystem().open_append_stream(path, compression="gzip")
+sys.kept.write(b"row")""",
     "upload": "sys.kept = upload(); sys.kept.write(b'row')",
     "one of many": "others = [open(os.devnull) for _ in range(100)]; sys.kept = gzip.open(path, 'wb')",
 }
@@ -118,6 +122,17 @@ def test_a_busy_worker_has_a_moment_to_finish_its_file(run, out):
     assert gzip.decompress(out.read_bytes()) == b"row"
 
 
+@pytest.mark.parametrize("name", ["native", "appended native"])
+def test_a_native_writer_is_finished(name, run, out):
+    run(OWED[name] + "\nsys.kept = {'by name': (sys.kept,)}", "call(work); call(lambda: 1 / 0)", 0)
+    assert gzip.decompress(out.read_bytes()) == b"row"
+
+
+def test_a_failed_tasks_native_writer_does_not_spoil_its_retrys_file(run, out):
+    run(OWED["native"] + "\nraise ValueError", "call(work); open(path, 'w').write('a retry'); call(lambda: 1)", 0)
+    assert out.read_text() == "a retry"
+
+
 def test_a_kept_upload_is_finished_although_a_later_task_fails(run, out):
     run(OWED["upload"], "call(work); call(lambda: 1 / 0)", 0)
     assert out.read_bytes() == b"row"
@@ -146,6 +161,10 @@ USERS = {
 @pytest.mark.parametrize("name", LAST_WRITES)
 def test_a_last_write_that_fails_fails_the_job(name, user, run):
     assert "could not finish" in run(LAST_WRITES[name], USERS[user], 75)
+
+
+def test_a_native_writers_last_write_that_fails_fails_the_job(run):
+    assert "could not finish" in run(OWED["native"] + "; fill_disk()", USERS["function"], 75)
 
 
 @pytest.mark.parametrize("user", USERS)

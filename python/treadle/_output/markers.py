@@ -37,7 +37,7 @@ class Entry(NamedTuple):
     | `direct` | writes files whose names only its library knows. |
     | `tasks` | has tasks write those. |
     | `lasting` | has its marker for as long as its query runs. |
-    | `noted` | has its files in Ray Data's checkpoint, whose rerun removes those that do not count. |
+    | `noted` | notes its files in Ray Data's checkpoint `name`, whose rerun removes those that do not count. |
     | `overwrite` | removes older files. |
     | `seal` | is recording its rows in a checkpoint. |
     | `unreadable` | is another user's, who has hidden its entries. |
@@ -73,6 +73,8 @@ class Left(NamedTuple):
     files: list[str]
     former_sizes: dict[str, int]
     """These are of the files that it has appended to."""
+    checkpoint: str | None
+    """Where it has `noted` its files."""
 
 
 def found_in(folder: Folder) -> list[Marker]:
@@ -154,12 +156,11 @@ def left_by(marker: Marker) -> Left:
     requested = {_path_of(folder, it) for it in entries if it.kind == "file" and not (can_abort and it.detail)}
     if "direct" in kinds or (not folder.is_local and requested.difference(files)):
         kinds.add("unfenced")
-    if "noted" in kinds:
-        return Left(marker.path, kinds, [], {})
+    checkpoint = next((entry.name for entry in entries if entry.kind == "noted"), None)
     if "direct" not in kinds:
-        return Left(marker.path, kinds, files, grown)
+        return Left(marker.path, kinds, files, grown, checkpoint)
     changed = _changed_since(marker)
-    return Left(marker.path, kinds | {"untimed"} if changed is None else kinds, changed or [], grown)
+    return Left(marker.path, kinds | {"untimed"} if changed is None else kinds, changed or [], grown, checkpoint)
 
 
 def tick_of(marker: Marker) -> float:

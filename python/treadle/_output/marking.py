@@ -46,6 +46,7 @@ class Marking:
         self._pulsing = contextlib.ExitStack()
         self._entered: set[Entry] = set()
         self._is_table = False
+        self._checkpoint: str | None = None
         self._to_enter: list[Entry] = []
         self._to_append: dict[str, str] = {}
         # These are the markers whose files this write replaces, by their names or with the whole folder.
@@ -68,6 +69,11 @@ class Marking:
         self._clear_way(_adds_files, replaces)
         self._is_table = True
         self._to_enter += [Entry("lasting")] if is_lasting else []
+
+    def will_resume(self, checkpoint: str) -> None:
+        """Like `will_add`, but an unfinished write under this checkpoint is only stopped, since that repairs it."""
+        self._checkpoint = checkpoint
+        self.will_add(is_lasting=True)
 
     def will_append(self, targets: Collection[str]) -> None:
         """Raises if an unfinished write has appended to one of these files."""
@@ -235,7 +241,8 @@ class Marking:
 
     def _refuse_files_of(self, others: Iterable[Marker], replaces: Callable[[str], bool]) -> list[Left]:
         found: list[Left] = [self._at(markers.left_by, other) for other in others]
-        _refuse([left for left in found if _stops(left, replaces)])
+        resumed = [it for it in found if self._checkpoint and it.checkpoint == self._checkpoint]
+        _refuse([it for it in found if _stops(it, (lambda _: True) if it in resumed else replaces)])
         return found
 
     def _name_of(self, target: str) -> str:
@@ -275,12 +282,14 @@ def _describe(left: Left) -> str:
             "It could not be staged, so a late request or a cut-off task of it may still add a file. Write to another "
         )
         advice += "folder. Or, once its job has ended and no node is out of reach, "
-        if "noted" in left.kinds:
+        if left.checkpoint:
             advice += "delete only the marker and write again under the same checkpoint."
         elif left.kinds & {"untimed", "overwrite"}:
             advice += "delete the marker and overwrite the output."
         else:
             advice += "delete these files, any that it has added since, and the marker. Then write again."
+    elif left.checkpoint:
+        advice = f"Write again under its checkpoint, {left.checkpoint}. Or delete that, and these files."
     elif left.former_sizes:
         advice = (
             "Cut each of these files back to its former size, unless it has been replaced or added to since. Then "

@@ -20,6 +20,8 @@ from treadle._worker import doubted_writers, writers
 
 _SQLITE = b"SQLite format 3\0"
 _BESIDE_SQLITE = ("-journal", "-wal", "-shm")
+# A descriptor's offset, and the size and the time of its file.
+_Look = tuple[int, int, int]
 
 
 class _Kept:
@@ -49,21 +51,8 @@ class _OnDisk(_Kept):
         self._appends = bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND)
         self._has_no_object = not layers
         is_log = self._appends and not has_an_ending
-        self.is_owed = not (is_log or self.name in scratch or (not layers and self._is_kept_whole()))
-        self._seen = self._look()
-
-    def _is_kept_whole(self) -> bool:
-        """SQLite has written what it has committed, and a mapping has no buffer."""
-        if self.name.endswith(_BESIDE_SQLITE):
-            return True
-        with contextlib.suppress(OSError):
-            if os.pread(self.descriptor, len(_SQLITE), 0) == _SQLITE:
-                return True
-        return os.fsencode(f" {self.name}\n") in Path("/proc/self/maps").read_bytes()
-
-    def _look(self) -> tuple[int, int, int]:
-        status = os.fstat(self.descriptor)
-        return os.lseek(self.descriptor, 0, os.SEEK_CUR), status.st_size, status.st_mtime_ns
+        self.is_owed = not (is_log or self.name in scratch or (not layers and _is_kept_whole(descriptor)))
+        self._seen = _look(self.descriptor)
 
     def is_open(self) -> bool:
         return _identity(self.descriptor) == self.identity
@@ -74,14 +63,13 @@ class _OnDisk(_Kept):
                 writers.attempt(layer, layer.flush)
             if self._has_no_object and self._appends:
                 writers.flush_c_streams()
-        self._seen = self._look()
+        self._seen = _look(self.descriptor)
 
     def could_spoil(self) -> bool:
         """Whether this has an ending to write, to a file that something else has written since the last result."""
         if not self.has_an_ending or self._appends or self.is_in_doubt():
             return False
-        now = self._look()
-        return now[0] == self._seen[0] and now != self._seen
+        return _has_another_writer(self.descriptor, self._seen)
 
     def is_in_doubt(self) -> bool:
         return any(map(doubted_writers.is_held, self.layers()))
@@ -93,6 +81,9 @@ _uploads: list[_Kept] = []
 _holders_of_upload_classes: list[int] = []
 # A repeat opens its earlier attempt's file anew, and may then drop the old writer, whose ending would spoil that.
 _held_for_a_repeat: list[Any] = []
+_native_writers: list[weakref.ref[Any]] = []
+# How the files stood that were open as a task last failed, by their descriptors and identities.
+_at_a_failure: dict[tuple[int, object], _Look] = {}
 
 
 def review_kept_files(descriptors: list[int], has_returned: bool, is_between_results: bool) -> tuple[str | None, bool]:
@@ -137,6 +128,22 @@ def give_up_stale() -> None:
                 )
 
 
+def note_failure() -> None:
+    """A later task may keep a native writer of this one's, whose file a retry has written meanwhile."""
+    before = _at_a_failure.copy()
+    _at_a_failure.clear()
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if descriptor not in _on_disk and writers.is_a_named_file(descriptor):
+                key = descriptor, _identity(descriptor)
+                _at_a_failure[key] = before.get(key) or _look(descriptor)
+
+
+def native_writers() -> list[Any]:
+    """Python would finish these by freeing them."""
+    return [writer for it in _native_writers if (writer := it()) is not None]
+
+
 def of_returned_tasks() -> list[Any]:
     """A later task's failure puts none of these writers in doubt."""
     all_layers = [it.layers() for it in (*_on_disk.values(), *_uploads)]
@@ -147,6 +154,8 @@ def _forget_closed() -> None:
     for kept in list(_on_disk.values()):
         if not kept.is_open():
             _on_disk.pop(kept.descriptor, None)
+    if not _on_disk:
+        _native_writers.clear()
     _uploads[:] = [it for it in _uploads if any(not file.closed for file in it.layers()[:1])]
 
 
@@ -158,8 +167,19 @@ def _search(descriptors: list[int]) -> None:
         if type(file).__module__ == "_io":
             plain.setdefault(writers.descriptor_of(file), []).append(file)
     above = {writers.descriptor_of(file): [file, *over] for file, over in with_endings}
+    natives: list[Any] | None = None
     for descriptor in descriptors:
         with contextlib.suppress(OSError):  # A thread has closed it.
+            if not (descriptor in plain or descriptor in above or _is_kept_whole(descriptor)):
+                if natives is None:
+                    natives = writers.native_writers()
+                    _native_writers[:] = map(weakref.ref, natives)
+                if natives:  # Nothing says which of them has this descriptor.
+                    above[descriptor] = natives
+                    before = _at_a_failure.pop((descriptor, _identity(descriptor)), None)
+                    if before and _has_another_writer(descriptor, before):
+                        doubted_writers.make_unwritable(descriptor)
+                        continue
             layers = plain.get(descriptor, []) + above.get(descriptor, [])
             _on_disk[descriptor] = _OnDisk(descriptor, layers, descriptor in above, scratch)
     _uploads[:] = [
@@ -176,8 +196,28 @@ def _count_upload_holders() -> list[int]:
 
 def _scratch_files() -> set[str]:
     """An exit would delete these."""
-    closers = writers.instances_of(tempfile._TemporaryFileCloser)
+    closers = writers.instances_of(tempfile._TemporaryFileCloser)  # type: ignore[attr-defined]
     return {os.path.realpath(it.name) for it in closers if it.delete and isinstance(it.name, str)}
+
+
+def _is_kept_whole(descriptor: int) -> bool:
+    """SQLite has written what it has committed, and a mapping has no buffer."""
+    if (name := os.readlink(f"/proc/self/fd/{descriptor}")).endswith(_BESIDE_SQLITE):
+        return True
+    with contextlib.suppress(OSError):
+        if os.pread(descriptor, len(_SQLITE), 0) == _SQLITE:
+            return True
+    return os.fsencode(f" {name}\n") in Path("/proc/self/maps").read_bytes()
+
+
+def _look(descriptor: int) -> _Look:
+    status = os.fstat(descriptor)
+    return os.lseek(descriptor, 0, os.SEEK_CUR), status.st_size, status.st_mtime_ns
+
+
+def _has_another_writer(descriptor: int, before: _Look) -> bool:
+    now = _look(descriptor)
+    return now[0] == before[0] and now != before
 
 
 def _identity(descriptor: int) -> tuple[int, int] | None:

@@ -45,6 +45,8 @@ def settle_files() -> None:
         confirmed = kept_files.of_returned_tasks()
         doubted_writers.hold([it for it in writers.all_open() if not any(map(operator.is_, confirmed, repeat(it)))])
     gc.collect(1)
+    with contextlib.suppress(OSError):  # The task may have left no descriptor free.
+        kept_files.note_failure()
     _since_settling[:] = [[]]
 
 
@@ -193,6 +195,8 @@ def _finish_files() -> None:
             else:
                 finish = partial(_write_out, writer) if type(writer).__module__ == "_io" else writer.close
             writers.attempt(writer, finish, writers.output_of(writer))
+    for writer in kept_files.native_writers():
+        writers.attempt(writer, writer.close)
     _flush(files)
     writers.flush_c_streams()
 

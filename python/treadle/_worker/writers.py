@@ -11,7 +11,7 @@ import os
 import stat
 import sys
 from collections.abc import Callable
-from itertools import compress, repeat
+from itertools import compress, filterfalse, repeat
 from types import FunctionType
 from typing import Any
 
@@ -20,6 +20,13 @@ from treadle import _native
 _IO_BASE = io.IOBase.__mro__[1]
 # A larger dictionary is data, not the attributes of a writer.
 _MOST_ATTRIBUTES = 256
+# These write through descriptors that no file of Python's has. Each may write to those after it.
+_NATIVE_WRITERS = [
+    ("pyarrow.lib", "_CRecordBatchWriter"),
+    ("netCDF4", "Dataset"),
+    ("h5py", "File"),
+    ("pyarrow", "NativeFile"),
+]
 _ERRORS_OF_A_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.ESTALE)
 # This holds an object that is younger than the zygote's `gc.freeze`, so only the program's own can hide it.
 _witnesses: list[list[None]] = []
@@ -116,6 +123,27 @@ def descriptor_of(file: Any) -> int | None:
     return None
 
 
+def native_writers() -> list[Any]:
+    """The collector may track neither such a writer nor its container, so this follows every reference."""
+    kinds = [it for module, name in _NATIVE_WRITERS if (it := getattr(sys.modules.get(module), name, None))]
+    found: dict[int, Any] = {}
+    # The zygote's modules are frozen, and so is what they hold.
+    holders = [*all_objects(), *gc.get_referents(*sys.modules.values())] if kinds else []
+    while holders:
+        held = gc.get_referents(*holders)
+        wanted = {kind for kind in set(map(type, held)) if issubclass(kind, tuple(kinds))}
+        found.update((id(it), it) for it in compress(held, map(wanted.__contains__, map(type, held))))
+        holders = list(filterfalse(gc.is_tracked, compress(held, map({dict, tuple}.__contains__, map(type, held)))))
+    return [it for kind in kinds for it in found.values() if isinstance(it, kind) and _may_write_to_a_disk(it)]
+
+
+def _may_write_to_a_disk(writer: Any) -> bool:
+    if is_file(writer):
+        is_in_memory = isinstance(writer, sys.modules["pyarrow"].BufferOutputStream)
+        return not (writer.closed or is_in_memory or is_an_upload(writer)) and writer.writable()
+    return True
+
+
 def upload_classes() -> list[type]:
     """The kernel cannot list an upload. These are fsspec's files, and the writer that may have one of pyarrow's."""
     files = [it] if (it := getattr(sys.modules.get("fsspec.spec"), "AbstractBufferedFile", None)) else []
@@ -158,6 +186,8 @@ def attempt(writer: Any, write: Callable[[], object], output: str | None = None)
     except Exception as error:
         if output := output or output_of(writer):
             report_failed_write(ascii(output), error)
+        else:
+            report_if_of_a_disk(error)
 
 
 def flush_c_streams() -> None:

@@ -11,7 +11,7 @@
 | `local_paths` | Refuses `local://` for a driver that has no node on its machine. |
 | `conversions` | Converts to and from Dask's frames. |
 | `strategies` | Replaces the shuffle that is not safe to retry. |
-| `writers` | Stages and commits the files that are written to a folder. |
+| `writers` | Stages and commits the files that are written to a folder or to S3. |
 """
 
 from treadle._as_ray import core

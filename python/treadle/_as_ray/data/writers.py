@@ -17,7 +17,7 @@ import contextlib
 import copy
 import dataclasses
 import os
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextvars import ContextVar
 from functools import partial
 from types import SimpleNamespace
@@ -86,6 +86,7 @@ def _commit(staging: Staging, marking: Marking, blocks: Iterable[Any], checkpoin
         rows, size, files, staged_bytes, notes = treadle.get(errands.start(_summary_of, block))
         all_rows, all_bytes, tasks = all_rows + rows, all_bytes + size, tasks + 1
         if notes:
+            marking.enter(Entry("noted", checkpoint.checkpoint_path))
             staging.commit([Batch(files, block, _contents_of)])
             for note in notes:
                 commit_note(note)
@@ -116,11 +117,27 @@ def _staged_folder(staging: Staging, sink: Any, folder: Folder) -> Folder | None
     return staging.callers_folder(folder.fs, folder.path) if is_plain_upload else None
 
 
-def _write_directly(write: Callable[[], None], dataset: Any, sink: Any, folder: Folder) -> None:
+@contextlib.contextmanager
+def _keeping_checkpoint(checkpoint: Any) -> Iterator[None]:
+    """Data would delete it as the last task ends, although the write has yet to finish."""
+    from ray.data.checkpoint.load_checkpoint_callback import LoadCheckpointCallback
+
+    if not (checkpoint and checkpoint.delete_checkpoint_on_success):
+        yield
+        return
+    with mock.patch.object(checkpoint, "delete_checkpoint_on_success", False):
+        yield
+    with contextlib.suppress(OSError):
+        LoadCheckpointCallback(checkpoint)._delete_checkpoint()
+
+
+def _write_directly(write: Callable[[], None], checkpoint: Any, sink: Any, folder: Folder) -> None:
     with Marking(folder) as marking:
         marking.will_add(is_lasting=True)
         if not sink._skip_write and (not folder.is_local or os.path.isdir(folder.path)):
-            marking.enter(Entry("direct"), Entry("tasks"), *[Entry("noted")] * bool(dataset.context.checkpoint_config))
+            marking.enter(
+                Entry("direct"), Entry("tasks"), *[Entry("noted", checkpoint.checkpoint_path)] if checkpoint else []
+            )
         token = _marking.set(marking)
         try:
             with mock.patch.object(sink, "on_write_complete", partial(_finish_and_call, sink.on_write_complete)):
@@ -174,14 +191,13 @@ def _patch_dataset(module: Any) -> None:
             Marking(folder).stop_others()
         datasink.on_write_start()  # This applies the `mode`, only once.
         checkpoint = dataset.context.checkpoint_config
-        with Staging() as staging:
+        with _keeping_checkpoint(checkpoint), Staging() as staging:
             if not (output := _staged_folder(staging, datasink, folder)):
-                _write_directly(partial(write, dataset, datasink, **options), dataset, datasink, folder)
+                _write_directly(partial(write, dataset, datasink, **options), checkpoint, datasink, folder)
                 return
             marking = staging.marking(output)
             if checkpoint:
-                marking.will_add(is_lasting=True)
-                marking.enter(Entry("noted"))
+                marking.will_resume(checkpoint.checkpoint_path)
             elif type(datasink.filename_provider) is FilenameProvider:
                 marking.will_add()  # Its names are new, so this is known before the query has run.
             if overwrites:  # Its old files have gone already, so a later overwrite must find it from now on.
@@ -206,6 +222,12 @@ def _patch_planner(module: Any) -> None:
         return lambda blocks, context: call_under(umask, write, blocks, context)
 
     module.generate_write_fn = plan_under_umask
+
+
+def _patch_recovery(module: Any) -> None:
+    """Sent by value, this task would need Ray's helpers in a worker that has yet to import Data. So it gets a name."""
+    module.clean_pending_checkpoints = clean = module._clean_pending_checkpoints_task._definition.target
+    clean.__qualname__ = "clean_pending_checkpoints"
 
 
 def _names_files_by_rows(operator: Any) -> bool:
@@ -251,6 +273,7 @@ PATCHES = {
     "ray.data._internal.datasource_v2.common.indexing_utils": _patch_listing_by_level,
     "ray.data._internal.logical.rules.operator_fusion": _patch_fusion,
     "ray.data._internal.planner.plan_write_op": _patch_planner,
+    "ray.data.checkpoint.checkpoint_filter": _patch_recovery,
     "ray.data.dataset": _patch_dataset,
     "ray.data.datasource.file_meta_provider": _patch_whole_listing,
 }
