@@ -43,8 +43,30 @@ descriptor that cannot be written. An upload is dropped unless a later task has 
 | Fail the job when a writer is dropped | That is the right outcome of an ordinary retry. |
 | Settle only when the kernel lists a new file (14b8055e) | It missed an upload, and a second attempt at the same path. The collector's young generations show new writers instead. |
 
-Nothing records which task opened a writer, since that would cost every task. So an upload that earlier tasks have written to is dropped too, with
-a warning, if none writes to it after the first failure. b26e5de2 dropped every kept upload.
+A writer that a task had kept and returned is not put in doubt by a later failure.
+
+### A file that a function keeps
+
+Up to 6351fa91 only an actor's files were debts. A function's was lost in silence if its worker crashed or was busy, if `atexit` functions were
+slow, or if the last write failed. Now the `poll` that counted descriptors also says which may be files, and `_worker/kept_files.py` follows those.
+
+| Option | Why not |
+|---|---|
+| Fail for every open file | A log, or a cache in SQLite, would make each lost machine fail the job. A plain file is flushed before each result, so one for appending owes nothing. |
+| Excuse every file in append mode | A compressed one still has its ending to write. |
+| Close kept files after each task | Later tasks use them. |
+| Ask the kernel after each brief task | That is a system call for each task of 7 µs. It is asked at the end of a run, and when the collector's count of young objects has moved. |
+| Make every `atexit` function a debt | Most libraries have one, so any crash would fail the job. They are a debt once they have run for a second. |
+| Drop a stale writer with only a warning | Its file may have had other tasks' rows. |
+| Fail at the exit for each descriptor that no Python file has | Locks, raw descriptors and databases would fail jobs without any fault. |
+
+The first version took the exit for payment. But a compressed stream of pyarrow's left 0 bytes where Python leaves 23, since Python frees such
+objects and a worker does not. The collector does not list them, so they are found through their holders, and closed, as are h5py's and netCDF4's files.
+Another native library's writer is finished only if C's streams or an `atexit` function do that.
+
+An upload has no descriptor. fsspec's files and a `ParquetWriter` show in their classes' reference counts, and a bare stream of pyarrow's in nothing.
+Plain Python 3.11 with pyarrow 27 makes no object of such a stream either: on MinIO the program had not exited after 12 s, and the key did not exist.
+It also drops a kept file of s3fs, with status 0, where Treadle fails the job.
 
 ## What it costs
 
@@ -91,5 +113,5 @@ one that imports pandas, as before. With joblib's idle pool it took 0.15 s, agai
 
 ## The tests
 
-`tests/objects/test_exits_with_the_job.py`, `tests/objects/test_dropped_actors.py`, `tests/faults/test_receipts_for_processes.py`, and the unit tests in
+`tests/objects/test_exits_with_the_job.py`, `tests/objects/test_kept_files.py`, `tests/objects/test_dropped_actors.py`, `tests/faults/test_receipts_for_processes.py`, and the unit tests in
 `owner/actors/debts.rs`.

@@ -33,7 +33,7 @@ Only the first and the last were built. The others were refused by reasoning, an
   after a bug in one partition would fail.
 - **Under a checkpoint, files are placed first and sealed afterwards.** Until the seals begin, deleting the files loses nothing. From
   then on the marker says so, and the error gives other advice. Listing a sealed file for deletion would lose its rows for good.
-- **A library that writes by itself,** as Ray Data does to S3, does not tell its names. Its error lists the files that are newer than the marker.
+- **A library that writes by itself,** as Ray Data does to GCS, does not tell its names. Its error lists the files that are newer than the marker.
 
 ## What the first version got wrong
 
@@ -46,7 +46,24 @@ Only the first and the last were built. The others were refused by reasoning, an
 | Asked pyarrow for the times of s3fs | It gives none, so the marker stopped nothing. | s3fs is asked. A store without times stops every append. |
 | Took a file's former size as the query began | The advice would have cut off what others had appended since. | It is taken as the commit begins. |
 
-A write that is not staged still has no fence against its own late requests. That needs Ray Data's files to be staged as uploads.
+## Writes that have no fence
+
+A held request of Ray Data's reached MinIO after the rerun had succeeded, and the rows became `[0, 0, 1]`. 6351fa91 has that design.
+Data's files are now staged as uploads on S3, and under its checkpoints too. pyarrow gives no access to an upload, so s3fs is made with its settings.
+
+A program's own sink may use its path in any way, and a plain request to another store cannot be taken back. So such a write's marker stops
+every later write, an overwrite too, whether or not a file is there. Only a person can say that its job is gone.
+
+| Option | Why not |
+|---|---|
+| Keep those files in the stores, and have the driver write them | The whole output would have to fit twice and pass through one process, whose own last request can be as late. |
+| Let the marker lapse after some time | A task behind a partition writes for as long as that lasts. |
+| Let an overwrite through | The late file has a name of its own, so it doubles an overwrite's rows as well. |
+| For Daft's own stores, such as `oss://`, put the marker through its engine | That can neither read nor delete a file. Such a write is refused. `hf://` is reached through fsspec. |
+| Reach those stores through fsspec's drivers | Their settings are not Daft's, so the marker could go to another server than the rows. |
+
+The first staged version let Data delete its checkpoint as the last task ended. A commit that failed after that doubled a row in the rerun. The
+checkpoint now goes after the marker. Its test also showed that Data's recovery failed in any worker that had yet to import Data.
 
 ## Uploads on three kinds of server
 
