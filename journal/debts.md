@@ -62,7 +62,7 @@ slow, or if the last write failed. Now the `poll` that counted descriptors also 
 
 The first version took the exit for payment. But a compressed stream of pyarrow's left 0 bytes where Python leaves 23, since Python frees such
 objects and a worker does not. The collector does not list them, so they are found through their holders, and closed, as are h5py's and netCDF4's files.
-Another native library's writer is finished only if C's streams or an `atexit` function do that.
+If a kept descriptor is then still unexplained, and nothing else has written its file, every extension's object that has a `close` is closed.
 
 An upload has no descriptor. fsspec's files and a `ParquetWriter` show in their classes' reference counts, and a bare stream of pyarrow's in nothing.
 Plain Python 3.11 with pyarrow 27 makes no object of such a stream either: on MinIO the program had not exited after 12 s, and the key did not exist.

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from treadle import _native
-from treadle._worker import doubted_writers, writers
+from treadle._worker import doubted_writers, left_work, writers
 
 _SQLITE = b"SQLite format 3\0"
 _BESIDE_SQLITE = ("-journal", "-wal", "-shm")
@@ -50,7 +50,7 @@ class _OnDisk(_Kept):
         self.descriptor, self.identity = descriptor, _identity(descriptor)
         self._appends = bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND)
         self._has_no_object = not layers
-        is_log = self._appends and not has_an_ending
+        is_log = (self._appends or self.identity in left_work.log_files()) and not has_an_ending
         self.is_owed = not (is_log or self.name in scratch or (not layers and _is_kept_whole(descriptor)))
         self._seen = _look(self.descriptor)
 
@@ -70,6 +70,14 @@ class _OnDisk(_Kept):
         if not self.has_an_ending or self._appends or self.is_in_doubt():
             return False
         return _has_another_writer(self.descriptor, self._seen)
+
+    def has_an_unknown_writer(self) -> bool:
+        return self._has_no_object and self.is_open() and not _is_kept_whole(self.descriptor)
+
+    def has_changed(self) -> bool:
+        """Goes by the last result, or by the failure of the task that may have opened the file."""
+        before = _at_a_failure.get((self.descriptor, self.identity), self._seen)
+        return not self._appends and _has_another_writer(self.descriptor, before)
 
     def is_in_doubt(self) -> bool:
         return any(map(doubted_writers.is_held, self.layers()))
@@ -140,8 +148,12 @@ def note_failure() -> None:
 
 
 def native_writers() -> list[Any]:
-    """Python would finish these by freeing them."""
-    return [writer for it in _native_writers if (writer := it()) is not None]
+    """Python would finish these by freeing them, which a worker's exit does not."""
+    known = [writer for it in _native_writers if (writer := it()) is not None]
+    unexplained = [it for it in _on_disk.values() if it.has_an_unknown_writer()]
+    if unexplained and not any(it.has_changed() for it in unexplained):
+        return known + writers.other_native_objects()
+    return known
 
 
 def of_returned_tasks() -> list[Any]:

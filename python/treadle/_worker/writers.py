@@ -124,17 +124,33 @@ def descriptor_of(file: Any) -> int | None:
 
 
 def native_writers() -> list[Any]:
-    """The collector may track neither such a writer nor its container, so this follows every reference."""
     kinds = [it for module, name in _NATIVE_WRITERS if (it := getattr(sys.modules.get(module), name, None))]
+    found = _held_anywhere(lambda kind: issubclass(kind, tuple(kinds))) if kinds else []
+    return [it for kind in kinds for it in found if isinstance(it, kind) and _may_write_to_a_disk(it)]
+
+
+def other_native_objects() -> list[Any]:
+    """Lists what any other extension can close, whether or not it writes."""
+
+    def is_wanted(kind: type) -> bool:
+        close = next((vars(base)["close"] for base in kind.__mro__ if "close" in vars(base)), None)
+        package = str(kind.__module__).partition(".")[0]
+        is_other = package not in sys.stdlib_module_names and package not in ("pyarrow", "treadle")
+        return is_other and callable(close) and type(close) is not FunctionType and not issubclass(kind, _IO_BASE)
+
+    return _held_anywhere(is_wanted)
+
+
+def _held_anywhere(is_wanted: Callable[[type], bool]) -> list[Any]:
+    """The collector may track neither a native object nor its container, and the zygote's modules are frozen."""
     found: dict[int, Any] = {}
-    # The zygote's modules are frozen, and so is what they hold.
-    holders = [*all_objects(), *gc.get_referents(*sys.modules.values())] if kinds else []
+    holders = [*all_objects(), *gc.get_referents(*sys.modules.values())]
     while holders:
         held = gc.get_referents(*holders)
-        wanted = {kind for kind in set(map(type, held)) if issubclass(kind, tuple(kinds))}
+        wanted = set(filter(is_wanted, set(map(type, held))))
         found.update((id(it), it) for it in compress(held, map(wanted.__contains__, map(type, held))))
         holders = list(filterfalse(gc.is_tracked, compress(held, map({dict, tuple}.__contains__, map(type, held)))))
-    return [it for kind in kinds for it in found.values() if isinstance(it, kind) and _may_write_to_a_disk(it)]
+    return list(found.values())
 
 
 def _may_write_to_a_disk(writer: Any) -> bool:
