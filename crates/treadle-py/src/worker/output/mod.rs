@@ -92,9 +92,10 @@ pub fn drain_output(py: Python<'_>) {
 
 #[pyfunction]
 pub fn flush_c_streams(py: Python<'_>) -> std::io::Result<()> {
-    // SAFETY: a null pointer stands for all the open streams, each of which is locked while it is flushed.
     py.detach(|| {
-        if unsafe { libc::fflush(std::ptr::null_mut()) } == 0 { Ok(()) } else { Err(std::io::Error::last_os_error()) }
+        // SAFETY: a null pointer stands for all the open streams, each of which is locked while it is flushed.
+        let status = unsafe { libc::fflush(std::ptr::null_mut()) };
+        if status == 0 { Ok(()) } else { Err(std::io::Error::last_os_error()) }
     })
 }
 
