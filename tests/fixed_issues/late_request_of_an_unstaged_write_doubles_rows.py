@@ -1,7 +1,7 @@
 # program: minio
 # venv: .venv-ray
-"""Ray Data writes to MinIO. One task's file is held up on the network, and another task fails. The rerun finds no file of
-that write, and succeeds. Then the held request arrives.
+"""Ray Data writes to MinIO. The request that would make its file appear is held up on the network, and the write is told that
+it has failed. The rerun finds no file of that write, and must succeed. Then the held request arrives.
 
 Each row must be there once. With `--control` the request is dropped.
 """
@@ -13,21 +13,24 @@ import socket
 import sys
 import tempfile
 import threading
-import time
 import traceback
 from pathlib import Path
 
 from pyarrow.fs import S3FileSystem
 
 import treadle
-from support import eventually
 from support.minio import minio
 from support.mock_s3 import ENVIRONMENT
-from treadle.exceptions import UnfinishedWriteError
 
 os.environ.update(ENVIRONMENT)
 treadle.install_as_ray()
-released = threading.Event()
+released, answered = threading.Event(), threading.Event()
+
+
+def is_whole(request):
+    head, gap, body = request.partition(b"\r\n\r\n")
+    length = re.search(rb"(?i)\ncontent-length: (\d+)", head)
+    return gap and (len(body) >= int(length[1]) if length else body.endswith(b"\r\n\r\n"))
 
 
 def relay(listener, server, held):
@@ -37,12 +40,22 @@ def relay(listener, server, held):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
                 if re.match(rb"PUT \S*\.csv |POST \S*\.csv\?uploadId=", data):
-                    time.sleep(0.5)
-                    held.touch()
-                    released.wait()
-                    sink = socket.create_connection(("127.0.0.1", server))
+                    hold(source, data)
+                    return
                 sink.sendall(data)
-        time.sleep(10)  # The server gives up on a request whose connection has closed.
+            sink.shutdown(socket.SHUT_WR)
+
+    def hold(source, request):
+        while not is_whole(request):
+            request += source.recv(1 << 16)
+        held.touch()
+        source.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+        source.shutdown(socket.SHUT_RDWR)
+        released.wait()
+        with socket.create_connection(("127.0.0.1", server)) as late:
+            late.sendall(request)
+            late.recv(1)
+        answered.set()
 
     while True:
         pair = listener.accept()[0], socket.create_connection(("127.0.0.1", server))
@@ -63,24 +76,14 @@ def main():
             for it in (port, listener.getsockname()[1])
         )
         direct.create_dir("lake")
-
-        def fail_after_the_other(row):
-            if row["id"]:
-                eventually(held.exists)
-                raise ZeroDivisionError
-            return row
-
-        rows = ray.data.range(2, override_num_blocks=2)
-        with contextlib.suppress(ray.exceptions.UserCodeException):
-            rows.map(fail_after_the_other).write_csv("lake/rows", filesystem=slow)
+        rows = ray.data.range(2, override_num_blocks=1)
+        with contextlib.suppress(OSError):
+            rows.write_csv("lake/rows", filesystem=slow)
         assert held.exists()
-        try:
-            rows.write_csv("lake/rows", filesystem=direct)
-        except UnfinishedWriteError:
-            return None
+        rows.write_csv("lake/rows", filesystem=direct)
         if "--control" not in sys.argv:
             released.set()
-        time.sleep(5)
+            assert answered.wait(60)
         ids = sorted(row["id"] for row in ray.data.read_csv("lake/rows", filesystem=direct).take_all())
         return ids != [0, 1] and f"after the rerun had succeeded, the rows became {ids}"
 
