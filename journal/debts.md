@@ -60,6 +60,8 @@ slow, or if the last write failed. Now the `poll` that counted descriptors also 
 | Drop a stale writer with only a warning | Its file may have had other tasks' rows. |
 | Fail at the exit for each descriptor that no Python file has | Locks, raw descriptors and databases would fail jobs without any fault. |
 
+An empty task costs its worker 111, 135 and 138 µs alone, against 129, 141 and 137 before, and 7.8, 7.6 and 8.2 µs in a batch, against 8.0, 7.6 and 8.0.
+
 The first version took the exit for payment. But a compressed stream of pyarrow's left 0 bytes where Python leaves 23, since Python frees such
 objects and a worker does not. The collector does not list them, so they are found through their holders, and closed, as are h5py's and netCDF4's files.
 If a kept descriptor is then still unexplained, and nothing else has written its file, every extension's object that has a `close` is closed.

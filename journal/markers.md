@@ -50,6 +50,8 @@ Only the first and the last were built. The others were refused by reasoning, an
 
 A held request of Ray Data's reached MinIO after the rerun had succeeded, and the rows became `[0, 0, 1]`. 6351fa91 has that design.
 Data's files are now staged as uploads on S3, and under its checkpoints too. pyarrow gives no access to an upload, so s3fs is made with its settings.
+On MinIO, at a load of several hundred, 100 Parquet files took 4.9 to 6.5 s before and 5.3 to 6.4 s now, and four took 1.7 s against 2.2.
+A job's first write takes 1.5 to 3.5 s more, while its processes import s3fs.
 
 A program's own sink may use its path in any way, and a plain request to another store cannot be taken back. So such a write's marker stops
 every later write, an overwrite too, whether or not a file is there. Only a person can say that its job is gone.
