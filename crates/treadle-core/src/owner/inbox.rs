@@ -306,11 +306,11 @@ impl Owner {
             }
             let (attempt_id, cause) = (report.attempt_id, report.exception().and_then(|it| stored_cause_in(it)));
             self.progress_reporter.profiler.on_report(ctx, tasks, node, &report);
-            // The running task may read the refs that its subtask has made, and will not hear what their own tasks have met.
-            if !ctx.is_driver()
-                && report.may_not_repeat()
+            if report.may_not_repeat()
                 && tasks.get(attempt_id.record.task()).is_some_and(|task| task.template.kind == Kind::Function)
             {
+                tasks.note_that_it_may_not_repeat(attempt_id);
+                // The running task may read the refs that its subtask has made, and will not hear what their own tasks have met.
                 self.worker.note_unrepeatable();
             }
             if let Some(caveats) = report.caveats.take() {

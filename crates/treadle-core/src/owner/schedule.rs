@@ -298,7 +298,7 @@ impl Owner {
             Flush::Exit => {}
             Flush::Inheritance => {
                 if inheritance.has_batches_without_lineage() {
-                    tasks.copy_what_rests_on_actors(ctx, objects);
+                    tasks.ask_for_further_copies(ctx, objects);
                     inheritance.queue_lineage(ctx, objects, |objects, records| tasks.bequeath(objects, records));
                 }
                 inheritance.send(ctx, objects);
@@ -604,7 +604,7 @@ impl Owner {
         let own_tasks = OwnTasks { are_any_unfinished, are_any_awaited };
         let is_in_a_hurry =
             is_draining || policy == RetirePolicy::BeforeItIsKilled || self.actors.wind_down().is_job_ending();
-        tasks.copy_what_rests_on_actors(ctx, objects);
+        tasks.ask_for_further_copies(ctx, objects);
         worker.exit_if_ready(ctx, objects, inheritance, own_tasks, is_in_a_hurry, |objects| estate(objects, tasks));
     }
 

@@ -297,7 +297,8 @@ pub const EXPIRE_BLOCKED_TASKS_EVERY: Duration = Duration::from_secs(15);
 
 /// How long a holder waits to try again after a replica could not be read, or no node had room for it.
 pub const RETRY_REPAIR_AFTER: Duration = Duration::from_secs(2);
-/// A worker's result waits no longer than this for the driver's own copy of a large argument behind it.
+/// A worker's result waits no longer than this for the driver's own copy of a large argument behind it. Nor does
+/// the argument's further copy.
 pub const ARGUMENT_COPY_LIMIT: Duration = Duration::from_secs(2);
 /// How long a replica is offered to one full node after another, before their machines are taken to be full.
 pub const SEARCH_FOR_ROOM_FOR: Duration = Duration::from_secs(5);

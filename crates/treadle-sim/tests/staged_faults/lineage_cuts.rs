@@ -1,4 +1,4 @@
-//! A task is cut from the lineage only once its result has a further copy.
+//! A task is cut from the lineage only once its result has a further copy. What else a rerun cannot be counted on for has one too.
 
 use treadle_core::owner::Ending;
 use treadle_core::protocol::frame::Lane;
@@ -42,4 +42,40 @@ fn a_small_result_whose_task_is_cut_gets_its_further_copy_when_it_is_stored_for_
     cluster.finish(creator, parent, Ending::Returned(output(parent, 1, 16, &[child.object(0)])));
     cluster.run_for(seconds(2));
     assert_eq!(cluster.replicas(child.object(0)).len(), 3);
+}
+
+#[test]
+fn a_result_that_may_not_repeat_has_a_further_copy_and_so_has_one_that_is_made_from_it() {
+    let mut cluster = Cluster::start(4);
+    let driver = cluster.driver;
+    let (first, worker) = cluster.start_task(driver, 1);
+    cluster.owner(worker).note_unrepeatable();
+    cluster.finish(worker, first, Ending::Returned(output(first, 1, LARGE, &[])));
+    cluster.run_for(seconds(2));
+    let copies_of_a_reader = |cluster: &mut Cluster, inputs: &[_]| {
+        let task = cluster.submit_with_arguments(driver, cluster.template(1, Returns::Fixed(1)), inputs, &[]);
+        let worker = cluster.start_attempt(task);
+        cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+        cluster.run_for(seconds(2));
+        cluster.replicas(task.object(0)).len()
+    };
+    assert_eq!(cluster.replicas(first.object(0)).len(), 3);
+    assert_eq!(copies_of_a_reader(&mut cluster, &[first.object(0)]), 3);
+    assert_eq!(copies_of_a_reader(&mut cluster, &[]), 2);
+}
+
+#[test]
+fn an_argument_has_a_further_copy_only_if_it_is_beyond_its_owners_budget() {
+    for (memory, copies) in [(64 * LARGE, 2), (8 * LARGE, 3)] {
+        let mut cluster = Cluster::start(4);
+        let driver = cluster.driver;
+        cluster.owner(driver).set_memory(memory as u64);
+        let argument = cluster.put_argument(driver);
+        let task = cluster.submit_with_arguments(driver, cluster.template(1, Returns::Fixed(1)), &[argument], &[]);
+        cluster.owner(driver).release(argument.span());
+        let worker = cluster.start_attempt(task);
+        cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
+        cluster.run_for(seconds(2));
+        assert_eq!(cluster.replicas(argument).len(), copies);
+    }
 }

@@ -8,6 +8,7 @@ use bytes::{Bytes, BytesMut};
 use super::Objects;
 use super::state::arrivals::Arrival;
 use super::state::borrowed_refs::register_with_result_worker;
+use super::state::kept_arguments::KeptArguments;
 use super::state::nested_refs::UncountedRefs;
 use super::state::table::{Record, RecordState};
 use crate::BUDGET;
@@ -18,12 +19,11 @@ use crate::protocol::message::{
 };
 use crate::protocol::outcome::Outcome;
 use crate::protocol::replica_locations::ReplicaLocations;
+use crate::protocol::timing::ARGUMENT_COPY_LIMIT;
 use crate::protocol::wire::Blobs;
 
 pub const INLINE_BYTES: u32 = 32 << 10;
 const INLINE_BYTES_WHEN_FULL: u32 = 256;
-/// The driver's copies of a worker's arguments travel in one message with their task.
-const MOST_TRAVELLING_BYTES: u64 = 16 << 20;
 
 /// The largest result that a process with this many bytes in its memory takes in a message. A larger result is stored.
 pub fn inline_limit(ctx: &Context, bytes_in_memory: usize) -> u32 {
@@ -70,21 +70,30 @@ impl Objects {
     /// Keeps a copy of an argument that has just been put, unless the put has stayed in memory anyway.
     pub fn keep_argument(&mut self, ctx: &Context, id: RecordId, piece: Bytes) {
         if self.is_unstored_put(id) {
-            self.kept_arguments.insert(id, piece, budget_for_arguments(ctx));
+            self.kept_arguments.insert(ctx.now(), id, piece, budget_for_arguments(ctx));
         }
     }
 
-    /// Returns those of one task's inputs that the driver should have copies of too.
-    pub fn arguments_for_the_driver(&self, inputs: &[Span]) -> Vec<RecordId> {
-        let copies =
-            inputs.iter().filter_map(|span| Some((span.record, self.kept_arguments.get(span.record)?.len() as u64)));
-        let (records, sizes): (Vec<_>, Vec<_>) = copies.unzip();
-        if sizes.iter().sum::<u64>() <= MOST_TRAVELLING_BYTES { records } else { Vec::new() }
+    pub fn arguments_mut(&mut self) -> &mut KeptArguments {
+        &mut self.kept_arguments
     }
 
-    /// Has the driver fetch its own copy of a stored argument, if it can. A remote driver's link is left to its program.
+    /// Returns those of these objects that were passed by value.
+    pub fn arguments_among(&self, spans: &[Span]) -> Vec<RecordId> {
+        spans.iter().map(|span| span.record).filter(|&id| self.kept_arguments.is_argument(id)).collect()
+    }
+
+    /// A task that a worker has left to the driver needs this argument. It gets a further copy unless it is soon fetched.
+    pub fn inherit_argument(&mut self, ctx: &Context, id: RecordId) {
+        if self.contains(id) && !self.kept_arguments.is_argument(id) {
+            self.kept_arguments.insert_unkept(ctx.now() + ARGUMENT_COPY_LIMIT, id);
+            self.want_copy_of_argument(ctx, id);
+        }
+    }
+
+    /// Has the driver fetch its own copy of a stored argument, if it can.
     pub fn want_copy_of_argument(&mut self, ctx: &Context, id: RecordId) {
-        if ctx.is_driver() && !ctx.is_remote && self.contains(id) && self.kept_arguments.get(id).is_none() {
+        if ctx.is_driver() && self.contains(id) && self.kept_arguments.get(id).is_none() {
             self.kept_arguments.wanted.insert(id);
         }
     }
@@ -103,7 +112,7 @@ impl Objects {
 
     pub fn keep_fetched_argument(&mut self, ctx: &Context, id: RecordId, piece: Bytes) {
         self.kept_arguments.take(id);
-        self.kept_arguments.insert(id, piece, budget_for_arguments(ctx));
+        self.kept_arguments.insert(ctx.now(), id, piece, budget_for_arguments(ctx));
     }
 
     /// Whether an argument of this size may be kept in this process's memory alone.
@@ -115,14 +124,14 @@ impl Objects {
 
     /// Serves an argument from this process's own copy from now on. Returns `false` if there is none.
     pub fn restore_argument(&mut self, ctx: &mut Context, id: RecordId) -> bool {
+        let Some(piece) = self.kept_arguments.get(id).cloned() else { return false };
         if !self.owns(id) {
             // Its creator may come back, and then has the last word on where the record is.
-            let Some(piece) = self.kept_arguments.get(id).cloned() else { return false };
             self.table[id].set_remade(true);
             self.on_located(ctx, id, Outcome::Value(piece.into()));
             return true;
         }
-        let Some(piece) = self.kept_arguments.take(id) else { return false };
+        self.kept_arguments.take(id);
         // A node asks only a record's creator for its pieces, so an inherited one must travel with its task.
         let state = if id.owner == ctx.id() { RecordState::Pieces(vec![piece]) } else { RecordState::Value(piece) };
         self.table.set_state(ctx, id, state);

@@ -1,6 +1,6 @@
 //! Fetches the driver's own copies of the arguments that `objects` wants.
 //!
-//! Each argument has its replicas anyway, so a read that fails is not tried again, and only a few run at once.
+//! An argument that is not fetched gets a further replica instead, so a read that fails is not tried again, and only a few run at once.
 
 use bytes::Bytes;
 
@@ -13,8 +13,12 @@ use crate::protocol::piece;
 use crate::protocol::time::Time;
 use crate::protocol::timing::GIVE_UP_AFTER;
 
-/// This bounds each copy too, since it is verified and copied within one poll.
+/// No further read starts while this many bytes are being read.
 const MOST_BYTES_AT_ONCE: u64 = 16 << 20;
+/// A copy is verified and copied within one poll, which must stay far shorter than a suspicion takes.
+const LARGEST_COPY_BYTES: u64 = 64 << 20;
+/// This replaces both in a remote driver, whose program's reads share a link that may be slow.
+const MOST_REMOTE_BYTES: u64 = 1 << 20;
 const MOST_READS: usize = 64;
 
 #[derive(Debug, Default)]
@@ -51,15 +55,23 @@ impl ArgumentCopies {
             }
             !is_over
         });
+        let (at_once, largest) = if ctx.is_remote {
+            (MOST_REMOTE_BYTES, MOST_REMOTE_BYTES)
+        } else {
+            (MOST_BYTES_AT_ONCE, LARGEST_COPY_BYTES)
+        };
         while self.under_way.len() < MOST_READS {
             let asked_for: u64 = self.under_way.iter().map(|read| read.bytes).sum();
-            let Some(id) = (asked_for < MOST_BYTES_AT_ONCE).then(|| objects.next_wanted_argument()).flatten() else {
+            let Some(id) = (asked_for < at_once).then(|| objects.next_wanted_argument()).flatten() else {
                 break;
             };
-            let room = objects.room_for_arguments(ctx).saturating_sub(asked_for).min(MOST_BYTES_AT_ONCE);
-            let record = objects.get(id).filter(|it| it.keeps_alive(0..1) && !it.has_refs_inside());
+            let room = objects.room_for_arguments(ctx).saturating_sub(asked_for).min(largest);
+            let record = objects.get(id).filter(|it| it.keeps_alive(0..1));
             let locations = record.and_then(|it| it.locations()).filter(|it| it.pieces == 1 && it.bytes <= room);
-            let Some(bytes) = locations.map(|it| it.bytes) else { continue };
+            let Some(bytes) = locations.map(|it| it.bytes) else {
+                objects.arguments_mut().review_at(ctx.now(), id);
+                continue;
+            };
             let object = id.object(0);
             objects.add_refs_for_worker(ctx, &[object.span()]);
             match gets.start(ctx, objects, &[object.span()], None) {

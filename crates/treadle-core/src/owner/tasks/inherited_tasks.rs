@@ -80,7 +80,7 @@ impl Tasks {
                 let (inputs, nested) = task.held.split_at(task.held.len() - task.nested.len());
                 let small = inputs.iter().filter(|span| objects[span.record].is_in_memory());
                 let refs = Vec::from_iter(small.chain(nested).copied().filter(is_plain));
-                let arguments = objects.arguments_for_the_driver(inputs);
+                let arguments = objects.arguments_among(&task.held);
                 objects.add_own_refs(&refs);
                 self.held.add(&refs, Hold::Refs);
                 self.bequeathed.insert(id.task(), held.into_iter().collect(), refs);
@@ -172,7 +172,7 @@ impl Tasks {
                     }
                 }
                 LineageEntry::Forgotten(id) => self.give_up_on_inherited(ctx, objects, id),
-                LineageEntry::Argument(id) => objects.want_copy_of_argument(ctx, id),
+                LineageEntry::Argument(id) => objects.inherit_argument(ctx, id),
             }
         }
         self.announce_lineage(ctx, objects);
@@ -341,6 +341,7 @@ impl Tasks {
         let is_same = self.inherited.digest_of(record) == Some(output.digest);
         if is_same && needs_rerun(objects, record) {
             objects.accept_recomputed_output(ctx, record, attempt_id, output);
+            self.owe_copy_if_doubtful(attempt_id.record.task(), record);
             objects.examine_soon(record);
         } else if is_same && objects.is_unavailable_with_silent_creator(ctx, record) {
             objects.accept_output_for_silent_creator(ctx, record, attempt_id, output);

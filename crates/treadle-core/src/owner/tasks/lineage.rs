@@ -102,7 +102,9 @@ impl Tasks {
         if let Some(list) = task.input_list().filter(|_| is_stored) {
             self.kept_stages.on_result(ctx, objects, id, list, self.input_lists.records(list));
         }
-        self.table[id].prospect = prospect;
+        let is_worse = mem::replace(&mut self.table[id].prospect, prospect) < prospect;
+        let items = Vec::from_iter(self.streams.repeatable_items(id).filter(|_| is_worse));
+        items.into_iter().chain([id]).for_each(|result| self.owe_copy_if_doubtful(id, result));
         self.hold(ctx, objects, id, needs);
         let needs = self.lineage.get(id.serial).expect("it was just entered");
         let nested = if needs.holds_nested_refs { self.table[id].nested_refs() } else { &[] };
@@ -112,6 +114,8 @@ impl Tasks {
             }
             if span.record.owner != ctx.id() {
                 objects.watch_holders_of(span.record);
+            } else {
+                objects.arguments_mut().review_at(ctx.now(), span.record);
             }
         }
         if needs.holds_any() {
@@ -196,7 +200,7 @@ impl Tasks {
     /// What the lineage keeps alive may have been copied to further nodes since the last task finished.
     pub fn tick_lineage(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.break_cycles(ctx, objects);
-        self.copy_what_rests_on_actors(ctx, objects);
+        self.ask_for_further_copies(ctx, objects);
         self.copy_items_that_rest_on_actors(ctx, objects);
         self.copy_what_rests_on_actors_of_dead_workers(ctx, objects);
         self.ask_for_owed_copies(ctx, objects);

@@ -206,7 +206,7 @@ fn choose(objects: &mut Objects, cut: &mut Cut, (task, size): (RecordId, Size), 
 
 fn add_results(objects: &mut Objects, cut: &mut Cut, records: Vec<RecordId>) {
     for id in records {
-        let record = objects.get(id).filter(|it| objects.owns(id) && it.has_refs());
+        let record = objects.get(id).filter(|it| objects.owns(id) && (it.has_refs() || it.is_pinned()));
         let locations = match (record, objects.standby().get(id).map(|saved| &saved.outcome)) {
             (Some(record), _) => record.locations(),
             (None, Some(Outcome::Stored(locations))) => Some(locations),

@@ -1,9 +1,9 @@
 //! Protects the results whose reruns cannot be counted on, although their tasks are deterministic.
 //!
-//! A rerun cannot call an actor that has ended. This process answers for the handles that it sees among a task's arguments. If the actor
-//! is its own, the result gets a further copy when it ends, and otherwise at once if it has one replica. The worker reports the use of any
-//! other actor, and the result then has two copies from the start. A later task keeps such a result alive for its own reruns,
-//! wherever it would have been given a copy had it come earlier.
+//! The rule is that a result whose [`Prospect`] is not good has one copy more than its task asks for. The worker reports whatever it
+//! has met that a rerun may not repeat. This process answers for the actors' handles that it sees among a task's arguments: its own
+//! actors count from when they end, and others at once. A later task either keeps such a result alive for its own reruns, or
+//! shares its prospect. A large argument gets a further copy in the same way, if the driver's memory does not back it.
 
 use std::mem;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::protocol::ids::{AttemptId, RecordId, Span};
 use crate::protocol::message::Caveats;
 use crate::protocol::task::Template;
 
-/// Whether the results of such a task are safe enough while they rest on a rerun with this prospect.
+/// Whether such a task lets an input with this prospect be freed. Its own results then share the prospect.
 pub(super) fn may_count_on(template: &Template, prospect: Prospect) -> bool {
     prospect == Prospect::Good || (prospect == Prospect::Doubtful && template.second_copy)
 }
@@ -50,15 +50,31 @@ impl Tasks {
         self.get(result.task()).map_or(Prospect::Good, |task| task.prospect)
     }
 
-    /// Call this before the report that has the caveats is acted on. The node has made whatever copy they call for.
+    /// Call this before the attempt's report is acted on.
+    pub fn note_that_it_may_not_repeat(&mut self, attempt_id: AttemptId) {
+        if self.in_flight.contains(attempt_id.task()) {
+            let task = &mut self.table[attempt_id.record.task()];
+            task.prospect = task.prospect.max(Prospect::Doubtful);
+        }
+    }
+
+    /// The task has just made this record. If it asks for one copy, its node has made the second, or a review will.
+    pub(super) fn owe_copy_if_doubtful(&mut self, task: RecordId, result: RecordId) {
+        let task = &self.table[task];
+        if task.prospect != Prospect::Good && task.template.second_copy {
+            self.lineage.due_copies.push(result);
+        }
+    }
+
+    /// Call this before the report that has the caveats is acted on.
     pub fn note_caveats(&mut self, attempt_id: AttemptId, Caveats { may_not_repeat, refused_nodes, .. }: Caveats) {
         if !self.in_flight.contains(attempt_id.task()) {
             return;
         }
-        let task = &mut self.table[attempt_id.record.task()];
         if may_not_repeat {
-            task.prospect = task.prospect.max(Prospect::Doubtful);
+            self.note_that_it_may_not_repeat(attempt_id);
         }
+        let task = &mut self.table[attempt_id.record.task()];
         if task.template.may_be_rerun() && !refused_nodes.is_subset(&task.template.refused_nodes) {
             Arc::make_mut(&mut task.template).refused_nodes.extend(refused_nodes);
             self.lineage
@@ -67,9 +83,18 @@ impl Tasks {
         }
     }
 
-    /// The driver reviews an inherited task only for the actors that die with its creator. So a worker calls this before it
-    /// leaves the driver any, and before it exits.
-    pub fn copy_what_rests_on_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
+    /// The driver reviews an inherited task only for its arguments, and for the actors that die with its creator. So a worker
+    /// calls this before it leaves the driver any, and before it exits.
+    pub fn ask_for_further_copies(&mut self, ctx: &mut Context, objects: &mut Objects) {
+        self.copy_what_rests_on_actors(ctx, objects);
+        let mut records = mem::take(&mut self.lineage.due_copies);
+        records.extend(objects.arguments_mut().take_due(ctx.now(), |id| self.held.contains(id)));
+        if !records.is_empty() {
+            self.copy_records(ctx, objects, records);
+        }
+    }
+
+    fn copy_what_rests_on_actors(&mut self, ctx: &mut Context, objects: &mut Objects) {
         let mut serials = mem::take(&mut self.lineage.unreviewed);
         if mem::take(&mut self.lineage.has_actor_ended) {
             serials.append(&mut self.lineage.resting_on_actors);
@@ -117,16 +142,13 @@ impl Tasks {
                 }
                 continue;
             };
-            let needs_copies = !may_count_on(&task.template, prospect);
             if stream.last_copied.is_some() {
                 let items = self.streams.repeatable_items(id).rev().take_while(is_new).collect();
                 self.copy_records(ctx, objects, items);
-            } else if needs_copies || task.prospect < prospect {
+            } else {
                 self.lower_prospects(ctx, objects, Set::from_iter([id]), prospect);
             }
-            if needs_copies {
-                self.streams.mark_copied(latest);
-            }
+            self.streams.mark_copied(latest);
         }
     }
 
@@ -154,12 +176,11 @@ impl Tasks {
     }
 
     fn lower_prospects(&mut self, ctx: &mut Context, objects: &mut Objects, tasks: Set<RecordId>, prospect: Prospect) {
-        let mut tasks = self.with_their_readers(ctx, tasks);
-        tasks.retain(|&id| {
+        let tasks = self.with_their_readers(ctx, tasks);
+        for &id in &tasks {
             let task = &mut self.table[id];
             task.prospect = task.prospect.max(prospect);
-            !may_count_on(&task.template, prospect)
-        });
+        }
         if !tasks.is_empty() {
             self.copy_results_of(ctx, objects, tasks);
         }

@@ -135,6 +135,7 @@ impl Tasks {
             self.streams.keep_digest(id, digest);
             objects.set_has_task(id, true);
             objects.add_lineage_ref(id.task());
+            self.owe_copy_if_doubtful(id.task(), id);
         }
     }
 

@@ -88,7 +88,7 @@ pub enum LineageEntry {
     Result { id: RecordId, digest: u64 },
     /// The creator no longer keeps this task or this item.
     Forgotten(RecordId),
-    /// An earlier task's input was passed by value, and the creator has a copy of its own. The driver should have one too.
+    /// An earlier task needs this object, which was passed by value. The driver keeps a copy, or has the nodes make one more.
     Argument(RecordId),
 }
 

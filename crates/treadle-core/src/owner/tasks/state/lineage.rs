@@ -28,6 +28,8 @@ pub struct Lineage {
     pub has_actor_ended: bool,
     /// The dead workers from which the driver has inherited results since it last looked at their tasks.
     pub unreviewed_creators: BTreeSet<OwnerId>,
+    /// The new results whose holders have yet to be asked for a further copy. One message asks for many.
+    pub due_copies: Vec<RecordId>,
     /// The results that are due a further copy, under each holder that was given up on and so could not be asked.
     pub owed_copies: Map<NodeId, Set<RecordId>>,
     /// Further copies have waited for room in vain. Until this time no others do, or each cut would take as long again.
