@@ -37,6 +37,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [rerun-digests](rerun-digests.md) | A recomputed result counts only if its bytes are the same. | Without the check, readers disagree in 58 of 2,000 simulated runs. |
 | [rerun-nested-refs](rerun-nested-refs.md) | Lineage does not keep nested refs alive. | No rival was built. |
 | [lineage-budgets](lineage-budgets.md) | Lineage has budgets, and a result gets a further copy before its task is cut. | Dropped batches filled a disk, and a job was refused at 1.6 million tasks. |
+| [further-copies](further-copies.md) | A result whose rerun cannot be counted on has one more copy, and so outlasts any two machines. | Such results had only the two copies of any other. |
 | [two-sound-copies](two-sound-copies.md) | What cannot surely be computed again has two copies, and a repair counts once it is read back. | Lists of the ways to come by an actor's handle had each left one out. |
 | [owner-death](owner-death.md) | One process owns each record, and pending records die with it. Partly replaced. | No rival was built. |
 | [resume](resume.md) | A later life of a named run adopts a result only if its call and its inputs are the same. | Adopting 10,000 maps of 10,000 returns takes 0.3 s. |

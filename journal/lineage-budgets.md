@@ -27,7 +27,7 @@ Only the last row of each group was built. The others were weighed on paper.
 | Who cuts a living worker's tasks in the driver? | The driver | It cannot know which later tasks will read their results. |
 | | **The worker, when the driver asks** | |
 | Where do large arguments stay? | Only in the owner | A laptop that drives a large cluster would lose nearly all of its lineage. |
-| | **In the owner too, while they fit** | Beyond that they are as safe as they were. |
+| | **In the owner too, while they fit** | Beyond that they were as safe as before, and now get [a further copy](further-copies.md). |
 
 ## The choice
 

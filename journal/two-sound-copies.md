@@ -1,5 +1,7 @@
 # What cannot surely be computed again has two sound copies
 
+> [further-copies.md](further-copies.md) has since given these results a third copy by default, and changed which arguments the driver fetches.
+
 ## The problem
 
 At b26e5de2 the known issues had fourteen lines on data that is lost with an error for a reason in the store, the lineage or a drain.
@@ -46,7 +48,7 @@ These are single runs of the new code only, in the `quick` build, on 32 cores wi
 
 Each raises `ObjectLostError`. We took them all for cases of [the exceptions](../docs/promises.md#the-only-exceptions), but a review
 found that five are not: the first three, the reducer and the worker's argument. In each, the program's task is deterministic and has retries, and it is
-Treadle that has given up what a rerun needs. They are among the README's known issues.
+Treadle that has given up what a rerun needs. [further-copies.md](further-copies.md) settles them.
 
 | Loss | Why we had allowed it |
 |---|---|

@@ -1,4 +1,4 @@
-"""Where a deterministic task's rerun cannot be counted on, its result outlasts any two machines, and three give a final error."""
+"""Where a rerun cannot be counted on, a result outlasts any two machines, and the loss of three is a final error."""
 
 import os
 import random

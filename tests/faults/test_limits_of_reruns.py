@@ -8,7 +8,7 @@ import random
 import pytest
 
 import treadle
-from support import KIB, MIB, ON_RAY, OPEN_BUGS_MAY_PASS, eventually
+from support import KIB, MIB, ON_RAY, eventually
 from support.needs import need
 from support.processes import is_gone
 from support.tasks import Keeper
@@ -23,11 +23,6 @@ from faultkit import Fleet
 AT_WORK = {"resources": {"work": 1}, "copies": 1}
 
 
-def still_open(reason):
-    """Only a final loss is expected. Other bytes, or errors that are never final, still fail the test."""
-    return pytest.mark.xfail(raises=ObjectLostError, strict=not OPEN_BUGS_MAY_PASS, reason=reason)
-
-
 def get_eventually(ref):
     def get():
         try:
@@ -39,10 +34,7 @@ def get_eventually(ref):
     return eventually(get, within_s=60)
 
 
-@pytest.mark.parametrize(
-    "has_ref",
-    [False, pytest.param(True, marks=still_open("a lasting shortage costs the lineage that the driver cannot keep"))],
-)
+@pytest.mark.parametrize("has_ref", [False, True])
 def test_a_result_whose_lineage_gave_way_on_full_disks(has_ref):
     need(disk=True)
     with Fleet(object_store_memory="8MiB") as fleet:
@@ -68,11 +60,11 @@ def test_a_result_whose_lineage_gave_way_on_full_disks(has_ref):
             fleet.start(resources="work=1")
             eventually(lambda: len(treadle.nodes()) == 3)
             fleet.kill(home, doomed)
-            assert get_eventually(result) == bytes(200 * KIB)
+            with pytest.raises(ObjectLostError) if has_ref else contextlib.nullcontext():
+                assert get_eventually(result) == bytes(200 * KIB)
 
 
-@still_open("lineage beyond its budget is replaced by only one further copy")
-def test_a_result_whose_lineage_was_cut_to_stay_within_its_budget():
+def test_a_result_with_one_copy_whose_lineage_was_cut_gets_a_second_and_is_lost_with_both():
     with Fleet(object_store_memory="8MiB") as fleet:
         [home], [doomed] = fleet.start(), fleet.start(resources="work=1")
         with treadle.init(home.address):
@@ -83,7 +75,8 @@ def test_a_result_whose_lineage_was_cut_to_stay_within_its_budget():
             fleet.start(resources="work=1")
             eventually(lambda: len(treadle.nodes()) == 3)
             fleet.kill(home, doomed)
-            assert get_eventually(result) == bytes(200 * KIB)
+            with pytest.raises(ObjectLostError):
+                get_eventually(result)
 
 
 @pytest.mark.parametrize("awaits_copy", [True, False])

@@ -2,9 +2,9 @@
 """A task submits a deterministic subtask with 17 MiB by value, and returns the result's ref to the driver. The two nodes that have
 run them then crash together, while a third node and the driver live. With `--remote` the driver has no node beside it, and 200 KB is enough.
 
-The result must be computed again, as it is if the driver submits the same task. Instead it is lost for good. With `--control` the argument has 50 KB.
+The result must be computed again, as it is if the driver submits the same task. It was lost for good. With `--control` the argument has 50 KB.
 
-Cause: only a driver beside a node fetches its workers' large arguments, and only those of up to 16 MiB (journal/two-sound-copies.md).
+Cause: only a driver beside a node fetched its workers' large arguments, and only those of up to 16 MiB (journal/further-copies.md).
 """
 
 import os
