@@ -245,20 +245,23 @@ def test_an_item_that_cannot_be_repeated_beside_its_running_generator_is_compute
         yield VALUE
         gate.hold()
 
-    with connected_fleet(1, cpus=2, zone="near") as fleet:
-        home, doomed = on(fleet.members[0]), fleet.start(zone="near") + fleet.start(zone="far")
-        eventually(lambda: len(treadle.nodes()) == 3)
+    roomy = {"object_store_memory": "64MiB"}
+    with connected_fleet(1, cpus=2, object_store_memory="1MiB", spill_limit="1MiB") as fleet:
+        home, doomed = on(fleet.members[0]), fleet.start(3, **roomy)
+        eventually(lambda: len(treadle.nodes()) == 4)
         service = Keeper.options(**home).remote()
         stream = items.options(**home).remote(service)
-        # A result with one copy would keep an item that needed an actor. This one's second copy is in the other zone.
-        ref = treadle.remote(**on(doomed[0]))(lambda item: item + b"!").remote(next(stream))
+        # A result with one copy would keep an item that needed an actor. No copy of this one fits at home.
+        ref = treadle.remote(**on(doomed[0]))(lambda item: item.ljust(4 * MIB, b"!")).remote(next(stream))
         treadle.wait([ref], fetch_local=False)
-        eventually(lambda: [node.metrics()["stored_parts"] for node in fleet.members] == [0, 1, 1])
+        copies = 2 if obstacle == "a name" else 3
+        eventually(lambda: fleet.total("stored_parts") == fleet.total("stored_parts", doomed) == copies)
+        fleet.start(2, **roomy)
         fleet.kill(*doomed)
         log.wait_for(2)
         time.sleep(1)  # The owner hears of the failure in this time.
         gate.open()
-        assert get_patiently(ref) == VALUE + b"!"
+        assert get_patiently(ref) == VALUE.ljust(4 * MIB, b"!")
         assert list(stream) == []
 
 
