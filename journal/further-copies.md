@@ -58,7 +58,19 @@ new objects have the room, since the other choice fails programs that fit in wha
 
 ## What it costs
 
-COSTS
+A task whose rerun can be counted on pays one comparison. The others store and send half as much again, after they are ready.
+These are three runs each on three nodes, in the `quick` build, on 32 cores with a load of about 100.
+
+| Results that hold a ref which their task made | From ready to the third copy |
+|---|---|
+| One of 300 KiB | 0.03 to 0.15 s |
+| One of 100 MiB | 0.30 to 0.46 s |
+| 1,000 of 100 KiB | 0.15 to 0.23 s |
+
+## Wrong guesses
+
+We took it for enough to ask one holder once. If that holder is lost before it has made the copy, the other repairs the result to two copies and knows of no third.
+The owner now marks the record, and asks again whenever a holder has been replaced.
 
 ## Measuring it again
 

@@ -1,6 +1,6 @@
 //! A task is cut from the lineage only once its result has a further copy. What else a rerun cannot be counted on for has one too.
 
-use treadle_core::owner::Ending;
+use treadle_core::owner::{Ending, Status};
 use treadle_core::protocol::frame::Lane;
 use treadle_core::protocol::task::Returns;
 
@@ -77,5 +77,28 @@ fn an_argument_has_a_further_copy_only_if_it_is_beyond_its_owners_budget() {
         cluster.finish(worker, task, Ending::Returned(output(task, 1, LARGE, &[])));
         cluster.run_for(seconds(2));
         assert_eq!(cluster.replicas(argument).len(), copies);
+    }
+}
+
+#[test]
+fn a_further_copy_is_made_although_either_holder_is_lost_before_it_is_asked() {
+    for (pieces, lost) in [(1, 0), (1, 1), (8, 0), (8, 1)] {
+        let mut cluster = Cluster::start(6);
+        let task = cluster.submit(cluster.driver, cluster.template(1, Returns::Fixed(pieces)));
+        let worker = cluster.start_attempt(task);
+        cluster.owner(worker).note_unrepeatable();
+        // No time passes, so the driver has no tick at which to ask.
+        let (driver, now) = (cluster.driver, cluster.now);
+        cluster.owner(worker).finish(now, task, Ending::Returned(output(task, pieces, LARGE, &[])), seconds(1));
+        (0..50).for_each(|_| cluster.hop());
+        assert_eq!(cluster.owner(driver).status(task), Status::Saved);
+        let holders = cluster.replicas(task.object(0));
+        assert_eq!(holders.len(), 2);
+        if holders[lost].0 == 0 {
+            cluster.move_driver(1);
+        }
+        cluster.kill_node(cluster.node_id(holders[lost].0));
+        cluster.run_for(seconds(30));
+        assert!((0..pieces).all(|index| cluster.replicas(task.object(index)).len() >= 3), "{pieces} {lost}");
     }
 }

@@ -36,6 +36,7 @@ mod tests;
 mod values;
 
 use std::collections::VecDeque;
+use std::mem;
 use std::ops::Index;
 
 pub use self::losses::is_own_silence;
@@ -88,6 +89,7 @@ pub struct Objects {
     table: ObjectTable,
     puts: Puts,
     kept_arguments: KeptArguments,
+    spares_to_ask_for: Set<RecordId>,
     nested: NestedRefQueue,
     subscriptions: Subscriptions,
     borrowed: BorrowedRefs,
@@ -121,6 +123,7 @@ impl Objects {
             table: ObjectTable::new(me),
             puts: Default::default(),
             kept_arguments: Default::default(),
+            spares_to_ask_for: Default::default(),
             nested: Default::default(),
             subscriptions: Default::default(),
             borrowed: Default::default(),
@@ -232,6 +235,17 @@ impl Objects {
 
     pub fn mark_as_owed_a_spare(&mut self, id: RecordId) {
         self.table[id].mark_as_owed_a_spare();
+    }
+
+    /// The holder that was asked for the record's spare replica may have been lost before it made one.
+    pub fn on_holder_replaced(&mut self, id: RecordId) {
+        if self.table[id].is_owed_a_spare() {
+            self.spares_to_ask_for.insert(id);
+        }
+    }
+
+    pub fn take_spares_to_ask_for(&mut self) -> Set<RecordId> {
+        mem::take(&mut self.spares_to_ask_for)
     }
 
     pub fn mark_actor(&mut self, id: RecordId) {

@@ -110,6 +110,9 @@ impl HolderReports {
                 } else if objects.unavailable().contains(id) {
                     self.reinforced.insert(id);
                 }
+                if holders.iter().filter(|&&holder| ctx.health(holder) == Health::Healthy).count() < 2 {
+                    objects.on_holder_replaced(id);
+                }
                 holders.retain(|&mut holder| ctx.health(holder) != Health::Dead);
                 holders.push(node);
                 objects.set_holders(id, held.start, holders);

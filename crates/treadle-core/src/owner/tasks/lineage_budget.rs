@@ -214,10 +214,8 @@ fn add_results(objects: &mut Objects, cut: &mut Cut, records: Vec<RecordId>) {
         };
         cut.results.extend(locations.map(|locations| (id, locations.clone())));
         if let Some(record) = record {
-            if record.is_in_memory() {
-                objects.mark_as_owed_a_spare(id);
-                cut.results_in_memory.push(id);
-            }
+            cut.results_in_memory.extend(record.is_in_memory().then_some(id));
+            objects.mark_as_owed_a_spare(id);
             objects.pin(id);
             cut.pinned.push(id);
         }

@@ -88,6 +88,7 @@ impl Tasks {
     pub fn ask_for_further_copies(&mut self, ctx: &mut Context, objects: &mut Objects) {
         self.copy_what_rests_on_actors(ctx, objects);
         let mut records = mem::take(&mut self.lineage.due_copies);
+        records.extend(objects.take_spares_to_ask_for());
         records.extend(objects.arguments_mut().take_due(ctx.now(), |id| self.held.contains(id)));
         if !records.is_empty() {
             self.copy_records(ctx, objects, records);

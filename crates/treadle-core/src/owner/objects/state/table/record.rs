@@ -65,7 +65,7 @@ pub(super) struct RareFields {
     /// The record is known to stand for another process's actor, or to have an actor's handle somewhere inside.
     pub keeps_an_actor: bool,
     pub is_searched_for_actors: bool,
-    /// The task of this value in memory was chosen for a cut, so the value needs a spare replica if it is ever stored.
+    /// No rerun can be counted on, so the value needs a spare replica whenever it is stored.
     pub is_owed_a_spare: bool,
     pub is_removal_reported: bool,
     /// For a borrowed record, its outcome is what the driver made while its creator was silent.
