@@ -29,7 +29,14 @@ These ran at about d10285e3, on a crowded machine. None showed wrong bytes, or a
 | `python -m check run` | 5. Three were a slow answer after a drain's deadline, fixed in 01b7f81d. One was a documented `ResumeError` after a full disk. One was not printed. |
 | A black-box audit with zones | None |
 | The same with all faults | 5: two `AmbiguousPutError`s, and three transient errors of slow reruns under packet loss |
-| The same with full disks | 178, against 367 in a shorter run of b26e5de2. **Twenty late errors appeared only with the new code, and are not traced.** |
+| The same with full disks | 178, against 367 in a shorter run of b26e5de2. Twenty were transient errors after the fault's end, traced below. |
+
+The twenty came from disks that stayed full. The audit fills them with two further jobs, and then killed every process on those jobs' machine,
+their drivers included, just before they would have exited. No node saw them die, so their objects were [kept, as for any silent driver](../silence-never-kills.md).
+The audit took the fault to be over, while the reruns of lost results had little room and were slow, which allows a transient error.
+Both runs ended with over 200 parts left over. An audit of that one episode gave such errors again, and left 210 parts.
+In a directed run, 60 of 60 parts stayed when a driver was killed with its node, and none when it exited while that node was frozen, cut off or dead.
+Why the run of b26e5de2 had the leftovers without such errors was not traced.
 
 They did not cover heartbeats, storms, over 64 nodes, damaged or stalled disks, memory or clocks.
 
