@@ -72,7 +72,13 @@ So when the file differs from the driver's, the import looks at the task's own f
 ## Threads
 
 An old function shares its module's dict with the new one, so no thread can have an older version to itself. Importing all such modules before the first task would
-run them before a task had set its variables. So a module that is new to the worker makes other threads wait, and an import that must turn back a shared one raises.
+run them before a task had set its variables. So a module that is new to the worker makes other threads wait.
+
+- **Raising for any import that names a shared module** (3071ba35) failed a plain `import rates` in a worker with one idle thread.
+- **Reading the statements for what they use** has to assume that each named function is called. Not built.
+- **Showing the older members to the importing thread alone** was chosen. A profile function raises if that thread enters the module's code, which has the present globals.
+
+In 3071ba35 two threads also waited 10 seconds for each other, one for a held module and one for an import lock. The first now sees that the holder cannot move, and goes on.
 
 What the driver assigns to a module's variables does not travel. With `config.RATE = 2` after the import, a child of plain `multiprocessing` with `spawn` has the file's value too.
 
@@ -86,7 +92,9 @@ In f9cae973 an actor took each change at once. A running call saw it, and a coun
   instances, or registers a subclass, from calling a busy actor. So a changed member is a descriptor while older calls run, which gives each call its own version.
 - **Waiting at every reload** would make an actor with an endless call unreachable after a reload that it never uses. So a module that it lacks is judged when it is imported.
 - **Raising when both sides assign** would fail the counter, which is an ordinary program. The actor's assignment stays.
-- **Letting a change inside stay too** would ignore the driver's new model once the actor had filled a cache in the old. So that attribute raises, and other calls go on.
+- **Letting a change inside stay too** would ignore the driver's new model once the actor had filled a cache in the old.
+- **Raising for that too** (3071ba35) left an actor with no way to the new model, after one `cached_property`. So an assignment replaces the value, as in one process.
+- **Merging two changes inside** would suit a cache, but give two words of a vocabulary the same number. So that attribute raises, and other calls go on.
 
 f9cae973 also skipped a reload of the same code, to keep the workers. That left them with the data that the module had read before.
 

@@ -513,25 +513,77 @@ def test_a_thread_waits_while_another_runs_the_older_versions_of_a_module(run):
     """)
 
 
-def test_an_import_that_would_show_other_threads_an_older_version_is_refused(run):
-    run("""
+BESIDE_A_THREAD = """
         from concurrent.futures import ThreadPoolExecutor
-        set_vat(19); write("helper", "from rates import VAT"); write("slow", "import time; time.sleep(0.2)")
-        import helper, slow, rates; start()
-        set_vat(7); importlib.reload(rates)
         @treadle.remote(max_calls=1)
         def look(name, first="rates"):
             __import__(first)
             with ThreadPoolExecutor() as threads:
-                imported, seen = threads.submit(__import__, name), {rates.vat()}
+                imported, seen = threads.submit(__import__, name), {rates.vat(), rates.VAT}
                 while not imported.done():
-                    seen.add(rates.vat())
+                    seen |= {rates.vat(), rates.VAT}
+                assert type(rates) is type(sys) and threads.submit(sys.getprofile).result() is None
                 return seen, getattr(imported.result(), "VAT", None)
-        assert treadle.get(look.remote("slow")) == ({7}, None)
+"""
+
+
+def test_an_import_takes_older_members_that_other_threads_do_not_see(run):
+    run(f"""
+        helpers = dict(a="from rates import VAT", b="from rates import *", c="import rates; VAT = rates.VAT")
+        set_vat(19); write("slow", "import time; time.sleep(0.2)"); write("idle", "import rates; f = rates.vat")
+        for name, text in helpers.items():
+            write(name, f"{{text}}; import slow")
+        import a, b, c, idle, rates; start()
+        set_vat(7); importlib.reload(rates)
+        {BESIDE_A_THREAD}
+        assert treadle.get([look.remote(it) for it in helpers]) == [({{7}}, 19)] * 3
+        assert treadle.get([look.remote(it) for it in ("slow", "idle")]) == [({{7}}, None)] * 2
+    """)
+
+
+@pytest.mark.parametrize(
+    "helper",
+    [
+        "VAT = rates.vat()",
+        "try: VAT = rates.vat()\nexcept Exception: VAT = 0",
+        "VAT = rates.VAT; rates.USED = True",
+        "from concurrent.futures import ThreadPoolExecutor as T; VAT = T().submit(lambda: rates.VAT).result()",
+    ],
+    ids=["call", "caught", "assignment", "thread"],
+)
+def test_an_import_that_would_show_other_threads_an_older_version_is_refused(run, helper):
+    run(f"""
+        set_vat(19); write("helper", "import rates\\n" + {helper!r})
+        import helper, rates; start()
+        set_vat(7); importlib.reload(rates)
+        {BESIDE_A_THREAD}
         assert "before you start threads" in refusal(look.remote("helper"))
-        assert treadle.get(look.remote("helper", first="helper")) == ({7}, 19)
+        assert treadle.get(look.remote("helper", first="helper")) == ({{7}}, 19)
         importlib.reload(helper)
-        assert treadle.get(look.remote("helper")) == ({7}, 7)
+        assert treadle.get(look.remote("helper")) == ({{7}}, 7)
+    """)
+
+
+def test_two_calls_whose_imports_wait_for_each_other_both_have_the_drivers_versions(run):
+    run("""
+        begun, held = Path("begun").absolute(), Path("held").absolute()
+        meet = "import os, time\\nopen({!r}, 'w').close()\\nwhile not os.path.exists({!r}): time.sleep(0.01)\\n"
+        set_vat(19); begun.touch(); held.touch()
+        write("outer", "import rates\\n" + meet.format(str(held), str(begun)) + "from inner import VAT")
+        write("inner", meet.format(str(begun), str(held)) + "import rates; VAT = rates.vat()")
+        import outer, rates; start()
+        begun.unlink(); held.unlink(); set_vat(7); importlib.reload(rates)
+
+        @treadle.remote(max_concurrency=2)
+        class Till:
+            def vats(self, name, meeting):
+                Path(meeting, name + ".here").touch()
+                for it in ("outer", "inner"):
+                    wait_for(Path(meeting, it + ".here"))
+                return __import__(name).VAT, __import__("rates").vat()
+
+        till = Till.remote()
+        assert treadle.get([till.vats.remote(it, os.getcwd()) for it in ("outer", "inner")]) == [(19, 7)] * 2
     """)
 
 

@@ -263,6 +263,48 @@ def test_what_an_actor_has_changed_inside_an_attribute_stays_until_the_driver_ch
         with pytest.raises(UnsupportedError, match=r"inside Model\.settings.* Keep the actor's on self"):
             treadle.get(counter.add.remote(kind()))
     assert treadle.get(counter.rate.remote(kind())) == 1
+    kind.settings = {"rate": 20}
+    assert [treadle.get(counter.add.remote(*it)) for it in ((), (older,), (kind(),))] == [21, 22, 23]
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_an_assignment_replaces_an_attribute_in_which_an_actor_has_filled_a_cache(is_busy, gate):
+    kind, actor = model(), busy_actor("threaded", gate)
+
+    def doubled(it):
+        return it.settings.setdefault("doubled", 2 * it.settings["rate"])
+
+    earlier = actor.run.remote(is_busy, doubled, kind())
+    if not is_busy:
+        treadle.get(earlier)
+    for rate in (2, 3):
+        kind.settings = {"rate": rate}
+        assert treadle.get(actor.run.remote(False, doubled, kind())) == 2 * rate
+    gate.open()
+    assert treadle.get(earlier) == 2
+    assert treadle.get(actor.run.remote(False, doubled, kind())) == 6
+
+
+def test_an_actors_thread_may_call_a_method_whose_own_globals_have_not_changed(gate):
+    text = "RATE, SIZE = 1, 5\ndef size(): return SIZE\nclass Model:\n  def rate(self): return RATE\n"
+    exec(text + "  def size(self): return size()", script := {"__name__": "__main__"})
+    kind, actor = script["Model"], busy_actor("threaded", gate)
+
+    def in_a_thread(it, method):
+        with ThreadPoolExecutor() as threads:
+            return threads.submit(lambda: getattr(it, method)()).result()
+
+    assert treadle.get(actor.run.remote(False, in_a_thread, kind(), "rate")) == 1
+    earlier = actor.run.remote(True, lambda it: it.rate(), kind())
+    script["RATE"] = 2
+    assert treadle.get(actor.run.remote(False, in_a_thread, kind(), "size")) == 5
+    with pytest.raises(UnsupportedError, match="Pass the value as an argument"):
+        treadle.get(actor.run.remote(False, in_a_thread, kind(), "rate"))
+    script["SIZE"] = 6
+    with pytest.raises(UnsupportedError, match="Pass the value as an argument"):
+        treadle.get(actor.run.remote(False, in_a_thread, kind(), "size"))
+    gate.open()
+    assert treadle.get(earlier) == 1
 
 
 def test_what_a_running_call_changes_inside_an_older_attribute_is_not_dropped(gate):

@@ -146,6 +146,7 @@ def _unseen() -> Iterator[None]:
         yield
     finally:
         _alone.discard(threading.get_ident())
+        other_threads.end_view()
         own, _thread.own = _thread.own, None
         for module in (it for modules in (own or {}).values() for it in modules):
             other_threads.release(module)
@@ -161,18 +162,37 @@ def module_of(name: str) -> ModuleType | None:
     return _shown[name].module if name in _shown else None
 
 
-def _refuse_if_shared(log: Sequence[Load], place: int) -> None:
-    """Raises if a load may use an older version of a module that other threads have."""
+def _view_if_shared(log: Sequence[Load], place: int) -> None:
+    """Shows this thread alone the older versions that a load may use, of modules that other threads have, or raises."""
     if _thread.own is None:
         return
+    other_threads.raise_if_refused()
     end = _ends_of(log)[place]
-    shared = {it.name for it in log[end + 1 :] if it.name in _versions and it.name not in _thread.own}
-    words, seen = words_in(log[place].code) if shared else set(), set[int]()
+    later = {it.name for it in log[end + 1 :] if it.name not in _thread.own}
+    words, seen = words_in(log[place].code) if later else set(), set[int]()
     while named := {at for at in range(end + 1) if log[at].name.rpartition(".")[2] in words} - seen:
-        if found := shared & {log[at].name for at in named}:
-            raise other_threads.error_for(log[place].name, min(found))
+        for name in sorted(later & {log[at].name for at in named}):
+            modules = {it.module for it in _versions.get(name, ())}
+            if len(modules) > 1 or not all(map(other_threads.can_view, modules)):
+                raise other_threads.error_for(log[place].name, name)
+            other_threads.begin_view(log[place].name, _older_members, functools.partial(_has_run, log))
         seen |= named
         words = words.union(*(words_in(log[at].code) for at in named))
+
+
+def _older_members(name: str) -> dict[str, Any] | None:
+    if not (versions := _versions.get(name)) or name in (_thread.own or ()):
+        return None
+    return None if (wanted := _wanted(versions)) is _shown.get(name, wanted) else wanted.members
+
+
+def _has_run(log: Sequence[Load], name: str) -> bool:
+    places = [at for at, it in enumerate(log) if it.name == name and at <= _thread.moment]
+    return any(it.place in places[-1:] for it in _versions.get(name, ()))
+
+
+def _wanted(versions: list[_Version]) -> _Version:
+    return next((it for it in reversed(versions) if it.place <= _thread.moment), versions[0])
 
 
 def run(module: ModuleType, file: str, log: Sequence[Load], place: int, *, is_last: bool) -> None:
@@ -199,7 +219,7 @@ def _run(module: ModuleType, file: str, log: Sequence[Load], place: int, is_last
     load = log[place]
     if load.code is None and is_last:
         raise unknown_code(load)
-    _refuse_if_shared(log, place)
+    _view_if_shared(log, place)
     outer, _thread.moment = _thread.moment, _ends_of(log)[place]
     _thread.running.append(load.name)
     _show_all()
@@ -211,6 +231,8 @@ def _run(module: ModuleType, file: str, log: Sequence[Load], place: int, is_last
         _shown[load.name].members = dict(members_of(_shown[load.name].module))
     _versions.setdefault(load.name, []).append(version)
     _shown[load.name], sys.modules[load.name] = version, module
+    if _versions[load.name][1:]:
+        other_threads.share(module)
     try:
         if load.code is not None:
             exec(in_file(load.code, file), members)
@@ -226,7 +248,7 @@ def _run(module: ModuleType, file: str, log: Sequence[Load], place: int, is_last
         _thread.moment = outer
         _thread.running.remove(load.name)
         _show_all()
-    _refuse_if_shared(log, place)  # Another thread may have imported it meanwhile.
+    _view_if_shared(log, place)  # Another thread may have imported it meanwhile.
 
 
 def _run_beneath(members: dict[str, Any], file: str, log: Sequence[Load], place: int) -> None:
@@ -270,8 +292,7 @@ def _show_all() -> None:
     for name, versions in list(_versions.items()):
         if _thread.own is not None and name not in _thread.own:
             continue
-        wanted = next((it for it in reversed(versions) if it.place <= _thread.moment), versions[0])
-        if wanted is not (shown := _shown[name]):
+        if (wanted := _wanted(versions)) is not (shown := _shown[name]):
             shown.members = dict(members_of(shown.module))
             members_of(wanted.module).update(wanted.members)
             _shown[name], sys.modules[name] = wanted, wanted.module

@@ -46,8 +46,8 @@ class _Conflict(NamedTuple):
 
     def __get__(self, *_: object) -> NoReturn:
         raise UnsupportedError(
-            f"This actor has changed something inside {self.name}, and its caller has changed that attribute too, so "
-            "either version would lose a change. Keep the actor's on self, and pass the caller's as an argument."
+            f"This actor has changed something inside {self.name}, and so has its caller, so either version would "
+            "lose a change. Keep the actor's on self, and pass the caller's as an argument."
         )
 
 
@@ -57,6 +57,8 @@ class _ByCall:
     def __init__(self, kind: type, name: str) -> None:
         self.kind, self.name = kind, name
         self.versions: dict[int, _Given] = {}
+        self.assigned = 0  # The stamp of the caller's last assignment.
+        self._alike = 0  # How many versions there were when they were last found to do the same.
 
     def add(self, stamp: int, member: object) -> None:
         if stamp not in self.versions:
@@ -92,7 +94,7 @@ class _ByCall:
         newest, view = max(self.versions), running_calls.own_view()
         if view is None:
             is_of_no_call = threading.current_thread() is threading.main_thread() or running_calls.is_on_a_loop()
-            if is_of_no_call or not _has_older_calls(self.kind, self.name, newest):
+            if is_of_no_call or not _has_older_calls(self.kind, self.name, newest) or self._are_alike():
                 return self.versions[newest].member
         elif change := _change_in(view, self.kind, self.name):
             if change.stamp not in self.versions:
@@ -104,6 +106,12 @@ class _ByCall:
             f"{self.kind.__name__}.{self.name} has changed since one of this actor's running calls was submitted, and "
             "this thread cannot be given its own version. Pass the value as an argument, or wait for the calls first."
         )
+
+    def _are_alike(self) -> bool:
+        members = [it.member for it in list(self.versions.values())]
+        if self._alike != len(members) and members[1:] and class_changes.are_one_method(members):
+            self._alike = len(members)
+        return self._alike == len(members)
 
 
 def _dict_of(instance: object) -> Any:
@@ -202,8 +210,11 @@ def _differs(member: Any, given: _Given) -> bool:
     return not is_equal and not _has_changed_inside(given)
 
 
-def replace(kind: type, name: str, member: object, stamp: int) -> None:
-    """Gives the class a member that a caller has changed."""
+def replace(kind: type, name: str, member: object, stamp: int, assigned: int) -> None:
+    """Gives the class a member that a caller has changed.
+
+    As in one process, an assignment does away with the old value, and so with what the actor has changed inside that.
+    """
     with lock:
         if kind not in _given:  # The actor has made this class itself.
             _given[kind] = {name: _as_given(it) for name, it in members_of(kind).items()}
@@ -211,15 +222,17 @@ def replace(kind: type, name: str, member: object, stamp: int) -> None:
             return
         present, given, old_stamp = vars(kind).get(name, ABSENT), _given[kind], stamps.get(kind, {}).get(name, 0)
         before = present.versions[max(present.versions)] if type(present) is _ByCall else given.get(name)
-        if before and before.member is not member and _is_in_conflict(before, member):
+        if before and assigned <= old_stamp and before.member is not member and _is_in_conflict(before, member):
             member = _Conflict(f"{kind.__name__}.{name}")
         if type(present) is _ByCall:
             present.add(stamp, member)
+            present.assigned = max(present.assigned, assigned)
             return
         if not _has_older_calls(kind, name, stamp):
             _store(kind, name, member)
             return
         split = _ByCall(kind, name)
+        split.assigned = assigned
         split.add(stamp, member)
         split.add(old_stamp, present)
         by_call.append(split)
@@ -254,7 +267,8 @@ def settle() -> None:
                 continue
             if vars(it.kind).get(it.name) is it:
                 newest = it.versions[stamp]
-                if any(_is_in_conflict(old, newest.member) for old in list(it.versions.values()) if old is not newest):
+                older = [old for at, old in list(it.versions.items()) if it.assigned <= at < stamp]
+                if any(_is_in_conflict(old, newest.member) for old in older):
                     _store(it.kind, it.name, _Conflict(f"{it.kind.__name__}.{it.name}"))
                 else:
                     _store(it.kind, it.name, newest.member)

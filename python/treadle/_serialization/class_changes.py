@@ -18,7 +18,7 @@ import threading
 import time
 import weakref
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from types import FunctionType, GetSetDescriptorType, MemberDescriptorType, ModuleType, SimpleNamespace
 from typing import Any, Literal, NamedTuple
 
@@ -41,8 +41,9 @@ _HOOKS = ("__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs__", "__ge
 class Change(NamedTuple):
     stamp: int
     # A method whose globals have changed replaces only a stored value's, since a function's own shares its globals.
-    form: Literal["inline", "deleted", "stored", "inside", "globals"]
+    form: Literal["inline", "deleted", "stored", "globals"]
     content: Any  # The member itself, or a ref to a dict that has it.
+    assigned: int  # The stamp of the last assignment, or 0. Any later change has been inside the member.
 
 
 Table = dict[str, dict[str, Change]]
@@ -88,8 +89,8 @@ stamps: weakref.WeakKeyDictionary[type, dict[str, int]] = weakref.WeakKeyDiction
 _changes: weakref.WeakKeyDictionary[type, dict[str, Change]] = weakref.WeakKeyDictionary()
 # The changes that have a stamp, and have yet to be stored. Each says whether it is only in a method's globals.
 _unstored: weakref.WeakKeyDictionary[type, dict[str, bool]] = weakref.WeakKeyDictionary()
-# The members that have ever been assigned. Any other has changed only inside.
-_rebound: weakref.WeakKeyDictionary[type, set[str]] = weakref.WeakKeyDictionary()
+# The stamp of each member's last assignment. A member that has none has changed only inside.
+_rebound: weakref.WeakKeyDictionary[type, dict[str, int]] = weakref.WeakKeyDictionary()
 # In a driver, the classes that tasks have made.
 _of_tasks: weakref.WeakSet[type] = weakref.WeakSet()
 _lock = threading.RLock()
@@ -165,8 +166,7 @@ def _compare(kind: type, *, is_deep: bool) -> None:
     if before is None:
         return
     names = {name for name, _ in before.addresses.items() ^ now.addresses.items()}
-    if names:
-        _rebound.setdefault(kind, set()).update(names)
+    rebound = set(names)
     if not is_deep:
         now.contents, now.globals = (
             {name: it for name, it in before.contents.items() if name not in names},
@@ -182,6 +182,7 @@ def _compare(kind: type, *, is_deep: bool) -> None:
     if changed:
         _last_stamp = max(_last_stamp + 1, time.time_ns())
         stamps.setdefault(kind, {}).update(dict.fromkeys(changed, _last_stamp))
+        _rebound.setdefault(kind, {}).update(dict.fromkeys(rebound, _last_stamp))
         _unstored.setdefault(kind, {}).update(changed)
         _native.note_code_change()
 
@@ -195,11 +196,11 @@ def _store(kind: type, names: dict[str, bool]) -> None:
         _watched[kind].contents |= {name: fingerprint(it) for name, it in taken.items()}
     refs = _put_together_or_apart(large)
     for name, is_in_globals in pending.items():
+        assigned = _rebound.get(kind, {}).get(name, 0)
         if name in refs:
-            form: Literal["stored", "inside"] = "stored" if name in _rebound.get(kind, ()) else "inside"
-            changes[name] = Change(own[name], "globals" if is_in_globals else form, refs[name])
+            changes[name] = Change(own[name], "globals" if is_in_globals else "stored", refs[name], assigned)
         elif name not in large:
-            changes[name] = Change(own[name], "inline" if name in members else "deleted", members.get(name))
+            changes[name] = Change(own[name], "inline" if name in members else "deleted", members.get(name), assigned)
         if stamps[kind][name] == own[name]:
             names.pop(name, None)
     if not names:
@@ -242,15 +243,38 @@ def function_in(member: Any) -> FunctionType | None:
 
 def _globals_of(members: dict[str, Any]) -> list[object]:
     """Returns what stands for each global that the methods use, by themselves or through the script's functions."""
-    pending, seen, found = [it for it in map(function_in, members.values()) if it], set(), list[object]()
+    return [fingerprint(it) for _, values in _reached_from(members.values()) for it in values]
+
+
+def _reached_from(members: Iterable[Any]) -> Iterator[tuple[FunctionType, list[Any]]]:
+    """Yields each of the script's functions that these methods may call, with the values of its globals."""
+    pending, seen = [it for it in map(function_in, members) if it], set()
     for function in pending:
-        if function in seen or function.__globals__.get("__name__") != "__main__":
+        if function in seen or not _is_of_the_script(function):
             continue
         seen.add(function)
         values = list(map(function.__globals__.get, cloudpickle._extract_code_globals(function.__code__)))
         pending += [it for it in values if type(it) is FunctionType]
-        found += map(fingerprint, values)
-    return found
+        yield function, values
+
+
+def _is_of_the_script(value: Any) -> bool:
+    return type(value) is FunctionType and value.__globals__.get("__name__") == "__main__"
+
+
+def are_one_method(members: Iterable[Any]) -> bool:
+    """Whether these are copies of a method that has changed only because another method's globals have."""
+
+    def traits(member: Any) -> Iterator[object]:
+        yield type(member), _is_of_the_script(function_in(member)) or function_in(member)
+        accessors = [member.fset, member.fdel] if type(member) is property else []
+        for it, values in _reached_from([member, *accessors]):
+            yield it.__code__, fingerprint((it.__defaults__, it.__kwdefaults__, vars(it)))
+            yield [fingerprint(cloudpickle._get_cell_contents(cell)) for cell in it.__closure__ or ()]
+            yield [value.__code__ if _is_of_the_script(value) else fingerprint(value) for value in values]
+
+    first, *others = members
+    return all(map(function_in, (first, *others))) and all([*traits(it)] == [*traits(first)] for it in others)
 
 
 class _Fingerprinter(pickle.Pickler):

@@ -47,7 +47,7 @@ def describe(of_call: Table | None) -> tuple[bytes, list[ObjectRef[Any]]]:
 
     def plain(change: Change) -> tuple[Any, ...]:
         is_ref = type(change.content) is ObjectRef
-        return change.stamp, change.form, _native.name_of_ref(change.content) if is_ref else change.content
+        return tuple(change._replace(content=_native.name_of_ref(change.content)) if is_ref else change)
 
     encoded = {key: {name: plain(it) for name, it in changes.items()} for key, changes in table.items() if changes}
     return marshal.dumps(encoded) if encoded else b"", refs
@@ -61,10 +61,10 @@ def enter(encoded: bytes, *, is_actor: bool) -> None:
         return
     table: Table = {key: dict(changes) for key, changes in _table.items()} if is_actor else {}
     for key, changes in marshal.loads(encoded).items() if encoded else ():
-        for name, (stamp, form, content) in changes.items():
+        for name, (stamp, form, content, assigned) in changes.items():
             if name not in table.setdefault(key, {}) or stamp > table[key][name].stamp:
-                is_ref = form in ("stored", "inside", "globals")
-                table[key][name] = Change(stamp, form, _native.ref_named(content) if is_ref else content)
+                is_ref = form in ("stored", "globals")
+                table[key][name] = Change(stamp, form, _native.ref_named(content) if is_ref else content, assigned)
     with actors_members.lock:
         _table = table
         _native.note_code_change()
@@ -150,7 +150,7 @@ def _replaced(kind: type, members: dict[str, Any], sent_stamps: dict[str, int]) 
     _apply(kind, outdated, newer, is_for_a_value=not _is_loading_function)
     for name, it in _changes_of(kind).items() if running_calls.views else ():
         if name not in outdated:  # Calls may be running that were submitted before this change.
-            _set(kind, name, vars(kind).get(name, ABSENT), it.stamp)
+            _set(kind, name, vars(kind).get(name, ABSENT), it.stamp, it.assigned)
     class_changes.note_replaced(kind)
 
 
@@ -169,13 +169,13 @@ def _apply(kind: type, changes: dict[str, Change], known: dict[str, Any], *, is_
             member = known[name]
         else:
             member = it.content if it.form == "inline" else ABSENT if it.form == "deleted" else stored[it.content][name]
-        _set(kind, name, member, it.stamp)
+        _set(kind, name, member, it.stamp, it.assigned)
     class_changes.note_replaced(kind)
 
 
-def _set(kind: type, name: str, member: object, stamp: int) -> None:
+def _set(kind: type, name: str, member: object, stamp: int, assigned: int = 0) -> None:
     if actors_members.is_actor:
-        actors_members.replace(kind, name, member, stamp)
+        actors_members.replace(kind, name, member, stamp, assigned)
     else:
         class_changes.set_member(kind, name, member)
     stamps.setdefault(kind, {})[name] = stamp
