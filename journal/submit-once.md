@@ -43,6 +43,42 @@ the leases that bind its sender.
 
 In the first row, a drained node was dropped from the count even by those who had not got its facts, which made two of five into half.
 
+### Three holes in that, and what closed them
+
+| The hole, which 6351fa91 holds | The rule now |
+|---|---|
+| To greet every member is quadratic, so a node in a cluster of over 16 with no ids took its vote unasked. Those that joined the smaller side of a fresh partition made it the larger. | Every node needs a majority's welcome. One *usher* greets the members for a whole batch of newcomers, and no more than 500 members a second. |
+| A node that had been silent for an hour lost its vote, or was taken for absent. | Silence changes nothing. Only a death or `treadle forget` does. |
+| A node that passed only heartbeats thought that it was in touch, saw the others die, and went on alone without the success that they had recorded. | To drop a dead node, it must have fetched the facts of all the dead within 12 s of their deaths, or those of a majority since. A node with an empty folder no longer stands in for the member that had its address. |
+
+The simulator then got mute machines, stalled disks, expiry and workers. Four seeds of 10,000 failed, all with stalled disks. A welcome had waited only a second
+for its disk, which later took itself for the whole cluster. So had a drain to a node with no vote. And a retry that no disk had was forgotten, so the life before it
+went on. A voter's welcome and a retry now wait for the disks, and only a voter takes over from a drained node. With that, 10,000 seeds pass, and 5.6% need `forget --absent`.
+
+Two simpler rules were given up on paper. If only a majority could drop a dead node, two machines could not retry after a plain crash, and a job would be
+suspended when two of three nodes crashed. If the first id gave out the votes, the founder would be the only voter until then, and its silent loss would refuse every id.
+
+The evidence costs each node of a cluster of up to 16 one comparison with every other in two seconds. In a larger one, only a node that holds a lease does that, and one node after a death.
+
+A success was also reported after 15 s with no disk, and then ran again after a restart. It now waits until half of the voters have saved it, or one has and
+every member knows it. To refuse every id whose end is unknown would have done too, but then each power cut would have needed a person for each running job.
+
+## A life's workers
+
+A worker is not its command's descendant, so the runner cannot suspend it. Its node asks the life's node each second how much of the lease is left, and its zygote stops
+it, with all that it has started, when that *permit* runs out. Each question is timed by the asker, so a late answer is only worth less.
+
+| Option | Verdict |
+|---|---|
+| End the tasks when the next life's news arrives (6351fa91) | They ran on wherever it did not. |
+| Kill a worker whose permit has run out | Not built. Nothing may have replaced the life, and silence would kill an actor's state. |
+| Suspend it, and treat it as any frozen worker | Built. A 30 s pause of the job's node then failed an actor's call in flight. |
+| Suspend it, and count that as no silence | **Chosen.** |
+| Let every next life wait out the lease | Not built. A retry after a crash would take 12 s and not 3.5. |
+| Wait it out only if some member has not answered the claim | **Chosen.** A node ends the old life's permits as it hears of the new one. |
+
+The price is that a failed job's workers have only what is left of the lease, at most 10 s, in which to exit.
+
 ## After a restart of all nodes
 
 A majority of the old nodes is not enough. Nodes that are proved dead stop counting, so one node may have gone on alone, and only its disk has what it did.
@@ -72,8 +108,6 @@ Now they are its successors in two shuffled rings, so a join changes the partner
 | Distances (f9cae973) | 1,462 links, 7.8 s | 16,920 links, 95 s |
 | Three rings | 837 links, 5.4 s | 3,564 links, 47 s |
 | Two rings, as now | 700 links, 5.8 s | 2,988 links, 45 s |
-
-Once a cluster has had an id, retries or a stop, a joining node still greets every member. Between the machines of a large cluster, that goes through the grid's relays.
 
 ## What no design can do
 

@@ -1,6 +1,7 @@
 """An `--id` starts only if a majority knows of no job in its way, and no node that might know of one is absent."""
 
 import subprocess
+import time
 
 import pytest
 
@@ -175,6 +176,53 @@ def test_an_id_starts_although_one_node_answers_nothing_but_heartbeats(tmp_path)
         healthy, _, lossy = fleet.start(3)
         fleet.network.drop_tcp(lossy.host)
         run(*payment(healthy, tmp_path, "pay"))
+    assert (tmp_path / "pay").read_text() == "paid\n"
+
+
+def test_a_survivor_that_had_answered_nothing_but_heartbeats_does_not_run_an_id_that_it_missed(tmp_path):
+    need(networked=True)
+    with Fleet(networked=True) as fleet:
+        *others, lossy = start_with_folders(fleet, 3)
+        fleet.network.drop_tcp(lossy.host)
+        run(*payment(others[0], tmp_path, "pay"))
+        fleet.kill(*others)
+        fleet.heal()
+        for node in others:
+            fleet.restart(node, folder="none")
+        eventually(lambda: [state_of(node, lossy) for node in others] == ["dead"] * 2, WITHIN_S)
+        refused = attempt(*payment(lossy, tmp_path, "pay"))
+        assert refused.returncode == 75 and "forget --absent" in refused.stderr
+        run("forget", "--absent", "--address", lossy.address)
+        eventually(lambda: attempt(*payment(lossy, tmp_path, "other")).returncode == 0, WITHIN_S)
+    assert (tmp_path / "pay").read_text() == "paid\n"
+
+
+def test_a_success_is_reported_only_once_a_disk_has_it(tmp_path):
+    need(disk=True)
+    with Fleet() as fleet:
+        disk = fleet.add_disk(32 << 20)
+        [node] = fleet.start(history_dir=disk.path / "history")
+        submit = payment(node, tmp_path, "pay")
+        submit[-1] += f"; until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+        with subprocess.Popen([COMMAND, *submit], stderr=subprocess.PIPE, text=True) as client:
+            eventually((tmp_path / "pay").exists, WITHIN_S)
+            disk.stall()
+            (tmp_path / "go").touch()
+            assert any("Make room there" in line for line in client.stderr or ())
+            assert client.poll() is None
+            disk.resume()
+            assert client.wait(WITHIN_S) == 0
+        fleet.kill(node)
+        run(*payment(fleet.restart(node), tmp_path, "pay"))
+    assert (tmp_path / "pay").read_text() == "paid\n"
+
+
+def test_an_id_starts_on_the_survivor_of_a_crash_of_most_nodes(tmp_path):
+    with Fleet() as fleet:
+        *others, survivor = fleet.start(3)
+        time.sleep(15)  # What the nodes heard of each other as they joined must be too old to count.
+        fleet.kill(*others)
+        run(*payment(survivor, tmp_path, "pay"))
     assert (tmp_path / "pay").read_text() == "paid\n"
 
 

@@ -14,6 +14,11 @@ fn no_two_lives_overlap_none_follows_an_end_and_every_id_succeeds_at_last() {
     let runs: Vec<_> = (0..seeds)
         .into_par_iter()
         .map(|seed: u64| panic::catch_unwind(|| job_starts(seed, false)).or(Err(seed)))
+        .inspect(|run| {
+            if let Err(seed) = run {
+                eprintln!("seed {seed} fails");
+            }
+        })
         .collect();
     assert_eq!(Vec::from_iter(runs.iter().filter_map(|run| run.err())), [], "these seeds fail");
     let total = |count: fn(&StartStats) -> usize| runs.iter().flatten().map(count).sum::<usize>();
@@ -22,9 +27,10 @@ fn no_two_lives_overlap_none_follows_an_end_and_every_id_succeeds_at_last() {
         total(|it| it.retries),
         total(|it| it.replaced),
         total(|it| it.resumed),
+        total(|it| it.permits_revoked),
         total(|it| it.refused_for_absence),
     ];
     println!("seeds that needed forgetting: {}", total(|it| it.needed_forgetting));
-    println!("lives, retries, replaced, resumed, refused for absence: {totals:?}");
+    println!("lives, retries, replaced, resumed, permits revoked, refused for absence: {totals:?}");
     assert!(totals.iter().all(|&total| total as u64 >= seeds / 10), "{totals:?}");
 }

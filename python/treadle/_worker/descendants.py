@@ -87,6 +87,14 @@ def of_this_worker() -> dict[int, int | None]:
     return found
 
 
+def of_workers(workers: Container[int]) -> Iterator[int]:
+    """Yields these workers of this zygote, and their descendants. Each comes before its children are listed."""
+    found = [pid for pid, number in _marked_children(os.getpid()) if number in workers]
+    for pid in found:
+        yield pid
+        found.extend(children_of(pid))
+
+
 def children_of(pid: int) -> list[int]:
     try:
         return [child for thread in os.listdir(f"/proc/{pid}/task") for child in _children(pid, int(thread))]

@@ -5,6 +5,8 @@ The node writes `fork N` and `kill N` to the zygote's standard input, and reads 
 thread, so a child never inherits a lock that is held. A node may have several zygotes, which differ in the libraries
 that they have imported (see `_runtime_env.preloading`).
 
+A worker of a life is asked for with `hold N`, and then gets `permit N UNTIL` (see `permits`).
+
 If those libraries have changed on disk since, a new worker starts this program afresh, with its number and its pipes as
 further arguments.
 """
@@ -20,7 +22,7 @@ import signal
 import sys
 import time
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple, NoReturn
 
 from treadle._process_names import name_processes
@@ -29,6 +31,7 @@ from treadle._runtime_env.code_cache import CodeCache
 from treadle._session.lifecycle import install_as_ray
 from treadle._worker import descendants, process
 from treadle._worker.output_pipes import OutputPipes
+from treadle._worker.permits import Permits
 
 _COMMANDS = 0
 _REPORTS = 3
@@ -50,6 +53,7 @@ class Zygote:
         self._preloaded = preloaded
         self._node = (socket, key_file, node_id)
         self._children: dict[int, _Child] = {}  # The key is the child's pid.
+        self._permits = Permits()
         self._code_cache = CodeCache(os.path.dirname(socket))
         self._child_ended, self._wake_up = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
@@ -77,9 +81,18 @@ class Zygote:
             self._code_cache.evict_unused(keep_seconds=0)
 
     def _run_commands(self) -> None:
+        verbs: dict[bytes, Callable[..., None]] = {
+            b"fork": self._fork,
+            b"hold": self._permits.hold,
+            b"permit": self._permits.permit,
+            b"kill": self._kill,
+        }
         unfinished, evicted_at = b"", time.monotonic()
         while True:
-            readable, _, _ = select.select([_COMMANDS, self._child_ended], [], [], _EVICT_EVERY_SECONDS)
+            for number in self._permits.take_permitted():
+                self._fork(number)
+            seconds = self._permits.enforce() or _EVICT_EVERY_SECONDS
+            readable, _, _ = select.select([_COMMANDS, self._child_ended], [], [], seconds)
             if time.monotonic() - evicted_at >= _EVICT_EVERY_SECONDS:
                 self._code_cache.evict_in_background()
                 evicted_at = time.monotonic()
@@ -93,8 +106,8 @@ class Zygote:
                     return
                 *commands, unfinished = (unfinished + received).split(b"\n")
                 for command in commands:
-                    verb, number = command.split()
-                    {b"fork": self._fork, b"kill": self._kill}[verb](int(number))
+                    verb, *numbers = command.split()
+                    verbs[verb](*map(int, numbers))
 
     def _fork(self, number: int) -> None:
         pipes = None
@@ -104,7 +117,7 @@ class Zygote:
         except OSError as error:
             if pipes is not None:
                 pipes.close()
-            _report(number, f"could not be started: {error}")
+            self._report(number, f"could not be started: {error}")
             return
         if pid == 0:
             self.become_worker(number, pipes)
@@ -114,7 +127,13 @@ class Zygote:
             pipes.close()
         self._children[pid] = _Child(number, pipes)
 
+    def _report(self, number: int, reason: str) -> None:
+        self._permits.forget(number)
+        os.write(_REPORTS, f"exit {number} {reason}\n".encode())
+
     def _kill(self, number: int) -> None:
+        if self._permits.is_held(number):
+            self._report(number, "was not started, as its job's node could not be reached")
         for pid, child in self._children.items():
             if child.number == number:
                 os.kill(pid, signal.SIGKILL)
@@ -124,7 +143,7 @@ class Zygote:
         ended = {pid: self._children.pop(pid) for pid in statuses}
         _end_leftovers(ended)
         for pid, child in ended.items():
-            _report(child.number, _describe(pid, statuses[pid], child.pipes.unrelayed_output(pid)))
+            self._report(child.number, _describe(pid, statuses[pid], child.pipes.unrelayed_output(pid)))
 
     def _exited_workers(self) -> Iterator[tuple[int, int]]:
         """Reaps every child that has exited, and yields the pid and the status of each that was a worker."""
@@ -198,10 +217,6 @@ def _describe(pid: int, status: int, unrelayed_output: str) -> str:
     if code >= 0:
         return f"process {pid} exited with status {code}{after}"
     return f"process {pid} was ended by signal {-code} ({signal.strsignal(-code)}){after}"
-
-
-def _report(number: int, reason: str) -> None:
-    os.write(_REPORTS, f"exit {number} {reason}\n".encode())
 
 
 def main() -> None:

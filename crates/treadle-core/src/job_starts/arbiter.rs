@@ -1,24 +1,27 @@
 //! One node's part in all of it. A call only changes state, and `poll` then returns what the daemon must do.
 
-use std::collections::VecDeque;
 use std::mem;
 
 use serde::{Deserialize, Serialize};
 
 use super::claim::Claim;
 use super::facts::{Fact, Facts, LatestLife, Outcome, Presence, Subject};
-use super::greeting::Greeting;
+use super::greeting::{Applicant, Usher};
 use super::lease::Lease;
-use super::messages::{Absence, Answer, Effect, Message, News, Question, Tag};
+use super::messages::{Absence, Answer, Effect, Introduction, Message, News, Question, Tag};
+use super::permits::Permits;
 use super::roster::Roster;
 use super::rules::{self, Duty, Request};
 use super::spreading::Spreading;
 use super::voter::Voter;
-use crate::protocol::ids::{JobId, NodeId};
+use crate::protocol::ids::{JobId, NodeId, OwnerId};
 use crate::protocol::member::{MemberState, MemberStatus};
 use crate::protocol::time::Time;
 use crate::protocol::timing::LONGEST_WAIT_FOR_HISTORY_DISK;
 use crate::{Map, Set};
+
+/// In a cluster of up to this many, every node can afford to keep watch on every other.
+const FEW: usize = 16;
 
 /// What a node takes over from the one through which it joins.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,7 +33,10 @@ pub struct Briefing {
 
 #[derive(Debug)]
 pub struct Arbiter {
-    greeting: Greeting,
+    applicant: Applicant,
+    usher: Usher,
+    permits: Permits,
+    few: usize,
     has_disk: bool,
     has_read_disk: bool,
     was_briefed: bool,
@@ -46,7 +52,7 @@ pub struct Arbiter {
     woken: Set<JobId>,
     /// The jobs that this node would start again.
     standing_by: Set<JobId>,
-    unsaved_answers: VecDeque<UnsavedAnswer>,
+    unsaved_answers: Vec<UnsavedAnswer>,
     rng: fastrand::Rng,
     effects: Vec<Effect>,
 }
@@ -56,14 +62,18 @@ struct UnsavedAnswer {
     to: NodeId,
     message: Message,
     serial: u64,
-    due_at: Time,
+    /// When it is sent although the disk is not ready.
+    due_at: Option<Time>,
 }
 
 impl Arbiter {
     pub fn new(me: NodeId, address: String, has_disk: bool) -> Self {
         let (voter, spreading, claims, leases, woken, standing_by, unsaved_answers, effects) = Default::default();
         Self {
-            greeting: Greeting::new(address),
+            applicant: Applicant::new(address),
+            usher: Usher::default(),
+            permits: Permits::default(),
+            few: FEW,
             has_disk,
             has_read_disk: !has_disk,
             was_briefed: false,
@@ -82,11 +92,16 @@ impl Arbiter {
         }
     }
 
+    /// Lets a simulation of a few nodes run the rules for many.
+    pub fn as_if_among_many(self) -> Self {
+        Self { few: 0, ..self }
+    }
+
     pub fn briefing(&mut self, now: Time) -> Briefing {
         self.roster.notice_pause(now);
         if !self.has_read_disk && !self.was_briefed {
             // All that is known of the cluster's past may be on that disk, so it counts as an absent node until it is read.
-            let (node, address) = (NodeId::from_bits(!self.roster.me.bits()), self.greeting.address.clone());
+            let (node, address) = (NodeId::from_bits(!self.roster.me.bits()), self.applicant.address.clone());
             self.facts.add(Fact::Node(Presence { node, turn: 0, has_left: false, has_vote: false, address }));
         }
         let (members, is_behind) = (self.roster.members().collect(), self.roster.behind_at().is_some());
@@ -96,20 +111,28 @@ impl Arbiter {
     pub fn take_briefing(&mut self, now: Time, briefing: Briefing) {
         self.was_briefed |= briefing.members != [self.roster.me];
         self.add_facts(briefing.facts);
-        self.hear_of(briefing.members);
+        self.hear_of(now, briefing.members);
         if briefing.is_behind {
             self.roster.fall_behind(now);
         }
     }
 
-    fn hear_of(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
-        nodes.into_iter().for_each(|node| self.roster.hear_of(node, &self.facts));
+    fn hear_of(&mut self, now: Time, nodes: impl IntoIterator<Item = NodeId>) {
+        nodes.into_iter().for_each(|node| self.roster.hear_of(now, node, &self.facts));
     }
 
-    /// Whether this node has yet to get its vote, and the nodes that could give it that are running.
+    /// Whether this node is about to get its vote.
     pub fn awaits_vote(&self) -> bool {
         let has_vote = self.facts.presence(self.roster.me).is_some_and(|own| own.has_vote);
-        !has_vote && self.roster.is_majority(|node| self.roster.is_running(node))
+        !has_vote && self.are_votes_quick()
+    }
+
+    fn are_votes_quick(&self) -> bool {
+        self.is_among_few() && self.roster.is_majority(|node| self.roster.is_running(node))
+    }
+
+    fn is_among_few(&self) -> bool {
+        self.roster.members().len() <= self.few
     }
 
     pub fn facts(&self) -> impl Iterator<Item = &Fact> {
@@ -135,38 +158,39 @@ impl Arbiter {
     }
 
     /// Gives the membership. Call this from when the node has joined, at least once a second, and more often while
-    /// there are claims.
+    /// it `is_busy`.
     pub fn observe(&mut self, now: Time, members: &[MemberState]) {
-        self.roster.observe(now, members, &mut self.facts, |node| self.spreading.heard_at(node));
-        self.spreading.choose_partners(now, &self.roster);
+        self.roster.observe(now, members, &mut self.facts);
+        let must_see_off = self.roster.dead().next().is_some()
+            && (!self.claims.is_empty() || self.roster.ushers().first() == Some(&self.roster.me));
+        let keeps_watch = self.is_among_few() || !self.leases.is_empty() || must_see_off;
+        self.spreading.choose_partners(now, &self.roster, keeps_watch);
         self.voter.drop_what_binds_no_more(now, &self.facts);
-        self.greeting.poll(&mut self.facts, &mut self.roster, &mut self.effects);
-        // Whatever is left of the disk of an earlier node at this address, this node has it.
+        self.applicant.poll(now, &mut self.facts, &mut self.roster, &mut self.effects);
+        // Whatever is left of the disk of an absent node at this address, this node has it. A member is not seen off in this way,
+        // since it may have known more than the survivors, and its disk may be gone.
         if self.has_read_disk {
-            let earlier = self
-                .facts
-                .present()
-                .filter(|it| it.address == self.greeting.address && !self.roster.is_running(it.node));
+            let earlier = self.absent().filter(|it| it.address == self.applicant.address);
             self.see_off(Vec::from_iter(earlier.map(|it| it.node)));
         }
         self.woken.extend(self.claims.keys().chain(self.leases.keys()));
     }
 
-    pub fn has_claims(&self) -> bool {
-        !self.claims.is_empty()
+    pub fn is_busy(&self) -> bool {
+        !self.claims.is_empty() || (self.usher.is_busy() && self.are_votes_quick())
     }
 
-    /// Lists the nodes that have joined and not left, and that this cluster does not list. They may have gone on after all the
-    /// others had stopped.
+    /// Lists the nodes that have joined and not left, and that have never been members of this cluster. They may have gone on after
+    /// all the others had stopped.
     fn absent(&self) -> impl Iterator<Item = &Presence> {
-        self.facts.present().filter(|it| self.roster.status(it.node).is_none())
+        self.facts.present().filter(|it| self.roster.known_since(it.node).is_none())
     }
 
     pub fn has_absent_nodes(&self) -> bool {
         self.absent().next().is_some()
     }
 
-    /// Lists the absent nodes, and the dead ones that still count.
+    /// Lists the absent nodes, and the dead or expired ones that still count.
     pub fn awaited(&self) -> Set<NodeId> {
         let nodes = self.facts.present().map(|it| it.node).chain(self.roster.members());
         nodes.filter(|&node| matches!(self.roster.status(node), None | Some(MemberStatus::Dead))).collect()
@@ -190,6 +214,19 @@ impl Arbiter {
         }
         self.leases.entry(life).and_modify(|lease| lease.end(now, outcome, &mut self.facts));
         self.woken.insert(life);
+    }
+
+    /// The worker must not run until `Effect::Permit` lets it.
+    pub fn add_worker(&mut self, worker: OwnerId, life: JobId) {
+        self.permits.add_worker(worker, life);
+    }
+
+    pub fn remove_worker(&mut self, worker: OwnerId) {
+        self.permits.remove_worker(worker);
+    }
+
+    pub fn is_member(&self, node: NodeId) -> bool {
+        self.roster.known_since(node).is_some()
     }
 
     pub fn set_standing_by(&mut self, job: JobId, is_standing_by: bool) {
@@ -220,27 +257,45 @@ impl Arbiter {
 
     pub fn handle(&mut self, now: Time, from: NodeId, message: Message) {
         match message {
-            Message::Greeting(presence) => {
-                self.add_facts(presence);
-                self.hear_of([from]);
-                let (members, own) = (self.roster.members().collect(), self.facts.presence_of(self.roster.me));
-                let welcome = Message::Welcome(members, own, self.voter.leases(now).collect());
-                self.send_once_saved(now, from, welcome);
+            Message::Application(presence) => {
+                self.meet(now, [presence.clone()]);
+                self.usher.on_application(presence);
             }
-            Message::Welcome(members, presence, leases) => {
-                self.voter.inherit(now, leases);
-                self.add_facts(presence);
-                self.hear_of(members);
-                self.greeting.welcomed_by.insert(from);
-                self.greeting.poll(&mut self.facts, &mut self.roster, &mut self.effects);
+            Message::Greeting(batch_number, applicants, digest) => {
+                self.meet(now, applicants);
+                self.send_once_saved(now, from, Message::Welcome(batch_number, self.introduction(now, Some(digest))));
             }
-            Message::Ask(tag, question, digest) => self.answer(now, from, tag, question, digest),
+            Message::Welcome(batch_number, introduction) => {
+                let had_vote = matches!(introduction.presence, Some(Fact::Node(Presence { has_vote: true, .. })));
+                self.take_introduction(now, from, introduction);
+                self.usher.on_welcome(from, batch_number, had_vote);
+            }
+            Message::Admission(turn, introduction) => {
+                self.take_introduction(now, from, introduction);
+                self.applicant.admitted_turn = self.applicant.admitted_turn.max(Some(turn));
+                self.applicant.poll(now, &mut self.facts, &mut self.roster, &mut self.effects);
+            }
+            Message::AskForPermit(life, asked_at) => {
+                self.hear_of(now, [from]);
+                let lease = self.leases.get(&life);
+                if let Some((lease, time_left)) = lease.zip(lease.and_then(|it| it.permit(now, from, &self.roster))) {
+                    self.effects.push(Effect::Send(from, Message::Permit(lease.own.clone(), asked_at, time_left)));
+                }
+            }
+            Message::Permit(latest, asked_at, time_left) => {
+                self.permits.on_given(latest.subject, latest.life, asked_at, time_left);
+                self.facts.add(Fact::Life(latest));
+            }
+            Message::Ask(tag, question, digest, newcomers) => {
+                self.hear_of(now, newcomers);
+                self.answer(now, from, tag, question, digest)
+            }
             Message::Answer(tag, mut answer) => {
                 self.add_facts(mem::take(&mut answer.facts));
-                self.hear_of(mem::take(&mut answer.members).into_iter().chain([from]));
+                self.hear_of(now, mem::take(&mut answer.members).into_iter().chain([from]));
                 let of_claim = self.claims.get_mut(&tag.life).map(|claim| &mut claim.round);
                 if let Some(round) = of_claim.or(self.leases.get_mut(&tag.life).map(|lease| &mut lease.round)) {
-                    round.on_answer(from, tag, answer);
+                    round.on_answer(now, from, tag, answer);
                     self.woken.insert(tag.life);
                 }
             }
@@ -252,8 +307,34 @@ impl Arbiter {
                 let answers = Spreading::answer(now, comparison, &digests, &self.facts, &self.roster);
                 self.effects.extend(answers.into_iter().map(|answer| Effect::Send(from, answer)));
             }
-            Message::Differences(differences) => self.spreading.on_differences(from, differences, &mut self.facts),
+            Message::Differences(differences) => {
+                self.spreading.on_differences(from, differences, &mut self.facts, &mut self.roster)
+            }
         }
+    }
+
+    fn meet(&mut self, now: Time, applicants: impl IntoIterator<Item = Presence>) {
+        for presence in applicants {
+            let node = presence.node;
+            self.facts.add(Fact::Node(presence));
+            self.hear_of(now, [node]);
+        }
+    }
+
+    fn members_unless(&self, digest: Option<u64>) -> Vec<NodeId> {
+        if digest == Some(self.roster.digest()) { Vec::new() } else { self.roster.members().collect() }
+    }
+
+    fn introduction(&self, now: Time, digest: Option<u64>) -> Introduction {
+        let (presence, leases) = (self.facts.presence_of(self.roster.me), self.voter.leases(now).collect());
+        Introduction { presence, members: self.members_unless(digest), leases }
+    }
+
+    fn take_introduction(&mut self, now: Time, from: NodeId, introduction: Introduction) {
+        introduction.leases.into_iter().for_each(|grant| self.voter.add_grant(now, grant));
+        self.add_facts(introduction.presence);
+        let unknown = introduction.members.into_iter().filter(|&node| !self.is_member(node));
+        self.hear_of(now, Vec::from_iter(unknown.chain([from])));
     }
 
     fn answer(&mut self, now: Time, to: NodeId, tag: Tag, question: Question, digest: u64) {
@@ -265,9 +346,16 @@ impl Arbiter {
         let absence = |it: &Presence| Absence { count: self.absent().count(), address: it.address.clone() };
         let answer = Answer {
             agrees,
+            has_vote: self.roster.has_vote(self.roster.me),
+            permits_last: self
+                .voter
+                .leases_of_others(now, subject, tag.life)
+                .map(|it| it.time_left)
+                .max()
+                .unwrap_or_default(),
             promised: self.voter.promised(subject, &self.facts).map_or(0, |ballot| ballot.number()),
             facts: self.facts.about(subject).into_iter().chain(self.facts.presence_of(self.roster.me)).collect(),
-            members: if digest == self.roster.digest() { Vec::new() } else { self.roster.members().collect() },
+            members: self.members_unless(Some(digest)),
             has_saved: false,
             runs_it: latest.and_then(|it| self.leases.get(&it.life)).is_some_and(|it| it.own.outcome.is_none()),
             stands_by: latest.is_some_and(|latest| self.standing_by.contains(&latest.job)),
@@ -281,16 +369,19 @@ impl Arbiter {
     }
 
     fn send_once_saved(&mut self, now: Time, to: NodeId, message: Message) {
-        let (serial, due_at) = (self.facts.serial(), now + LONGEST_WAIT_FOR_HISTORY_DISK);
-        self.unsaved_answers.push_back(UnsavedAnswer { to, message, serial, due_at });
+        // A disk that lacks the nodes to which its own gave their votes would take itself for the whole cluster after a restart.
+        let gives_vote = matches!(message, Message::Welcome(..)) && self.roster.has_vote(self.roster.me);
+        let (serial, due_at) = (self.facts.serial(), (!gives_vote).then_some(now + LONGEST_WAIT_FOR_HISTORY_DISK));
+        self.unsaved_answers.push(UnsavedAnswer { to, message, serial, due_at });
     }
 
     pub fn poll(&mut self, now: Time) -> Vec<Effect> {
         let mut effects = Vec::new();
         self.spreading.poll(now, &self.facts, &self.roster, &mut effects);
+        self.permits.ask(now, &mut self.effects);
         loop {
-            while let Some(mut it) = self.unsaved_answers.pop_front_if(|it| it.serial <= self.saved || now >= it.due_at)
-            {
+            let is_ready = |it: &mut UnsavedAnswer| it.serial <= self.saved || it.due_at.is_some_and(|at| now >= at);
+            for mut it in self.unsaved_answers.extract_if(.., is_ready) {
                 if let Message::Answer(_, answer) = &mut it.message {
                     answer.has_saved = it.serial <= self.saved;
                 }
@@ -298,6 +389,9 @@ impl Arbiter {
             }
             if self.roster.has_joined() {
                 mem::take(&mut self.woken).into_iter().for_each(|life| self.advance(now, life));
+                for Presence { node, turn, .. } in self.usher.poll(now, &self.roster, &mut self.effects) {
+                    self.effects.push(Effect::Send(node, Message::Admission(turn, self.introduction(now, None))));
+                }
             }
             if self.effects.is_empty() {
                 break;
@@ -309,6 +403,9 @@ impl Arbiter {
                 }
             }
         }
+        effects.extend(self.permits.take_changes(&self.facts));
+        // An answer tells a claim that the permits of earlier lives have ended here.
+        effects.sort_by_key(|effect| !matches!(effect, Effect::Permit(..)));
         let news = self.facts.take_news();
         effects.extend(
             news.iter().filter_map(|it| if let Fact::Stopped(job) = it { Some(Effect::Stop(*job)) } else { None }),

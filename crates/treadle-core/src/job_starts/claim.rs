@@ -169,18 +169,20 @@ impl Claim {
         self.round.is_complete(now, roster).then_some(())?;
         if !rules::has_quorum(&self.request, &self.round, roster) || facts.latest(written.subject) != Some(&written) {
             return self.pause(now, rng);
+        } else if written.outcome.is_none() && facts.is_life_stopped(&written) {
+            return Some(News::Refused(Refusal::Needless));
+        }
+        // A life or a success that no disk has would be forgotten in a restart.
+        let needs_disk = !matches!(self.request.purpose, Purpose::Submit { is_subject_new: true, .. });
+        if needs_disk && !self.round.is_saved(roster) {
+            let gives_up = self.request.purpose != Purpose::Retry && now + REFUSAL_IS_FIRM_AFTER >= self.gives_up_at;
+            return gives_up.then_some(News::Refused(Refusal::NoDisk));
         } else if written.outcome.is_some() {
             let settled = LatestLife { is_settled: true, ..written };
             facts.add(Fact::Life(settled.clone()));
             return Some(News::Taken(settled));
-        } else if facts.is_life_stopped(&written) {
-            return Some(News::Refused(Refusal::Needless));
         }
-        // An id that no disk has would run again after a restart.
-        let needs_disk = matches!(self.request.purpose, Purpose::Submit { is_subject_new: false, .. });
-        if needs_disk && !self.round.answers().any(|answer| answer.has_saved) {
-            return (now + REFUSAL_IS_FIRM_AFTER >= self.gives_up_at).then_some(News::Refused(Refusal::NoDisk));
-        }
+        self.round.have_permits_ended(now, roster).then_some(())?;
         match self.round.lease(roster).filter(|&ends_at| now < ends_at) {
             Some(ends_at) => Some(News::Begin(written, ends_at)),
             None => self.pause(now, rng),

@@ -1,11 +1,14 @@
 //! Keeps the lease of a life that has begun, and has the voters agree on its outcome.
 
-use super::facts::{Fact, Facts, LatestLife, Outcome};
+use std::time::Duration;
+
+use super::facts::{Fact, Facts, LatestLife, Outcome, Subject};
 use super::messages::{News, Question};
 use super::roster::Roster;
 use super::round::Round;
+use crate::protocol::ids::NodeId;
 use crate::protocol::time::Time;
-use crate::protocol::timing::GIVE_UP_AFTER;
+use crate::protocol::timing::{GIVE_UP_AFTER, LIFE_LEASE};
 
 #[derive(Debug)]
 pub(super) struct Lease {
@@ -28,6 +31,12 @@ impl Lease {
             facts.add(Fact::Life(self.own.clone()));
             self.round.ask(now, Question::Accept(self.own.clone()));
         }
+    }
+
+    /// The next claim must know of every node that has a permit. So a node with no vote gets one only from a round that named it.
+    pub fn permit(&self, now: Time, node: NodeId, roster: &Roster) -> Option<Duration> {
+        let was_named = roster.known_since(node)? + LIFE_LEASE < self.ends_at;
+        (now < self.ends_at && (was_named || roster.has_vote(node))).then(|| self.ends_at - now)
     }
 
     /// The lease is over unless this returns `None` or `Extended`.
@@ -69,8 +78,10 @@ impl Lease {
                 News::Extended(ends_at)
             });
         };
-        // Bad disks must not keep a job that has ended from saying so.
-        let is_saved = self.round.answers().any(|it| it.has_saved) || now - self.ended_at >= GIVE_UP_AFTER;
+        // An id whose success no disk has would run again after a restart. Bad disks must not hold up any other end.
+        let needs_disk = outcome == Outcome::Succeeded && matches!(self.own.subject, Subject::Id(_));
+        let has_waited = !needs_disk && now - self.ended_at >= GIVE_UP_AFTER;
+        let is_saved = has_waited || self.round.is_saved(roster);
         (is_saved && self.round.is_complete(now, roster)).then_some(())?;
         facts.add(Fact::Life(LatestLife { is_settled: outcome == Outcome::Succeeded, ..self.own.clone() }));
         Some(News::Confirmed)

@@ -4,23 +4,39 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::facts::{Ballot, Fact, LatestLife, Subject};
-use crate::protocol::ids::{JobId, NodeId};
+use super::facts::{Ballot, Fact, LatestLife, Presence, Subject};
+use crate::protocol::ids::{JobId, NodeId, OwnerId};
 use crate::protocol::time::Time;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// From a node that has no vote yet, with its presence. Answered by `Welcome`.
-    Greeting(Option<Fact>),
-    /// Has the sender's members, its presence, and the leases that bind it.
-    Welcome(Vec<NodeId>, Option<Fact>, Vec<Grant>),
-    /// Has the digest of the sender's members.
-    Ask(Tag, Question, u64),
+    /// From a node that has no vote yet, to an usher. Answered by `Admission`.
+    Application(Presence),
+    /// Has the number of a batch of applicants, those, and the digest of the usher's members. Answered by `Welcome`.
+    Greeting(u32, Vec<Presence>, u64),
+    Welcome(u32, Introduction),
+    /// Has the applicant's turn.
+    Admission(u32, Introduction),
+    /// Has the digest of the sender's members, and those of them that have no vote.
+    Ask(Tag, Question, u64, Vec<NodeId>),
     Answer(Tag, Answer),
     Settled(LatestLife),
+    /// Has the life, and the time by the sender's clock.
+    AskForPermit(JobId, Time),
+    /// Returns that time, with what is left of the lease.
+    Permit(LatestLife, Time, Duration),
     /// Has the digests of the sender's buckets. Answered by `Differences`.
     Compare(Comparison, Vec<u64>),
     Differences(Differences),
+}
+
+/// What a newcomer must know of a member before it votes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Introduction {
+    pub presence: Option<Fact>,
+    /// The sender's members, unless the receiver has the same.
+    pub members: Vec<NodeId>,
+    pub leases: Vec<Grant>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,7 +54,11 @@ pub struct Differences {
 pub struct Grant {
     pub subject: Subject,
     pub life: JobId,
+    /// The latest of the life's rounds in which it was given.
+    pub round: u32,
     pub time_left: Duration,
+    /// Another life has been accepted since. Only permits can be left of this lease.
+    pub is_superseded: bool,
 }
 
 /// When the asking node compared, by its own clock, and how many facts had been news to it by then.
@@ -81,6 +101,10 @@ impl Question {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
     pub agrees: bool,
+    /// A node with no vote may not know yet of a lease that its promise would break.
+    pub has_vote: bool,
+    /// As far as this node knows, the workers of the subject's other lives may have permits for this much longer.
+    pub permits_last: Duration,
     /// The number of the highest ballot that the node knows of.
     pub promised: u64,
     pub facts: Vec<Fact>,
@@ -107,6 +131,8 @@ pub enum Effect {
     Send(NodeId, Message),
     /// For the claim that has this id, and for the life that it becomes.
     Tell(JobId, News),
+    /// The worker may run until this time, and no longer, whatever it was told before. This is repeated while that time is past.
+    Permit(OwnerId, Time),
     /// This node has just learned of the stop.
     Stop(JobId),
     /// Call `on_saved` with the number once these facts, and all before them, are on the disk.

@@ -8,6 +8,7 @@
 //! - An id's latest life changes as a register does in Paxos. A `claim` has a strict majority promise it a ballot, applies the
 //!   `rules` to what they know, and writes its own life. A `lease` writes that again every few seconds, and at last its outcome,
 //!   for which half of the voters are enough. A `voter` promises nothing to others while a lease lasts.
+//! - The life's workers run under `permits`, which end with its lease.
 //! - A new node gets its vote by a `greeting`. A dead one loses it with no agreement, so a `round` also waits for every running node.
 //! - `spreading` brings the facts to the nodes that missed them.
 //!
@@ -19,6 +20,7 @@ mod facts;
 mod greeting;
 mod lease;
 mod messages;
+mod permits;
 mod roster;
 mod round;
 mod rules;

@@ -23,13 +23,15 @@ pub(super) struct Round {
     /// When each node was first asked something that it has not answered.
     unanswered_since: Map<NodeId, Time>,
     highest_promise: u64,
+    /// No worker of another life has a permit beyond this time.
+    permits_end_at: Time,
 }
 
 impl Round {
     pub fn new(now: Time, life: JobId, question: Question) -> Self {
-        let (asked, answers, agreed_at, unanswered_since, highest_promise) = Default::default();
+        let (asked, answers, agreed_at, unanswered_since, highest_promise, permits_end_at) = Default::default();
         let tag = Tag { life, round: 0, asked_at: now };
-        Self { tag, question, asked, answers, agreed_at, unanswered_since, highest_promise }
+        Self { tag, question, asked, answers, agreed_at, unanswered_since, highest_promise, permits_end_at }
     }
 
     pub fn life(&self) -> JobId {
@@ -62,14 +64,15 @@ impl Round {
             (self.tag.asked_at, self.asked) = (now, Set::default());
             self.unanswered_since.retain(|&node, _| roster.is_running(node));
         }
-        let digest = roster.digest();
+        let (digest, newcomers) = (roster.digest(), Vec::from_iter(roster.newcomers()));
         for (node, _) in roster.running().filter(|&(node, _)| self.asked.insert(node)) {
             self.unanswered_since.entry(node).or_insert(now);
-            effects.push(Effect::Send(node, Message::Ask(self.tag, self.question.clone(), digest)));
+            effects.push(Effect::Send(node, Message::Ask(self.tag, self.question.clone(), digest, newcomers.clone())));
         }
     }
 
-    pub fn on_answer(&mut self, from: NodeId, tag: Tag, answer: Answer) {
+    pub fn on_answer(&mut self, now: Time, from: NodeId, tag: Tag, answer: Answer) {
+        self.permits_end_at = self.permits_end_at.max(now + answer.permits_last);
         self.highest_promise = self.highest_promise.max(answer.promised);
         if tag.round == self.tag.round {
             self.unanswered_since.remove(&from);
@@ -88,12 +91,27 @@ impl Round {
         roster.running().all(|(node, status)| self.answers.contains_key(&node) || is_excused(node, status))
     }
 
+    /// Whether no other life has a permit left, once this round has written one: each node has answered, and so ended its own,
+    /// or they have all run out.
+    pub fn have_permits_ended(&self, now: Time, roster: &Roster) -> bool {
+        let has_ended_own = |node| self.answers.contains_key(&node) || roster.dead_since(node).is_some();
+        now >= self.permits_end_at || roster.members().all(has_ended_own)
+    }
+
+    /// Whether every later majority will find what was written, whichever nodes restart. One disk is enough if no member has missed
+    /// it, since a restart of them all waits for every disk.
+    pub fn is_saved(&self, roster: &Roster) -> bool {
+        let have_all_answered = roster.members().all(|node| self.answers.contains_key(&node));
+        (have_all_answered && self.answers().any(|answer| answer.has_saved))
+            || roster.is_half(|node| self.answers.get(&node).is_some_and(|answer| answer.has_saved))
+    }
+
     pub fn answers(&self) -> impl Iterator<Item = &Answer> {
         self.answers.values()
     }
 
     pub fn has_majority(&self, roster: &Roster) -> bool {
-        roster.is_majority(|node| self.agreed_at.contains_key(&node))
+        roster.is_majority_where(|node| self.agreed_at.contains_key(&node), |node| self.answers[&node].has_vote)
     }
 
     /// If half of the voters have agreed, returns the end of the lease that they would have granted with that.

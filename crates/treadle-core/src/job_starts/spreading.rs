@@ -1,5 +1,6 @@
 //! Brings facts to the nodes that missed them. A node compares its facts with those of a few partners whenever they have
-//! changed, so a cluster in which nothing happens sends nothing.
+//! changed, so a large cluster in which nothing happens sends nothing. A node that *keeps watch* compares with every other, every
+//! few seconds, since it may need to know that the others have not left it out.
 
 use twox_hash::XxHash3_64;
 
@@ -21,13 +22,12 @@ pub(super) struct Spreading {
     partners: Map<NodeId, Partner>,
     /// When this node saw that it had begun to drain.
     leaving_since: Option<Time>,
+    keeps_watch: bool,
 }
 
 #[derive(Debug, Default)]
 struct Partner {
     next_comparison: Time,
-    /// This node has all that the partner knew at this time.
-    heard_at: Option<Time>,
     /// The last comparison that found no difference.
     agreed: Option<Comparison>,
     is_leaving: bool,
@@ -35,8 +35,9 @@ struct Partner {
 
 impl Spreading {
     /// The partners are the next running node in each of the shuffled rings. Each new partner may cost a link, and this way a
-    /// join or a death changes the partners of only a few nodes. A node that is catching up takes them all.
-    pub fn choose_partners(&mut self, now: Time, roster: &Roster) {
+    /// join or a death changes the partners of only a few nodes. A node that keeps watch or is catching up takes them all.
+    pub fn choose_partners(&mut self, now: Time, roster: &Roster, keeps_watch: bool) {
+        self.keeps_watch = keeps_watch;
         if roster.status(roster.me) == Some(MemberStatus::Draining) {
             self.leaving_since.get_or_insert(now);
         }
@@ -49,7 +50,7 @@ impl Spreading {
             let (own_place, unchosen) = (place(roster.me), others.iter().filter(|&node| !chosen.contains(node)));
             chosen.extend(unchosen.copied().min_by_key(|&node| place(node).wrapping_sub(own_place)));
         }
-        if roster.behind_at().is_some() && roster.is_majority(|node| roster.is_running(node)) {
+        if keeps_watch || (roster.behind_at().is_some() && roster.is_majority(|node| roster.is_running(node))) {
             chosen.extend(roster.members().filter(|&node| node != roster.me && roster.is_running(node)));
         }
         self.partners.retain(|node, _| chosen.contains(node));
@@ -60,7 +61,8 @@ impl Spreading {
         let catching_up_since = roster.behind_at().filter(|_| roster.is_majority(|node| roster.is_running(node)));
         let needed_since = catching_up_since.max(self.leaving_since);
         for (&node, partner) in self.partners.iter_mut().filter(|(_, partner)| now >= partner.next_comparison) {
-            if !partner.agrees_since(needed_since, facts) {
+            let is_stale = self.keeps_watch && partner.agreed.is_none_or(|it| now - it.at >= ASK_VOTERS_EVERY);
+            if is_stale || !partner.agrees_since(needed_since, facts) {
                 partner.next_comparison = now + ASK_VOTERS_EVERY;
                 let comparison = Comparison {
                     at: now,
@@ -90,18 +92,16 @@ impl Spreading {
         in_return.into_iter().chain([Message::Differences(differences)]).collect()
     }
 
-    pub fn on_differences(&mut self, from: NodeId, differences: Differences, facts: &mut Facts) {
+    pub fn on_differences(&mut self, from: NodeId, differences: Differences, facts: &mut Facts, roster: &mut Roster) {
         let Differences { to, are_none, facts: theirs, is_all, is_leaving } = differences;
         theirs.into_iter().for_each(|fact| facts.add(fact));
+        if is_all {
+            roster.on_heard(from, to.at);
+        }
         if let Some(partner) = self.partners.get_mut(&from).filter(|_| !to.is_in_return) {
-            partner.heard_at = partner.heard_at.max(is_all.then_some(to.at));
             partner.next_comparison = if is_all { to.at + COMPARE_FACTS_EVERY } else { to.at };
             (partner.agreed, partner.is_leaving) = (are_none.then_some(to), is_leaving);
         }
-    }
-
-    pub fn heard_at(&self, node: NodeId) -> Option<Time> {
-        self.partners.get(&node)?.heard_at
     }
 
     /// Whether a node that is staying has said, since this one began to drain, that it has all the facts.

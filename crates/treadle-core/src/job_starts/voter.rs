@@ -11,10 +11,9 @@ use crate::protocol::timing::{COMMAND_ENDS_WITHIN, LEASE_IS_HONOURED_FOR};
 #[derive(Debug, Default)]
 pub(super) struct Voter {
     promises: Map<Subject, Ballot>,
-    /// Who asked for each lease, and until when it binds this node.
-    grants: Map<Subject, (Tag, Time)>,
-    /// The leases of those who welcomed this node. They were counted without it, and new nodes may soon be a majority.
-    inherited: Map<(Subject, JobId), Time>,
+    /// Each lease as it was at that time. Those that came with a welcome are here too, since they were counted without this node,
+    /// and new nodes may soon be a majority.
+    grants: Map<(Subject, JobId), (Grant, Time)>,
 }
 
 impl Voter {
@@ -23,17 +22,19 @@ impl Voter {
     }
 
     pub fn leases(&self, now: Time) -> impl Iterator<Item = Grant> {
-        let own = self.grants.iter().map(|(&subject, &(tag, until))| ((subject, tag.life), until));
-        let all = own.chain(self.inherited.iter().map(|(&lease, &until)| (lease, until)));
-        let binding = all.filter(move |&(_, until)| now < until);
-        binding.map(move |((subject, life), until)| Grant { subject, life, time_left: until - now })
+        let as_of_now = move |&(grant, at): &(Grant, Time)| Grant { time_left: at + grant.time_left - now, ..grant };
+        self.grants.values().filter(move |(grant, at)| now < *at + grant.time_left).map(as_of_now)
     }
 
-    pub fn inherit(&mut self, now: Time, grants: Vec<Grant>) {
-        for Grant { subject, life, time_left } in grants {
-            let until = self.inherited.entry((subject, life)).or_default();
-            *until = (now + time_left).max(*until);
-        }
+    pub fn add_grant(&mut self, now: Time, grant: Grant) {
+        let (known, at) = self.grants.entry((grant.subject, grant.life)).or_insert((grant, now));
+        let time_left = (*at + known.time_left).max(now + grant.time_left) - now;
+        let (round, is_superseded) = (known.round.max(grant.round), known.is_superseded && grant.is_superseded);
+        (*known, *at) = (Grant { round, time_left, is_superseded, ..grant }, now);
+    }
+
+    pub fn leases_of_others(&self, now: Time, subject: Subject, life: JobId) -> impl Iterator<Item = Grant> {
+        self.leases(now).filter(move |it| it.subject == subject && it.life != life)
     }
 
     /// Returns whether this node agrees.
@@ -41,8 +42,8 @@ impl Voter {
         match question {
             Question::Look(subject) => {
                 // Only a claim that has begun nothing looks, and it then counts on no earlier grant.
-                if self.grants.get(&subject).is_some_and(|(it, _)| it.life == tag.life && it.round < tag.round) {
-                    self.grants.remove(&subject);
+                if self.grants.get(&(subject, tag.life)).is_some_and(|(it, _)| it.round < tag.round) {
+                    self.grants.remove(&(subject, tag.life));
                 }
                 true
             }
@@ -52,7 +53,7 @@ impl Voter {
                         || roster.dead_since(life.driver.home).is_some_and(|at| now - at >= COMMAND_ENDS_WITHIN)
                 };
                 let is_leased =
-                    self.leases(now).any(|it| it.subject == subject && it.life != tag.life && !has_ended(it.life));
+                    self.leases_of_others(now, subject, tag.life).any(|it| !it.is_superseded && !has_ended(it.life));
                 let agrees = !is_leased && Some(ballot) >= self.promised(subject, facts);
                 self.promises.extend(agrees.then_some((subject, ballot)));
                 agrees
@@ -64,8 +65,9 @@ impl Voter {
                 facts.add(Fact::Life(latest.clone()));
                 let agrees = is_promised && facts.latest(subject) == Some(&latest);
                 if agrees && latest.outcome.is_none() {
-                    let known = self.grants.get(&subject).filter(|(it, _)| it.life == tag.life && it.round > tag.round);
-                    self.grants.insert(subject, (known.map_or(tag, |(it, _)| *it), now + LEASE_IS_HONOURED_FOR));
+                    self.grants.values_mut().for_each(|(it, _)| it.is_superseded |= it.subject == subject);
+                    let (Tag { life, round, .. }, time_left) = (tag, LEASE_IS_HONOURED_FOR);
+                    self.add_grant(now, Grant { subject, life, round, time_left, is_superseded: false });
                 }
                 agrees
             }
@@ -73,8 +75,7 @@ impl Voter {
     }
 
     pub fn drop_what_binds_no_more(&mut self, now: Time, facts: &Facts) {
-        self.grants.retain(|_, (_, until)| now < *until);
-        self.inherited.retain(|_, until| now < *until);
+        self.grants.retain(|_, (grant, at)| now < *at + grant.time_left);
         self.promises.retain(|&subject, ballot| facts.latest(subject).is_none_or(|latest| latest.ballot < *ballot));
     }
 }

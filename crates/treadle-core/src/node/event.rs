@@ -61,6 +61,8 @@ pub enum Event {
     Detached(OwnerId),
     /// The operating system says that a signal has stopped this worker.
     WorkerStopped(OwnerId),
+    /// This worker's permit has run out, so its silence is this node's own doing. The shell says so about once a second.
+    WorkerSuspended(OwnerId),
     /// The process has exited, or could not be started. This event comes after the last frame that the process sent.
     Exited { owner: OwnerId, reason: String },
     /// A driver has shut down, and has said so over a new connection. It may have been attached to another node.

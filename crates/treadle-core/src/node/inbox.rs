@@ -39,6 +39,7 @@ impl Node {
             Event::Attached { owner, moves } => cluster.on_attached(ctx, owner, moves),
             Event::MidFrame(owner) => cluster.on_partial_frame(ctx, owner),
             Event::Detached(owner) => cluster.on_detached(owner),
+            Event::WorkerSuspended(worker) => cluster.on_worker_suspended(ctx, worker),
             Event::WorkerStopped(worker) => {
                 executor.on_worker_stopped(ctx, worker);
                 cluster.on_worker_stopped(ctx, worker)

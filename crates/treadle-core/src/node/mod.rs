@@ -248,6 +248,11 @@ impl Node {
         self.executor.submitted_jobs().find(|&(its_job, _)| its_job == job).map(|(_, command)| command)
     }
 
+    /// Returns the job's command if that runs under a lease.
+    pub fn leased_command_of(&self, job: JobId) -> Option<JobId> {
+        self.executor.origin_of(job).filter(|origin| origin.is_leased)?.submission
+    }
+
     pub fn jobs_with_replicas(&self) -> Vec<JobId> {
         self.store.jobs().collect()
     }

@@ -30,6 +30,9 @@ pub struct JobOrigin {
     /// If that command has retries: the id that all its lives share, and the number of this one.
     #[serde(default)]
     pub life: Option<(JobId, u32)>,
+    /// That command has an id or retries, so the job's workers run only under its lease.
+    #[serde(default)]
+    pub is_leased: bool,
     /// Whether the job's tasks are idempotent unless their options say otherwise.
     #[serde(default)]
     pub is_idempotent: bool,

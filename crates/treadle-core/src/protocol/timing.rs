@@ -476,6 +476,12 @@ pub const REFUSAL_IS_FIRM_AFTER: Duration = Duration::from_secs(4);
 /// The longest pause of a claim that has been outbid.
 pub const CLAIM_PAUSES_FOR: Duration = Duration::from_millis(300);
 pub const WAKE_CLAIMS_EVERY: Duration = Duration::from_millis(50);
+/// An usher's greetings go out in batches, and no more often than this on average.
+pub const GREET_A_MEMBER_EVERY: Duration = Duration::from_millis(2);
+pub const ASK_FOR_PERMIT_EVERY: Duration = Duration::from_secs(1);
+/// A round waits [`GIVE_UP_AFTER`] for a node, so one that has had an answer from the asker within this time was not left out.
+pub const IN_TOUCH_FOR: Duration = Duration::from_secs(12);
+const _: () = assert!(fit_within(&[IN_TOUCH_FOR, ASK_VOTERS_EVERY], GIVE_UP_AFTER));
 /// A node says that it has started only once it has its vote, so it looks for that often.
 pub const LOOK_FOR_VOTE_EVERY: Duration = Duration::from_millis(10);
 /// While facts keep changing, this is how often they are compared with each partner's. The membership is read as often.

@@ -190,6 +190,10 @@ impl CoreLoop {
                 }
                 self.owners.worker_ended(owner, reason)
             }
+            Input::Permit { worker, until } => {
+                self.zygotes.permit(worker, until);
+                (until <= now).then_some(Event::WorkerSuspended(worker))
+            }
             Input::MemorySampled { mut sample, pause } => {
                 sample.read_ahead = self.io_pool.read_ahead_bytes();
                 self.memory_sampler.on_sampled(now, pause);
@@ -214,6 +218,7 @@ impl CoreLoop {
                     self.context.jobs.history.update(|recorder| recorder.on_driver_exited(JobId { driver: *owner }));
                 } else {
                     self.context.jobs.janitor.on_worker_ended(*owner);
+                    self.context.jobs.starts.remove_worker(*owner);
                 }
             }
             self.node.handle(now, event);
@@ -276,7 +281,9 @@ impl CoreLoop {
             Effect::StartWorker { worker, job, preload } => {
                 self.context.jobs.janitor.on_worker_started(&self.context, worker, job, self.node.command_of(job));
                 self.owners.expect(worker);
-                self.zygotes.fork(worker, preload);
+                let life = self.node.leased_command_of(job);
+                let needs_permit = life.is_some_and(|life| self.context.jobs.starts.add_worker(worker, job, life));
+                self.zygotes.fork(worker, preload, needs_permit);
             }
             Effect::KillWorker(worker) => self.zygotes.kill(worker),
             Effect::Io { id, job } => self.io_pool.start(id, job, self.node.unused_store_bytes()),

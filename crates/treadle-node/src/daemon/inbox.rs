@@ -11,6 +11,7 @@ use treadle_core::node::{Event, MemorySample};
 use treadle_core::protocol::frame::{Connection, Frame};
 use treadle_core::protocol::ids::{Endpoint, OwnerId};
 use treadle_core::protocol::member::{Isolation, Member, MemberState};
+use treadle_core::protocol::time::Time;
 use treadle_net::Link;
 
 use super::admin::{NodeStatus, Reply, Request};
@@ -42,6 +43,11 @@ pub enum Input {
     DriverUnlinked {
         owner: OwnerId,
         moves: u32,
+    },
+    /// A worker of a life may run until this time.
+    Permit {
+        worker: OwnerId,
+        until: Time,
     },
     /// The zygote reports that a worker has exited. The worker's last frames may still be in its link.
     WorkerEnded {

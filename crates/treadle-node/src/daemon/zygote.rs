@@ -2,7 +2,8 @@
 //! needed, and is ended after a long time without workers. Every requested worker is reported as ended exactly once,
 //! whatever happens to the zygote.
 //!
-//! The daemon writes `fork N` and `kill N` to the zygote's standard input. The zygote writes `killed N PIDS STARTS PROCESSES`,
+//! The daemon writes `fork N` and `kill N` to the zygote's standard input. For a worker that needs a permit it writes `hold N` in place
+//! of the first, and then `permit N UNTIL`. The zygote writes `killed N PIDS STARTS PROCESSES`,
 //! `exit N REASON` and `stopped N` to its descriptor 3.
 
 use std::ffi::OsStr;
@@ -23,6 +24,7 @@ use tokio::time::{sleep, timeout};
 use treadle_core::Set;
 use treadle_core::node::Event;
 use treadle_core::protocol::ids::{NodeId, OwnerId};
+use treadle_core::protocol::time::Time;
 use treadle_core::protocol::wire::Blob;
 
 use super::Config;
@@ -49,7 +51,7 @@ pub fn hash_seed() -> u32 {
 
 /// A handle to one zygote. Dropping the handle ends the zygote and its workers, without waiting for them.
 pub struct Zygote {
-    /// The queue is bounded in practice, because it holds at most two commands for each worker.
+    /// The queue is bounded in practice, because it holds at most two commands for each worker, and a permit a second.
     commands: mpsc::UnboundedSender<ZygoteCommand>,
     /// The number of workers that were requested and have not been reported as ended.
     unreported: Arc<AtomicUsize>,
@@ -57,7 +59,8 @@ pub struct Zygote {
 }
 
 enum ZygoteCommand {
-    Fork(u32),
+    Fork(u32, &'static str),
+    Permit(u32, Time),
     Kill(u32),
 }
 
@@ -79,9 +82,13 @@ impl Zygote {
         Self { commands, unreported, task: tokio::spawn(supervisor.run()) }
     }
 
-    pub fn fork(&self, worker: OwnerId) {
+    pub fn fork(&self, worker: OwnerId, needs_permit: bool) {
         self.unreported.fetch_add(1, Ordering::Relaxed);
-        self.send(ZygoteCommand::Fork(worker.number));
+        self.send(ZygoteCommand::Fork(worker.number, if needs_permit { "hold" } else { "fork" }));
+    }
+
+    pub fn permit(&self, worker: OwnerId, until: Time) {
+        self.send(ZygoteCommand::Permit(worker.number, until));
     }
 
     pub fn has_workers(&self) -> bool {
@@ -222,10 +229,13 @@ impl Supervisor {
         Some(())
     }
 
-    /// Returns the line to write to the zygote, or `None` for a command to kill a worker that has already ended.
+    /// Returns the line to write to the zygote, or `None` for a command about a worker that has already ended.
     fn line_for(&mut self, command: ZygoteCommand) -> Option<String> {
         match command {
-            ZygoteCommand::Fork(number) => self.workers.insert(number).then(|| format!("fork {number}\n")),
+            ZygoteCommand::Fork(number, verb) => self.workers.insert(number).then(|| format!("{verb} {number}\n")),
+            ZygoteCommand::Permit(number, until) => {
+                self.workers.contains(&number).then(|| format!("permit {number} {}\n", until.0))
+            }
             ZygoteCommand::Kill(number) => self.workers.contains(&number).then(|| format!("kill {number}\n")),
         }
     }
@@ -338,15 +348,15 @@ pub(super) mod tests {
             other => panic!("{other:?}"),
         };
 
-        zygote.fork(OwnerId { home: node, number: 2 });
+        zygote.fork(OwnerId { home: node, number: 2 }, false);
         expect(2, "cannot run").await;
 
         install_fake_python(&config);
-        zygote.fork(OwnerId { home: node, number: 4 });
+        zygote.fork(OwnerId { home: node, number: 4 }, false);
         expect(4, "exit status: 7").await;
 
         let worker = OwnerId { home: node, number: 6 };
-        zygote.fork(worker);
+        zygote.fork(worker, false);
         zygote.kill(worker);
         zygote.kill(worker);
         expect(6, "was killed").await;

@@ -4,6 +4,7 @@
 //! of another.
 
 use treadle_core::protocol::ids::{NodeId, OwnerId};
+use treadle_core::protocol::time::Time;
 use treadle_core::protocol::wire::Blob;
 
 use super::Config;
@@ -32,13 +33,13 @@ impl Zygotes {
 
     /// Forks a worker. Preloading only saves time, so the plain zygote serves a request when there is no room for
     /// another zygote.
-    pub fn fork(&mut self, worker: OwnerId, preload: Blob) {
+    pub fn fork(&mut self, worker: OwnerId, preload: Blob, needs_permit: bool) {
         match self.take_or_start(&preload) {
             Some(zygote) => {
-                zygote.fork(worker);
+                zygote.fork(worker, needs_permit);
                 self.preloading.push((preload, zygote));
             }
-            None => self.plain.fork(worker),
+            None => self.plain.fork(worker, needs_permit),
         }
     }
 
@@ -60,6 +61,11 @@ impl Zygotes {
     pub fn kill(&self, worker: OwnerId) {
         self.plain.kill(worker);
         self.preloading.iter().for_each(|(_, zygote)| zygote.kill(worker));
+    }
+
+    pub fn permit(&self, worker: OwnerId, until: Time) {
+        self.plain.permit(worker, until);
+        self.preloading.iter().for_each(|(_, zygote)| zygote.permit(worker, until));
     }
 
     /// Returns when every zygote and its workers are gone.
@@ -92,13 +98,13 @@ mod tests {
         };
 
         for (number, request) in (0..).zip(["", "a", "b", "c", "d", "e", "a"]) {
-            zygotes.fork(worker(number), request.into());
+            zygotes.fork(worker(number), request.into(), false);
         }
         assert_eq!(request_of_parent(&zygotes, 5).await, "[]");
         assert_eq!(request_of_parent(&zygotes, 6).await, "[a]");
         assert_eq!(request_of_parent(&zygotes, 3).await, "[c]");
 
-        zygotes.fork(worker(7), "e".into());
+        zygotes.fork(worker(7), "e".into(), false);
         for (number, request) in [(7, "[e]"), (0, "[]"), (1, "[a]"), (2, "[b]"), (4, "[d]")] {
             assert_eq!(request_of_parent(&zygotes, number).await, request);
         }

@@ -24,6 +24,7 @@ pub fn of_this_process(py: Python<'_>, settings: &HashMap<String, String>) -> Py
         started: unix_seconds(),
         submission: env::var("TREADLE_SUBMISSION").ok().and_then(|id| JobId::parse(&id)),
         life: life_of_command(),
+        is_leased: variable("TREADLE_LEASED").is_some(),
         // This is off by default for the reasons that are given beside the `idempotent` option, in `_options`.
         is_idempotent: env::var_os("TREADLE_IDEMPOTENT").is_some_and(|value| value == "1"),
         priority: setting(settings, "priority", "TREADLE_PRIORITY")?,

@@ -1,8 +1,8 @@
 //! Runs the real [`Arbiter`](treadle_core::job_starts::Arbiter)s of a small cluster, while clients submit a few ids through any
 //! node. Nodes are killed, paused, cut off, drained, added and restarted, and so is the whole cluster. Messages overtake each
-//! other, and a crash loses what its disk had not yet saved.
+//! other, disks stall, and a crash loses what its disk had not yet saved. A *mute* machine passes only heartbeats.
 //!
-//! The membership is a model: a node lists another as silent after 15 s, and as dead once it can reach that node's machine.
+//! The membership is a model: a node lists another as silent after 15 s, not at all a minute later, and as dead once it can reach that node's machine.
 
 mod node;
 mod oracle;
@@ -13,7 +13,7 @@ use std::{fmt, mem};
 use treadle_core::job_starts::{
     Effect, Fact, LatestLife, Message, News, Outcome, Purpose, Refusal, Request, Subject, Submitter,
 };
-use treadle_core::protocol::ids::{JobId, NodeId};
+use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::GIVE_UP_AFTER;
@@ -30,6 +30,7 @@ const FORGET_ABSENT_AFTER: Duration = Duration::from_secs(200);
 const TIME_TO_FINISH: Duration = Duration::from_secs(400);
 /// A runner ends its command within this time of its node's death.
 const GRACE: Duration = Duration::from_secs(3);
+const MOST_WORKERS: usize = 8;
 const MOST_MACHINES: usize = 9;
 
 enum Happening {
@@ -47,6 +48,7 @@ struct Machine {
     disk: Vec<Fact>,
     disk_is_free_at: Time,
     is_cut_off: bool,
+    is_mute: bool,
 }
 
 struct World {
@@ -61,13 +63,24 @@ struct World {
     ids: u64,
     oracle: Oracle,
     is_traced: bool,
+    is_as_if_large: bool,
 }
 
 /// Panics if a promise is broken.
 pub fn job_starts(seed: u64, is_traced: bool) -> StartStats {
     let (machines, nodes, held, oracle) = Default::default();
-    let mut world =
-        World { rng: Rng::new(seed), queue: EventQueue::new(), machines, nodes, held, ids: 3, oracle, is_traced };
+    let is_as_if_large = seed.is_multiple_of(3);
+    let mut world = World {
+        rng: Rng::new(seed),
+        queue: EventQueue::new(),
+        machines,
+        nodes,
+        held,
+        ids: 3,
+        oracle,
+        is_traced,
+        is_as_if_large,
+    };
     for _ in 0..world.rng.within(1..7) {
         world.add_machine();
     }
@@ -123,6 +136,11 @@ impl World {
         self.machines[self.nodes[one].machine].is_cut_off == self.machines[self.nodes[other].machine].is_cut_off
     }
 
+    fn passes_messages(&self, one: usize, other: usize) -> bool {
+        self.are_connected(one, other)
+            && [one, other].iter().all(|&it| one == other || !self.machines[self.nodes[it].machine].is_mute)
+    }
+
     fn take(&mut self, happening: Happening) {
         let now = self.now();
         let (node, sender) = match &happening {
@@ -131,10 +149,11 @@ impl World {
                 self.inject_fault();
                 let state = |node: usize| {
                     let Node { id, machine, paused_until, is_draining, .. } = self.nodes[node];
-                    (id, machine, self.machines[machine].is_cut_off, is_draining, paused_until - now)
+                    let Machine { is_cut_off, is_mute, .. } = self.machines[machine];
+                    (id, machine, is_cut_off, is_mute, is_draining, paused_until - now)
                 };
                 let states = Vec::from_iter(self.living().into_iter().map(state));
-                return self.trace(format_args!("node, machine, cut off, draining, pause: {states:?}"));
+                return self.trace(format_args!("node, machine, cut off, mute, draining, pause: {states:?}"));
             }
             Happening::Submit => return self.submit(),
             &Happening::Deliver { from, to, .. } => (to, from),
@@ -142,7 +161,7 @@ impl World {
         };
         if !self.nodes[node].is_alive || (!self.nodes[sender].is_alive && self.rng.one_in(2)) {
             return;
-        } else if !self.nodes[node].is_running(now) || !self.are_connected(node, sender) {
+        } else if !self.nodes[node].is_running(now) || !self.passes_messages(node, sender) {
             return self.held.push(happening);
         }
         let machine = self.nodes[node].machine;
@@ -174,6 +193,7 @@ impl World {
         for node in self.running() {
             self.gossip(node);
             self.run_commands(node);
+            self.start_workers(node);
             self.nodes[node].do_duties(now);
             self.poll(node);
             let it = &mut self.nodes[node];
@@ -225,6 +245,21 @@ impl World {
         }
     }
 
+    /// Tasks may have waited anywhere on their way, so a worker may be started for a life that is long over.
+    fn start_workers(&mut self, node: usize) {
+        let lives = Vec::from_iter(self.nodes.iter().flat_map(|it| it.commands.keys().copied()));
+        if let Some(life) = self.rng.pick(&lives).filter(|_| self.rng.one_in(10)) {
+            let it = &mut self.nodes[node];
+            let worker = OwnerId::worker(it.id, it.new_id().driver.number);
+            it.arbiter.add_worker(worker, life);
+            it.workers.push_back((worker, life));
+            if let Some((oldest, _)) = (it.workers.len() > MOST_WORKERS).then(|| it.workers.pop_front()).flatten() {
+                it.arbiter.remove_worker(oldest);
+                self.oracle.on_worker_ended(oldest);
+            }
+        }
+    }
+
     fn poll(&mut self, node: usize) {
         let now = self.now();
         for effect in self.nodes[node].arbiter.poll(now) {
@@ -240,6 +275,10 @@ impl World {
                     self.queue.at(machine.disk_is_free_at, Happening::Saved { node, facts, serial });
                 }
                 Effect::Tell(life, news) => self.tell(node, life, news),
+                Effect::Permit(worker, until) => {
+                    let life = self.nodes[node].workers.iter().find(|it| it.0 == worker).expect("it was added").1;
+                    self.oracle.on_permit(now, worker, life, until);
+                }
                 Effect::Stop(_) => {}
             }
         }
@@ -283,7 +322,7 @@ impl World {
         let request = Request { purpose: Purpose::Retry, ..self.nodes[node].claims[&own.life] };
         self.nodes[node].commands.insert(own.life, command);
         self.nodes[node].retire(own.job);
-        let others = self.running().into_iter().filter(|&it| it != node && self.are_connected(node, it));
+        let others = self.running().into_iter().filter(|&it| it != node && self.passes_messages(node, it));
         for standby in Vec::from_iter(others.take(if own.retries_left > 0 { 3 } else { 0 })) {
             let standby = &mut self.nodes[standby];
             standby.arbiter.add_facts([Fact::Life(own.clone())]);
@@ -315,7 +354,7 @@ impl World {
         let is_idle = |machine: &usize| self.nodes.iter().all(|it| it.machine != *machine || !it.is_alive);
         let idle = Vec::from_iter((0..self.machines.len()).filter(is_idle));
         let is_cut = self.machines.iter().any(|machine| machine.is_cut_off);
-        match (if self.has_faults() { self.rng.within(0..14) } else { u32::MAX }, victim) {
+        match (if self.has_faults() { self.rng.within(0..17) } else { u32::MAX }, victim) {
             (0, Some(victim)) => self.kill(victim),
             (1, _) => self.rng.some(self.living(), 3).into_iter().for_each(|victim| self.kill(victim)),
             (2, _) => self.living().into_iter().for_each(|victim| self.kill(victim)),
@@ -331,8 +370,16 @@ impl World {
             }
             (7 | 8, _) => self.machines.iter_mut().for_each(|machine| machine.is_cut_off = false),
             (9, Some(_)) => (0..self.rng.within(1..4)).for_each(|_| self.add_machine()),
+            (10, _) if !self.machines.iter().any(|machine| machine.is_mute) => {
+                self.machines.iter_mut().for_each(|machine| machine.is_mute = self.rng.one_in(3));
+            }
+            (10 | 11, _) => self.machines.iter_mut().for_each(|machine| machine.is_mute = false),
+            (12, _) => self
+                .machines
+                .iter_mut()
+                .for_each(|it| it.disk_is_free_at = it.disk_is_free_at.max(now + self.rng.millis(20_000..60_000))),
             (u32::MAX, _) => {
-                self.machines.iter_mut().for_each(|machine| machine.is_cut_off = false);
+                self.machines.iter_mut().for_each(|machine| (machine.is_cut_off, machine.is_mute) = (false, false));
                 self.nodes.iter_mut().for_each(|node| node.is_draining = false);
                 idle.into_iter().for_each(|machine| _ = self.start_node(machine));
                 // A node that died before it had saved anything has left no sign that its disk is back.
@@ -350,6 +397,7 @@ impl World {
     fn kill(&mut self, node: usize) {
         self.trace(format_args!("{:?} ends", self.nodes[node].id));
         self.nodes[node].is_alive = false;
+        self.nodes[node].workers.iter().for_each(|&(worker, _)| self.oracle.on_worker_ended(worker));
         for life in mem::take(&mut self.nodes[node].commands).into_keys() {
             self.oracle.on_exited(self.queue.now() + GRACE, life, Outcome::Lost);
         }
@@ -370,7 +418,9 @@ impl World {
         let (now, place) = (self.now(), self.nodes.len());
         let is_near =
             |node: &usize| self.machines[self.nodes[*node].machine].is_cut_off == self.machines[machine].is_cut_off;
-        let seeds = Vec::from_iter(self.running().into_iter().filter(is_near));
+        let is_heard =
+            |node: &usize| !self.machines[self.nodes[*node].machine].is_mute && !self.machines[machine].is_mute;
+        let seeds = Vec::from_iter(self.running().into_iter().filter(is_near).filter(is_heard));
         let seed = self.rng.pick(&seeds);
         let is_new_cluster = self.machines[machine].disk.is_empty() && !self.nodes.is_empty();
         if seed.is_none() && (!self.living().is_empty() || is_new_cluster) {
@@ -379,6 +429,9 @@ impl World {
         // A machine may come back under another address.
         let address = format!("machine-{machine}:{}", self.rng.of([0, 0, place]));
         let mut node = Node::new(NodeId::from_bits(place as u64), machine, address);
+        if self.is_as_if_large {
+            node.arbiter = node.arbiter.as_if_among_many();
+        }
         if let Some(seed) = seed {
             node.arbiter.take_briefing(now, self.nodes[seed].arbiter.briefing(now));
             node.view.extend(self.nodes[seed].view.clone());

@@ -1,10 +1,16 @@
 //! A daemon around one [`Arbiter`], with its view of the membership, its commands and the jobs for which it stands by.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use treadle_core::Map;
 use treadle_core::job_starts::{Arbiter, Duty, Outcome, Request};
 use treadle_core::protocol::ids::{JobId, NodeId, OwnerId};
 use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
 use treadle_core::protocol::time::Time;
+
+/// This stands for the hour after which a silent node is no longer listed.
+const EXPIRY: Duration = Duration::from_secs(75);
 
 #[derive(Debug)]
 pub struct Node {
@@ -21,6 +27,8 @@ pub struct Node {
     pub claims: Map<JobId, Request>,
     pub commands: Map<JobId, Command>,
     pub standing_by: Map<JobId, Request>,
+    /// Each worker with its life, the oldest first.
+    pub workers: VecDeque<(OwnerId, JobId)>,
     ids: u32,
 }
 
@@ -50,6 +58,7 @@ impl Node {
             claims,
             commands,
             standing_by,
+            workers: VecDeque::new(),
             ids,
         }
     }
@@ -74,7 +83,8 @@ impl Node {
             let incarnation = if has_drained(id) { MemberState::FIRST_DRAINED_INCARNATION } else { 0 };
             MemberState::new(Member::sample(id), incarnation, status)
         };
-        self.arbiter.observe(now, &Vec::from_iter(self.view.iter().map(state)));
+        let listed = self.view.iter().filter(|(_, (status, at))| *status != MemberStatus::Silent || now - *at < EXPIRY);
+        self.arbiter.observe(now, &Vec::from_iter(listed.map(state)));
     }
 
     pub fn do_duties(&mut self, now: Time) {

@@ -2,7 +2,7 @@
 
 use treadle_core::Map;
 use treadle_core::job_starts::{LatestLife, Outcome, Subject};
-use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::ids::{JobId, OwnerId};
 use treadle_core::protocol::time::Time;
 
 /// How often each thing happened, so that a test can tell that its seeds reach them all.
@@ -12,6 +12,7 @@ pub struct StartStats {
     pub retries: usize,
     pub replaced: usize,
     pub resumed: usize,
+    pub permits_revoked: usize,
     pub refused_for_absence: usize,
     pub needed_forgetting: usize,
 }
@@ -23,6 +24,8 @@ pub struct Oracle {
     last: Map<Subject, JobId>,
     /// The outcomes that clients have been told, by job.
     reported: Map<JobId, (Subject, Outcome)>,
+    /// Each worker's life, and the end of its permit.
+    permits: Map<OwnerId, (JobId, Time)>,
     pub stats: StartStats,
 }
 
@@ -43,6 +46,9 @@ impl Oracle {
             self.lives.values().filter(|it| it.job == job).count() < number as usize,
             "{job} has two lives {number}"
         );
+        for (worker, (earlier, until)) in &self.permits {
+            assert!(self.lives[earlier].subject != subject || *until <= now, "{life} began beside {worker:?}");
+        }
         self.lives.insert(life, Life { subject, job, may_run_until: until, outcome: None });
         self.last.insert(subject, life);
         self.stats.lives += 1;
@@ -59,6 +65,19 @@ impl Oracle {
                 self.lives.iter().filter(|(id, it)| **id != life && it.subject == self.lives[&life].subject);
             assert!(others.all(|(_, it)| it.may_run_until <= now), "{life} runs beside another life");
         }
+    }
+
+    pub fn on_permit(&mut self, now: Time, worker: OwnerId, life: JobId, until: Time) {
+        assert!(
+            until <= now || self.last[&self.lives[&life].subject] == life,
+            "{worker:?} ran after a later life began"
+        );
+        let earlier = self.permits.insert(worker, (life, until));
+        self.stats.permits_revoked += usize::from(until <= now && earlier.is_some_and(|(_, until)| now < until));
+    }
+
+    pub fn on_worker_ended(&mut self, worker: OwnerId) {
+        self.permits.remove(&worker);
     }
 
     /// Says that the life has no process left from this time on.

@@ -602,6 +602,12 @@ impl Cluster {
         }
     }
 
+    pub fn on_worker_suspended(&mut self, ctx: &mut Context, worker: OwnerId) {
+        if self.peers.processes.is_attached(worker) {
+            self.on_round_trip(ctx, worker.into());
+        }
+    }
+
     /// A signal has stopped a worker. A worker that has not attached cannot be pinged, and a slow start is no sign of
     /// freezing, so this is the only reason to count the silence of such a worker.
     pub fn on_worker_stopped(&mut self, ctx: &Context, worker: OwnerId) {

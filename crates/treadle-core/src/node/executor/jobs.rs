@@ -10,6 +10,7 @@ use crate::node::context::Context;
 use crate::node::incident::Incident;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{JobId, OwnerId};
+use crate::protocol::job::JobOrigin;
 use crate::protocol::message::AttemptResult;
 use crate::protocol::progress::Progress;
 use crate::protocol::task::Job;
@@ -91,6 +92,10 @@ impl JobTable {
     /// Lists the jobs whose drivers were started by a submitted command, each with that command.
     pub fn submitted(&self) -> impl Iterator<Item = (JobId, JobId)> {
         self.0.values().filter_map(|record| Some((record.definition.id, record.definition.origin.submission?)))
+    }
+
+    pub fn origin(&self, job: JobId) -> Option<&JobOrigin> {
+        Some(&self.0.get(&job)?.definition.origin)
     }
 
     pub fn history(&self, job: JobId) -> Option<&History> {

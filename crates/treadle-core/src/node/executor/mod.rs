@@ -80,7 +80,7 @@ use crate::node::reader::{InputRequest, Reader};
 use crate::node::replicator::{CommitRequest, Committed, NoRoom, Replicator};
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
-use crate::protocol::job::JobStats;
+use crate::protocol::job::{JobOrigin, JobStats};
 use crate::protocol::member::Member;
 use crate::protocol::message::{
     AttemptReport, AttemptResult, ExplainTarget, Explanation, HistoryPage, InputIndices, InputPieces, Message,
@@ -438,6 +438,10 @@ impl Executor {
 impl Executor {
     pub fn has_jobs(&self) -> bool {
         !self.jobs.is_empty()
+    }
+
+    pub fn origin_of(&self, job: JobId) -> Option<&JobOrigin> {
+        self.jobs.origin(job)
     }
 
     pub fn submitted_jobs(&self) -> impl Iterator<Item = (JobId, JobId)> {

@@ -35,7 +35,12 @@ const CACHE_BYTES: usize = 1 << 20;
 const PAUSE_AFTER_WRITE: Duration = Duration::from_millis(100);
 pub const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
-pub async fn keep_saved(folder: PathBuf, is_lasting: bool, context: Arc<Context>) -> Option<()> {
+pub async fn keep_saved(
+    folder: PathBuf,
+    own_folder: Option<PathBuf>,
+    is_lasting: bool,
+    context: Arc<Context>,
+) -> Option<()> {
     let (jobs, mut recorder) = (&context.jobs, context.jobs.history.recorder.subscribe());
     let (mut database, mut own, mut is_failing) = (None, None::<PathBuf>, false);
     loop {
@@ -43,11 +48,14 @@ pub async fn keep_saved(folder: PathBuf, is_lasting: bool, context: Arc<Context>
             let recorder = recorder.borrow_and_update();
             (recorder.table().generation(), recorder.table().records().cloned().collect())
         };
-        let (folder, last_used) = (folder.clone(), own.clone());
+        let (folder, own_folder, last_used) = (folder.clone(), own_folder.clone(), own.clone());
         let had_damage = jobs.history.has_damaged_file.load(Ordering::Acquire);
         // If a file is damaged while it is open, redb may panic. The file is checked when it is next opened.
         let work = move || {
-            let outcome = catch_panic(|| step(&folder, database, last_used.as_deref(), &records));
+            let outcome = catch_panic(|| {
+                own_folder.map(fs::metadata).transpose()?;
+                step(&folder, database, last_used.as_deref(), &records)
+            });
             let has_opened = matches!(outcome, Some(Ok(Step::Opened(..))));
             (outcome, (had_damage || has_opened) && !salvage::files_in(&folder).is_empty())
         };

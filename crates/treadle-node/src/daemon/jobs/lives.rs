@@ -25,7 +25,7 @@ enum Claimed {
 
 pub async fn submit(context: &Arc<Context>, submission: Arc<Submission>) -> Result<Submitted, SubmitError> {
     let (job, retries) = (new_id(context), submission.retries);
-    if submission.id.is_none() && retries == 0 {
+    if !submission.is_leased() {
         Launch::record(context, Staged::new(context, submission, job, None).await?).await?.begin(None).await;
         let how = Acceptance::Started { lacks_standby: false };
         return Ok(Submitted { job, life: job, node: context.member.id, life_number: 1, how });

@@ -96,8 +96,14 @@ impl Jobs {
 
     pub fn start(config: &Config, context: &Arc<Context>) {
         if let Some(folder) = &config.history {
-            tokio::spawn(database::keep_saved(folder.clone(), config.is_history_lasting, context.clone()));
+            // Should the node's own folder go, as with its disk, the history's is not made again in its place.
             let own_folder = folder.starts_with(&config.logs).then(|| config.logs.clone());
+            tokio::spawn(database::keep_saved(
+                folder.clone(),
+                own_folder.clone(),
+                config.is_history_lasting,
+                context.clone(),
+            ));
             tokio::spawn(fact_file::keep_saved(folder.clone(), own_folder, context.clone()));
         }
         tokio::spawn(starts::keep_deciding(context.clone(), stops::carry_out));

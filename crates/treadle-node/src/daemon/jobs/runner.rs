@@ -141,6 +141,7 @@ impl Runner {
         // To name a run is to vouch for its inputs, which only the command itself can do.
         command.env_remove("TREADLE_RESUME").env_remove("TREADLE_RESUME_TASKS").env_remove("TREADLE_LIFE");
         command.envs(life.map(|life| ("TREADLE_LIFE", format!("{} {}", life.job, life.number))));
+        command.env("TREADLE_LEASED", if submission.is_leased() { "1" } else { "" });
         command.env(JOB_VARIABLE, job.to_string()).process_group(0);
         command.stdin(Stdio::piped()).stdout(far_end).stderr(Stdio::piped());
         let apply_mark = move || {

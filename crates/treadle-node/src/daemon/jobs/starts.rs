@@ -9,13 +9,14 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use treadle_core::Map;
 use treadle_core::job_starts::{Arbiter, Effect, Fact, News, Outcome, Request};
-use treadle_core::protocol::ids::JobId;
+use treadle_core::protocol::ids::{JobId, OwnerId};
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{COMPARE_FACTS_EVERY, LOOK_FOR_VOTE_EVERY, WAKE_CLAIMS_EVERY};
 
 use super::routed::{self, Routed, TIME_TO_ANSWER};
 use crate::daemon::Context;
+use crate::daemon::inbox::Input;
 
 #[derive(Debug)]
 pub struct Starts {
@@ -54,6 +55,18 @@ impl Starts {
 
     pub fn read<T>(&self, read: impl FnOnce(&Arbiter) -> T) -> T {
         read(&self.lock().arbiter)
+    }
+
+    /// Returns whether the worker needs a permit. It does not if the life's command has connected to a cluster other than its own,
+    /// which has no way to ask for one.
+    pub fn add_worker(&self, worker: OwnerId, job: JobId, life: JobId) -> bool {
+        let home = life.driver.home;
+        let is_ours = job.driver.home == home || self.read(|arbiter| arbiter.is_member(home));
+        is_ours.then(|| self.change(|arbiter, _| arbiter.add_worker(worker, life))).is_some()
+    }
+
+    pub fn remove_worker(&self, worker: OwnerId) {
+        self.lock().arbiter.remove_worker(worker);
     }
 
     pub(super) fn on_saved(&self, serial: u64) {
@@ -95,7 +108,7 @@ async fn observe(context: &Context) -> Option<()> {
 
 pub async fn keep_deciding(context: Arc<Context>, on_stop: fn(&Arc<Context>, JobId)) {
     let (starts, history) = (&context.jobs.starts, &context.jobs.history);
-    let period = || if starts.read(Arbiter::has_claims) { WAKE_CLAIMS_EVERY } else { COMPARE_FACTS_EVERY };
+    let period = || if starts.read(Arbiter::is_busy) { WAKE_CLAIMS_EVERY } else { COMPARE_FACTS_EVERY };
     let since_observed = || starts.lock().observed_at.map(|at| treadle_net::now() - at);
     loop {
         let is_observing = !context.inbox.is_closed();
@@ -115,6 +128,7 @@ pub async fn keep_deciding(context: Arc<Context>, on_stop: fn(&Arc<Context>, Job
             match effect {
                 Effect::Send(to, message) => routed::send(&context, to, Routed::Starts(message)).await,
                 Effect::Tell(life, news) => _ = starts.lock().listeners.get(&life).map(|to| to.send(news).is_ok()),
+                Effect::Permit(worker, until) => context.inbox.send(Input::Permit { worker, until }).await,
                 Effect::Stop(job) => on_stop(&context, job),
                 Effect::Save(facts, serial) => starts.unsaved.send_modify(|(unsaved, last)| {
                     unsaved.extend(facts);

@@ -46,6 +46,10 @@ pub struct Submission {
 }
 
 impl Submission {
+    pub(super) fn is_leased(&self) -> bool {
+        self.id.is_some() || self.retries > 0
+    }
+
     /// Returns a line of JSON, followed by the archive. Every user of the machine could read the runner's arguments.
     pub(super) fn runner_input(&self) -> Bytes {
         let header = serde_json::json!({
@@ -56,7 +60,7 @@ impl Submission {
             "client_user": self.client_user,
             "kill_leftovers": self.kill_leftovers,
             "discard_files": self.discard_files,
-            "may_be_replaced": self.id.is_some() || self.retries > 0,
+            "may_be_replaced": self.is_leased(),
             "runtime_env": self.runtime_env,
         });
         [format!("{header}\n").as_bytes(), &self.working_dir].concat().into()

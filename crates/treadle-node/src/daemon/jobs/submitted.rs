@@ -45,8 +45,9 @@ const LONGEST_WAIT_FOR_SUBMITTER: Duration = Duration::from_secs(30);
 const NODE_LEFT: &str = "The job was ended because its node left the cluster.";
 const SUPERSEDED: &str =
     "The command was killed, or its outcome does not count, because it had been started again on another node.";
-const UNCONFIRMED: &str = "The command has ended, but the job cannot end until this node is in touch with half of the others. \
-    If they are gone for good, give them to `treadle forget`.";
+const UNCONFIRMED: &str = "The command has ended, but the job cannot end until this node is in touch with half of the others, \
+    and the outcome has been saved in their job history's folders. Make room there, or give the nodes that are gone for good \
+    to `treadle forget`.";
 /// A notice that begins like this fails its job, with this status if the command's own was 0.
 const ERROR_PREFIX: &str = "error: ";
 const STATUS_OF_LOST_WORK: i32 = 75;
@@ -226,6 +227,7 @@ impl Launch {
             started: treadle_net::unix_seconds(),
             submission: None,
             life: None,
+            is_leased: false,
         };
         let later_life = life.map(|life| life.number).filter(|&number| number > 1);
         let event = if later_life.is_some() { "job started again" } else { "job submitted" };

@@ -1,10 +1,5 @@
-"""Known bug. A job with `--retries` has a long task on its own node, whose daemon is then paused. The command is suspended, and its
-next life begins on another node. The first life's task goes on writing beside the second's, until the daemon wakes.
-
-"Only one life of an id or of a job runs at a time." `--control` kills the node instead.
-
-Cause: the runner enforces the lease only on the command's descendants. A worker is its node's child, and is ended only when that node
-hears that the life has been replaced.
+"""A job with `--retries` has a long task on its own node, whose daemon is then paused. The task must be suspended with
+the command before the next life begins on another node. `--control` kills the node instead.
 """
 
 import os
