@@ -46,7 +46,8 @@ The rows on set-ups have since been replaced, and the top level is run again: se
 A module that was loaded by its path, a table named like `__registry__`, a class that `types` or `abc` had made, and the items of a dict with its own `__reduce__`
 were not looked into. Under pytest, a module that a call imported was compared after that call, so a call that repeated the driver's change hid it.
 So were docstrings, data that an installed module also holds, and the attributes that an installed class leaves out of its pickle. Those attributes are now
-compared, but for caches. A private one counts by the plain data in it, since it may lead to the whole of a library.
+compared whole, but for four that pandas derives as a frame is read. A module's logger is given the driver's level, since refusing that would refuse
+`basicConfig` in `main`.
 
 ## The cost
 

@@ -27,11 +27,18 @@ A wrong yes costs a rerun or an error.
 Of 24 small programs that were tried on the first version, these went wrong.
 
 - It ran every statement up to the last set-up. An audit hook holds back Python's writes, but PyArrow rewrote a file from C++. Now a statement
-  runs only if it may set up a library or makes something that one uses. An unknown extension's effects are still repeated, as under `spawn`.
+  runs only if it may set up a library or makes something that one uses.
 - `getattr(csv, ...)`, a module in a list, and a library's dict that was imported by name passed for harmless. A module that is used as a value
   now counts as changed.
 - The top level overwrote the driver's later environment, changed folder twice, and was refused for a log with `filemode="w"`.
 - A library that keeps a script's class has another than the calls, which get the driver's copy. Such a class is found by what survives a collection.
+
+## An extension's effects
+
+The audit hook let Polars, DuckDB and HDF5 write their files again from each process. Running nothing again would lose the settings, and refusing
+every statement that uses an extension would refuse `pl.read_parquet`. So each process first forks, and the child runs the statements under a seccomp
+filter that kills it at a write, a connection or a new program. A library cannot hide that, as it can an error from Landlock or a read-only mount.
+Only statements that pass are run in the process itself. The price is that they run twice there.
 
 ## The cost
 

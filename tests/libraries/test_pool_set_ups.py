@@ -166,6 +166,47 @@ if __name__ == "__main__":
     assert output_of(script) == "begun\n[3, 3, 3]\nlog starts x y z abc ERROR:root:kept\n"
 
 
+NATIVE_WRITES = {
+    "a new file": "pyarrow.parquet.write_table(pyarrow.table({'a': [id([])]}), 'kept')",
+    "a hidden error": "ctypes.CDLL(None).system(b'echo a >> kept')",
+    "an open file": "ctypes.CDLL(None).write(library.FILE.fileno(), b'a', 1)",
+}
+
+
+@pytest.mark.parametrize("case", NATIVE_WRITES)
+def test_an_extensions_effect_is_never_repeated(output_of, case):
+    script = f"""
+import ctypes, library, pyarrow.parquet
+def begin(): {NATIVE_WRITES[case]}; csv.field_size_limit(7)
+begin()
+if __name__ == "__main__":
+    treadle.init(ADDRESS)
+    before = open("kept", "rb").read()
+    with pytest.raises(UnsupportedError, match="line 9 .* would repeat an effect"): Pool(2)
+    Pool(2, fresh_imports=["csv", "ctypes", "io", "pyarrow"]).terminate()
+    assert open("kept", "rb").read() == before != b""
+"""
+    output_of(script, library="FILE = open('kept', 'ab')")
+
+
+def test_a_modules_logger_has_the_drivers_level_and_a_frame_may_be_read(output_of):
+    script = """
+import library
+treadle.init(ADDRESS)
+logging.basicConfig(level=7)
+library.LOG.setLevel(5)
+library.LOG.addHandler(logging.StreamHandler())
+expected = library.read()
+with Pool(1) as pool: assert pool.apply(library.read) == expected
+"""
+    library = """
+import logging, pandas
+LOG, ROOT, FRAME = logging.getLogger("a"), logging.getLogger(), pandas.DataFrame({"a": [1], "b": ["x"]}, ["k"])
+def read(): return LOG.isEnabledFor(5), ROOT.level, FRAME.loc["k", "a"], FRAME.b.str.len().sum(), repr(FRAME)
+"""
+    output_of(script, library=library)
+
+
 REFUSED = {
     "an effect beside a setting": (
         "def configure(): decimal.getcontext().prec = 3\ndef read(): return decimal.getcontext().prec\n"
@@ -338,6 +379,16 @@ CHANGES = {
     "a nested frame": ("import pandas\nHELD = [pandas.Series([1])]", "HELD[0].rate = 2"),
     "a logger's attribute": ("import logging\nHELD = logging.getLogger('a')", "HELD.rate = 2"),
     "a generator's attribute": ("import random\nHELD = random.Random(1)", "HELD.rate = 2"),
+    "a cache": ("import pandas\nHELD = pandas.DataFrame()", "HELD.cache_size = 2"),
+    "a private object": (
+        "import pandas, types\nHELD = pandas.DataFrame()\nHELD._own = types.SimpleNamespace()",
+        "HELD._own.rate = 2",
+    ),
+    "a logger's filter": ("import logging\nHELD = logging.getLogger('a')", "HELD.addFilter(bool)"),
+    "a logger's handler": (
+        "import io, logging\nHELD = logging.getLogger('a')",
+        "HELD.addHandler(logging.StreamHandler(io.StringIO()))",
+    ),
     "a method": ("import pandas\nHELD = pandas.DataFrame()", "HELD.sum = max"),
     "a library's table": ("from mimetypes import encodings_map as HELD", "HELD['.a'] = 'b'"),
     "a planted list": ("import json\njson.HELD = HELD = []", "HELD.append(2)"),

@@ -8,6 +8,7 @@
 | `_globals` | Gives the script's functions one set of those globals in each actor. |
 | `_caches`, `_views` | Copy what no pickle keeps: a cache's entries, and the memory that arrays share. |
 | `_unsent` | Makes a global raise if it cannot be copied. |
+| `_sealed` | Tries steps in a forked child that the kernel keeps from any effect. |
 | `_top_level` | Runs a guarded script's top level again, for what it does to libraries. |
 | `_run_once` | Finds the functions whose set-up of a library a copied global may skip. |
 | `_routines` | Reads from code which variables and libraries it may change. |

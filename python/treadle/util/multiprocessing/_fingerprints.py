@@ -14,8 +14,8 @@ import contextvars
 import enum
 import functools
 import hashlib
-import inspect
 import io
+import logging
 import os
 import pickle
 import struct
@@ -54,7 +54,10 @@ _DATA = (dict, list, set, bytearray, types.SimpleNamespace)
 _TABLES = frozenset({"Counter", "defaultdict", "deque", "OrderedDict", "array", "ndarray", "DataFrame", "Series"})
 # Each process has its own path, streams, environment and log handlers.
 _OF_THE_PROCESS = frozenset({"sys", "os", "posix", "logging", "threading", "random", "treadle"})
-_OF_A_LOGGER = frozenset({"level", "parent", "propagate", "handlers", "disabled", "filters", "manager"})
+# A logger's links to the others, what it derives from them, and the settings that a process is given.
+_OF_A_LOGGER = frozenset({"parent", "manager", "_cache", "level", "propagate", "disabled"})
+# Each of these libraries fills this attribute as an object is read, from what is compared anyway.
+_DERIVED = dict.fromkeys(("_cache", "_item_cache", "_cacher", "_references"), "pandas")
 
 
 class Fingerprint(NamedTuple):
@@ -103,6 +106,7 @@ class Survey:
         self.objects: dict[Path, list[Any]] = {}
         # The earlier variables whose objects each variable holds.
         self.uses: dict[Path, set[Path]] = {}
+        self.loggers: set[int] = set()
         self.installed_names: set[tuple[str, str]] = set()
         self.installed, self.rewritten, self.folders = installed, rewritten, folders
 
@@ -222,6 +226,8 @@ class _Digest:
 
     def add(self, value: Any) -> None:
         kind, survey = type(value), self._survey
+        if issubclass(kind, logging.Logger):
+            survey.loggers.add(id(value))
         if kind in _SCALARS:
             self._add_scalars([value])
         elif kind is tuple:
@@ -245,7 +251,7 @@ class _Digest:
             self._write("installed", *name)
             if id(value) not in self._entered and not _is_of_the_process(value, name):
                 self._entered.add(id(value))
-                self._add_all([_plain(it) for it in _omitted_by(value).items()])
+                self._add_all(_omitted_by(value).items())
         elif home := self._homes.get(id(value)) or survey.homes.get(id(value)):
             earlier = survey.fingerprints.get(home[0], Fingerprint(b""))
             if earlier.obstacle:
@@ -389,39 +395,24 @@ def _is_of_the_process(value: Any, name: tuple[str, str]) -> bool:
 
 
 def _omitted_by(value: Any) -> dict[str, Any]:
-    """Returns the attributes of an installed class's instance, which its pickle may omit, without its caches.
-
-    A private one is the class's own business but for the plain data in it. So are a logger's links to the others.
-    """
-    kind = type(value)
+    """Returns the attributes of an installed class's instance, which its pickle may omit."""
     try:
-        found = attributes.of(value)
+        found = dict(sorted(attributes.of(value).items()))
     except AttributeError:  # A native class, such as `TypeVar`, may have a dict that it does not show.
         return {}
-    is_logger = attributes.package_of(kind) == "logging"
-    return {
-        name: _plain(it) if name.startswith("_") or is_logger else it
-        for name, it in sorted(found.items())
-        if "cache" not in name.lower()
-        and not _is_computed(inspect.getattr_static(kind, name, None))
-        and not (is_logger and name in _OF_A_LOGGER)
-    }
+    if issubclass(type(value), logging.Logger):
+        kept = [it for it in value.handlers if not _only_prints(it)]
+        return {name: it for name, it in found.items() if name not in _OF_A_LOGGER} | {"handlers": kept}
+    packages = {attributes.package_of(it) for it in type(value).__mro__}
+    return {name: it for name, it in found.items() if _DERIVED.get(name) not in packages}
 
 
-def _is_computed(member: Any) -> bool:
-    """Whether this is like `cached_property`, and leaves its result in the instance."""
-    is_function = type(member) in (FunctionType, types.MethodDescriptorType)
-    return hasattr(type(member), "__get__") and not hasattr(type(member), "__set__") and not is_function
-
-
-def _plain(value: Any, depth: int = 0) -> Any:
-    """Returns the numbers, texts and containers in this value. Any other object counts as its class."""
-    if (kind := type(value)) in _SCALARS:
-        return value
-    if depth >= _DEEPEST or kind not in (tuple, list, set, frozenset, dict):
-        return kind.__qualname__
-    parts = (_plain(it, depth + 1) for it in (value.items() if kind is dict else value))
-    return frozenset(parts) if kind in (set, frozenset) else tuple(parts)
+def _only_prints(handler: Any) -> bool:
+    """Whether no call could read from this handler what has been logged."""
+    is_plain = attributes.package_of(type(handler)) == "logging" and not handler.filters
+    if issubclass(type(handler), logging.StreamHandler):
+        return is_plain and not issubclass(type(handler.stream), io.StringIO)
+    return is_plain and not hasattr(handler, "buffer")
 
 
 def _items_of(value: Any) -> list[Any]:

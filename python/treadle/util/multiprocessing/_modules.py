@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import importlib
+import logging
 import os
 import sys
 import sysconfig
@@ -45,6 +46,7 @@ class Modules(NamedTuple):
     fingerprints: dict[Path, Fingerprint]
     installed_names: set[tuple[str, str]]
     fresh: bool | frozenset[str]
+    loggers: dict[str, tuple[int, bool, bool]]  # The `level`, `propagate` and `disabled` of those that they hold.
 
     def unlike(self, differing: Iterable[Path]) -> set[Path]:
         """Returns the variables whose objects cannot travel by name. A part that is not let off is mended in place."""
@@ -73,8 +75,10 @@ class DriversModules:
         self._installed = installed_objects() if found else {}
         self._survey = survey = self._look()
         files = {name: str(attributes.of(it)["__file__"]) for name, it in self._modules.items()}
+        held = (it for it in (logging.root, *logging.root.manager.loggerDict.values()) if id(it) in survey.loggers)
+        loggers = {it.name: (it.level, it.propagate, it.disabled) for it in held if isinstance(it, logging.Logger)}
         self.sent = Modules(
-            files, _first_imports(found), self._rewritten, survey.fingerprints, survey.installed_names, fresh
+            files, _first_imports(found), self._rewritten, survey.fingerprints, survey.installed_names, fresh, loggers
         )
         # The variables whose objects are sent as copies, because the processes have others there.
         self._unlike: set[Path] = set()
@@ -179,11 +183,16 @@ class FreshModules:
         new = [name for name in self._awaited if name in sys.modules]
         if not new:
             return []
+        known = set(self.survey.loggers)
         self.survey.installed |= installed_objects(self._drivers.installed_names)
         for name in new:
             self._note_folder(attributes.of(sys.modules[name]).get("__file__") or "", self._awaited.pop(name))
         for name in new:
             self.survey.add(sys.modules[name])
+        for name, (level, propagates, is_disabled) in self._drivers.loggers.items():
+            if id(logger := logging.getLogger(name)) in self.survey.loggers - known:
+                logger.setLevel(level)
+                logger.propagate, logger.disabled = propagates, is_disabled
         own, theirs, modules = self.survey.fingerprints, self._drivers.fingerprints, set(new)
         paths = [it for it in theirs | own if it[0] in modules]
         return self._differing_in(self.survey, paths)

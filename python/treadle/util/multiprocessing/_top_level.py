@@ -25,6 +25,8 @@ import typing
 import weakref
 from collections import deque
 from collections.abc import Collection, Iterator
+from functools import partial
+from itertools import takewhile
 from pathlib import PurePath
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
@@ -37,6 +39,7 @@ from treadle.exceptions import UnsupportedError
 from treadle.util.multiprocessing._fingerprints import installed_objects
 from treadle.util.multiprocessing._routines import Calls, Routine, codes_in, routines_of
 from treadle.util.multiprocessing._run_once import Records
+from treadle.util.multiprocessing._sealed import first_failure
 
 _EFFECTS = frozenset(
     """os.chmod os.chown os.exec os.fork os.forkpty os.kill os.killpg os.link os.mkdir os.posix_spawn os.remove
@@ -66,6 +69,7 @@ class TopLevel(NamedTuple):
     # The number of each statement to run, and the libraries that it may set up. One with none may fail.
     statements: dict[int, list[str]]
     has_records: bool
+    imported: list[str]  # The modules that those statements have imported in the driver.
 
 
 class _NotMain(ast.NodeTransformer):
@@ -188,7 +192,8 @@ class Script:
                 statements[at] = sets_up[at]
                 needed.update(_names_in_signatures(self._before[at]), (it.path[0] for it in each if not it.is_binding))
         chosen, package = dict(sorted(statements.items())), self._namespace.get("__package__")
-        return TopLevel(self._file, self._source, package, chosen, has_records) if chosen else None
+        imported = [name for it in self._before[:-1] for name in _modules_in(it) if name in sys.modules]
+        return TopLevel(self._file, self._source, package, chosen, has_records, imported) if chosen else None
 
     def _routine_of(self, statement: ast.stmt) -> Routine:
         body = statement.orelse if statement is self._before[-1] and isinstance(statement, ast.If) else [statement]
@@ -219,6 +224,14 @@ def _imports(statement: ast.stmt) -> bool:
     return not is_leaf and any(isinstance(it, ast.Import | ast.ImportFrom) for it in ast.walk(statement))
 
 
+def _modules_in(statement: ast.stmt) -> Iterator[str]:
+    for node in ast.walk(statement) if _imports(statement) else ():
+        if isinstance(node, ast.Import):
+            yield from (it.name for it in node.names)
+        elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
+            yield from (node.module, *(f"{node.module}.{it.name}" for it in node.names))
+
+
 def _names_in_signatures(statement: ast.stmt) -> set[str]:
     notes = (getattr(it, "returns", None) or getattr(it, "annotation", None) for it in ast.walk(statement))
     return {it.id for note in notes if note for it in ast.walk(note) if isinstance(it, ast.Name)}
@@ -241,21 +254,35 @@ class Rerun:
         self._thread: int | None = None
 
     def run(self, top: TopLevel, namespace: dict[str, Any]) -> None:
-        body, flags = _NotMain().visit(ast.parse(top.source)).body, 0
+        body = _NotMain().visit(ast.parse(top.source)).body
         namespace.update(__file__=top.file, __package__=top.package)
+        futures = {it.name for each in body if getattr(each, "module", "") == "__future__" for it in each.names}
+        flags = __future__.annotations.compiler_flag if "annotations" in futures else 0
+
+        def attempt(at: int) -> str | None:
+            return _attempt(body[at], top.file, flags, namespace)
+
         failures: list[str] = []
+
+        def is_fatal(at: int, outcome: str | None) -> bool:
+            if outcome:
+                failures.append(f"line {body[at].lineno} of {top.file} then {outcome}")
+                if top.statements[at]:  # A name that is missing is the fault of an earlier statement.
+                    self.refusal = _refusal(failures[0 if "raises NameError" in outcome else -1], top.statements[at])
+            return self.refusal is not None
+
+        imports = [*takewhile(lambda at: isinstance(body[at], ast.Import | ast.ImportFrom), top.statements)]
+        rest = [*top.statements][len(imports) :]
         with self._rehearsing():
-            for at, libraries in top.statements.items():
-                try:
-                    code = compile(ast.Module([body[at]], []), top.file, "exec", flags, dont_inherit=True)
-                    exec(code, namespace)
-                    flags |= code.co_flags & __future__.annotations.compiler_flag
-                except (Exception, SystemExit, _Effect) as error:
-                    outcome = f"would repeat an effect ({error})" if type(error) is _Effect else f"raises {error!r}"
-                    failures.append(f"line {body[at].lineno} of {top.file} then {outcome}")
-                    if libraries:  # A name that is missing is the fault of an earlier statement.
-                        self.refusal = _refusal(failures[0 if type(error) is NameError else -1], libraries)
-                        break
+            for at in imports:
+                is_fatal(at, attempt(at))
+            # Python cannot hold back what an extension does, so only statements that have passed a trial are run.
+            while rest and (
+                failed := first_failure(partial(_before_trial, top), [partial(attempt, it) for it in rest])
+            ):
+                if is_fatal(rest.pop(failed[0]), failed[1]):
+                    rest.clear()
+            any(is_fatal(at, attempt(at)) for at in rest)
         if top.has_records:
             self.records = {it.state for it in Records({}, (), [], (), lambda _: False).of(namespace.copy().values())}
         self._give_way(namespace, may_be_kept=any(it or not _imports(body[at]) for at, it in top.statements.items()))
@@ -317,6 +344,7 @@ class Rerun:
         real_template, real_open_log = _native.Template, logging.FileHandler._open
         stand_ins: list[tuple[Any, str, Any]] = [(_native, "Template", template)]
         stand_ins += [(logging.FileHandler, "_open", open_log)]
+        stand_ins += [(logging.Handler, "handle", unless_importing(logging.Handler.handle, lambda *_: True))]
         stand_ins += [(treadle, "init", unless_importing(treadle.init, lambda *_, **__: lifecycle.Context()))]
         for module, name in ((__import__(module), name) for module, name in _IGNORED.items()):
             stand_ins += [(module, name, unless_importing(getattr(module, name), lambda first, *_, **__: first))]
@@ -343,14 +371,38 @@ class Rerun:
         if self._thread != threading.get_ident():
             return False
         for frame, _ in traceback.walk_stack(sys._getframe()):
-            if frame.f_code is Rerun.run.__code__ or frame.f_code.co_name == "_find_and_load":
-                return frame.f_code is Rerun.run.__code__
+            if frame.f_code is _attempt.__code__ or frame.f_code.co_name == "_find_and_load":
+                return frame.f_code is _attempt.__code__
         return False
 
     def _audit(self, event: str, arguments: tuple[Any, ...]) -> None:
         is_watched = self._thread is not None and (event in _EFFECTS or event == "open")
         if is_watched and _is_effect(event, arguments) and self._is_rehearsing():
             raise _Effect(event)
+
+
+def _attempt(statement: ast.stmt, file: str, flags: int, namespace: dict[str, Any]) -> str | None:
+    try:
+        exec(compile(ast.Module([statement], []), file, "exec", flags, dont_inherit=True), namespace)
+    except (Exception, SystemExit, _Effect) as error:
+        return f"would repeat an effect ({error})" if type(error) is _Effect else f"raises {error!r}"
+    return None
+
+
+def _before_trial(top: TopLevel) -> None:
+    """The kernel cannot tell an import's effects, a log or a folder that exists from what must not be repeated."""
+    for name in top.imported:
+        with contextlib.suppress(Exception):
+            __import__(name)
+
+    def make_folder(path: Any, *arguments: Any, **options: Any) -> None:
+        if os.path.isdir(path):
+            raise FileExistsError(path)
+        real_mkdir(path, *arguments, **options)
+
+    real_mkdir, os.mkdir = os.mkdir, make_folder
+    logging.FileHandler._open = lambda _: open(1, "w", closefd=False)  # type: ignore[method-assign, assignment]  # noqa: SIM115
+    sys.dont_write_bytecode = True
 
 
 def _restore_variables(drivers: dict[str, str]) -> None:
