@@ -61,7 +61,10 @@ With only that (3071ba35), `rsync` to machines with their own copies gave 19 on 
 | Refuse it. | Fails a generated module, and a machine that is set up in mid-job. Not built. |
 | Ask only the driver's machine. | That machine may itself be the one that had not imported it. Not built. |
 | Report every first import to one node. | Every job with such a module would pay, and stall when that node is silent. Not built. |
-| **Enter it in every node's record, until one has had the same code from the start.** | Chosen. A job in which no such file changes sends nothing. |
+| **Enter it in every node's record, until one has had the same code from the start.** | Chosen. |
+
+With only that (d6eb599c), the record went with its machine, and after its loss the others ran the new version. Refusing a newer file once any machine is lost would fail a
+generated module for a fault. So a machine's first import of a module is told to the next machine, and the record is lost only with both. On one machine nothing is sent.
 
 ## A task that rewrites a module
 

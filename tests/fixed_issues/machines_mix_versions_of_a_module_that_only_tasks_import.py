@@ -1,8 +1,10 @@
 # also: --read-only
+# also: --lost
 """Each machine has its own copy of a module that only tasks import, and all are replaced in mid-job, as by `rsync`.
 
 A machine that had not imported it must not run the new version. A machine that is set up in mid-job must still run the
 old one, and a module that tasks generate on each machine must still be imported. `--control` replaces nothing.
+With `--lost`, the only machine that had imported one of the modules is lost first.
 Cause: a machine's copy was compared only with itself. This needs root.
 """
 
@@ -18,7 +20,7 @@ from pathlib import Path
 import treadle
 from faultkit import Fleet
 
-IS_READ_ONLY = "--read-only" in sys.argv
+IS_READ_ONLY, IS_LOST = "--read-only" in sys.argv, "--lost" in sys.argv
 EDITED = 1_700_000_000
 CLONE_NEWNS = 0x20000
 
@@ -58,7 +60,7 @@ def add_machine(machine):
 
 
 sys.dont_write_bytecode = True
-with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as top, Fleet(cpus=1) as fleet:
+with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as top, Fleet(cpus=1, networked=IS_LOST) as fleet:
     (project := Path(top, "project")).mkdir()
     sys.path.insert(0, str(project))
     for machine in "ab":
@@ -70,15 +72,19 @@ with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as top, Fleet(cpus=
         if not IS_READ_ONLY:
             treadle.get([generate.options(resources={it: 1}).remote(project) for it in ("a", "b", "late")])
             assert [vat(it, "made") for it in ("a", "b", "late")] == [5, 5, 5]
+        machines = ["a", "b", "late"]
+        if IS_LOST:
+            fleet.kill(fleet.members[0])
+            machines.remove("a")
         if "--control" not in sys.argv:
             time.sleep(0.05)
-            for machine in ("a", "b", "late"):
+            for machine in machines:
                 copy_to(machine, "first", 7)
                 copy_to(machine, "second", 7)
-        found = {vat("b", "first"), vat("late", "first"), vat("a", "second"), vat("late", "second")}
+        found = {vat(it, module) for it in reversed(machines) for module in ("first", "second")}
         import first
 
-        assert {vat(it, "first") for it in ("a", "b", "late")} == {first.VAT}
+        assert {vat(it, "first") for it in machines} == {first.VAT}
 if found != ({19} if "--control" in sys.argv else {"refused"}):
     print(f"BUG: after 19, other machines gave {found}")
     sys.exit(1)

@@ -2,6 +2,7 @@
 
 The record is beside the file, under `__pycache__`, so exactly those workers share it that share the file. A version
 that is newer than the job may have replaced another on every machine, so it is entered in the other nodes' records too.
+Any other is told to one more machine, so that the record outlasts this one.
 """
 
 from __future__ import annotations
@@ -9,13 +10,15 @@ from __future__ import annotations
 import contextlib
 import os
 import time
-from collections.abc import Callable, Iterable
-from typing import Literal, NamedTuple
+from collections.abc import Iterable
+from typing import Literal, NamedTuple, Protocol
 
 _FOLDER = "__pycache__/treadle"
 _KEPT_SECONDS = 30 * 24 * 3600
 
 Opinion = Literal["vouches", "objects", "knows no other"]
+# A version may be imported here, no other node objects to it, or another machine has imported it.
+_Kind = Literal["taken", "agreed", "heard"]
 
 
 class Sighting(NamedTuple):
@@ -28,29 +31,33 @@ class Sighting(NamedTuple):
     def record(self) -> str:
         return os.path.join(os.path.dirname(self.file), _FOLDER, self.edition)
 
-    @property
-    def entry(self) -> str:
-        return f"{self.record}/{os.path.basename(self.file)}.{self.digest.hex()}"
-
-    @property
-    def agreement(self) -> str:
-        """This file says that the other nodes have been asked."""
-        return f"{self.record}/agreed-{os.path.basename(self.entry)}"
+    def entry(self, kind: _Kind) -> str:
+        return f"{self.record}/{kind}-{os.path.basename(self.file)}.{self.digest.hex()}"
 
 
-def is_first_version(sighting: Sighting, ask_others: Callable[[Sighting], Iterable[Opinion]]) -> bool:
-    if (is_first_here := _enter(sighting)) is False:
+class Others(Protocol):
+    def ask(self, sighting: Sighting) -> Iterable[Opinion]: ...
+    def tell(self, sighting: Sighting) -> None: ...
+
+
+def is_first_version(sighting: Sighting, others: Others | None) -> bool:
+    is_news = not os.path.exists(sighting.entry("taken"))
+    if (is_first_here := _enter(sighting, "taken")) is False:
         return False
-    if _is_original(sighting) or os.path.exists(sighting.agreement):
+    if _is_original(sighting):
+        if others and is_news and is_first_here:
+            others.tell(sighting)
         return True
-    is_first = bool(is_first_here)  # With no record, nothing says what the file had before.
-    for opinion in ask_others(sighting):
+    if os.path.exists(sighting.entry("agreed")):
+        return True
+    # With no record, nothing says what the file had before.
+    is_first = bool(is_first_here) and not _has_other(sighting, "heard")
+    for opinion in others.ask(sighting) if others else ():
         is_first = opinion == "vouches" or (is_first and opinion != "objects")
         if opinion == "vouches":
             break
     if is_first:
-        with contextlib.suppress(OSError):
-            _touch(sighting.agreement)
+        _enter(sighting, "agreed")
     return is_first
 
 
@@ -58,9 +65,14 @@ def opinion_of(sighting: Sighting, has_same_code: bool) -> Opinion:
     """Is this node's answer to another. If it does not object, its own workers will refuse any other version."""
     if not os.path.exists(sighting.file) and not os.path.isdir(sighting.record):
         return "knows no other"
-    if os.path.exists(sighting.agreement) or (has_same_code and _is_original(sighting)):
+    if os.path.exists(sighting.entry("agreed")) or (has_same_code and _is_original(sighting)):
         return "vouches"
-    return "knows no other" if _enter(sighting) else "objects"
+    return "knows no other" if _enter(sighting, "taken") and not _has_other(sighting, "heard") else "objects"
+
+
+def hear(sighting: Sighting) -> bool:
+    """Keeps what another machine has imported, in case that is lost. Returns whether this one could."""
+    return os.path.exists(sighting.file) and _enter(sighting, "heard") is not None
 
 
 def _is_original(sighting: Sighting) -> bool:
@@ -70,24 +82,25 @@ def _is_original(sighting: Sighting) -> bool:
     return False
 
 
-def _enter(sighting: Sighting) -> bool | None:
+def _enter(sighting: Sighting, kind: _Kind) -> bool | None:
     """Returns whether the record has no other version, or `None` if it cannot be written.
 
     Each worker adds its entry before it looks for others, so two versions cannot both pass.
     """
-    record, name = sighting.record, os.path.basename(sighting.file)
     try:
-        if not os.path.isdir(record):
+        if not os.path.isdir(record := sighting.record):
             os.makedirs(record, exist_ok=True)
             _remove_old_records(os.path.dirname(record))
-        _touch(sighting.entry)
-        return [f"{record}/{it}" for it in os.listdir(record) if it.startswith(f"{name}.")] == [sighting.entry]
+        os.close(os.open(sighting.entry(kind), os.O_CREAT | os.O_RDONLY, 0o666))
+        return not _has_other(sighting, kind)
     except OSError:
         return None
 
 
-def _touch(file: str) -> None:
-    os.close(os.open(file, os.O_CREAT | os.O_RDONLY, 0o666))
+def _has_other(sighting: Sighting, kind: _Kind) -> bool:
+    own = os.path.basename(sighting.entry(kind))
+    prefix = own.removesuffix(sighting.digest.hex())
+    return any(it.startswith(prefix) and it != own for it in os.listdir(sighting.record))
 
 
 def _remove_old_records(folder: str) -> None:

@@ -43,7 +43,7 @@ class _Refused(ModuleType):
 
 def _error_for(edited: str) -> RuntimeEnvSetupError:
     return RuntimeEnvSetupError(
-        f"{edited} was saved after tasks had imported it, and the driver has not imported it, so tasks would run two "
+        f"{edited} was saved while the job was running, and the driver has not imported it, so tasks could run two "
         "versions. Import it in the driver and submit them again, or reload it in each task."
     )
 
@@ -64,7 +64,7 @@ def read(module: ModuleType, loader: SourceFileLoader, edition: str, *, is_of_jo
     is_edited = (
         _is_imported_by_name()
         and not (loader.name in watched and intentions.may_reload())
-        and not sightings.is_first_version(sighting, other_nodes.ask if is_of_job else lambda _: ())
+        and not sightings.is_first_version(sighting, other_nodes if is_of_job else None)
     )
     if is_edited and not intentions.may_reload():
         raise _error_for(loader.name)
