@@ -47,3 +47,7 @@ was making the second hop of the largest job.
 idle, lost 103 s to its host, and had received only 5,091 MiB by the end. Its readers stayed queued on it while most of the cluster had nothing to do.
 
 **The largest job's driver** shared its core with a busy node. It needed 41 s of CPU, and so was still submitting at 80 s.
+
+## Forming
+
+The question for 400 machines: do 1,200 nodes that all join through one address form a cluster in 20 s, where a packet costs a third of a millisecond?
