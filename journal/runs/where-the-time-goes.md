@@ -10,7 +10,8 @@ This is one run on 400 one-core machines of 4 GiB, with the `quick` profile, whi
 **The night took 278 s, and the least that this hardware needs is about 72 s.** That limit is the median machine's bare exchange of its
 share of the bytes over TCP (60.0 s), plus its share of the jobs' own Python (12.3 s). The exchange was cut off at 70 s with 156 of 3,600 links unfinished,
 which does not move the median. Other sets of such machines have had limits of 53 to 60 s, so only the ratio, 3.9, can be compared.
-The middle jobs took 133 to 182 s, and the small ones 25 to 105 s.
+The middle jobs took 133 to 182 s, and the small ones 25 to 105 s. All 41 digests were right. Small tasks had a p99 of 928 ms, and none was missed.
+Heartbeat handling passed 100 ms on 72 machines, while 113 stood still for that long. Healthy nodes were suspected 261 times, and never given up on.
 
 | Seconds until | half had finished | 90% | the last | The long tail |
 |---|---|---|---|---|
@@ -51,3 +52,6 @@ idle, lost 103 s to its host, and had received only 5,091 MiB by the end. Its re
 ## Forming
 
 The question for 400 machines: do 1,200 nodes that all join through one address form a cluster in 20 s, where a packet costs a third of a millisecond?
+
+They did, in one run. The first machine's driver saw all 1,200 nodes 20 s after the common start, of which 3 s were its own start.
+`up` had returned after 5 s on the median machine, and after 6 s on nine tenths. By then the median machine had sent 369 packets, and the first 30,607. The run ended there, so it does not show how the cluster settles.
