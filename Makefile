@@ -108,7 +108,7 @@ test-rust-programs: $(BIN)/treadle rust-tests
 	$(CARGO_TEST) --test '*'
 
 test-python: build
-	$(BIN)/pytest $(NARROW) --durations 20 -m "not (disruptive or $(LEFT_OUT))"
+	$(BIN)/pytest $(NARROW) --durations 20 --junitxml target/python.xml -m "not (disruptive or $(LEFT_OUT))"
 
 test-disruptive: build
 	$(BIN)/pytest $(WIDE) -m disruptive
