@@ -362,7 +362,7 @@ class Rerun:
                 undoing.callback(os.close, saved := os.dup(number))
                 undoing.callback(os.dup2, saved, number)
                 undoing.callback(stream.flush)
-                with open(os.devnull, "wb") as nowhere:
+                with open(os.devnull, "r+b") as nowhere:
                     os.dup2(nowhere.fileno(), number)
             yield
 
