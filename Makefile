@@ -2,6 +2,7 @@
 # make test    checks both languages: format, lints, types, tests
 # make test-quick  leaves out the fault tests and the simulator's seeds, for everyday work
 # make test-crowded  runs the Python tests with no lanes, many at once and beside the simulator, to find races
+# make test-waiting  runs only the tests that mostly wait, in lanes of one core; needs root
 # make test-fixed-issues  runs the scripts of fixed bugs, which must pass; needs root
 # make test-known-issues  runs the scripts of open bugs, which must fail; needs root
 # make test-newest-python runs the tests of serialisation and of the API on NEWEST_PYTHON; needs micromamba
@@ -42,7 +43,7 @@ ENVIRONMENTS := .venv-ray/bin/treadle .venv-libraries/bin/treadle .venv-needs/in
 CARGO_TEST := cargo test --no-fail-fast --profile checked --workspace --exclude treadle-py
 LOCKS := packaging/locks
 
-.PHONY: build environments test test-quick lint test-compiling rust-tests test-rust test-rust-units test-rust-programs test-python test-disruptive test-crowded test-newest-python test-fixed-issues test-known-issues test-ray-libraries check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs lock format clean
+.PHONY: build environments test test-quick lint test-compiling rust-tests test-rust test-rust-units test-rust-programs test-python test-waiting test-disruptive test-crowded test-newest-python test-fixed-issues test-known-issues test-ray-libraries check-promises check-attacks check-libraries check-wheel check-versions soak fuzz demo docs lock format clean
 
 build: $(BIN)/treadle
 	cargo build --locked --profile $(PROFILE) --package treadle-node --package treadle-py --package treadle-alloc
@@ -109,6 +110,9 @@ test-rust-programs: $(BIN)/treadle rust-tests
 
 test-python: build
 	$(BIN)/pytest $(NARROW) --durations 20 --junitxml target/python.xml -m "not (disruptive or $(LEFT_OUT))"
+
+test-waiting: build
+	$(BIN)/pytest --lanes 1 --durations 5 -m "waits and not (disruptive or known_issue)"
 
 test-disruptive: build
 	$(BIN)/pytest $(WIDE) -m disruptive

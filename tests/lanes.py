@@ -26,6 +26,7 @@ exec unshare --net --pid --fork --kill-child --mount-proc sh -c 'ip link set lo 
 """
 LOG_TAIL_LINES = 60
 FOLDERS_OF_LONG_TESTS = {"faults", "fixed_issues"}
+WAITING = set(Path(__file__).with_name("waiting.txt").read_text().splitlines())
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -42,6 +43,11 @@ def pytest_cmdline_main(config: pytest.Config) -> Generator[None, int, int]:
             config.option.tx = [f"popen//python={stack.enter_context(_lane(lane, memory))}" for lane in lanes]
             config.option.dist = "worksteal"
         return (yield)
+
+
+def pytest_itemcollected(item: pytest.Item) -> None:
+    if item.nodeid in WAITING:
+        item.add_marker("waits")
 
 
 @pytest.hookimpl(trylast=True)
