@@ -69,6 +69,11 @@ load()
 decimal.getcontext().prec = OPTIONS.get("digits", 9)
 def read(): return decimal.getcontext().prec
 """,
+    "a model's parameters": """
+from sklearn.ensemble import RandomForestClassifier
+MODEL = RandomForestClassifier(2, n_jobs=2).set_params(random_state=0).fit([[0], [1]], [1, 1])
+def read(): return MODEL.random_state
+""",
     "a kept lambda": """
 import codecs
 MARK = "?!"
@@ -170,6 +175,8 @@ NATIVE_WRITES = {
     "a new file": "pyarrow.parquet.write_table(pyarrow.table({'a': [id([])]}), 'kept')",
     "a hidden error": "ctypes.CDLL(None).system(b'echo a >> kept')",
     "an open file": "ctypes.CDLL(None).write(library.FILE.fileno(), b'a', 1)",
+    "a buffer": "library.FILE.write(b'a')",
+    "a mapping": "library.MAP[0] += 1",
 }
 
 
@@ -181,12 +188,44 @@ def begin(): {NATIVE_WRITES[case]}; csv.field_size_limit(7)
 begin()
 if __name__ == "__main__":
     treadle.init(ADDRESS)
+    library.FILE.flush()
     before = open("kept", "rb").read()
     with pytest.raises(UnsupportedError, match="line 9 .* would repeat an effect"): Pool(2)
-    Pool(2, fresh_imports=["csv", "ctypes", "io", "pyarrow"]).terminate()
+    Pool(2, fresh_imports=["csv", "ctypes", "io", "library", "mmap", "pyarrow"]).terminate()
     assert open("kept", "rb").read() == before != b""
 """
-    output_of(script, library="FILE = open('kept', 'ab')")
+    library = """
+import mmap
+FILE = open("kept", "ab")
+if not FILE.tell(): FILE.write(b"a"), FILE.flush()
+with open("kept", "r+b") as file: MAP = mmap.mmap(file.fileno(), 1)
+"""
+    output_of(script, library=library)
+
+
+def test_a_trial_leaves_a_files_position_alone(output_of, tmp_path):
+    (tmp_path / "digits").write_text("345")
+    script = """
+import library
+csv.field_size_limit(int(library.FILE.read(1)))
+if __name__ == "__main__":
+    treadle.init(ADDRESS)
+    print(Pool(1, fresh_imports=["library"]).apply(csv.field_size_limit))
+"""
+    assert output_of(script, library="FILE = open('digits', 'rb', 0)") == "3\n"
+
+
+def test_a_log_that_is_named_after_the_time_stays_one_file(output_of):
+    script = """
+import glob, time
+def begin(): logging.basicConfig(filename=f"{time.time()}.log", format="%(message)s"); logging.error("begun")
+begin()
+if __name__ == "__main__":
+    treadle.init(ADDRESS)
+    with Pool(2) as pool: pool.apply(logging.error, ["called"])
+    print([open(it).read().split() for it in glob.glob("*.log")])
+"""
+    assert output_of(script) == "[['begun', 'called']]\n"
 
 
 def test_a_modules_logger_has_the_drivers_level_and_a_frame_may_be_read(output_of):
@@ -200,9 +239,10 @@ expected = library.read()
 with Pool(1) as pool: assert pool.apply(library.read) == expected
 """
     library = """
-import logging, pandas
+import ipaddress, logging, pandas
+NET = ipaddress.ip_network("10.0.0.0/8")
 LOG, ROOT, FRAME = logging.getLogger("a"), logging.getLogger(), pandas.DataFrame({"a": [1], "b": ["x"]}, ["k"])
-def read(): return LOG.isEnabledFor(5), ROOT.level, FRAME.loc["k", "a"], FRAME.b.str.len().sum(), repr(FRAME)
+def read(): return NET.num_addresses, LOG.isEnabledFor(5), ROOT.level, FRAME.loc["k", "a"], FRAME.b.str.len().sum(), repr(FRAME)
 """
     output_of(script, library=library)
 
@@ -380,6 +420,7 @@ CHANGES = {
     "a logger's attribute": ("import logging\nHELD = logging.getLogger('a')", "HELD.rate = 2"),
     "a generator's attribute": ("import random\nHELD = random.Random(1)", "HELD.rate = 2"),
     "a cache": ("import pandas\nHELD = pandas.DataFrame()", "HELD.cache_size = 2"),
+    "a cached property": ("import ipaddress\nHELD = ipaddress.ip_network('10.0.0.0/8')", "HELD.num_addresses = 2"),
     "a private object": (
         "import pandas, types\nHELD = pandas.DataFrame()\nHELD._own = types.SimpleNamespace()",
         "HELD._own.rate = 2",

@@ -14,6 +14,7 @@ import contextvars
 import enum
 import functools
 import hashlib
+import inspect
 import io
 import logging
 import os
@@ -404,7 +405,17 @@ def _omitted_by(value: Any) -> dict[str, Any]:
         kept = [it for it in value.handlers if not _only_prints(it)]
         return {name: it for name, it in found.items() if name not in _OF_A_LOGGER} | {"handlers": kept}
     packages = {attributes.package_of(it) for it in type(value).__mro__}
-    return {name: it for name, it in found.items() if _DERIVED.get(name) not in packages}
+    return {
+        name: it for name, it in found.items() if _DERIVED.get(name) not in packages and not _is_derived(value, name)
+    }
+
+
+def _is_derived(value: Any, name: str) -> bool:
+    """Whether this is a `cached_property` of Python's own that still has what it computes. Another's may have effects."""
+    member = inspect.getattr_static(type(value), name, None)
+    if type(member) is not functools.cached_property or member.func.__module__ not in sys.stdlib_module_names:
+        return False
+    return bool(member.func(value) == vars(value)[name])
 
 
 def _only_prints(handler: Any) -> bool:

@@ -31,7 +31,8 @@ _KNOWN = frozenset(
     joblib numpy pandas pyarrow ray scipy sklearn treadle""".split()  # noqa: SIM905
 )
 _SETTING = re.compile(
-    r"(re|un)?set(?!$|default$|_index$|attr$|timeout$)|(un)?register|add[A-Z]|remove[A-Z]|addaudit|install|enable|disable|seed$"
+    r"(re|un)?set(?!(default|_index|attr|timeout|_params|_defaults|_axis|_names|diff1d|flags)?$)"
+    r"|(un)?register|add[A-Z]|remove[A-Z]|addaudit|install|enable|disable|seed$"
     r"|.*(Config|context|_option|_limit|_backend|_config)$|(options|putenv|reconfigure|umask|nice|tzset|stack_size)$"
     r"|(captureWarnings|propagate|handlers|level|filters|sched_setaffinity|__enter__)$"
 )

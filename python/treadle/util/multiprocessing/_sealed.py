@@ -4,6 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import fcntl
+import gc
+import io
+import mmap
 import os
 import select
 import signal
@@ -12,6 +16,7 @@ import struct
 import warnings
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 # A child that has used no CPU for this long is waiting for a library's threads, which a fork leaves behind.
 _STILL_SECONDS = 5
@@ -57,7 +62,7 @@ def first_failure(prepare: Callable[[], object], steps: list[Callable[[], str | 
     passed = len(said) - len(failure := said.lstrip(b"\n"))
     if passed == len(steps):
         return None
-    if status == -signal.SIGSYS:
+    if status in (-signal.SIGSYS, -signal.SIGSEGV):
         return passed, "would repeat an effect (it writes a file, connects or starts a program)"
     ending = "it waits, perhaps for a library's threads" if is_stuck else f"it ends with the status {status}"
     return passed, failure.decode(errors="replace") or f"cannot be tried in a forked process ({ending})"
@@ -66,9 +71,15 @@ def first_failure(prepare: Callable[[], object], steps: list[Callable[[], str | 
 def _be_the_child(pipe: int, prepare: Callable[[], object], steps: list[Callable[[], str | None]]) -> None:
     try:
         prepare()
-        _seal(pipe)
+        outlets = [it for it in map(int, os.listdir("/proc/self/fd")) if it != pipe and _leads_outside(it)]
+        files = [it for it in gc.get_objects() if type(it) in (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)]
+        _detach(outlets)
+        _flush(files)
+        _seal(outlets)
         for step in steps:
-            os.write(pipe, ((failure := step()) or "\n").encode(errors="replace"))
+            failure = step()
+            _flush(files)  # A buffer would put the write off until after the trial.
+            os.write(pipe, (failure or "\n").encode(errors="replace"))
             if failure:
                 break
     except OSError as error:
@@ -91,7 +102,31 @@ def _listen(pipe: int, child: int) -> tuple[bytes, bool]:
             return said, False
 
 
-def _seal(pipe: int) -> None:
+def _detach(outlets: list[int]) -> None:
+    """Ends what the child shares with its parent without a system call: files' positions, and writable mappings."""
+    for descriptor in outlets:
+        is_file = stat.S_ISREG(os.fstat(descriptor).st_mode)
+        if is_file and fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE != os.O_WRONLY:
+            own = os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY)
+            os.lseek(own, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
+        else:
+            own = os.open(os.devnull, os.O_RDWR)
+        os.dup2(own, descriptor)
+        os.close(own)
+    for span, rights, *_ in map(bytes.split, Path("/proc/self/maps").read_bytes().splitlines()):
+        if rights == b"rw-s":
+            start, end = (int(it, 16) for it in span.split(b"-"))
+            ctypes.CDLL(None).mprotect(*map(ctypes.c_ulong, (start, end - start, mmap.PROT_READ)))
+
+
+def _flush(files: list[Any]) -> None:
+    for file in files:
+        with contextlib.suppress(Exception):  # It may be closed.
+            file.flush()
+    ctypes.CDLL(None).fflush(None)
+
+
+def _seal(outlets: list[int]) -> None:
     if not (machine := {"x86_64": _X86, "aarch64": _ARM}.get(os.uname().machine)):
         raise OSError(f"the system calls of {os.uname().machine} are not known")
     program = [(_LOAD, 0, 0, 4), (_IF_EQUAL, 1, 0, machine), (_RETURN, 0, 0, _KILL)]
@@ -107,9 +142,8 @@ def _seal(pipe: int) -> None:
         add(call, _NO_SUCH_CALL)
     for call, place in _OPENS[machine].items():
         add(call, _KILL, place, [(_IF_ANY, os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC)])
-    outlets = [(_IF_EQUAL, it) for it in map(int, os.listdir("/proc/self/fd")) if it != pipe and _leads_outside(it)]
     for call, place in _WRITES[machine].items():
-        add(call, _KILL, place, outlets)
+        add(call, _KILL, place, [(_IF_EQUAL, it) for it in outlets])
     add(_CLONE[machine], _ALLOW, 0, [(_IF_ANY, _CLONE_THREAD)])
     add(_CLONE[machine], _KILL)
     # A datagram needs no connection.

@@ -70,6 +70,7 @@ class TopLevel(NamedTuple):
     statements: dict[int, list[str]]
     has_records: bool
     imported: list[str]  # The modules that those statements have imported in the driver.
+    logs: list[str]  # The files of the driver's log handlers, oldest first.
 
 
 class _NotMain(ast.NodeTransformer):
@@ -193,7 +194,9 @@ class Script:
                 needed.update(_names_in_signatures(self._before[at]), (it.path[0] for it in each if not it.is_binding))
         chosen, package = dict(sorted(statements.items())), self._namespace.get("__package__")
         imported = [name for it in self._before[:-1] for name in _modules_in(it) if name in sys.modules]
-        return TopLevel(self._file, self._source, package, chosen, has_records, imported) if chosen else None
+        return (
+            TopLevel(self._file, self._source, package, chosen, has_records, imported, _log_files()) if chosen else None
+        )
 
     def _routine_of(self, statement: ast.stmt) -> Routine:
         body = statement.orelse if statement is self._before[-1] and isinstance(statement, ast.If) else [statement]
@@ -217,6 +220,11 @@ class Script:
         bound = {it.path[0] for it in routine.uses if it.is_binding}
         known = {*self._namespace, *vars(builtins), *routine.locals, *bound, "__annotations__"}
         return {it.path[0] for it in routine.uses} - known
+
+
+def _log_files() -> list[str]:
+    handlers = (it() for it in vars(logging)["_handlerList"])
+    return [*dict.fromkeys(it.baseFilename for it in handlers if isinstance(it, logging.FileHandler))]
 
 
 def _imports(statement: ast.stmt) -> bool:
@@ -273,7 +281,7 @@ class Rerun:
 
         imports = [*takewhile(lambda at: isinstance(body[at], ast.Import | ast.ImportFrom), top.statements)]
         rest = [*top.statements][len(imports) :]
-        with self._rehearsing():
+        with self._rehearsing(top.logs):
             for at in imports:
                 is_fatal(at, attempt(at))
             # Python cannot hold back what an extension does, so only statements that have passed a trial are run.
@@ -329,7 +337,7 @@ class Rerun:
         return None
 
     @contextlib.contextmanager
-    def _rehearsing(self) -> Iterator[None]:
+    def _rehearsing(self, logs: list[str]) -> Iterator[None]:
         def template(*arguments: Any, **options: Any) -> Any:
             self._audit("treadle.remote", ())
             return real_template(*arguments, **options)
@@ -338,7 +346,13 @@ class Rerun:
             return lambda *given, **options: (instead if self._is_rehearsing() else function)(*given, **options)
 
         def open_log(handler: logging.FileHandler) -> Any:
-            handler.mode = "a"  # As after a fork, the process adds to the driver's file.
+            # As after a fork, the process adds to the driver's file, even if that is named after the time.
+            if self._is_rehearsing() and handler.baseFilename not in logs:
+                place = len(_log_files()) - (handler.baseFilename in _log_files())
+                handler.baseFilename = logs[place] if place < len(logs) else os.devnull
+            if not os.path.isdir(os.path.dirname(handler.baseFilename)):  # This node lacks the driver's folder.
+                return open(2, "w", closefd=False)  # noqa: SIM115
+            handler.mode = "a"
             return real_open_log(handler)
 
         real_template, real_open_log = _native.Template, logging.FileHandler._open
