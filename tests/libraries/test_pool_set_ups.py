@@ -242,7 +242,10 @@ with Pool(1) as pool: assert pool.apply(library.read) == expected
 import ipaddress, logging, pandas
 NET = ipaddress.ip_network("10.0.0.0/8")
 LOG, ROOT, FRAME = logging.getLogger("a"), logging.getLogger(), pandas.DataFrame({"a": [1], "b": ["x"]}, ["k"])
-def read(): return NET.num_addresses, LOG.isEnabledFor(5), ROOT.level, FRAME.loc["k", "a"], FRAME.b.str.len().sum(), repr(FRAME)
+DAYS = pandas.Series([1, 2], pandas.date_range("2020", periods=2))
+def read():
+    found = NET.broadcast_address, DAYS["2020-01-01"], DAYS.resample("D").sum().sum(), LOG.isEnabledFor(5)
+    return *found, ROOT.level, FRAME.loc["k", "a"], FRAME.b.str.len().sum(), repr(FRAME)
 """
     output_of(script, library=library)
 
@@ -420,7 +423,7 @@ CHANGES = {
     "a logger's attribute": ("import logging\nHELD = logging.getLogger('a')", "HELD.rate = 2"),
     "a generator's attribute": ("import random\nHELD = random.Random(1)", "HELD.rate = 2"),
     "a cache": ("import pandas\nHELD = pandas.DataFrame()", "HELD.cache_size = 2"),
-    "a cached property": ("import ipaddress\nHELD = ipaddress.ip_network('10.0.0.0/8')", "HELD.num_addresses = 2"),
+    "a cached property": ("import ipaddress\nHELD = ipaddress.ip_network('10.0.0.0/8')", "HELD.hostmask = 2"),
     "a private object": (
         "import pandas, types\nHELD = pandas.DataFrame()\nHELD._own = types.SimpleNamespace()",
         "HELD._own.rate = 2",

@@ -388,7 +388,15 @@ def _reduced(value: Any) -> list[Any]:
         raise _IncomparableError(type(value).__qualname__) from error
     if isinstance(reduced, str):
         return [reduced]
+    if attributes.package_of(type(value)) == "pandas":  # Its arrays pickle what they have derived.
+        reduced = [*reduced[:2], *map(_without_cache, reduced[2:3]), *reduced[3:]]
     return [*reduced[:3], *(None if items is None else list(items) for items in reduced[3:5])]
+
+
+def _without_cache(state: Any) -> Any:
+    if type(state) is tuple:
+        return tuple(it for it in map(_without_cache, state) if type(it) is not dict or it)  # Cython may omit that.
+    return {name: it for name, it in state.items() if name != "_cache"} if type(state) is dict else state
 
 
 def _is_of_the_process(value: Any, name: tuple[str, str]) -> bool:
@@ -411,7 +419,7 @@ def _omitted_by(value: Any) -> dict[str, Any]:
 
 
 def _is_derived(value: Any, name: str) -> bool:
-    """Whether this is a `cached_property` of Python's own that still has what it computes. Another's may have effects."""
+    """Whether a `cached_property` still has what it computes. Only Python's own can be run with no effect."""
     member = inspect.getattr_static(type(value), name, None)
     if type(member) is not functools.cached_property or member.func.__module__ not in sys.stdlib_module_names:
         return False

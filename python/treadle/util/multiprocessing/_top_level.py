@@ -351,7 +351,7 @@ class Rerun:
                 place = len(_log_files()) - (handler.baseFilename in _log_files())
                 handler.baseFilename = logs[place] if place < len(logs) else os.devnull
             if not os.path.isdir(os.path.dirname(handler.baseFilename)):  # This node lacks the driver's folder.
-                return open(2, "w", closefd=False)  # noqa: SIM115
+                return open(2, "w", closefd=False)
             handler.mode = "a"
             return real_open_log(handler)
 
