@@ -48,13 +48,13 @@ A new worker needs to know what others have read:
 
 | The record | Verdict |
 |---|---|
-| None: refuse a file that is newer than the job. | Fails a module that a task generates, and a node that is set up in mid-job. It also trusts two clocks. Used only where no record can be written. |
+| None: refuse a file that is newer than the job. | Fails a module that a task generates, and a node that is set up in mid-job. It also trusts two clocks. Not built. |
 | The driver lists its project at the start. | Every job would pay, and a home folder has no bound. Not built. |
 | An actor for the job. | A process for each such job, and imports would stall when its machine is silent. Not built. |
-| A folder on each node. | Misses nodes that share a file system. Not built. |
-| **An empty file for each version, beside the module.** | Chosen. Exactly those who share the file share the record. |
+| An empty file for each version, beside the module (9158dbc9). | `rsync --delete` or a swapped folder took the record away. A read-only project had none, and each job left files in `__pycache__`. |
+| **The same in the job's folder on each node, which nodes compare.** | Chosen. |
 
-With only that (3071ba35), `rsync` to machines with their own copies gave 19 on one and 7 on the next. It keeps `st_mtime`, so a read-only copy passed too.
+With no comparison (3071ba35), `rsync` to machines with their own copies gave 19 on one and 7 on the next. It keeps `st_mtime`, so that cannot date a file.
 
 | For a file whose `st_ctime` is later than the job's start | Verdict |
 |---|---|
@@ -64,7 +64,7 @@ With only that (3071ba35), `rsync` to machines with their own copies gave 19 on 
 | **Enter it in every node's record, until one has had the same code from the start.** | Chosen. |
 
 With only that (d6eb599c), the record went with its machine, and after its loss the others ran the new version. Refusing a newer file once any machine is lost would fail a
-generated module for a fault. So a machine's first import of a module is told to the next machine, and the record is lost only with both. On one machine nothing is sent.
+generated module for a fault. So a node's first import of a module is told to the next node, on another machine if there is one, and the record is lost only with both.
 
 ## A task that rewrites a module
 

@@ -587,7 +587,7 @@ def test_two_calls_whose_imports_wait_for_each_other_both_have_the_drivers_versi
     """)
 
 
-@pytest.mark.parametrize("pycache", ["pass", "Path('__pycache__').touch()"], ids=["recorded", "unwritable"])
+@pytest.mark.parametrize("pycache", ["pass", "Path('__pycache__').touch()"], ids=["writable", "unwritable"])
 def test_new_workers_on_any_node_refuse_a_later_version_of_a_module_that_only_tasks_import(run, pycache):
     run(f"""
         {pycache}; set_vat(19); start()
@@ -601,6 +601,46 @@ def test_new_workers_on_any_node_refuse_a_later_version_of_a_module_that_only_ta
             assert "Import it in the driver" in refusal(on_b.remote())
         import rates
         assert treadle.get([on_a.remote(), on_b.remote()]) == [7, 7]
+    """)
+
+
+@pytest.mark.parametrize("path", ["of the job", "of the task"])
+@pytest.mark.parametrize("deploy", ["new folder", "older release"])
+def test_a_module_that_only_tasks_import_is_refused_once_its_folder_is_replaced(run, deploy, path):
+    run(f"""
+        import shutil, tempfile
+        with tempfile.TemporaryDirectory() as top:
+            current = Path(top, "current")
+            def release(name, vat):
+                Path(top, name).mkdir(); Path(top, name, "rates.py").write_text(f"VAT = {{vat}}")
+            release("first", 19); release("older", 7); current.symlink_to("first"); time.sleep(0.05)
+            sys.path += [str(current)] * ({path!r} == "of the job"); start()
+            @treadle.remote(max_calls=1)
+            def vat():
+                sys.path.append(str(current))
+                return __import__("rates").VAT
+            on_a, on_b = (vat.options(resources={{node: 0.01}}) for node in "ab")
+            assert treadle.get(on_a.remote()) == 19
+            assert {{*os.listdir(current)}} <= {{"rates.py", "__pycache__"}} and not [*current.glob("*/treadle")]
+            time.sleep(0.05)
+            if {deploy!r} == "new folder":
+                shutil.rmtree(Path(top, "first")); release("first", 7)
+            else:
+                current.unlink(); current.symlink_to("older")
+            assert "Import it in the driver" in refusal(on_b.remote())
+            assert "Import it in the driver" in refusal(on_a.remote())
+    """)
+
+
+def test_tasks_may_import_a_module_that_is_written_in_mid_job_to_a_folder_that_they_cannot_write(run):
+    run("""
+        Path("__pycache__").touch(); start(); folder = os.getcwd()
+        assert everywhere(lambda: 1) == {1}
+        time.sleep(0.05); set_vat(19)
+        def vat():
+            sys.path.append(folder); importlib.invalidate_caches()
+            return __import__("rates").VAT
+        assert everywhere(vat) == {19}
     """)
 
 

@@ -266,6 +266,13 @@ def test_a_copy_in_which_tasks_have_written_is_kept_while_its_job_runs(tmp_path)
     assert code_cache.names() == ["job-files-written"]
 
 
+def test_a_jobs_notes_are_kept_while_no_worker_uses_them(job, tmp_path):
+    (notes := Path((code_cache := CodeCache(str(tmp_path))).notes_of_this_job())).mkdir(parents=True)
+    (notes.parent / "job-scratch-shared").mkdir()
+    code_cache.evict_unused(keep_seconds=0)
+    assert code_cache.names() == [notes.name]
+
+
 def test_two_jobs_each_get_their_own_version(shared_cluster, tmp_path):
     for version in (1, 2):
         project = zipped(tmp_path / "project.zip", {"mine.py": f"ANSWER = {version}"})

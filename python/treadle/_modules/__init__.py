@@ -12,7 +12,7 @@ begins a new *edition*, which has workers of its own. journal/module-editions.md
 | `pinning` | Gives a worker's imports the driver's code, and has an actor follow the driver's reloads. |
 | `unpinned` | Refuses a module that only tasks import, once its file has been edited. |
 | `sightings` | Records which version of such a module the job's workers have imported. |
-| `other_nodes` | Compares that record with those of the other machines. |
+| `other_nodes` | Compares that record with those of the other nodes. |
 | `intentions` | Tells whether a task may be asking for a module's file. |
 | `other_threads` | Keeps other threads from seeing what a replay shows. |
 | `replay` | Runs a reloaded module's versions, so that each other module has the one that it has in the driver. |

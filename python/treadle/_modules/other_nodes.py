@@ -6,6 +6,7 @@ import contextlib
 import operator
 import os
 import pickle
+import time
 from collections.abc import Callable, Iterator
 from importlib.machinery import SourceFileLoader
 from typing import TYPE_CHECKING, TypeVar
@@ -24,39 +25,39 @@ _FUNCTION_ID = b"check-own-module"
 _RETRIES = 3
 # One node that vouches is enough, so a few are asked first, and then this many times as many.
 _GROWTH = 4
-_MOST_TOLD = 3
 _TELL_SECONDS = 2
+_POLL_SECONDS = 0.0005
 
 _slow: set[str] = set()
-# The nodes that have failed to keep a sighting, as one does that lacks the program's files.
-_passed_over: set[str] = set()
 
 
 def ask(sighting: Sighting) -> Iterator[Opinion]:
-    """If a node is lost meanwhile, another answers in its place."""
+    """If a node is lost meanwhile, another answers in its place. A file that is this node's alone needs few answers."""
     left, count = [it["node_id"] for it in _members()[1:]], _GROWTH
     while left:
-        asked = [_submit(it, _answer, sighting) for it in left[:count]]
-        left, count = left[count:], count * _GROWTH
+        asked, opinions = [_submit(it, _answer, sighting) for it in left[:count]], list[Opinion]()
         for answer in asked:
             with contextlib.suppress(RayError):
-                yield _native.get(answer)
+                opinions.append(_native.get(answer))
+        yield from opinions
+        left, count = [] if {*opinions} == {"has another file"} else left[count:], count * _GROWTH
 
 
 def tell(sighting: Sighting) -> None:
-    """Has one other machine keep a sighting. A slow one gets it in the end, and is not waited for again."""
+    """Has one other node keep a sighting. A slow one gets it in the end, and is not waited for again."""
     members = _members()
-    machines = {it["host"]: it["node_id"] for it in members if it["is_alive"] and it["host"] != members[0]["host"]}
-    for node in [it for it in machines.values() if it not in _passed_over][:_MOST_TOLD]:
-        with contextlib.suppress(RayError):
-            answer = _submit(node, sightings.hear, sighting)
-            if not _native.wait([answer], 1, 0 if node in _slow else _TELL_SECONDS)[0]:
+    if not (others := [it for it in members[1:] if it["is_alive"]]):
+        return
+    node = min(others, key=lambda it: it["host"] == members[0]["host"])["node_id"]
+    with contextlib.suppress(RayError):
+        answer, deadline = _submit(node, sightings.hear, sighting), time.monotonic() + _TELL_SECONDS
+        while not _native.is_ready(answer):  # `wait` would lend the task's CPUs to another.
+            if node in _slow or time.monotonic() > deadline:
                 _slow.add(node)
                 answer.future()  # This reads any error, so none is printed.
                 return
-            if _native.get(answer):
-                return
-        _passed_over.add(node)
+            time.sleep(_POLL_SECONDS)
+        _native.get(answer)
 
 
 def _members() -> list[MemberState]:

@@ -16,7 +16,7 @@ from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
 from treadle import _native
-from treadle._modules import intentions, loads, manifests, replay, unpinned
+from treadle._modules import intentions, loads, manifests, replay, sightings, unpinned
 from treadle._modules.loads import Load
 from treadle._modules.manifests import Manifest, digest_of
 from treadle._runtime_env import variables
@@ -49,13 +49,13 @@ _is_following = True
 _job = ""
 
 
-def start(setup: JobSetup, copies: Mapping[CodePackage, str]) -> None:
+def start(setup: JobSetup, copies: Mapping[CodePackage, str], notes: str) -> None:
     """Call this when a worker has applied its job's settings.
 
     A wheel, a task's own `runtime_env` and a `PYTHONPATH` in `env_vars` each choose code for the workers.
     """
     global _job
-    _job = str(_native.identity()["job_id"])
+    _job, sightings.folder = str(_native.identity()["job_id"]), notes
     of_job = {(it.source, it.digest) for it in JobSetup.of_this_job().code_packages if not it.source.endswith(".whl")}
     for package, copy in copies.items():
         top = package.source if package.is_working_dir else os.path.dirname(package.source)
@@ -293,10 +293,7 @@ def _entry_of(file: str, name: str) -> str:
 
 def _unpinned_code(module: ModuleType, loader: SourceFileLoader) -> CodeType | None:
     is_sent = loader.path.startswith(tuple(_copies))
-    edition = f"{_job}-{manifests.received.edition}"
     is_of_job = _entry_of(loader.path, loader.name) in _job_path
-    code = (
-        loads.read_code(loader, loader.name) if is_sent else unpinned.read(module, loader, edition, is_of_job=is_of_job)
-    )
+    code = loads.read_code(loader, loader.name) if is_sent else unpinned.read(module, loader, is_of_job=is_of_job)
     _imported[loader.name] = _Imported(module, loader.path, code, manifests.received.length)
     return code

@@ -43,7 +43,7 @@ class _Refused(ModuleType):
 
 def _error_for(edited: str) -> RuntimeEnvSetupError:
     return RuntimeEnvSetupError(
-        f"{edited} was saved while the job was running, and the driver has not imported it, so tasks could run two "
+        f"{edited} was saved after tasks had imported it, and the driver has not imported it, so tasks would run two "
         "versions. Import it in the driver and submit them again, or reload it in each task."
     )
 
@@ -53,18 +53,16 @@ _refused: list[ModuleType] = []
 look_at = 0.0
 
 
-def read(module: ModuleType, loader: SourceFileLoader, edition: str, *, is_of_job: bool) -> CodeType | None:
-    """A task that imports a module again, or loads it by its path, asks for what is in the file.
-
-    `is_of_job` is false in a folder that a task has put on the path, which may be its machine's alone.
-    """
+def read(module: ModuleType, loader: SourceFileLoader, *, is_of_job: bool) -> CodeType | None:
+    """A task that imports a module again, or loads it by its path, asks for what is in the file."""
     version = _version_of(loader.path)
     code = loads.read_code(loader, loader.name)
-    sighting = sightings.Sighting(loader.path, manifests.digest_of(code), edition, manifests.received.began)
+    manifest = manifests.received
+    sighting = sightings.Sighting(loader.path, manifests.digest_of(code), manifest.edition, manifest.began, is_of_job)
     is_edited = (
         _is_imported_by_name()
         and not (loader.name in watched and intentions.may_reload())
-        and not sightings.is_first_version(sighting, other_nodes if is_of_job else None)
+        and not sightings.is_first_version(sighting, other_nodes)
     )
     if is_edited and not intentions.may_reload():
         raise _error_for(loader.name)

@@ -20,6 +20,7 @@ from treadle._runtime_env.folder_cache import FolderCache, is_unfinished
 
 # Unused code is kept this long, so that a job whose workers come and go still finds it.
 _KEEP_UNUSED_SECONDS = 60.0
+_NOTES = "-scratch-notes"
 
 # `files` are what tasks work in and import from, and `trials` is where Tune and Train work. What is written in the
 # other kinds is not the job's output.
@@ -46,6 +47,10 @@ class CodeCache(FolderCache):
         name = f"{_native.identity()['job_id']}-{kind}-{digest}"
         is_enclosed = kind in ("files", "trials")
         return _native.copy_within(self.acquire(name, enclose)) if is_enclosed else self.acquire(name, create)
+
+    def notes_of_this_job(self) -> str:
+        """Returns the path of a folder that is kept until the job ends, once a worker has made it."""
+        return os.path.join(self.path, f"{_native.identity()['job_id']}{_NOTES}")
 
     def evict_in_background(self) -> None:
         """Has another process call `evict_unused`, unless the last is still at it. Zygotes call this.
@@ -83,7 +88,7 @@ class CodeCache(FolderCache):
     def evict_unused(self, keep_seconds: float = _KEEP_UNUSED_SECONDS) -> None:
         """Removes the copies that every call in the last `keep_seconds` has found unused, unless tasks wrote there."""
         now, before, self._unused_since = time.monotonic(), self._unused_since, {}
-        for name in self.unused(self.names()):
+        for name in self.unused(it for it in self.names() if not it.endswith(_NOTES)):
             if now - before.get(name, now) >= keep_seconds and not self._has_output(name):
                 self.remove(name)
             else:

@@ -127,7 +127,7 @@ class _Worker:
     def _set_up(self, environment: bytes) -> _ResourceVariables:
         task_environment.adopt(environment)
         setup = task_environment.setup_of_this_process()
-        pinning.start(setup, setup.apply(self._code_cache))
+        pinning.start(setup, setup.apply(self._code_cache), self._code_cache.notes_of_this_job())
         drift.note_start()
         task_folder.note_start(self._code_cache)
         if setup.is_submitted and setup.code_packages:
