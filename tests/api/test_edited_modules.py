@@ -564,26 +564,34 @@ def test_an_import_that_would_show_other_threads_an_older_version_is_refused(run
     """)
 
 
-def test_two_calls_whose_imports_wait_for_each_other_both_have_the_drivers_versions(run):
-    run("""
-        begun, held = Path("begun").absolute(), Path("held").absolute()
-        meet = "import os, time\\nopen({!r}, 'w').close()\\nwhile not os.path.exists({!r}): time.sleep(0.01)\\n"
-        set_vat(19); begun.touch(); held.touch()
-        write("outer", "import rates\\n" + meet.format(str(held), str(begun)) + "from inner import VAT")
-        write("inner", meet.format(str(begun), str(held)) + "import rates; VAT = rates.vat()")
-        import outer, rates; start()
-        begun.unlink(); held.unlink(); set_vat(7); importlib.reload(rates)
+@pytest.mark.parametrize("names", ["outer inner", "outer middle inner"])
+def test_calls_whose_imports_wait_for_each_other_all_have_the_drivers_versions(run, names):
+    run(f"""
+        names, here = {names!r}.split(), os.getcwd()
+        def meet(name):
+            return (f"import os, time\\nopen('{{here}}/{{name}}.met', 'w').close()\\n"
+                f"while not all(os.path.exists('{{here}}/' + it + '.met') for it in {{names}}): time.sleep(0.01)\\n")
+        set_vat(19)
+        for name, following in zip(names, names[1:]):
+            write(name, "import rates\\n" * (name == "outer") + meet(name) + f"from {{following}} import VAT")
+        write("inner", meet("inner") + "import rates; VAT = rates.vat()")
+        for name in names:
+            Path(f"{{name}}.met").touch()
+        import outer, rates
+        for name in names:
+            Path(f"{{name}}.met").unlink()
+        start(); set_vat(7); importlib.reload(rates)
 
-        @treadle.remote(max_concurrency=2)
+        @treadle.remote(max_concurrency=3)
         class Till:
-            def vats(self, name, meeting):
-                Path(meeting, name + ".here").touch()
-                for it in ("outer", "inner"):
-                    wait_for(Path(meeting, it + ".here"))
+            def vats(self, name):
+                Path(here, name + ".called").touch()
+                for it in names:
+                    wait_for(Path(here, it + ".called"))
                 return __import__(name).VAT, __import__("rates").vat()
 
         till = Till.remote()
-        assert treadle.get([till.vats.remote(it, os.getcwd()) for it in ("outer", "inner")]) == [(19, 7)] * 2
+        assert treadle.get([till.vats.remote(it) for it in names]) == [(19, 7)] * len(names)
     """)
 
 

@@ -6,7 +6,6 @@ import contextlib
 import operator
 import os
 import pickle
-import time
 from collections.abc import Callable, Iterator
 from importlib.machinery import SourceFileLoader
 from typing import TYPE_CHECKING, TypeVar
@@ -25,10 +24,8 @@ _FUNCTION_ID = b"check-own-module"
 _RETRIES = 3
 # One node that vouches is enough, so a few are asked first, and then this many times as many.
 _GROWTH = 4
-_TELL_SECONDS = 2
-_POLL_SECONDS = 0.0005
 
-_slow: set[str] = set()
+_last_told: list[_native.ObjectRef[None]] = []
 
 
 def ask(sighting: Sighting) -> Iterator[Opinion]:
@@ -44,20 +41,14 @@ def ask(sighting: Sighting) -> Iterator[Opinion]:
 
 
 def tell(sighting: Sighting) -> None:
-    """Has one other node keep a sighting. A slow one gets it in the end, and is not waited for again."""
+    """Has one other node keep a sighting. No import waits for that, and a package's many modules need one worker."""
     members = _members()
-    if not (others := [it for it in members[1:] if it["is_alive"]]):
-        return
-    node = min(others, key=lambda it: it["host"] == members[0]["host"])["node_id"]
-    with contextlib.suppress(RayError):
-        answer, deadline = _submit(node, sightings.hear, sighting), time.monotonic() + _TELL_SECONDS
-        while not _native.is_ready(answer):  # `wait` would lend the task's CPUs to another.
-            if node in _slow or time.monotonic() > deadline:
-                _slow.add(node)
-                answer.future()  # This reads any error, so none is printed.
-                return
-            time.sleep(_POLL_SECONDS)
-        _native.get(answer)
+    if others := [it for it in members[1:] if it["is_alive"]]:
+        node = min(others, key=lambda it: it["host"] == members[0]["host"])["node_id"]
+        with contextlib.suppress(RayError):
+            earlier = [it for it in _last_told if not _native.is_ready(it)]
+            _last_told[:] = [told := _submit(node, sightings.hear, sighting, *earlier)]
+            told.future()  # This reads any error, so none is printed.
 
 
 def _members() -> list[MemberState]:
@@ -73,7 +64,7 @@ def _members() -> list[MemberState]:
     return sorted(members, key=lambda it: (it["node_id"] < own, it["node_id"]))
 
 
-def _submit(node: str, question: Callable[[Sighting], _Answer], sighting: Sighting) -> _native.ObjectRef[_Answer]:
+def _submit(node: str, question: Callable[..., _Answer], *arguments: object) -> _native.ObjectRef[_Answer]:
     function = _native.Function(operator.call, pickle.dumps)
     template = _native.Template(
         "function",
@@ -85,7 +76,7 @@ def _submit(node: str, question: Callable[[Sighting], _Answer], sighting: Sighti
         retries=_RETRIES,
         idempotent=True,
     )
-    answer: _native.ObjectRef[_Answer] = _native.call_for_no_task(lambda: template(question, sighting))
+    answer: _native.ObjectRef[_Answer] = _native.call_for_no_task(lambda: template(question, *arguments))
     return answer
 
 

@@ -81,11 +81,14 @@ def _wait_for(holder: int, is_done: threading.Event, name: str) -> None:
         is_done.wait(_POLL_SECONDS)
 
 
-def _waits_for_this_import(thread: int) -> bool:
-    frame = sys._current_frames().get(thread)
-    if frame is None or (frame.f_code.co_filename, frame.f_code.co_name) != _IMPORT_LOCK:
-        return False
-    return getattr(frame.f_locals.get("self"), "owner", None) == threading.get_ident()
+def _waits_for_this_import(thread: int | None) -> bool:
+    """It may do so by way of other threads."""
+    frames = sys._current_frames()
+    while thread != threading.get_ident() and thread in frames:
+        frame = frames.pop(thread)
+        is_at_a_lock = (frame.f_code.co_filename, frame.f_code.co_name) == _IMPORT_LOCK
+        thread = getattr(frame.f_locals.get("self"), "owner", None) if is_at_a_lock else None
+    return thread == threading.get_ident()
 
 
 def hold(module: ModuleType) -> None:

@@ -71,7 +71,7 @@ def opinion_of(sighting: Sighting, has_same_code: bool) -> Opinion:
     return "knows no other" if _enter(sighting, "taken") and not _has_other(sighting, "heard") else "objects"
 
 
-def hear(sighting: Sighting) -> None:
+def hear(sighting: Sighting, *_earlier: None) -> None:
     _enter(sighting, "heard")
 
 
