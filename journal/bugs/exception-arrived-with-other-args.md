@@ -14,7 +14,7 @@ As with plain pickle, the reader called `__init__` again, with the finished `arg
 ## The fix
 
 An exception whose class has a constructor in Python, or slots, and no pickling of its own is rebuilt from its state
-(`_serialization/exception_state.py`). The pickler does this, so it also holds for a group's members, a pool's errors
+(`_serialization/values/exception_state.py`). The pickler does this, so it also holds for a group's members, a pool's errors
 and exceptions that are values.
 
 ## The cost

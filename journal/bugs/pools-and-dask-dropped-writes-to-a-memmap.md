@@ -12,7 +12,7 @@ Only the backend for joblib sent a memmap read-only. Everywhere else it arrived 
 
 ## The fix
 
-The rule has moved from that backend into the pickler that all values go through (`_serialization/file_views.py`). A
+The rule has moved from that backend into the pickler that all values go through (`_serialization/values/file_views.py`). A
 write raises `ValueError`.
 
 ## The cost

@@ -12,7 +12,7 @@ An earlier argument had brought one class again, with a second copy of the senti
 
 ## The fix
 
-The two sets of members have equal pickles, so the objects with the same number in their memos are *twins*. The result's pickler writes twins as one object (`_serialization/twins.py`).
+The two sets of members have equal pickles, so the objects with the same number in their memos are *twins*. The result's pickler writes twins as one object (`_serialization/repeatable/twins.py`).
 
 We had thought that a memo cannot have an alias, because its size is the next index. It cannot, but an entry's key can be *moved* to whichever twin comes next.
 

@@ -37,6 +37,7 @@ from treadle._objects.generator import DynamicObjectRefGenerator, ObjectRefGener
 from treadle._objects.input_streams import stream
 from treadle._objects.operations import cancel, get, put, wait
 from treadle._remote import remote
+from treadle._session import lifecycle as _lifecycle
 from treadle._session.cluster_info import available_resources, cluster_resources, nodes
 from treadle._session.lifecycle import Context, init, install_as_ray, is_initialized, shutdown
 from treadle.actor import get_actor, kill, method
@@ -70,6 +71,8 @@ else:
     def __dir__():
         return __all__
 
+
+_lifecycle.load_ray_installer = lambda: importlib.import_module("treadle._as_ray.importer").install
 
 __version__ = _native.VERSION
 ObjectID = ObjectRef  # This is the class's old name in Ray.

@@ -13,12 +13,12 @@ from treadle._objects.input_streams import iterate_asynchronously
 from treadle._objects.ref_list import ObjectRefList
 from treadle._resuming import describe_value
 from treadle._runtime_env.task_folder import describe_folder
-from treadle._serialization.errors import failure_error, lost_error
+from treadle._serialization.definitions.own_members import put_members_back
 from treadle._serialization.imports import import_module
-from treadle._serialization.own_members import put_members_back
 from treadle._serialization.pickling import pickle_parts
 from treadle._serialization.table_groups import join_polars, join_pyarrow
 from treadle._serialization.tables import polars_reader, polars_survives_arrow
+from treadle._serialization.values.errors import failure_error, lost_error
 from treadle._session.current import coroutine_task
 from treadle._session.lifecycle import ensure_connected, ensure_job
 from treadle._worker.captured_refs import refs_inside, take_class_copies

@@ -7,7 +7,7 @@ unpickled in a task without the class's `__setstate__`, `__new__` or `__init__`.
 Promise: V1, "A class that defines its own pickling is obeyed" (docs/ray.md, "What a value keeps").
 
 Cause: that of table_keyed_by_a_scripts_dataclass_finds_nothing_in_a_task.py. The class is empty until `_set_state_of_copy` in
-python/treadle/_serialization/class_copies.py, and its methods' globals are unpickled before that.
+python/treadle/_serialization/definitions/class_copies.py, and its methods' globals are unpickled before that.
 
 With `--control` only the task's own code uses the constants, and all three pass.
 """

@@ -5,7 +5,7 @@ If an instance is an argument too, only each worker's first task is wrong, so eq
 
 Promise: V1, values arrive as they were sent (docs/ray.md, "What a value keeps").
 
-Cause: a class that travels by value is first made empty (`_make_unless_known` in python/treadle/_serialization/class_copies.py),
+Cause: a class that travels by value is first made empty (`_make_unless_known` in python/treadle/_serialization/definitions/class_copies.py),
 and gets `__hash__` and `__eq__` only in `_set_state_of_copy`, after all its members and their globals have been unpickled.
 So the table is filled while its keys still hash by address, and is never hashed again.
 

@@ -13,7 +13,7 @@ import zarr
 
 import treadle
 from support.needs import need
-from treadle._serialization.sites import Site
+from treadle._serialization.values.sites import Site
 from treadle.exceptions import UnsupportedError
 from treadle.util.dask import enable_dask_on_treadle
 
@@ -74,7 +74,7 @@ def test_a_folder_is_the_same_through_another_mount_and_not_under_one(tmp_path):
     need(networked=True)
     script = """
 import subprocess, sys
-from treadle._serialization.sites import site_of
+from treadle._serialization.values.sites import site_of
 first, second = sys.argv[1:]
 site = site_of(first)
 subprocess.run(["mount", "--bind", first, second], check=True)

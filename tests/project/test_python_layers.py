@@ -1,6 +1,7 @@
 """The parts of the Python package form layers: each imports only from lower layers, so no two form a cycle."""
 
 import ast
+import graphlib
 from pathlib import Path
 
 import pytest
@@ -39,8 +40,6 @@ LAYERS = [
     {"util.dask", "util.joblib", "util.multiprocessing", "util.queue", "util.state"},
 ]
 LEVELS = {part: level for level, layer in enumerate(LAYERS) for part in layer}
-# The `ray` module is an alias of the whole public API, which `install_as_ray` is itself part of.
-ALLOWED = {("_session.lifecycle", "_as_ray")}
 
 
 def part_of(module):
@@ -62,7 +61,7 @@ def imports_in(source):
 def forbidden_imports(module, source):
     own = part_of(module)
     others = {part_of(name) for name in imports_in(source)} - {own}
-    return {other for other in others if LEVELS[other] >= LEVELS[own] and (module, other) not in ALLOWED}
+    return {other for other in others if LEVELS[other] >= LEVELS[own]}
 
 
 def test_every_module_is_in_a_layer_and_imports_only_from_lower_layers():
@@ -70,6 +69,22 @@ def test_every_module_is_in_a_layer_and_imports_only_from_lower_layers():
         module = ".".join(path.relative_to(PACKAGE).with_suffix("").parts)
         assert module == "__init__" or part_of(module) != "treadle", f"add {module} to LAYERS"
         assert not forbidden_imports(module, path.read_text()), module
+
+
+def without_typing(source):
+    statements = ast.parse(source).body
+    kept = [it.orelse if ast.unparse(it).startswith("if TYPE_CHECKING:") else [it] for it in statements]
+    return "\n".join(ast.unparse(it) for part in kept for it in part)
+
+
+def test_no_modules_import_each_other_in_a_circle():
+    names = {path: ".".join(path.relative_to(PACKAGE).with_suffix("").parts) for path in PACKAGE.rglob("*.py")}
+    sources = {name.removesuffix(".__init__"): path.read_text() for path, name in names.items()}
+    imported = {
+        module: {name if name in sources else name.rpartition(".")[0] for name in imports_in(without_typing(source))}
+        for module, source in sources.items()
+    }
+    graphlib.TopologicalSorter(imported).prepare()
 
 
 @pytest.mark.parametrize(

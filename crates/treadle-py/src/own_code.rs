@@ -1,5 +1,5 @@
 //! What each submission and each task must ask about the program's own modules and classes. `python/treadle/_modules` and
-//! `_serialization/class_changes.py` do the rest.
+//! `_serialization/definitions/class_changes.py` do the rest.
 
 use std::collections::BTreeMap;
 use std::mem;

@@ -25,7 +25,7 @@ from typing import Any, NamedTuple
 
 import treadle
 from treadle import _native
-from treadle._serialization.code import generator_watcher, is_foreign_generator
+from treadle._serialization.definitions.code import generator_watcher, is_foreign_generator
 from treadle._serialization.imports import loads
 from treadle._serialization.pickling import dumps
 from treadle.exceptions import ActorDiedError, GetTimeoutError, RayError, UnsupportedError

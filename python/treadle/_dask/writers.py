@@ -29,7 +29,7 @@ from treadle._dask.zarr_chunks import Block, StagedStore, block_of
 from treadle._native import ObjectRef
 from treadle._output.folder import Folder, absolute
 from treadle._output.staging import Staging
-from treadle._serialization.folders import changed_arrays
+from treadle._serialization.values.folders import changed_arrays
 from treadle.exceptions import UnsupportedError
 
 # The writers are known by name, because their modules need packages that may not be installed.

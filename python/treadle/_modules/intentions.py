@@ -12,7 +12,7 @@ from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from treadle._modules.earlier_imports import words_in
-from treadle._serialization.class_changes import function_in
+from treadle._serialization.definitions.class_changes import function_in
 from treadle._serialization.own_modules import is_own_code
 
 

@@ -17,7 +17,7 @@ from treadle import _native
 from treadle._modules import loads
 from treadle._modules.loads import Load
 from treadle._runtime_env.job_setup import JobSetup
-from treadle._serialization import class_updates, running_calls
+from treadle._serialization.definitions import class_updates, running_calls
 
 _DIGEST_BYTES = 6
 # A file's times lag behind the clock by a tick of the kernel's.

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from types import FrameType, MappingProxyType, ModuleType
 from typing import Any
 
-from treadle._serialization import running_calls
+from treadle._serialization.definitions import running_calls
 from treadle._serialization.own_modules import is_own_code
 from treadle.exceptions import RuntimeEnvSetupError
 

@@ -20,8 +20,9 @@ from treadle._modules import intentions, loads, manifests, replay, sightings, un
 from treadle._modules.loads import Load
 from treadle._modules.manifests import Manifest, digest_of
 from treadle._runtime_env import variables
-from treadle._runtime_env.job_setup import CodePackage, JobSetup
-from treadle._serialization import class_updates, running_calls
+from treadle._runtime_env.code_package import CodePackage
+from treadle._runtime_env.job_setup import JobSetup
+from treadle._serialization.definitions import class_updates, running_calls
 from treadle._serialization.own_modules import is_own
 from treadle.exceptions import RuntimeEnvSetupError
 

@@ -12,7 +12,7 @@ from typing import Any
 from treadle import _native
 from treadle._native import ObjectRef
 from treadle._objects.operations import get
-from treadle._serialization import errors
+from treadle._serialization.values import errors
 from treadle.exceptions import GetTimeoutError
 
 # A job with no patience has had its error by then, so for it these are plain reads.

@@ -7,7 +7,7 @@ from typing import Any
 
 from treadle import _native
 from treadle._native import ObjectRef
-from treadle._serialization import errors
+from treadle._serialization.values import errors
 
 _BATCH = 4096
 _REDRAW_SECONDS = 0.5

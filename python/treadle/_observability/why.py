@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 from treadle import _native
 from treadle._native import ObjectRef
 from treadle._objects.generator import ObjectRefGenerator
-from treadle._serialization import errors
+from treadle._serialization.values import errors
 from treadle._terminal import escape_for_terminal
 from treadle.exceptions import GetTimeoutError, ObjectLostError
 

@@ -55,7 +55,7 @@ def checked_run(name: object, tasks: object) -> Run | None:
 def begin_life(run: Run, *, is_embedded: bool) -> None:
     global _life
     from treadle._resuming.descriptions import Describer
-    from treadle._serialization import code
+    from treadle._serialization.definitions import code
 
     name = run.name
     if is_embedded:
@@ -74,7 +74,7 @@ def end_life() -> None:
     if os.environ.get(_HELD, "").startswith(f"{os.getpid()} "):
         del os.environ[_HELD]
     if _life is not None:
-        from treadle._serialization import code
+        from treadle._serialization.definitions import code
 
         code.name_classes_after(None)
         if unmatched := _life.marks.unmatched():

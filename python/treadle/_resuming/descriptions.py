@@ -23,10 +23,12 @@ from treadle import _native
 from treadle._native import ObjectRef
 from treadle._resuming import installed_code
 from treadle._resuming.modules import OwnModules, names_in_code, script_path
-from treadle._runtime_env import archives, local_files, packages
-from treadle._runtime_env.job_setup import CodePackage, JobSetup
+from treadle._runtime_env import archives, local_files
+from treadle._runtime_env.code_package import CodePackage, archive_of
+from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.uv_inputs import settings_in
-from treadle._serialization import code, pickling
+from treadle._serialization import pickling
+from treadle._serialization.definitions import code
 
 # These say how often, how long and with how much memory a task may be tried, which is what one changes after a failure.
 # So is a mark.
@@ -130,7 +132,7 @@ def _describe_package(package: CodePackage, setup: JobSetup) -> str:
     if not script and package.source != setup.submitted_folder:
         return package.digest
     parts, skips_ignored = set(), not _may_install_from(package, setup)
-    with zipfile.ZipFile(io.BytesIO(packages.archive_of(package))) as archive:
+    with zipfile.ZipFile(io.BytesIO(archive_of(package))) as archive:
         of_ignored = archives.folders_of_ignored(archive.infolist())
         for entry in archive.infolist():
             name, folder = entry.filename, os.path.dirname(entry.filename)

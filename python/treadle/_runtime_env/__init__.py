@@ -9,7 +9,8 @@ A worker either gets all that the `runtime_env` of its job and its task ask for,
 | `variables` | Merges, expands and sets `env_vars`, for workers and submitted commands. |
 | `places` | Which of a job's paths may be used on this machine, whose other users could have made them. |
 | `task_environment` | The `runtime_env` of a task or an actor, and how its children inherit it. |
-| `packages` | Stores `working_dir` and `py_modules` as objects, and fetches them on each node. |
+| `packages` | Stores `working_dir` and `py_modules` as objects. |
+| `code_package` | Says where a worker finds one of those, and fetches it. |
 | `marked_paths` | Paths that stand for files already sent, or for a submitted command's folder. |
 | `overrides` | The modules of a `working_dir` that its driver takes from other folders. |
 | `namesakes` | Refuses a sent module if the driver has imported another of its name. |

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native
 from treadle._runtime_env import namesakes, overrides, package_versions, variables, withheld_files
-from treadle._runtime_env.marked_paths import ShippedPath
+from treadle._runtime_env.code_package import CodePackage, receive
 from treadle._runtime_env.places import Places
 from treadle._runtime_env.requirements import Requirements
 from treadle.exceptions import RuntimeEnvSetupError
@@ -38,43 +38,6 @@ MODULE_ORDER = os.path.join(os.path.dirname(__file__), "module_order")
 _working_copy = ""
 # The folder in which this worker's node was started.
 _node_folder = ""
-
-
-class CodePackage(NamedTuple):
-    """Says where a worker finds the job's `working_dir`, or one of its `py_modules`."""
-
-    source: str
-    is_working_dir: bool
-    digest: str
-    ref: str
-    # The packer's other names for `source` and for its linked subfolders, each with that folder's path in `source`.
-    aliases: tuple[tuple[str, str], ...]
-    excludes: tuple[str, ...]
-    original: str | None  # This names the same archive in the driver's memory, if it is there.
-    overridden: overrides.Overrides = ()
-    drivers_namesakes: namesakes.Namesakes = ()
-    withholds_files: bool = False
-    is_meant_to_differ: bool = False  # A task has sent again what the job has, in spite of the driver's namesakes.
-
-    @staticmethod
-    def of(fields: Iterable[Any]) -> CodePackage:
-        package = CodePackage._make(tuple(field) if isinstance(field, list) else field for field in fields)
-        return package._replace(
-            aliases=tuple((name, part) for name, part in package.aliases),
-            overridden=tuple((name, folder) for name, folder in package.overridden),
-            drivers_namesakes=tuple((path, file) for path, file in package.drivers_namesakes),
-        )
-
-    def is_behind(self, folders: set[str]) -> bool:
-        """Whether the top of this `working_dir` is among these folders, and another of them overrides some of it."""
-        return "" in map(self.part_at, folders) and any(folder in folders for _, folder in self.overridden)
-
-    def as_path(self) -> ShippedPath:
-        return ShippedPath.of(self.source, self.digest)
-
-    def part_at(self, path: str) -> str | None:
-        """Returns the rest of `path` if it lies in this `working_dir`, or in a linked subfolder."""
-        return part_at(path, self.source, self.aliases) if self.is_working_dir else None
 
 
 class JobSetup(NamedTuple):
@@ -225,7 +188,6 @@ class JobSetup(NamedTuple):
         working_dir: CodePackage | None,
         code_cache: CodeCache,
     ) -> None:
-        from treadle._runtime_env import packages
         from treadle._runtime_env.installer import Installer
 
         own_copy = functools.partial(code_cache.copy_for_this_job, "packages")
@@ -236,7 +198,7 @@ class JobSetup(NamedTuple):
             if working_dir is None:
                 return installer.activate(requirements, None)
             # Other jobs get what is built, so it must come from the files as they were sent, not as tasks left them.
-            with contextlib.chdir(packages.receive(working_dir, code_cache, "build")):
+            with contextlib.chdir(receive(working_dir, code_cache, "build")):
                 installer.activate(requirements, working_dir.digest)
         except Exception:  # The next try must not take the job's variables for the node's.
             os.environ.clear()
@@ -367,10 +329,9 @@ class JobSetup(NamedTuple):
         """Fetches the job's packages, and returns their folders in the order in which they are searched."""
         if not self.code_packages:
             return {}
-        from treadle._runtime_env import packages
 
         in_order = sorted(self.code_packages, key=lambda package: package.is_working_dir)
-        return {package: packages.receive(package, code_cache, "files") for package in in_order}
+        return {package: receive(package, code_cache, "files") for package in in_order}
 
     def _check_start_up(self) -> None:
         for name, value in self.start_up_variables().items():
@@ -426,11 +387,6 @@ def split_at_standard_library(module_path: list[str]) -> tuple[list[str], list[s
     """Splits a module path where the standard library starts. The script's folder and `PYTHONPATH` come before it."""
     before = list(itertools.takewhile(lambda entry: not _STANDARD_LIBRARY.search(entry), module_path))
     return before, module_path[len(before) :]
-
-
-def part_at(path: str, source: str, aliases: Iterable[tuple[str, str]]) -> str | None:
-    names = [(source, ""), *aliases]
-    return next((part + path.removeprefix(name) for name, part in names if f"{path}/".startswith(f"{name}/")), None)
 
 
 def _copies_of(entries: Iterable[str], package: CodePackage, copy: str) -> list[str]:

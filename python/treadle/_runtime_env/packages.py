@@ -20,15 +20,10 @@ from typing import Any, NamedTuple
 
 from treadle import _native
 from treadle._runtime_env import archives, namesakes, overrides
-from treadle._runtime_env.code_cache import CodeCache, Kind
-from treadle._runtime_env.job_setup import (
-    CodePackage,
-    JobSetup,
-    part_at,
-    split_at_standard_library,
-)
+from treadle._runtime_env.code_package import CodePackage, archive_of, part_at
+from treadle._runtime_env.job_setup import JobSetup, split_at_standard_library
 from treadle._runtime_env.marked_paths import CommandsFolder, ShippedPath
-from treadle.exceptions import ObjectLostError, OwnerDiedError, RuntimeEnvSetupError, UnsupportedError
+from treadle.exceptions import UnsupportedError
 
 _SUFFIXES = {"working_dir": (".zip",), "py_modules": (".py", ".zip", ".whl")}
 # A `working_dir` leaves out folders with these names, even if they have no pyvenv.cfg, as Conda's do not.
@@ -159,32 +154,6 @@ def pack(runtime_env: Mapping[str, Any], setups: Sequence[JobSetup]) -> list[Pac
     working_dir = runtime_env.get("working_dir")
     packed = [] if working_dir is None else [pack_one(working_dir, True)]
     return packed + [pack_one(module, False) for module in runtime_env.get("py_modules") or ()]
-
-
-def archive_of(package: CodePackage) -> bytes:
-    def get(name: str) -> bytes:
-        archive: bytes = _native.get(_native.ref_named(bytes.fromhex(name)))
-        return archive
-
-    try:
-        return get(package.ref)
-    except ObjectLostError as error:
-        if package.original is None or isinstance(error, OwnerDiedError):
-            raise
-    return get(package.original)
-
-
-def receive(package: CodePackage, code_cache: CodeCache, kind: Kind) -> str:
-    """Returns the folder of this job's copy of the package on this node, and fetches the package first if necessary."""
-
-    def unpack(folder: str) -> None:
-        archives.unpack(archive_of(package), folder)
-
-    try:
-        return code_cache.copy_for_this_job(kind, package.digest, unpack)
-    except Exception as error:  # The error may come from the disk, the network, or any of the decompressors.
-        address = _native.identity()["address"]
-        raise RuntimeEnvSetupError(f"The node at {address} cannot unpack {package.source}: {error}") from error
 
 
 def _aliases_of(folder: Path, archive: bytes) -> tuple[tuple[str, str], ...]:

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 from treadle import _native
 from treadle._runtime_env import variables
+from treadle._runtime_env.code_package import archive_of
 from treadle._runtime_env.job_setup import MODULE_ORDER, JobSetup
 from treadle._runtime_env.marked_paths import CommandsFolder
 from treadle._runtime_env.places import Places
@@ -129,7 +130,7 @@ def modules_inside(setup: JobSetup) -> list[PackedArchive]:
 
     return [
         packages.PackedArchive(
-            Path(package.source, _MODULES), False, archives.subfolder(packages.archive_of(package), _MODULES), (), ()
+            Path(package.source, _MODULES), False, archives.subfolder(archive_of(package), _MODULES), (), ()
         )
         for package in setup.code_packages
         if package.source == setup.submitted_folder and f"/{_MODULES}" in map(package.part_at, setup.module_path)

@@ -17,8 +17,8 @@ from collections.abc import Iterable
 from types import ModuleType
 from typing import Any
 
-from treadle._serialization import actors_members
-from treadle._serialization.class_copies import STAND_INS
+from treadle._serialization.definitions import actors_members
+from treadle._serialization.definitions.class_copies import STAND_INS
 from treadle.exceptions import RaySystemError, SerializationError
 
 # The thread whose turn it is may be waiting for this one, in a finalizer or in the code of a module. So a thread waits

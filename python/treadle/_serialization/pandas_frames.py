@@ -26,7 +26,8 @@ import numpy as np
 import pandas as pd
 
 from treadle import _native
-from treadle._serialization import file_views, imports, pickling
+from treadle._serialization import imports, pickling
+from treadle._serialization.values import file_views
 from treadle.exceptions import SerializationError
 
 _IS_SUPPORTED = pd.__version__.startswith(("3.0.", "3.1."))

@@ -25,26 +25,22 @@ from typing import Any, TypeVar
 import cloudpickle
 
 from treadle._native import ObjectRef, Task, current_task
-from treadle._serialization import (
+from treadle._serialization import tables
+from treadle._serialization.definitions import (
     class_changes,
     class_copies,
-    class_history,
     classes,
     code,
     early_members,
     enums,
-    exception_state,
-    file_views,
-    folders,
-    instances,
     missing_members,
-    sets,
-    tables,
     type_hints,
 )
 from treadle._serialization.imports import import_module, loads
-from treadle._serialization.rerun_notes import note_unrepeatable
-from treadle._serialization.twins import Twins
+from treadle._serialization.repeatable import class_history, sets
+from treadle._serialization.repeatable.rerun_notes import note_unrepeatable
+from treadle._serialization.repeatable.twins import Twins
+from treadle._serialization.values import exception_state, file_views, folders, instances
 from treadle.exceptions import SerializationError
 
 T = TypeVar("T")
@@ -436,7 +432,7 @@ class _ResultPickler(_Pickler):
         if reduced is NotImplemented and kind in copyreg.dispatch_table:
             reduced = copyreg.dispatch_table[kind](obj)
         if reduced is NotImplemented and kind.__module__ in _NUMPY_MODULES:
-            reduced = import_module("treadle._serialization.padding").reduce(obj)
+            reduced = import_module("treadle._serialization.repeatable.padding").reduce(obj)
         if reduced is NotImplemented:
             # As in pickle, an object that hides `__reduce_ex__` is asked for `__reduce__`.
             reduced = obj.__reduce_ex__(_PROTOCOL) if hasattr(obj, "__reduce_ex__") else obj.__reduce__()

@@ -23,7 +23,7 @@ from treadle._options.labels import check_node_labels
 from treadle._runtime_env import drift, submitted_env, task_folder, variables
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._runtime_env.task_environment import PackedRuntimeEnv
-from treadle._serialization import class_changes
+from treadle._serialization.definitions import class_changes
 from treadle._session import job_ending
 from treadle.exceptions import ClusterUnreachableError, OutputCutShortError, RayError, RaySystemError, UnsupportedError
 from treadle.job_config import JobConfig
@@ -85,6 +85,8 @@ class _Driver:
 _driver = _Driver()
 # Whether the jobs that this process starts are to import Treadle as Ray.
 _as_ray = False
+# The package sets this. `ray` stands for the whole public API, so what installs it lies above this module.
+load_ray_installer: Callable[[], Callable[[], None]] | None = None
 # These are called in the driver whenever it has started a job.
 after_init: list[Callable[[], object]] = []
 _caches: weakref.WeakSet[SessionCache] = weakref.WeakSet()
@@ -211,8 +213,8 @@ def install_as_ray() -> None:
     Call it before `init`, and before anything imports Ray. It lasts for as long as this process does.
     """
     global _as_ray
-    from treadle._as_ray.importer import install
-
+    assert load_ray_installer is not None
+    install = load_ray_installer()
     with _driver.lock:
         if _native.is_connected() and not _native.identity()["is_worker"] and not _as_ray:
             raise RuntimeError("Call install_as_ray() before init(), which tells the workers about it.")

@@ -13,7 +13,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from treadle import _native
-from treadle._serialization.class_updates import end_call
+from treadle._serialization.definitions.class_updates import end_call
 from treadle._session import current, job_ending
 from treadle._submission.actor_interface import BUILT_IN, is_method
 from treadle._submission.templates import CallDetails, details_of

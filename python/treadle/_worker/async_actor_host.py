@@ -10,7 +10,7 @@ from collections.abc import AsyncIterable, Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from treadle._serialization.class_updates import end_call
+from treadle._serialization.definitions.class_updates import end_call
 from treadle._session import current
 from treadle._worker.actor_host import ActorHost, crash_worker
 from treadle._worker.generators import wait_for_room

@@ -14,7 +14,9 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from treadle._native import ObjectRef
-from treadle._serialization import class_history, own_members, pickling
+from treadle._serialization import pickling
+from treadle._serialization.definitions import own_members
+from treadle._serialization.repeatable import class_history
 
 _LEAVES = frozenset({str, bytes, int, float, bool, type(None), CodeType, ModuleType})
 _CONTAINERS: tuple[Any, ...] = (dict, list, tuple, set, frozenset)

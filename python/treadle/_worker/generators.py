@@ -9,7 +9,7 @@ from types import CoroutineType
 from typing import Any, NoReturn
 
 from treadle import _native
-from treadle._serialization import errors
+from treadle._serialization.values import errors
 from treadle._submission.templates import CallDetails, UnreadLimits
 from treadle._worker.lacks import is_a_lack
 

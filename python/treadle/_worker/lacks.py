@@ -6,7 +6,7 @@ import _socket
 import errno
 
 from treadle import _native, exceptions
-from treadle._serialization.errors import with_causes
+from treadle._serialization.values.errors import with_causes
 
 FAULTS_OF_A_MACHINE = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 _OUTAGES = (

@@ -13,7 +13,8 @@ from treadle._modules import pinning
 from treadle._runtime_env import drift, task_environment, task_folder
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.job_setup import JobSetup
-from treadle._serialization import class_updates, errors
+from treadle._serialization.definitions import class_updates
+from treadle._serialization.values import errors
 from treadle._session import current
 from treadle._session.lifecycle import install_as_ray
 from treadle._submission.templates import ActorDetails, details_of

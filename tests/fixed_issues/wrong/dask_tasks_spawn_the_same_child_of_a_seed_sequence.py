@@ -4,7 +4,7 @@ On Dask's own scheduler each gets a stream of its own. The known issues name onl
 Promise: docs/dataframes.md, "the same results as on Dask's own scheduler", and shared generators raise `UnsupportedError`
 (whose text advises `spawn`).
 
-Cause: `reduce_watched_generator` in python/treadle/_serialization/code.py does not watch a `SeedSequence`, whose
+Cause: `reduce_watched_generator` in python/treadle/_serialization/definitions/code.py does not watch a `SeedSequence`, whose
 `n_children_spawned` is its state. `--control` spawns in the driver.
 """
 

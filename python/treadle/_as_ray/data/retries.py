@@ -18,7 +18,8 @@ from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 from treadle import _native
-from treadle._serialization import pickling, rerun_notes
+from treadle._serialization import pickling
+from treadle._serialization.repeatable import rerun_notes
 
 _VARYING_FIELDS = ("exec_stats", "task_exec_stats", "node_id")
 

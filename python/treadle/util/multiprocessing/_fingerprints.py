@@ -32,7 +32,8 @@ from typing import Any, NamedTuple
 import cloudpickle
 
 from treadle._native import ObjectRef
-from treadle._serialization import attributes, file_views, own_modules
+from treadle._serialization import own_modules
+from treadle._serialization.values import attributes, file_views
 from treadle.actor import ActorClass, ActorHandle
 from treadle.remote_function import RemoteFunction
 from treadle.util.multiprocessing._caches import CACHED, entries_of

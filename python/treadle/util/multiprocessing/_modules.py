@@ -18,8 +18,9 @@ from pathlib import PurePath
 from typing import Any, NamedTuple
 
 from treadle._modules import loads
-from treadle._serialization import attributes, own_modules
+from treadle._serialization import own_modules
 from treadle._serialization.imports import import_module
+from treadle._serialization.values import attributes
 from treadle.exceptions import SerializationError, UnsupportedError
 from treadle.util.multiprocessing._fingerprints import (
     ORDER,

@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 from cloudpickle import cloudpickle
 
 from treadle._native import ObjectRef
-from treadle._serialization import code as _code
+from treadle._serialization.definitions import code as _code
 from treadle._serialization.imports import loads
 from treadle._serialization.pickling import ValuePickler
 from treadle.actor import ActorHandle

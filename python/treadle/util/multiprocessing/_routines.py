@@ -16,7 +16,8 @@ from collections.abc import Callable, Iterable, Iterator
 from types import BuiltinFunctionType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
-from treadle._serialization import attributes, own_modules
+from treadle._serialization import own_modules
+from treadle._serialization.values import attributes
 from treadle.util.multiprocessing._caches import CACHED
 from treadle.util.multiprocessing._fingerprints import installed_objects
 

@@ -14,7 +14,7 @@ from itertools import takewhile
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from treadle._serialization import attributes
+from treadle._serialization.values import attributes
 from treadle.util.multiprocessing._caches import CACHED, entries_of
 from treadle.util.multiprocessing._fingerprints import digest_of
 from treadle.util.multiprocessing._routines import ABSENT, Calls, Routine, Use, routines_of

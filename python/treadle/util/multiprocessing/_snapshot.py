@@ -20,7 +20,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import treadle
-from treadle._serialization import file_views
+from treadle._serialization.values import file_views
 from treadle.exceptions import SerializationError
 from treadle.util.multiprocessing import _parcels, _views
 from treadle.util.multiprocessing._fingerprints import Home

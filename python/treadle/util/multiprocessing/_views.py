@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from treadle._serialization import file_views
+from treadle._serialization.values import file_views
 
 # A smaller view is not worth sending a base of this size for.
 _LARGE_BYTES = 1 << 20

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from treadle import _native
 from treadle._serialization.imports import import_module
-from treadle._serialization.sites import Site, site_in_memory, site_of
+from treadle._serialization.values.sites import Site, site_in_memory, site_of
 from treadle.exceptions import UnsupportedError
 
 # The folders of the arrays that this process has had written. A copy that was sent with the job's files is out of date.
@@ -63,7 +63,7 @@ def _restore_store(kind: Any, state: dict[str, Any], sent: _Sent) -> Any:
             return _moved(store, sent.relative)
         store = store if site else _moved(store, sent.relative)
     recipe = _restore_store, (kind, state, sent)
-    return import_module("treadle._serialization.zarr_copies").CheckedCopy(store, *sent[:3], recipe)
+    return import_module("treadle._serialization.values.zarr_copies").CheckedCopy(store, *sent[:3], recipe)
 
 
 def _path_of(store: Any) -> str | None:

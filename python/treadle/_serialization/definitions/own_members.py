@@ -10,7 +10,7 @@ from __future__ import annotations
 import weakref
 from typing import Any
 
-from treadle._serialization import class_updates
+from treadle._serialization.definitions import class_updates
 
 
 class _Copy(dict[str, Any]):

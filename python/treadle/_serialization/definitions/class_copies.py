@@ -18,18 +18,18 @@ from typing import Any
 from cloudpickle import cloudpickle
 
 from treadle import _native
-from treadle._serialization import (
+from treadle._serialization.definitions import (
     actors_members,
     class_changes,
-    class_history,
     class_hooks,
     class_updates,
     enums,
     missing_members,
     own_members,
 )
-from treadle._serialization.class_changes import STAMPS
-from treadle._serialization.class_updates import unfilled
+from treadle._serialization.definitions.class_changes import STAMPS
+from treadle._serialization.definitions.class_updates import unfilled
+from treadle._serialization.repeatable import class_history
 from treadle.exceptions import SerializationError
 
 # The classes that this process has made from pickles, whoever read those.

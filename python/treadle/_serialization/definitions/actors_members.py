@@ -15,8 +15,15 @@ from typing import Any, NamedTuple, NoReturn
 
 from cloudpickle import cloudpickle
 
-from treadle._serialization import class_changes, running_calls
-from treadle._serialization.class_changes import ABSENT, Change, fingerprint, function_in, members_of, stamps
+from treadle._serialization.definitions import class_changes, running_calls
+from treadle._serialization.definitions.class_changes import (
+    ABSENT,
+    Change,
+    fingerprint,
+    function_in,
+    members_of,
+    stamps,
+)
 from treadle.exceptions import UnsupportedError
 
 

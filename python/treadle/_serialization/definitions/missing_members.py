@@ -14,7 +14,7 @@ from typing import Any, NoReturn
 
 from cloudpickle import cloudpickle
 
-from treadle._serialization.sets import SCALARS
+from treadle._serialization.repeatable.sets import SCALARS
 from treadle.exceptions import SerializationError
 
 REFUSAL = "why no instance can be built"

@@ -10,7 +10,7 @@ import sys
 from types import MemberDescriptorType
 from typing import Any
 
-from treadle._serialization import type_hints
+from treadle._serialization.definitions import type_hints
 
 
 def completed(kind: Any, reduced: Any, *, is_enum: bool) -> Any:

@@ -21,8 +21,9 @@ from typing import Any, cast
 
 from cloudpickle import cloudpickle
 
-from treadle._serialization import attributes, class_copies, instances, missing_members
-from treadle._serialization.sets import SCALARS
+from treadle._serialization.definitions import class_copies, missing_members
+from treadle._serialization.repeatable.sets import SCALARS
+from treadle._serialization.values import attributes, instances
 
 _HOOKS = frozenset({"__hash__", "__new__", "__getattr__", "__setstate__", "__reduce__", "__reduce_ex__"})
 _LOOKUPS = frozenset({"getattr", "__getattribute__", "attrgetter", "methodcaller"})

@@ -15,7 +15,9 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from treadle._serialization import attributes, class_history, class_hooks, contents
+from treadle._serialization.definitions import class_hooks
+from treadle._serialization.repeatable import class_history
+from treadle._serialization.values import attributes, contents
 
 _MEMBERS_OWN = {"_value_", "_name_", "__objclass__", "_sort_order_", "_inverted_"}
 _CONSTRUCTORS = frozenset({"__new_member__", "__init__", "__new__"})

@@ -18,7 +18,7 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from treadle._serialization import attributes, contents
+from treadle._serialization.values import attributes, contents
 from treadle.exceptions import SerializationError
 
 _LEAVES = frozenset({str, bytes, int, float, bool, type(None)})

@@ -26,8 +26,9 @@ from cloudpickle import cloudpickle
 
 from treadle import _native
 from treadle._native import ObjectRef
-from treadle._serialization import attributes, own_modules
-from treadle._serialization.sets import SCALARS
+from treadle._serialization import own_modules
+from treadle._serialization.repeatable.sets import SCALARS
+from treadle._serialization.values import attributes
 from treadle.exceptions import RayError, SerializationError
 
 STAMPS = "the stamps of the changed members"

@@ -12,8 +12,8 @@ from cloudpickle import cloudpickle
 
 from treadle import _native
 from treadle._native import ObjectRef
-from treadle._serialization import actors_members, class_changes, running_calls
-from treadle._serialization.class_changes import ABSENT, STAMPS, Change, Table, stamps
+from treadle._serialization.definitions import actors_members, class_changes, running_calls
+from treadle._serialization.definitions.class_changes import ABSENT, STAMPS, Change, Table, stamps
 
 AS_SENT = "the members as they were sent"
 """Their key in a function's copy of a class, if that also keeps what tasks have assigned."""

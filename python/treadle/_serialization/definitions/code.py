@@ -23,7 +23,7 @@ from typing import Any
 
 import cloudpickle
 
-from treadle._serialization import type_hints
+from treadle._serialization.definitions import type_hints
 from treadle._serialization.imports import import_module
 
 _PLACEHOLDER = "<dynamic-code>"

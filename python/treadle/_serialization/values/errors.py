@@ -12,9 +12,9 @@ from types import FunctionType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from treadle import _native, exceptions
-from treadle._serialization import exception_state
 from treadle._serialization.imports import loads
 from treadle._serialization.pickling import dumps
+from treadle._serialization.values import exception_state
 from treadle.exceptions import ObjectLostError, RayError, RayTaskError
 
 if TYPE_CHECKING:

@@ -17,9 +17,9 @@ from pickle import PickleBuffer
 from typing import Any, TypeVar
 
 from treadle._native import ObjectRef
-from treadle._serialization import attributes
-from treadle._serialization.canonical_order import canonical_ranks
-from treadle._serialization.rerun_notes import note_unrepeatable
+from treadle._serialization.repeatable.canonical_order import canonical_ranks
+from treadle._serialization.repeatable.rerun_notes import note_unrepeatable
+from treadle._serialization.values import attributes
 
 # A member may refer to a whole graph of objects. A fingerprint follows only this many mutable links, and reads only
 # this many items of each list or dict.

@@ -18,7 +18,7 @@ from zarr.storage import LocalStore
 
 from treadle import _native
 from treadle._serialization.imports import import_module
-from treadle._serialization.sites import Site, site_of
+from treadle._serialization.values.sites import Site, site_of
 from treadle.exceptions import UnsupportedError
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 

@@ -15,7 +15,7 @@ import weakref
 from typing import Any
 
 from treadle._native import Task, current_task
-from treadle._serialization import rerun_notes
+from treadle._serialization.repeatable import rerun_notes
 
 Members = dict[str, Any]
 

@@ -18,9 +18,11 @@ from functools import cached_property, partial
 from types import FunctionType
 from typing import Any
 
-from treadle._serialization import attributes as _attributes
-from treadle._serialization import contents, own_modules, sets
-from treadle._serialization.attributes import FORGETFUL, package_of
+from treadle._serialization import own_modules
+from treadle._serialization.repeatable import sets
+from treadle._serialization.values import attributes as _attributes
+from treadle._serialization.values import contents
+from treadle._serialization.values.attributes import FORGETFUL, package_of
 from treadle.exceptions import SerializationError
 
 _PROTOCOL = 5
