@@ -1,10 +1,12 @@
 # also: --read-only
 # also: --lost
+# also: --lost-beside
 """Each machine has its own copy of a module that only tasks import, and all are replaced in mid-job, as by `rsync`.
 
 A machine that had not imported it must not run the new version. A machine that is set up in mid-job must still run the
 old one, and a module that tasks generate on each machine must still be imported. `--control` replaces nothing.
-With `--lost`, the only machine that had imported one of the modules is lost first.
+With `--lost`, the only machine that had imported one of the modules is lost first. With `--lost-beside`, the nodes
+have one address.
 Cause: a machine's copy was compared only with itself. This needs root.
 """
 
@@ -20,7 +22,7 @@ from pathlib import Path
 import treadle
 from faultkit import Fleet
 
-IS_READ_ONLY, IS_LOST = "--read-only" in sys.argv, "--lost" in sys.argv
+IS_READ_ONLY, IS_LOST = "--read-only" in sys.argv, "--lost" in sys.argv or "--lost-beside" in sys.argv
 EDITED = 1_700_000_000
 CLONE_NEWNS = 0x20000
 
@@ -60,7 +62,10 @@ def add_machine(machine):
 
 
 sys.dont_write_bytecode = True
-with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as top, Fleet(cpus=1, networked=IS_LOST) as fleet:
+with (
+    tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as top,
+    Fleet(cpus=1, networked="--lost" in sys.argv) as fleet,
+):
     (project := Path(top, "project")).mkdir()
     sys.path.insert(0, str(project))
     for machine in "ab":

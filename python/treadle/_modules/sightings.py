@@ -26,14 +26,15 @@ class Sighting(NamedTuple):
     began: float  # When the edition's first task was submitted.
     is_of_job: bool  # A folder that a task has put on the path may be its machine's alone.
 
-    def record(self, kind: _Kind) -> str:
+    def record(self, kind: _Kind, notes: str) -> str:
         """Returns the folder that has an empty file for each version."""
         import hashlib
 
-        return f"{folder}/{self.edition}-{hashlib.blake2b(os.fsencode(self.file), digest_size=16).hexdigest()}-{kind}"
+        name = hashlib.blake2b(os.fsencode(self.file), digest_size=16).hexdigest()
+        return f"{notes}/{self.edition}-{name}-{kind}"
 
     def is_in(self, kind: _Kind) -> bool:
-        return os.path.exists(f"{self.record(kind)}/{self.digest.hex()}")
+        return os.path.exists(f"{self.record(kind, folder)}/{self.digest.hex()}")
 
 
 class Others(Protocol):
@@ -90,14 +91,18 @@ def _enter(sighting: Sighting, kind: _Kind) -> bool | None:
     Each worker adds its entry before it looks for others, so two versions cannot both pass.
     """
     try:
-        os.makedirs(record := sighting.record(kind), exist_ok=True)
-        os.close(os.open(f"{record}/{sighting.digest.hex()}", os.O_CREAT | os.O_RDONLY, 0o600))
+        add(sighting, kind, folder)
     except OSError:
         return None
     return not _has_other(sighting, kind)
 
 
+def add(sighting: Sighting, kind: _Kind, notes: str) -> None:
+    os.makedirs(record := sighting.record(kind, notes), exist_ok=True)
+    os.close(os.open(f"{record}/{sighting.digest.hex()}", os.O_CREAT | os.O_RDONLY, 0o600))
+
+
 def _has_other(sighting: Sighting, kind: _Kind) -> bool:
     with contextlib.suppress(FileNotFoundError):
-        return any(it != sighting.digest.hex() for it in os.listdir(sighting.record(kind)))
+        return any(it != sighting.digest.hex() for it in os.listdir(sighting.record(kind, folder)))
     return False
