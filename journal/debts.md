@@ -55,7 +55,9 @@ slow, or if the last write failed. Now the `poll` that counted descriptors also 
 | Fail for every open file | A log, or a cache in SQLite, would make each lost machine fail the job. A plain file is flushed before each result, so one for appending owes nothing. |
 | Excuse every file in append mode | A compressed one still has its ending to write. |
 | Close kept files after each task | Later tasks use them. |
-| Ask the kernel after each brief task | That is a system call for each task of 7 µs. It is asked at the end of a run, and when the collector's count of young objects has moved. |
+| Ask the kernel after a brief task only if the collector's count of young objects has moved (894cb7d4) | That missed native objects and raw descriptors. Now one `poll` asks about as many of the lowest free numbers as the task had time to take. |
+| Ask as results leave, on the link's thread | A file may then be the running task's own, whose crash is no loss. |
+| Ask about the numbers below 256 (894cb7d4) | A task can open many and keep only the last. `select` says how large the kernel's table has grown. |
 | Make every `atexit` function a debt | Most libraries have one, so any crash would fail the job. They are a debt once they have run for a second. |
 | Drop a stale writer with only a warning | Its file may have had other tasks' rows. |
 | Fail at the exit for each descriptor that no Python file has | Locks, raw descriptors and databases would fail jobs without any fault. |
@@ -64,11 +66,14 @@ An empty task costs its worker 111, 135 and 138 µs alone, against 129, 141 and 
 
 The first version took the exit for payment. But a compressed stream of pyarrow's left 0 bytes where Python leaves 23, since Python frees such
 objects and a worker does not. The collector does not list them, so they are found through their holders, and closed, as are h5py's and netCDF4's files.
-If a kept descriptor is then still unexplained, and nothing else has written its file, every extension's object that has a `close` is closed.
+While the kernel still lists a descriptor that no Python file has, `_worker/native_exit.py` goes on: it closes every extension's object that has a
+`close`, frees those with finalizers, then all native ones, and runs C's exit handlers. 894cb7d4 stopped after the first, and lost such files in silence.
+`Py_FinalizeEx` would miss what the extension's caches hold, and would finish the writers that have been given up.
 
 An upload has no descriptor. fsspec's files and a `ParquetWriter` show in their classes' reference counts, and a bare stream of pyarrow's in nothing.
-Plain Python 3.11 with pyarrow 27 makes no object of such a stream either: on MinIO the program had not exited after 12 s, and the key did not exist.
-It also drops a kept file of s3fs, with status 0, where Treadle fails the job.
+So the exit searches the heap for those, and closes them or fails the job. To search after each task would cost it tens of milliseconds, so a crash before
+the exit is not noticed. `test_a_bare_stream_of_arrows...` shows that `multiprocessing` makes no object even without a crash, and exits with 0.
+Plain Python 3.11 with pyarrow 27 on MinIO had not exited after 12 s, and the key did not exist. It also drops a kept file of s3fs, with status 0.
 
 ## What it costs
 

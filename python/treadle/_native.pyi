@@ -12,6 +12,7 @@ import asyncio
 import concurrent.futures
 import pickle
 from collections.abc import AsyncIterator, Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
 from types import GenericAlias
 from typing import Any, Generic, Literal, Protocol, Self, TypeAlias, TypeVar, final, overload, type_check_only
 
@@ -146,8 +147,11 @@ class Hooks(Protocol):
 
     def review_kept_files(
         self, descriptors: list[int], has_returned: bool, is_between_results: bool
-    ) -> tuple[str | None, bool]:
-        """Takes the files that are open for writing. Names one that needs an exit, and says whether any is followed."""
+    ) -> tuple[str | None, bool, bool]:
+        """Takes the files that are open for writing, and names one that needs an exit.
+
+        Also says whether any is followed, and whether the program lacks every library that makes uploads.
+        """
 
     def guard_kept_files(self, may_be_a_repeat: bool) -> None:
         """Keeps the task that is about to start from finishing a kept file over what has been written there since."""
@@ -909,6 +913,15 @@ def print_at_driver(label: str, line: str) -> None:
 
 def flush_c_streams() -> None:
     """Writes out what C code has buffered in its open files."""
+
+def run_c_exit_handlers() -> None:
+    """Does what C's `exit` does first, such as running C++'s static destructors. Use no extension afterwards."""
+
+def open_outputs() -> list[int]:
+    """Lists the descriptors of the named files that a worker's program has open for writing."""
+
+def library_that_frees(kind: type) -> Path | None:
+    """Names the library with the class's own destructor, unless that is the interpreter or Treadle."""
 
 def drain_output() -> None:
     """Returns once what has been printed so far has been passed on. The end of a task does this by itself."""

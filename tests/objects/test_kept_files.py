@@ -3,11 +3,14 @@
 import gzip
 import subprocess
 import sys
+import sysconfig
 
+import pyarrow.fs
 import pytest
 
 from support import ON_RAY
 from support.command import attempt
+from support.minio import minio
 
 pytestmark = pytest.mark.treadle_only("Ray kills its workers with their job")
 
@@ -201,3 +204,129 @@ while sum(it["Alive"] for it in treadle.nodes()) > 1:
         source = PRELUDE + function(body) + "treadle.init()" + program
         done = attempt("submit", "--address", node.address, "python", "-c", source, out, str(other.pid))
     assert done.returncode == status, done
+
+
+@pytest.mark.parametrize("count", [100, 300, 700])
+def test_a_file_with_a_high_descriptor_is_owed(count, run, out):
+    body = f"others = [open(os.devnull) for _ in range({count})]; {OWED['gzip']}"
+    assert str(out) in run(body, CRASH, 75)
+    run(body, "call(work)", 0)
+    assert gzip.decompress(out.read_bytes()) == b"row"
+
+
+def test_a_file_that_a_brief_task_opens_in_a_batch_is_owed(run, out):
+    """No later task ends, and the worker keeps no more objects than it did."""
+    body = "if _[0] == 1490: os.close(os.open(path, os.O_WRONLY))\n"
+    body += "if _[0] == 1500: first = os.dup(0); sys.kept = os.open(path, os.O_WRONLY); os.close(first)\n"
+    body += "if _[0] == 1501: time.sleep(0.5); os._exit(1)"
+    out.touch()
+    program = "task = treadle.remote(max_retries=0)(work)\nrefs = [task.remote(it) for it in range(3000)]\n"
+    assert str(out) in run(body, program + "treadle.get(refs[:1501]); treadle.wait(refs[1501:1502])", 75)
+
+
+EXTENSION = """
+#include <Python.h>
+#include <fcntl.h>
+static int kept = -1;
+static void finish(int file) { write(file, "row", 3); close(file); }
+static void finish_kept(void) { finish(kept); }
+typedef struct { PyObject_HEAD int file; } Writer;
+static int init(Writer *self, PyObject *arguments, PyObject *_) {
+    const char *path;
+    if (!PyArg_ParseTuple(arguments, "s", &path)) return -1;
+    return (self->file = open(path, O_WRONLY | O_CREAT | O_TRUNC, 0600)) < 0;
+}
+static void dealloc(Writer *self) { finish(self->file); PyObject_Free(self); }
+static PyObject *keep(PyObject *_, PyObject *path) {
+    kept = open(PyUnicode_AsUTF8(path), O_WRONLY | O_CREAT | O_TRUNC, 0600);
+    return PyLong_FromLong(atexit(finish_kept));
+}
+static PyType_Slot slots[] = {{Py_tp_init, init}, {Py_tp_dealloc, dealloc}, {0}};
+static PyType_Spec spec = {"builtins.Writer", sizeof(Writer), 0, Py_TPFLAGS_DEFAULT, slots};
+static PyMethodDef methods[] = {{"keep", keep, METH_O}, {0}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "native", NULL, -1, methods};
+PyMODINIT_FUNC PyInit_native(void) {
+    PyObject *module = PyModule_Create(&definition);
+    PyModule_AddObject(module, "Writer", PyType_FromSpec(&spec));
+    return module;
+}
+"""
+WITHOUT_CLOSE = {
+    "module": "sys.kept = Writer(path)",
+    "global": "global kept; kept = Writer(path)",
+    "containers": "sys.kept = {'by name': [(Writer(path),)]}",
+    "attribute": "sys.kept = type('Holder', (), {})(); sys.kept.writer = Writer(path)",
+    "slot": "sys.kept = type('Holder', (), {'__slots__': ['writer']})(); sys.kept.writer = Writer(path)",
+    "class": "sys.kept = type('Holder', (), {'writer': Writer(path)})",
+    "closure": "writer = Writer(path); sys.kept = lambda: writer",
+    "default": "sys.kept = lambda writer=Writer(path): writer",
+    "method": "sys.kept = Writer(path).__repr__",
+    "cache": "import functools; sys.kept = functools.lru_cache(Writer); sys.kept(path)",
+    "generator": "sys.kept = (it for it in [Writer(path)]); next(sys.kept)",
+    "thread's": "import threading; sys.kept = threading.local(); sys.kept.writer = Writer(path)",
+    "finalizer": "sys.kept = type('Holder', (), {'__del__': lambda _, it=os.open(path, 65): os.write(it, b'row')})()",
+    "static": "keep(path)",
+    "beside arrow's": "import pyarrow; sys.kept = Writer(path), pyarrow.OSFile(path + '.arrow', 'w')",
+}
+
+
+@pytest.fixture(scope="module")
+def native(tmp_path_factory):
+    """Imports an extension whose writers are finished only by their destructors."""
+    folder = tmp_path_factory.mktemp("extension")
+    command = ["cc", "-shared", "-fPIC", "-w", f"-I{sysconfig.get_path('include')}", "-xc", "-o", folder / "native.so"]
+    subprocess.run([*command, "-"], input=EXTENSION, text=True, check=True)
+    return f"sys.path.append({str(folder)!r}); from native import Writer, keep\n"
+
+
+@pytest.mark.parametrize("name", WITHOUT_CLOSE)
+def test_a_native_writer_that_has_no_close_is_finished(name, native, run, out):
+    assert "Traceback" not in run(native + WITHOUT_CLOSE[name], USERS["function"], 0)
+    assert out.read_text() == "row"
+
+
+@pytest.mark.parametrize("name", ["global", "static"])
+def test_so_is_a_dropped_actors(name, native, run, out):
+    run(native + WITHOUT_CLOSE[name], USERS["actor"], 0)
+    assert out.read_text() == "row"
+
+
+@pytest.mark.parametrize(("ending", "status"), [("pass", 75), ("raise ValueError", 0)])
+def test_such_a_writer_spoils_no_rerun_and_holds_up_no_other(ending, status, native, run, out):
+    body = f"{native}if _: sys.other = Writer(path + '.other'); return\nsys.kept = Writer(path); {ending}"
+    run(body, "call(work); open(path, 'w').write('a rerun')" + "; call(work, 1)" * (status == 0), status)
+    assert out.read_text() == "a rerun"
+    assert status or out.with_suffix(".other").read_text() == "row"
+
+
+@pytest.mark.parametrize("user", USERS)
+def test_a_descriptor_that_has_no_buffer_fails_no_exit(user, run, out):
+    body = "import numpy, pandas, pyarrow.dataset; pandas.DataFrame({'number': [1]}).to_parquet(path)\n"
+    body += "tempfile.mkstemp(dir=os.path.dirname(path)); os.open(path + '.lock', os.O_RDWR | os.O_CREAT)"
+    assert not run(body, USERS[user] + "; open(path + '.lock', 'w').write('another holder')", 0)
+
+
+IN_A_CHILD = "import multiprocessing as mp; child = mp.get_context('fork').Process(target=work); child.start(); child.join()"
+
+
+@pytest.mark.parametrize(
+    ("key", "program", "status", "is_there"),
+    [
+        ("rows", "call(work)", 75, False),
+        ("rows.gz", "call(work)", 75, False),
+        ("rows", "call(work); call(lambda: sys.kept.close())", 0, True),
+        ("rows", CRASH, 0, False),
+        ("rows", f"treadle.shutdown(); {IN_A_CHILD}; sys.exit(child.exitcode)", 0, False),
+    ],
+    ids=["kept", "compressed", "closed", "crash", "multiprocessing"],
+)
+def test_a_bare_stream_of_arrows_is_found_by_the_exit(key, program, status, is_there, run, tmp_path):
+    """pyarrow shuts its S3 client down in an `atexit` function, so the exit cannot close the stream."""
+    with minio(tmp_path) as server:
+        options = {"access_key": server["key"], "secret_key": server["secret"], "region": "us-east-1"}
+        options["endpoint_override"] = server["endpoint_url"]
+        store = pyarrow.fs.S3FileSystem(**options, allow_bucket_creation=True)
+        store.create_dir("lake")
+        body = f"import pyarrow.fs; sys.kept = pyarrow.fs.S3FileSystem(**{options}).open_output_stream('lake/{key}')"
+        run(body + "; sys.kept.write(b'row')", program, status)
+        assert store.get_file_info(f"lake/{key}").is_file == is_there

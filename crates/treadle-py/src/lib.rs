@@ -97,6 +97,7 @@ mod _native {
         debts::declare_last_debts,
         debts::report_lost_output,
         debts::run_exit_handlers,
+        kept_files::{library_that_frees, open_outputs, run_c_exit_handlers},
         mapped_files::watch_mapped_files,
         output::{drain_output, flush_c_streams, label_output, print_at_driver, relay_output},
         serve::{announce_hook, exit_actor, hand_over, keep_family, serve, set_concurrency},

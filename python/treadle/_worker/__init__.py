@@ -15,6 +15,8 @@ for each task, and on which thread.
 | `left_work` | Says which threads, executors and processes are at work besides the tasks. |
 | `waking` | Holds a function that wakes from a pause until it is known whether its attempt still counts. |
 | `doubted_writers` | Keeps the writers that were open as a task failed from spoiling the files of its retry. |
+| `writers`, `kept_files` | Find the program's open writers; follow the files that functions have kept open. |
+| `native_exit` | Finishes the files that native code has kept open. |
 | `wind_down` | Ends a worker's program as Python would: its threads, its `atexit` functions and its open files. |
 | `zeroed_arrays` | Keeps what earlier tasks left in memory out of new NumPy arrays. |
 | `thread_pools` | Which task a thread pool's work belongs to. |

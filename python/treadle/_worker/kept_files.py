@@ -51,7 +51,7 @@ class _OnDisk(_Kept):
         self._appends = bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND)
         self._has_no_object = not layers
         is_log = (self._appends or self.identity in left_work.log_files()) and not has_an_ending
-        self.is_owed = not (is_log or self.name in scratch or (not layers and _is_kept_whole(descriptor)))
+        self.is_owed = not (is_log or self.name in scratch or (not layers and is_kept_whole(descriptor)))
         self._seen = _look(self.descriptor)
 
     def is_open(self) -> bool:
@@ -69,15 +69,10 @@ class _OnDisk(_Kept):
         """Whether this has an ending to write, to a file that something else has written since the last result."""
         if not self.has_an_ending or self._appends or self.is_in_doubt():
             return False
-        return _has_another_writer(self.descriptor, self._seen)
-
-    def has_an_unknown_writer(self) -> bool:
-        return self._has_no_object and self.is_open() and not _is_kept_whole(self.descriptor)
+        return self.has_changed()
 
     def has_changed(self) -> bool:
-        """Goes by the last result, or by the failure of the task that may have opened the file."""
-        before = _at_a_failure.get((self.descriptor, self.identity), self._seen)
-        return not self._appends and _has_another_writer(self.descriptor, before)
+        return _has_another_writer(self.descriptor, self._seen)
 
     def is_in_doubt(self) -> bool:
         return any(map(doubted_writers.is_held, self.layers()))
@@ -89,12 +84,12 @@ _uploads: list[_Kept] = []
 _holders_of_upload_classes: list[int] = []
 # A repeat opens its earlier attempt's file anew, and may then drop the old writer, whose ending would spoil that.
 _held_for_a_repeat: list[Any] = []
-_native_writers: list[weakref.ref[Any]] = []
 # How the files stood that were open as a task last failed, by their descriptors and identities.
 _at_a_failure: dict[tuple[int, object], _Look] = {}
+_has_seen_a_failure = _had_files_at_a_failure = False
 
 
-def review_kept_files(descriptors: list[int], has_returned: bool, is_between_results: bool) -> tuple[str | None, bool]:
+def review_kept_files(descriptors: list[int], has_returned: bool, is_between_results: bool) -> tuple[str | None, bool, bool]:
     """Implements `Hooks.review_kept_files`."""
     _forget_closed()
     if not is_between_results:
@@ -115,7 +110,7 @@ def review_kept_files(descriptors: list[int], has_returned: bool, is_between_res
             with contextlib.suppress(OSError):  # A thread has closed it.
                 kept.settle()
     owed = next((it.name for it in (*_on_disk.values(), *_uploads) if it.is_owed), None)
-    return owed and ascii(owed), bool(_on_disk or _uploads)
+    return owed and ascii(owed), bool(_on_disk or _uploads), not writers.upload_classes()
 
 
 def guard_kept_files(may_be_a_repeat: bool) -> None:
@@ -130,16 +125,22 @@ def give_up_stale() -> None:
         with contextlib.suppress(OSError):
             if kept.has_an_ending and kept.is_open() and kept.could_spoil():
                 doubted_writers.make_unwritable(kept.descriptor)
-                _native.report_lost_output(
-                    f"A task had kept {kept.name!a} open, and something else has written that file since, such as the "
-                    "task's rerun. What it had yet to write is dropped. Close it in the task that writes to it."
-                )
+                report_stale(kept.name)
+
+
+def report_stale(name: str) -> None:
+    _native.report_lost_output(
+        f"A task had kept {name!a} open, and something else has written that file since, such as the task's rerun. What "
+        "it had yet to write is dropped. Close it in the task that writes to it."
+    )
 
 
 def note_failure() -> None:
     """A later task may keep a native writer of this one's, whose file a retry has written meanwhile."""
-    before = _at_a_failure.copy()
+    global _has_seen_a_failure, _had_files_at_a_failure
+    before, _has_seen_a_failure = _at_a_failure.copy(), True
     _at_a_failure.clear()
+    _had_files_at_a_failure |= bool(_native.open_outputs())
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):
             if descriptor not in _on_disk and writers.is_a_named_file(descriptor):
@@ -147,13 +148,27 @@ def note_failure() -> None:
                 _at_a_failure[key] = before.get(key) or _look(descriptor)
 
 
-def native_writers() -> list[Any]:
-    """Python would finish these by freeing them, which a worker's exit does not."""
-    known = [writer for it in _native_writers if (writer := it()) is not None]
-    unexplained = [it for it in _on_disk.values() if it.has_an_unknown_writer()]
-    if unexplained and not any(it.has_changed() for it in unexplained):
-        return known + writers.other_native_objects()
-    return known
+def has_seen_a_failure() -> bool:
+    return _has_seen_a_failure
+
+
+def had_files_at_a_failure() -> bool:
+    return _had_files_at_a_failure
+
+
+def changed_by_others() -> dict[int, str | None]:
+    """Lists the descriptors whose files something else has written, and names those that a returned task has kept."""
+    changed: dict[int, str | None] = {}
+    for descriptor in _native.open_outputs():
+        with contextlib.suppress(OSError):  # A thread has closed it.
+            kept, at_a_failure = _on_disk.get(descriptor), _at_a_failure.get((descriptor, _identity(descriptor)))
+            if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND:
+                continue
+            if at_a_failure and _has_another_writer(descriptor, at_a_failure):
+                changed[descriptor] = None
+            elif kept and kept.is_open() and kept.has_changed():
+                changed[descriptor] = kept.name
+    return changed
 
 
 def of_returned_tasks() -> list[Any]:
@@ -166,8 +181,6 @@ def _forget_closed() -> None:
     for kept in list(_on_disk.values()):
         if not kept.is_open():
             _on_disk.pop(kept.descriptor, None)
-    if not _on_disk:
-        _native_writers.clear()
     _uploads[:] = [it for it in _uploads if any(not file.closed for file in it.layers()[:1])]
 
 
@@ -182,10 +195,9 @@ def _search(descriptors: list[int]) -> None:
     natives: list[Any] | None = None
     for descriptor in descriptors:
         with contextlib.suppress(OSError):  # A thread has closed it.
-            if not (descriptor in plain or descriptor in above or _is_kept_whole(descriptor)):
+            if not (descriptor in plain or descriptor in above or is_kept_whole(descriptor)):
                 if natives is None:
                     natives = writers.native_writers()
-                    _native_writers[:] = map(weakref.ref, natives)
                 if natives:  # Nothing says which of them has this descriptor.
                     above[descriptor] = natives
                     before = _at_a_failure.pop((descriptor, _identity(descriptor)), None)
@@ -212,7 +224,7 @@ def _scratch_files() -> set[str]:
     return {os.path.realpath(it.name) for it in closers if it.delete and isinstance(it.name, str)}
 
 
-def _is_kept_whole(descriptor: int) -> bool:
+def is_kept_whole(descriptor: int) -> bool:
     """SQLite has written what it has committed, and a mapping has no buffer."""
     if (name := os.readlink(f"/proc/self/fd/{descriptor}")).endswith(_BESIDE_SQLITE):
         return True

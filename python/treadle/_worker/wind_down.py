@@ -20,6 +20,7 @@ from typing import Any
 
 from treadle import _native
 from treadle._worker import doubted_writers, kept_files, left_work, writers
+from treadle._worker.native_exit import finish_native_files
 from treadle._worker.writers import all_objects, closes_itself, other_writers, writable_among, writable_files
 
 # A worker that has not wound down after 25 s is halted, so the threads get less, and the later steps still run.
@@ -82,13 +83,14 @@ def wind_down(close_actor: Callable[[], None] | None) -> None:
     """
     kept_files.give_up_stale()
     doubted_writers.give_up_stale(is_ending=True)
+    changed = kept_files.changed_by_others()
     _hear_of_failed_writes()
     # The collector may close the layers of a file in an order that drops what is buffered, so the files are held here.
     files = writable_files()
     steps: list[Callable[[], object]] = [lambda: run_for_limited_time(finish_pools)]
     if close_actor is not None:
         steps = [close_actor, gc.collect, lambda: _flush(files), _end_main_thread, join_threads]
-    for step in *steps, _run_exit_handlers, _finish_files, _say_what_is_left:
+    for step in *steps, _run_exit_handlers, partial(_finish_files, changed), _say_what_is_left:
         try:
             step()
         except BaseException:
@@ -183,7 +185,7 @@ def _flush(files: list[Any]) -> None:
             writers.attempt(file, file.flush)
 
 
-def _finish_files() -> None:
+def _finish_files(changed: dict[int, str | None]) -> None:
     """Flushes every file. A compressed file, an archive or a library's writer adds its ending when it is closed."""
     files = writable_files()
     _flush(files)
@@ -195,8 +197,7 @@ def _finish_files() -> None:
             else:
                 finish = partial(_write_out, writer) if type(writer).__module__ == "_io" else writer.close
             writers.attempt(writer, finish, writers.output_of(writer))
-    for writer in kept_files.native_writers():
-        writers.attempt(writer, writer.close)
+    finish_native_files(changed)
     _flush(files)
     writers.flush_c_streams()
 

@@ -125,7 +125,7 @@ def descriptor_of(file: Any) -> int | None:
 
 def native_writers() -> list[Any]:
     kinds = [it for module, name in _NATIVE_WRITERS if (it := getattr(sys.modules.get(module), name, None))]
-    found = _held_anywhere(lambda kind: issubclass(kind, tuple(kinds))) if kinds else []
+    found = held_anywhere(lambda kind: issubclass(kind, tuple(kinds))) if kinds else []
     return [it for kind in kinds for it in found if isinstance(it, kind) and _may_write_to_a_disk(it)]
 
 
@@ -138,19 +138,32 @@ def other_native_objects() -> list[Any]:
         is_other = package not in sys.stdlib_module_names and package not in ("pyarrow", "treadle")
         return is_other and callable(close) and type(close) is not FunctionType and not issubclass(kind, _IO_BASE)
 
-    return _held_anywhere(is_wanted)
+    return held_anywhere(is_wanted)
 
 
-def _held_anywhere(is_wanted: Callable[[type], bool]) -> list[Any]:
+def all_holders() -> list[Any]:
     """The collector may track neither a native object nor its container, and the zygote's modules are frozen."""
-    found: dict[int, Any] = {}
-    holders = [*all_objects(), *gc.get_referents(*sys.modules.values())]
-    while holders:
-        held = gc.get_referents(*holders)
-        wanted = set(filter(is_wanted, set(map(type, held))))
-        found.update((id(it), it) for it in compress(held, map(wanted.__contains__, map(type, held))))
-        holders = list(filterfalse(gc.is_tracked, compress(held, map({dict, tuple}.__contains__, map(type, held)))))
-    return list(found.values())
+    holders = new = [*all_objects(), *gc.get_referents(*sys.modules.values())]
+    while new:
+        held = gc.get_referents(*new)
+        new = list(filterfalse(gc.is_tracked, compress(held, map({dict, tuple}.__contains__, map(type, held)))))
+        holders += new
+    return holders
+
+
+def held_anywhere(is_wanted: Callable[[type], bool]) -> list[Any]:
+    held = gc.get_referents(*all_holders())
+    wanted = set(filter(is_wanted, set(map(type, held))))
+    return list({id(it): it for it in compress(held, map(wanted.__contains__, map(type, held)))}.values())
+
+
+def open_streams_of_arrow() -> list[Any]:
+    """Lists those that lead to no descriptor, as far as they say. Only a file system's can lead to a bucket."""
+    if "pyarrow._fs" not in sys.modules:
+        return []
+    arrow = sys.modules["pyarrow"]
+    kinds = {arrow.NativeFile, arrow.CompressedOutputStream, arrow.BufferedOutputStream}
+    return [it for it in held_anywhere(kinds.__contains__) if not it.closed and it.writable() and not descriptor_of(it)]
 
 
 def _may_write_to_a_disk(writer: Any) -> bool:

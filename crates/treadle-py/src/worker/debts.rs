@@ -22,7 +22,7 @@ use crate::session::{self, Session};
 use crate::sync::lock;
 use crate::{descriptors, hooks, outputs, threads};
 
-/// No process can be started in less, so the kernel is asked only after the last of a run of briefer tasks.
+/// No process can be started in less, so the kernel is not asked for children after a briefer task.
 const LEAST_RUN_TIME: Duration = Duration::from_micros(50);
 /// An actor spends at most one part in this many on listing descriptors that seem not to have changed.
 const TIME_PER_LISTING: u32 = 50;
@@ -99,13 +99,13 @@ pub fn note_start(py: Python<'_>) {
 pub fn on_task_ended(py: Python<'_>, session: &Session, task: EndedTask) -> PyResult<()> {
     // Even the briefest task can give work to an executor that has its threads.
     let is_plain = task.took < LEAST_RUN_TIME && !task.has_threads && !notes(py).may_change && !kept_files::are_any();
-    if is_plain && !task.ends_a_run && (task.is_actors || !kept_files::has_heap_changed(py)) {
+    if is_plain && !task.ends_a_run && task.is_actors {
         return Ok(());
     }
-    // Such a function can still have opened a file, for which its worker must be known to the driver.
+    // Such a function can still have opened a file, and its result may leave while the next one runs.
     if is_plain && !task.is_actors {
-        let open = Open::now(py);
-        if !open.has_outputs() && (!has_more_to_end(py, &open) || session.with(|owner| owner.debts().is_some())?) {
+        let open = if task.ends_a_run { Open::now(py) } else { Open::after_a_brief_task(py, task.took) };
+        if !open.may_write() && (!has_more_to_end(py, &open) || session.with(|owner| owner.debts().is_some())?) {
             return if task.ends_a_run { await_driver(py, session) } else { Ok(()) };
         }
     }

@@ -13,7 +13,7 @@ mod children;
 pub mod current_group;
 pub mod debts;
 mod functions;
-mod kept_files;
+pub mod kept_files;
 pub mod mapped_files;
 mod peak_memory;
 mod priority;
