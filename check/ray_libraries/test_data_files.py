@@ -195,6 +195,36 @@ def test_a_checkpoint_keeps_what_was_committed(
 
 
 @pytest.mark.usefixtures("job")
+@pytest.mark.parametrize("rerun", ["overwrite", "overwrite beside a kept one", "without notes", "after a late attempt"])
+def test_a_rerun_under_a_checkpoint_has_each_row_once(rerun: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    from ray.data.checkpoint import CheckpointConfig
+
+    output, notes, is_kept = tmp_path / "rows", tmp_path / "notes", rerun == "overwrite beside a kept one"
+    config = CheckpointConfig(id_column="id", checkpoint_path=str(notes), delete_checkpoint_on_success=not is_kept)
+    monkeypatch.setattr(ray.data.DataContext.get_current(), "checkpoint_config", config)
+
+    def write(mode: str = "overwrite" if "overwrite" in rerun else "append") -> None:
+        rows = ray.data.range(4, override_num_blocks=4)
+        failing_after_a_file(rows, tmp_path, "notes/*[0-9].parquet").write_parquet(str(output), mode=mode)
+
+    with pytest.raises(ray.exceptions.UserCodeException):
+        write()
+    (tmp_path / "mended").touch()
+    if rerun == "after a late attempt":
+        for note in list(notes.glob("*[0-9].parquet")):
+            shutil.copy(note, note.with_suffix(".pending.parquet"))
+    if rerun == "without notes":
+        shutil.rmtree(notes)
+    if is_kept or rerun == "without notes":
+        with pytest.raises(UnfinishedWriteError) as refusal:
+            write()
+        for path in [] if is_kept else refusal.value.files:
+            os.remove(path)
+    write("append") if is_kept else write()
+    assert sorted(pd.read_parquet(output)["id"]) == [0, 1, 2, 3]
+
+
+@pytest.mark.usefixtures("job")
 def test_a_programs_own_sink_finds_no_marker_when_its_write_is_complete(tmp_path: Path) -> None:
     class Sink(BlockBasedFileDatasink):  # type: ignore[misc]
         def write_block_to_file(self, _block: Any, file: Any) -> None:

@@ -53,6 +53,7 @@ sys.kept.write(b"row")""",
 }
 LOGS = {
     "appended": "sys.kept = open(path, 'a'); sys.kept.write('row')",
+    "printed": "sys.stdout = open(path, 'a'); print('row')",
     "descriptor": "os.write(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT), b'row')",
     "logging": "logging.getLogger().addHandler(logging.FileHandler(path, 'w')); logging.warning('row')",
     "mapping": "import numpy; sys.kept = numpy.memmap(path, mode='w+', shape=3); sys.kept[:] = list(b'row')",
@@ -139,6 +140,15 @@ def test_a_failed_tasks_native_writer_does_not_spoil_its_retrys_file(run, out):
 def test_a_kept_upload_is_finished_although_a_later_task_fails(run, out):
     run(OWED["upload"], "call(work); call(lambda: 1 / 0)", 0)
     assert out.read_bytes() == b"row"
+
+
+def test_a_failed_task_may_write_at_an_offset_of_a_kept_file(run, out):
+    """So does HDF5, whose descriptor is explained by no more than that some native writer is open."""
+    body = "import pyarrow; sys.stream = pyarrow.output_stream(path + '.gz')\n"
+    body += "sys.kept = os.open(path, os.O_RDWR | os.O_CREAT); os.pwrite(sys.kept, b'a', 0)"
+    later = "call(lambda: os.pwrite(sys.kept, b'b', 1) / 0); treadle.get(call(lambda: os.pwrite(sys.kept, b'c', 2)))"
+    run(body, f"call(work); {later}", 0)
+    assert out.read_text() == "abc"
 
 
 LAST_WRITES = {

@@ -65,11 +65,13 @@ class _OnDisk(_Kept):
                 writers.flush_c_streams()
         self._seen = _look(self.descriptor)
 
-    def could_spoil(self) -> bool:
+    def could_spoil(self, after_a_task: bool) -> bool:
         """Whether this has an ending to write, to a file that something else has written since the last result."""
         if not self.has_an_ending or self._appends or self.is_in_doubt():
             return False
-        return self.has_changed()
+        # HDF5 and databases write without moving the offset, so the task's own writes would look like another's.
+        offset, size, _ = self._seen
+        return self.has_changed() and not (after_a_task and offset == 0 < size)
 
     def has_changed(self) -> bool:
         return _has_another_writer(self.descriptor, self._seen)
@@ -94,7 +96,7 @@ def review_kept_files(descriptors: list[int], has_returned: bool, is_between_res
     _forget_closed()
     if not is_between_results:
         if _held_for_a_repeat:
-            give_up_stale()
+            give_up_stale(after_a_task=True)
             _held_for_a_repeat.clear()
             _forget_closed()
         changed = [it.descriptor for it in _on_disk.values() if it.has_other_layers()]
@@ -120,10 +122,10 @@ def guard_kept_files(may_be_a_repeat: bool) -> None:
         _held_for_a_repeat[:] = [layer for it in _on_disk.values() if it.has_an_ending for layer in it.layers()]
 
 
-def give_up_stale() -> None:
+def give_up_stale(*, after_a_task: bool = False) -> None:
     for kept in list(_on_disk.values()):
         with contextlib.suppress(OSError):
-            if kept.has_an_ending and kept.is_open() and kept.could_spoil():
+            if kept.has_an_ending and kept.is_open() and kept.could_spoil(after_a_task):
                 doubted_writers.make_unwritable(kept.descriptor)
                 report_stale(kept.name)
 

@@ -38,7 +38,7 @@ _since_settling: list[list[None]] = []
 
 def settle_files() -> None:
     """Implements `Hooks.settle_files`. The flush of a pipe could block."""
-    kept_files.give_up_stale()
+    kept_files.give_up_stale(after_a_task=True)
     if _may_have_new_writers():
         doubted_writers.give_up_stale(is_ending=False)
         _flush_for_a_failed_task()

@@ -64,9 +64,15 @@ def writable_among(objects: list[Any]) -> list[Any]:
     files = []
     for file in compress(objects, map(issubclass, map(type, objects), repeat(_IO_BASE))):
         with contextlib.suppress(Exception):
-            if file is not sys.stdout and file is not sys.stderr and not file.closed and file.writable():
+            if not _is_for_printing(file) and not file.closed and file.writable():
                 files.append(file)
     return files
+
+
+def _is_for_printing(file: Any) -> bool:
+    """A file that the program prints to is like any other, unless finishing it would close it."""
+    is_own = file is sys.__stdout__ or file is sys.__stderr__
+    return is_own or ((file is sys.stdout or file is sys.stderr) and type(file).__module__ != "_io")
 
 
 def other_writers(objects: list[Any]) -> list[Any]:

@@ -27,13 +27,14 @@ from unittest import mock
 from fsspec.implementations.local import LocalFileSystem
 
 import treadle
-from treadle._output import uploads
+from treadle._output import markers, uploads
 from treadle._output.attempt import Attempt, Staged
 from treadle._output.errands import Errands, call_under, current_umask
 from treadle._output.folder import Folder, absolute, arrow_folder, is_hidden, s3fs_like
 from treadle._output.markers import Entry
 from treadle._output.marking import Marking
 from treadle._output.staging import Batch, Staging
+from treadle.exceptions import UnfinishedWriteError
 
 # That of the write which this thread has left to Data.
 _marking: ContextVar[Marking] = ContextVar("marking")
@@ -117,6 +118,27 @@ def _staged_folder(staging: Staging, sink: Any, folder: Folder) -> Folder | None
     return staging.callers_folder(folder.fs, folder.path) if is_plain_upload else None
 
 
+def _has_notes(checkpoint: Any) -> bool:
+    from pyarrow.fs import FileSelector
+    from ray.data.datasource.path_util import _unwrap_protocol
+
+    notes = FileSelector(_unwrap_protocol(checkpoint.checkpoint_path), allow_not_found=True)
+    return bool(checkpoint.filesystem.get_file_info(notes))
+
+
+def _restart(checkpoint: Any, unfinished: list[markers.Marker]) -> None:
+    """An overwrite removes the rows that an unfinished write has noted, so it must not skip them."""
+    from ray.data.checkpoint.load_checkpoint_callback import LoadCheckpointCallback
+
+    if checkpoint.delete_checkpoint_on_success:
+        LoadCheckpointCallback(checkpoint)._delete_checkpoint()
+    elif any(markers.left_by(it).checkpoint == checkpoint.checkpoint_path for it in unfinished):
+        raise UnfinishedWriteError(
+            f"An unfinished write has noted rows in the checkpoint {checkpoint.checkpoint_path}. An overwrite would "
+            'remove those, and not write them again. Finish that write with mode="append", or empty the checkpoint.'
+        )
+
+
 @contextlib.contextmanager
 def _keeping_checkpoint(checkpoint: Any) -> Iterator[None]:
     """Data would delete it as the last task ends, although the write has yet to finish."""
@@ -187,17 +209,21 @@ def _patch_dataset(module: Any) -> None:
             write(dataset, datasink, **options)
             return
         folder = _folder_of(datasink)
-        if overwrites := datasink.mode == SaveMode.OVERWRITE:
-            Marking(folder).stop_others()
-        datasink.on_write_start()  # This applies the `mode`, only once.
         checkpoint = dataset.context.checkpoint_config
+        if overwrites := datasink.mode == SaveMode.OVERWRITE:
+            unfinished = Marking(folder).stop_others()
+            if checkpoint and _has_notes(checkpoint):
+                _restart(checkpoint, unfinished)
+        datasink.on_write_start()  # This applies the `mode`, only once.
         with _keeping_checkpoint(checkpoint), Staging() as staging:
             if not (output := _staged_folder(staging, datasink, folder)):
                 _write_directly(partial(write, dataset, datasink, **options), checkpoint, datasink, folder)
                 return
             marking = staging.marking(output)
-            if checkpoint:
+            if checkpoint and _has_notes(checkpoint):
                 marking.will_resume(checkpoint.checkpoint_path)
+            elif checkpoint:  # One that has been lost or emptied repairs nothing.
+                marking.will_add(is_lasting=True)
             elif type(datasink.filename_provider) is FilenameProvider:
                 marking.will_add()  # Its names are new, so this is known before the query has run.
             if overwrites:  # Its old files have gone already, so a later overwrite must find it from now on.
@@ -225,9 +251,20 @@ def _patch_planner(module: Any) -> None:
 
 
 def _patch_recovery(module: Any) -> None:
-    """Sent by value, this task would need Ray's helpers in a worker that has yet to import Data. So it gets a name."""
-    module.clean_pending_checkpoints = clean = module._clean_pending_checkpoints_task._definition.target
-    clean.__qualname__ = "clean_pending_checkpoints"
+    """Sent by value, Data's task would need Ray's helpers in a worker that has yet to import Data."""
+    module.clean_pending_checkpoints = module._clean_pending_checkpoints_task._definition.target
+    module._clean_pending_checkpoints_task = treadle.remote(num_cpus=0)(_recover)
+
+
+def _recover(path: str, fs: Any, *output: Any) -> Any:
+    """A late attempt, or half a move in a bucket, leaves a pending copy of a committed note. Its files must stay."""
+    from pyarrow.fs import FileSelector
+    from ray.data.checkpoint import checkpoint_filter as module
+
+    notes = {it.path for it in fs.get_file_info(FileSelector(path, allow_not_found=True))}
+    for copy_of_one in notes & {f"{it.removesuffix('.parquet')}{module.PENDING_CHECKPOINT_SUFFIX}.parquet" for it in notes}:
+        fs.delete_file(copy_of_one)
+    return module.clean_pending_checkpoints(path, fs, *output)  # type: ignore[attr-defined]
 
 
 def _names_files_by_rows(operator: Any) -> bool:
