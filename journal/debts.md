@@ -71,7 +71,7 @@ While the kernel still lists a descriptor that no Python file has, `_worker/nati
 `Py_FinalizeEx` would miss what the extension's caches hold, and would finish the writers that have been given up.
 
 An upload has no descriptor. fsspec's files and a `ParquetWriter` show in their classes' reference counts, and a bare stream of pyarrow's in nothing.
-So the exit searches the heap for those, and closes them or fails the job. To search after each task would cost it tens of milliseconds, so a crash before
+So the exit searches the heap for those, and fails the job. To close one on S3 hung, since pyarrow's `atexit` function had ended its client. To search after each task would cost it tens of milliseconds, so a crash before
 the exit is not noticed. `test_a_bare_stream_of_arrows...` shows that `multiprocessing` makes no object even without a crash, and exits with 0.
 Plain Python 3.11 with pyarrow 27 on MinIO had not exited after 12 s, and the key did not exist. It also drops a kept file of s3fs, with status 0.
 

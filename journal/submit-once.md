@@ -54,6 +54,7 @@ In the first row, a drained node was dropped from the count even by those who ha
 The simulator then got mute machines, stalled disks, expiry and workers. Four seeds of 10,000 failed, all with stalled disks. A welcome had waited only a second
 for its disk, which later took itself for the whole cluster. So had a drain to a node with no vote. And a retry that no disk had was forgotten, so the life before it
 went on. A voter's welcome and a retry now wait for the disks, and only a voter takes over from a drained node. With that, 10,000 seeds pass, and 5.6% need `forget --absent`.
+A drain therefore waits for a newcomer's vote, for up to 15 s. Without that, replacing both of two nodes in quick succession could leave no voter.
 
 Two simpler rules were given up on paper. If only a majority could drop a dead node, two machines could not retry after a plain crash, and a job would be
 suspended when two of three nodes crashed. If the first id gave out the votes, the founder would be the only voter until then, and its silent loss would refuse every id.

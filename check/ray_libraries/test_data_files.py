@@ -196,7 +196,9 @@ def test_a_checkpoint_keeps_what_was_committed(
 
 @pytest.mark.usefixtures("job")
 @pytest.mark.parametrize("rerun", ["overwrite", "overwrite beside a kept one", "without notes", "after a late attempt"])
-def test_a_rerun_under_a_checkpoint_has_each_row_once(rerun: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_rerun_under_a_checkpoint_has_each_row_once(
+    rerun: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     from ray.data.checkpoint import CheckpointConfig
 
     output, notes, is_kept = tmp_path / "rows", tmp_path / "notes", rerun == "overwrite beside a kept one"

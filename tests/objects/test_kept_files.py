@@ -316,7 +316,9 @@ def test_a_descriptor_that_has_no_buffer_fails_no_exit(user, run, out):
     assert not run(body, USERS[user] + "; open(path + '.lock', 'w').write('another holder')", 0)
 
 
-IN_A_CHILD = "import multiprocessing as mp; child = mp.get_context('fork').Process(target=work); child.start(); child.join()"
+IN_A_CHILD = (
+    "import multiprocessing as mp; child = mp.get_context('fork').Process(target=work); child.start(); child.join()"
+)
 
 
 @pytest.mark.parametrize(
@@ -331,7 +333,6 @@ IN_A_CHILD = "import multiprocessing as mp; child = mp.get_context('fork').Proce
     ids=["kept", "compressed", "closed", "crash", "multiprocessing"],
 )
 def test_a_bare_stream_of_arrows_is_found_by_the_exit(key, program, status, is_there, run, tmp_path):
-    """pyarrow shuts its S3 client down in an `atexit` function, so the exit cannot close the stream."""
     with minio(tmp_path) as server:
         options = {"access_key": server["key"], "secret_key": server["secret"], "region": "us-east-1"}
         options["endpoint_override"] = server["endpoint_url"]

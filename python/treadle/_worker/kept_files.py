@@ -88,10 +88,12 @@ _holders_of_upload_classes: list[int] = []
 _held_for_a_repeat: list[Any] = []
 # How the files stood that were open as a task last failed, by their descriptors and identities.
 _at_a_failure: dict[tuple[int, object], _Look] = {}
-_has_seen_a_failure = _had_files_at_a_failure = False
+_had_files_at_a_failure = False
 
 
-def review_kept_files(descriptors: list[int], has_returned: bool, is_between_results: bool) -> tuple[str | None, bool, bool]:
+def review_kept_files(
+    descriptors: list[int], has_returned: bool, is_between_results: bool
+) -> tuple[str | None, bool, bool]:
     """Implements `Hooks.review_kept_files`."""
     _forget_closed()
     if not is_between_results:
@@ -132,15 +134,15 @@ def give_up_stale(*, after_a_task: bool = False) -> None:
 
 def report_stale(name: str) -> None:
     _native.report_lost_output(
-        f"A task had kept {name!a} open, and something else has written that file since, such as the task's rerun. What "
-        "it had yet to write is dropped. Close it in the task that writes to it."
+        f"A task had kept {name!a} open, and something else has written that file since, such as the task's rerun. "
+        "What it had yet to write is dropped. Close it in the task that writes to it."
     )
 
 
 def note_failure() -> None:
     """A later task may keep a native writer of this one's, whose file a retry has written meanwhile."""
-    global _has_seen_a_failure, _had_files_at_a_failure
-    before, _has_seen_a_failure = _at_a_failure.copy(), True
+    global _had_files_at_a_failure
+    before = _at_a_failure.copy()
     _at_a_failure.clear()
     _had_files_at_a_failure |= bool(_native.open_outputs())
     for descriptor in map(int, os.listdir("/proc/self/fd")):
@@ -148,10 +150,6 @@ def note_failure() -> None:
             if descriptor not in _on_disk and writers.is_a_named_file(descriptor):
                 key = descriptor, _identity(descriptor)
                 _at_a_failure[key] = before.get(key) or _look(descriptor)
-
-
-def has_seen_a_failure() -> bool:
-    return _has_seen_a_failure
 
 
 def had_files_at_a_failure() -> bool:

@@ -13,7 +13,7 @@ import sys
 from collections import deque
 from collections.abc import Callable, Iterator
 from functools import lru_cache
-from itertools import compress, filterfalse
+from itertools import chain, compress, filterfalse
 from types import CellType, FunctionType, GeneratorType, MemberDescriptorType
 from typing import Any
 
@@ -28,11 +28,11 @@ def finish_native_files(changed: dict[int, str | None]) -> None:
     outputs = _native.open_outputs()
     of_python = set(map(writers.descriptor_of, writers.writable_files())) if outputs else set()
     left = [it for it in outputs if it not in of_python and not kept_files.is_kept_whole(it)]
+    _report_streams_of_arrow(may_be_on_disk=bool(left) or kept_files.had_files_at_a_failure())
     with contextlib.ExitStack() as stack:
         for descriptor in changed.keys() & left:
             stack.enter_context(_diverting(descriptor, changed[descriptor]))
         files = {it: _status(it) for it in left}
-        _close_streams_of_arrow()
         for step in _close_known, _close_others, _run_finalizers, _free_native_objects, _exit_as_c_does:
             if any(_status(descriptor) == file for descriptor, file in files.items()):
                 step()
@@ -56,20 +56,11 @@ def _diverting(descriptor: int, owed_name: str | None) -> Iterator[None]:
             kept_files.report_stale(owed_name)
 
 
-def _close_streams_of_arrow() -> None:
-    """One to a bucket has no descriptor. If a task has failed, it may be that task's, and replace its retry's object."""
-    streams = list(filterfalse(doubted_writers.is_given_up, writers.open_streams_of_arrow()))
-    if streams and not kept_files.has_seen_a_failure():
-        for writer in filterfalse(writers.is_file, writers.native_writers()):
-            writers.attempt(writer, writer.close)
-    for stream in streams:
-        try:
-            if not kept_files.has_seen_a_failure():
-                stream.close()
-            elif writers.is_an_upload(stream) or not (kept_files.had_files_at_a_failure() or _native.open_outputs()):
-                raise RuntimeError("It may be that of a task that failed")
-        except Exception as error:
-            writers.report_failed_write("an output stream of pyarrow's", error)
+def _report_streams_of_arrow(may_be_on_disk: bool) -> None:
+    """One to a bucket cannot be closed now: pyarrow has ended its client, and the stream may be a failed task's."""
+    for stream in filterfalse(doubted_writers.is_given_up, writers.open_streams_of_arrow()):
+        if writers.is_an_upload(stream) or not may_be_on_disk:
+            writers.report_failed_write("an output stream of pyarrow's", RuntimeError("It has not been closed"))
 
 
 def _exit_as_c_does() -> None:
@@ -145,7 +136,8 @@ def _all_classes() -> list[type]:
     new: list[type] = [object]
     while new:
         found.update((id(it), it) for it in new)
-        new = [it for kind in new for it in type.__subclasses__(kind) if id(it) not in found]
+        below: list[type] = list(chain.from_iterable(map(type.__subclasses__, new)))
+        new = [it for it in below if id(it) not in found]
     return list(found.values())
 
 

@@ -90,7 +90,8 @@ def wind_down(close_actor: Callable[[], None] | None) -> None:
     steps: list[Callable[[], object]] = [lambda: run_for_limited_time(finish_pools)]
     if close_actor is not None:
         steps = [close_actor, gc.collect, lambda: _flush(files), _end_main_thread, join_threads]
-    for step in *steps, _run_exit_handlers, partial(_finish_files, changed), _say_what_is_left:
+    steps += [_run_exit_handlers, partial(_finish_files, changed), _say_what_is_left]
+    for step in steps:
         try:
             step()
         except BaseException:

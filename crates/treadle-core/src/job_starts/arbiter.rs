@@ -252,7 +252,7 @@ impl Arbiter {
 
     /// Whether this node's drain may end, as far as the facts about jobs go.
     pub fn may_leave(&self) -> bool {
-        !self.facts.has_jobs() || self.spreading.has_handed_over(&self.facts)
+        !self.facts.has_jobs() || self.spreading.has_handed_over(&self.facts, &self.roster)
     }
 
     pub fn handle(&mut self, now: Time, from: NodeId, message: Message) {

@@ -10,7 +10,7 @@ use super::roster::Roster;
 use crate::protocol::ids::NodeId;
 use crate::protocol::member::MemberStatus;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{ASK_VOTERS_EVERY, COMPARE_FACTS_EVERY};
+use crate::protocol::timing::{ASK_VOTERS_EVERY, COMPARE_FACTS_EVERY, GIVE_UP_AFTER};
 use crate::{Map, Set};
 
 const BUCKETS_IN_A_MESSAGE: usize = 32;
@@ -22,6 +22,8 @@ pub(super) struct Spreading {
     partners: Map<NodeId, Partner>,
     /// When this node saw that it had begun to drain.
     leaving_since: Option<Time>,
+    /// Only a voter can take over from this node, so its drain waits for a newcomer to become one. A bad disk may prevent that.
+    has_waited_for_voter: bool,
     keeps_watch: bool,
 }
 
@@ -39,7 +41,7 @@ impl Spreading {
     pub fn choose_partners(&mut self, now: Time, roster: &Roster, keeps_watch: bool) {
         self.keeps_watch = keeps_watch;
         if roster.status(roster.me) == Some(MemberStatus::Draining) {
-            self.leaving_since.get_or_insert(now);
+            self.has_waited_for_voter = now - *self.leaving_since.get_or_insert(now) >= GIVE_UP_AFTER;
         }
         let is_useful = |status| self.leaving_since.is_none() || status != MemberStatus::Draining;
         let others = roster.running().filter(|&(node, status)| node != roster.me && is_useful(status));
@@ -105,9 +107,10 @@ impl Spreading {
     }
 
     /// Whether a node that is staying has said, since this one began to drain, that it has all the facts.
-    pub fn has_handed_over(&self, facts: &Facts) -> bool {
+    pub fn has_handed_over(&self, facts: &Facts, roster: &Roster) -> bool {
         let has_them = |partner: &Partner| !partner.is_leaving && partner.agrees_since(self.leaving_since, facts);
-        self.leaving_since.is_some() && self.partners.values().any(has_them)
+        let can_take_over = |node| roster.has_vote(node) || self.has_waited_for_voter;
+        self.leaving_since.is_some() && self.partners.iter().any(|(&node, it)| has_them(it) && can_take_over(node))
     }
 }
 

@@ -262,9 +262,11 @@ def _recover(path: str, fs: Any, *output: Any) -> Any:
     from ray.data.checkpoint import checkpoint_filter as module
 
     notes = {it.path for it in fs.get_file_info(FileSelector(path, allow_not_found=True))}
-    for copy_of_one in notes & {f"{it.removesuffix('.parquet')}{module.PENDING_CHECKPOINT_SUFFIX}.parquet" for it in notes}:
+    for copy_of_one in notes & {
+        f"{it.removesuffix('.parquet')}{module.PENDING_CHECKPOINT_SUFFIX}.parquet" for it in notes
+    }:
         fs.delete_file(copy_of_one)
-    return module.clean_pending_checkpoints(path, fs, *output)  # type: ignore[attr-defined]
+    return module.clean_pending_checkpoints(path, fs, *output)
 
 
 def _names_files_by_rows(operator: Any) -> bool:
