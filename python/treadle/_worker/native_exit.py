@@ -90,7 +90,7 @@ def _run_finalizers() -> None:
 
 
 def _is_ours_or_pythons(kind: type) -> bool:
-    return str(kind.__module__).partition(".")[0] in (*sys.stdlib_module_names, "treadle")
+    return (package := str(kind.__module__).partition(".")[0]) in sys.stdlib_module_names or package == "treadle"
 
 
 def _free_native_objects() -> None:
