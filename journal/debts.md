@@ -63,6 +63,7 @@ slow, or if the last write failed. Now the `poll` that counted descriptors also 
 | Fail at the exit for each descriptor that no Python file has | Locks, raw descriptors and databases would fail jobs without any fault. |
 
 An empty task costs its worker 111, 135 and 138 µs alone, against 129, 141 and 137 before, and 7.8, 7.6 and 8.2 µs in a batch, against 8.0, 7.6 and 8.0.
+The `poll` after each brief task came later. A system call takes 0.3 µs here. At a load of 400, a batch's task took 8.1, 9.5 and 10.8 µs, against 8.0, 7.8 and 8.5.
 
 The first version took the exit for payment. But a compressed stream of pyarrow's left 0 bytes where Python leaves 23, since Python frees such
 objects and a worker does not. The collector does not list them, so they are found through their holders, and closed, as are h5py's and netCDF4's files.

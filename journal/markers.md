@@ -67,6 +67,9 @@ every later write, an overwrite too, whether or not a file is there. Only a pers
 The first staged version let Data delete its checkpoint as the last task ended. A commit that failed after that doubled a row in the rerun. The
 checkpoint now goes after the marker. Its test also showed that Data's recovery failed in any worker that had yet to import Data.
 
+Data's own recovery lost rows in two ways. An overwrite's rerun removed the files and skipped their rows, which left 320 of 400 after a killed driver.
+It now starts afresh. And a pending copy of a committed note had that note's files deleted, so such a copy is dropped first.
+
 ## Uploads on three kinds of server
 
 On MinIO a killed job's delayed request replaced a later job's file, and a good write of 20 files left 20 uploads. Both came from
