@@ -1,7 +1,7 @@
 //! A job's profile as users see it, and the causes of slowness that it shows. These types are also the JSON of
 //! `treadle jobs JOB --profile`.
 //!
-//! A cause is named only if it has cost at least a twentieth of the time in which the job ran tasks.
+//! A cause is named only if it has cost at least a twentieth of the time in which the job ran tasks. A kill for memory always is.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -58,6 +58,7 @@ pub enum CauseKind {
     SlowMachine,
     Straggler,
     Spill,
+    OutOfMemory,
 }
 
 impl ProfileView {
@@ -80,7 +81,7 @@ impl ProfileView {
         view.causes.sort_by_key(|cause| Reverse(cause.cost_us));
         let none = "No hot key, slow machine, straggler or spilling stands out.";
         view.verdict = view.causes.first().map_or(none, |cause| &cause.sentence).to_owned();
-        (!view.functions.is_empty() || view.spilled_bytes > 0).then_some(view)
+        (!view.functions.is_empty() || view.spilled_bytes > 0 || !view.causes.is_empty()).then_some(view)
     }
 }
 
@@ -98,6 +99,7 @@ fn causes_in(profile: &Profile) -> Vec<Cause> {
         let is_on_slow_machine = named.iter().any(|it| it.kind == CauseKind::SlowMachine && it.node == cause.node);
         named.extend((cause.kind == CauseKind::HotKey || !is_on_slow_machine).then_some(cause));
     }
+    named.extend(profile.functions.iter().filter_map(out_of_memory));
     named
 }
 
@@ -164,6 +166,17 @@ fn straggler(function: &FunctionProfile) -> Option<Cause> {
     );
     (run.running_us >= STRAGGLER_RATIO * usual_us && cost_us >= LEAST_UNEXPLAINED_US)
         .then(|| Cause::new(CauseKind::Straggler, function, &run.node, cost_us, sentence))
+}
+
+fn out_of_memory(function: &FunctionProfile) -> Option<Cause> {
+    let sentence = format!(
+        "Out of memory: {} was killed for it {}, which wasted {}.",
+        function.name,
+        if function.memory_kills == 1 { "once".to_owned() } else { format!("{} times", function.memory_kills) },
+        brief_time(function.killed_us),
+    );
+    let (kind, name, cost_us) = (CauseKind::OutOfMemory, Some(function.name.clone()), function.killed_us);
+    (function.memory_kills > 0).then_some(Cause { kind, function: name, node: None, cost_us, sentence })
 }
 
 /// A full store makes results wait for room, and inputs wait for the disk.

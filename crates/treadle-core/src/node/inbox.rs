@@ -226,6 +226,7 @@ impl Node {
             OwnerToNode::Cancel { attempt_id, force, children } => executor.cancel(ctx, attempt_id, force, children),
             OwnerToNode::HaltActor { actor, epoch } => executor.halt_actor(ctx, actor, epoch, RetirePolicy::Replaced),
             OwnerToNode::AskAboutCalls { actor, epoch } => executor.on_asked_about_calls(ctx, owner, actor, epoch),
+            OwnerToNode::AskForLeftResults(id) => ctx.send_to_owner(owner, NodeToOwner::LeftResultsSent(id)),
             OwnerToNode::StopActor { actor, epoch, force } => executor.stop_actor(ctx, actor, epoch, force),
             OwnerToNode::CrashActor { actor, epoch } => executor.crash_actor(ctx, actor, epoch),
             OwnerToNode::ActorUnreferenced { actor, epoch, is_unreferenced } => {

@@ -162,6 +162,11 @@ impl Owner {
             InputsUnread { attempt_id, positions } => tasks.on_inputs_unread(attempt_id, positions),
             ResultStalled(attempt_id) => tasks.on_result_stalled(ctx, objects, placement, attempt_id),
             AttemptRestarted(attempt_id, worker) => tasks.on_attempt_restarted(ctx, attempt_id, worker),
+            KilledForMemory { attempt_id, after, reason } => {
+                self.progress_reporter.profiler.on_killed_for_memory(tasks, attempt_id.record, after);
+                tasks.on_killed_for_memory(ctx, attempt_id, reason);
+            }
+            LeftResultsSent(id) => self.on_left_results_sent(node, id),
             WorkersStart => placement.readmit(node),
             ResourcesBusy(resources) => placement.on_backpressure(node, &resources, true),
             ResourcesAvailable(resources) => placement.on_backpressure(node, &resources, false),

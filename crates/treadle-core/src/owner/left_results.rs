@@ -1,11 +1,14 @@
 //! The results that a drained node has left with other nodes, because this process was silent.
 //!
 //! They are taken in just before their node counts as dead. Until then the node itself may still deliver them, and afterwards their
-//! attempts are lost. So the news of such a death waits for them, until their keepers would be given up on.
+//! attempts are lost. So the news of such a death waits for them. Nobody else knows which nodes keep them, if any do, so every
+//! node is asked, and answers behind what it has kept. The wait ends when all have answered or been given up on.
 
 use super::Owner;
+use super::session::Context;
 use crate::protocol::ids::{AttemptId, NodeId};
-use crate::protocol::message::{AttemptReport, LeftResult, NodeToOwner};
+use crate::protocol::member::MemberState;
+use crate::protocol::message::{AttemptReport, LeftResult, NodeToOwner, OwnerToNode, RequestId};
 use crate::protocol::time::Time;
 use crate::protocol::timing::GIVE_UP_AFTER;
 use crate::{Map, Set};
@@ -20,6 +23,8 @@ pub(super) struct OfNode {
     is_complete: bool,
     /// This is set once the node is known to have left.
     awaited_until: Option<Time>,
+    /// The latest question to the nodes, and those that have yet to answer it.
+    question: Option<(RequestId, Set<NodeId>)>,
 }
 
 impl Owner {
@@ -42,7 +47,34 @@ impl Owner {
         if !self.ctx.is_dead(node) && self.has_attempts_on(node) {
             let until = self.ctx.now() + GIVE_UP_AFTER;
             self.left_results.entry(node).or_default().awaited_until.get_or_insert(until);
+            self.ctx.subscribe_to_membership();
         }
+    }
+
+    pub(super) fn on_left_results_sent(&mut self, from: NodeId, id: RequestId) {
+        let questions = self.left_results.values_mut().filter_map(|it| it.question.as_mut());
+        questions.filter(|(asked, _)| *asked == id).for_each(|(_, awaited)| _ = awaited.remove(&from));
+    }
+
+    /// Returns whether some node may yet send what the `departed` one has left.
+    fn ask_for_left_results(&mut self, departed: NodeId) -> bool {
+        let (ctx, question) = (&mut self.ctx, &mut self.left_results.entry(departed).or_default().question);
+        if !ctx.cluster().has_membership() || ctx.cluster().may_lack_members() || ctx.is_cut_off() {
+            return true;
+        }
+        let has_gone = |ctx: &Context, node| !ctx.may_be_alive(node) || ctx.is_given_up(node);
+        // A keeper that is drained in turn may pass the results to a node that has answered already.
+        let has_drained = |&node: &NodeId| {
+            !ctx.may_be_alive(node) && ctx.cluster().member_state(node).is_some_and(MemberState::may_have_left_results)
+        };
+        question.take_if(|(_, awaited)| awaited.iter().any(has_drained));
+        let (_, awaited) = question.get_or_insert_with(|| {
+            let nodes = Set::from_iter(ctx.cluster().known_nodes().filter(|&it| it != departed && !has_gone(ctx, it)));
+            let id = ctx.new_request();
+            nodes.iter().for_each(|&node| ctx.send_to_node(node, OwnerToNode::AskForLeftResults(id)));
+            (id, nodes)
+        });
+        !awaited.iter().all(|&node| has_gone(ctx, node))
     }
 
     fn has_attempts_on(&self, node: NodeId) -> bool {
@@ -52,7 +84,7 @@ impl Owner {
     /// Takes in what a dead node has left. Returns false, and does nothing, if that may still be on its way.
     pub(super) fn take_left_results(&mut self, node: NodeId) -> bool {
         let is_awaited = |it: &OfNode| !it.is_complete && it.awaited_until.is_some_and(|until| self.ctx.now() < until);
-        if self.left_results.get(&node).is_some_and(is_awaited) {
+        if self.left_results.get(&node).is_some_and(is_awaited) && self.ask_for_left_results(node) {
             return false;
         }
         for report in self.left_results.remove(&node).into_iter().flat_map(|it| it.reports) {

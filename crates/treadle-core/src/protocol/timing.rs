@@ -217,6 +217,13 @@ pub const AVOID_UNFIT_NODE_FOR: Duration = Duration::from_secs(20);
 /// How long after a source was last known to be good its waiters are given a transient loss, whatever the cause. They are
 /// told sooner, when its holders are given up on, if there is no rerun and no other way to the object left to wait for.
 pub const LOSS_DEADLINE: Duration = Duration::from_secs(20);
+/// The same while the source is being computed again. That may not begin until `GIVE_UP_AFTER`, so it is given what can be spared.
+pub const RERUN_DEADLINE: Duration = Duration::from_secs(24);
+/// The same for a borrower whose owner answers, and so may be computing the source again.
+pub const BORROWED_RERUN_DEADLINE: Duration = Duration::from_secs(25);
+const _: () = assert!(fit_within(&[RERUN_DEADLINE, TICK, TICK], BORROWED_RERUN_DEADLINE));
+const _: () = assert!(fit_within(&[BORROWED_RERUN_DEADLINE, TICK, TICK], DELAY_DEADLINE));
+const _: () = assert!(fit_within(&[BORROWED_RERUN_DEADLINE, TICK, LOOK_AHEAD_EVERY, TICK], SMALL_READ_DEADLINE));
 /// The longest that a node lets a read go without progress before it reports a miss.
 pub const LONGEST_STALLED_READ: Duration = SUSPECT_AT_THE_LATEST;
 /// The least time that an owner has to say where an object is, or to make it again, however old the outage is.

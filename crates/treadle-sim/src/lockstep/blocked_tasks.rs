@@ -11,7 +11,7 @@ use treadle_core::protocol::ids::{JobId, ObjectId, OwnerId, RecordId};
 use treadle_core::protocol::task::{Function, Job, Kind, Returns, Strategy, Template};
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{
-    FORGET_AFTER, GIVE_UP_AFTER, HARMLESS_PAUSE, HEARTBEAT_INTERVAL, LOSS_DEADLINE, PROMISED_LIMIT,
+    FORGET_AFTER, GIVE_UP_AFTER, HARMLESS_PAUSE, HEARTBEAT_INTERVAL, LOSS_DEADLINE, PROMISED_LIMIT, RERUN_DEADLINE,
 };
 
 use super::shuffle::{submit_as, template};
@@ -102,7 +102,7 @@ fn a_chain_of_tasks_is_told_at_one_deadline_though_each_rerun_of_its_input_meets
     }
     while cluster.status(last) == Status::Pending {
         assert!(
-            cluster.now - partitioned_at <= LOSS_DEADLINE + 2 * HEARTBEAT_INTERVAL,
+            cluster.now - partitioned_at <= RERUN_DEADLINE + 2 * HEARTBEAT_INTERVAL,
             "the end of the chain has not been told"
         );
         if cluster.now - partitioned_at == Duration::from_secs(14) {

@@ -165,3 +165,20 @@ fn nobody_waits_for_the_keepers_of_a_node_that_had_none_at_its_deadline() {
     cluster.start_attempt(task);
     assert!(cluster.now - left_at <= seconds(3), "{:?}", cluster.now - left_at);
 }
+
+#[test]
+fn the_task_of_a_node_that_crashes_in_mid_drain_starts_again_once_that_is_known() {
+    // In the last case a second node has vanished with it, and might have kept its results.
+    for (silence, lost, limit) in [(0, 1..2, 2), (13, 1..2, 2), (13, 1..3, 5)] {
+        let mut cluster = Cluster::start(5);
+        let (task, _) = cluster.start_task(cluster.driver, 1);
+        cluster.tell(cluster.node_id(1), Event::DrainWithin(seconds(600)));
+        cluster.run_for(seconds(2));
+        lost.for_each(|machine| cluster.kill_node(cluster.node_id(machine)));
+        cluster.run_for(seconds(silence));
+        cluster.prove_dead(cluster.node_id(1));
+        let known_at = cluster.now;
+        cluster.start_attempt(task);
+        assert!(cluster.now - known_at <= seconds(limit), "{silence}: {:?}", cluster.now - known_at);
+    }
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::memory_monitor::MemoryKill;
 use super::result_batcher::ResultBatcher;
 use super::result_reporter::Storage;
-use super::tasks::{Inputs, TaskState};
+use super::tasks::{Inputs, Task, TaskState};
 use super::worker_pool::{Release, Stopping, Worker};
 use super::{Executor, ExecutorEvent};
 use crate::Set;
@@ -565,6 +565,7 @@ impl Executor {
         failure: &Failure,
         memory_kill: Option<&MemoryKill>,
     ) {
+        memory_kill.into_iter().for_each(|kill| announce_memory_kill(ctx, task, &self.tasks[task], kill));
         if !memory_kill.is_some_and(|kill| self.retry_if_it_may_fit(ctx, worker, task, kill)) {
             let retryable = self.tasks[task].has_yielded && memory_kill.is_some_and(|kill| self.may_fit(task, kill));
             let (failure, may_move) = (failure.clone(), self.tasks[task].may_be_rerun_here());
@@ -658,6 +659,21 @@ impl Executor {
             && sent.first().is_some_and(|&attempt_id| self.tasks[attempt_id].may_be_rerun_here());
         let started = last_started.map_or(usize::from(!is_batch && !has_begun_none), |position| position + 1);
         self.jobs.record_runs_cut_short(ctx, worker.job, id, self.tasks.begun(&sent, started.checked_sub(1)));
+        if let Some(kill) = memory_kill.filter(|_| worker.actor().is_some()) {
+            let has_begun = |&(position, it): &(usize, &AttemptId)| {
+                let task = &self.tasks[*it];
+                position + 1 == started.max(1) || task.started_at.is_some() || task.batch.template.concurrency > 1
+            };
+            for (_, &attempt_id) in sent.iter().enumerate().filter(has_begun) {
+                let task = &self.tasks[attempt_id];
+                ctx.record_incident(Incident::task_failed(
+                    task.job,
+                    &task.batch.template.name,
+                    "ran its actor out of memory",
+                ));
+                announce_memory_kill(ctx, attempt_id, task, kill);
+            }
+        }
         let crashed = if worker.killed_to_stop.is_none() { started } else { 0 };
         for (position, attempt_id) in sent.into_iter().enumerate() {
             let result = match &worker.killed_to_stop {
@@ -725,4 +741,13 @@ impl Executor {
         self.requeue(ctx, worker, attempt_id);
         true
     }
+}
+
+fn announce_memory_kill(ctx: &mut Context, attempt_id: AttemptId, task: &Task, kill: &MemoryKill) {
+    let who = match task.batch.template.kind {
+        Kind::Function => format!("{}()", task.batch.template.name),
+        Kind::Actor | Kind::Method => format!("the actor that ran {}()", task.batch.template.name),
+    };
+    let (after, reason) = (ctx.real_now() - task.sent_at, kill.describe(&who, &ctx.member().address()));
+    ctx.send_to_owner(attempt_id.record.owner, NodeToOwner::KilledForMemory { attempt_id, after, reason });
 }

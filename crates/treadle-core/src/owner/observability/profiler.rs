@@ -74,6 +74,13 @@ impl Profiler {
         }
     }
 
+    pub fn on_killed_for_memory(&mut self, tasks: &Tasks, id: RecordId, after: Duration) {
+        if let Some(task) = tasks.get(id) {
+            self.measurements.add_memory_kill(&task.template.name, after.as_micros() as u64);
+            (self.changes, self.unsent_run_time) = (self.changes + 1, self.unsent_run_time + after);
+        }
+    }
+
     pub fn on_spilled(&mut self, tasks: &Tasks, samples: &[(RecordId, u64)], has_overflowed: bool) {
         for &(id, bytes) in samples {
             let of_unreported = || tasks.get(id.task()).map(|task| &*task.template.name);

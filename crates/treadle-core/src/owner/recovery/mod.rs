@@ -3,8 +3,8 @@
 //! Only the record's owner decides. It waits for the holders until it gives up on them, and then runs the record's task again
 //! if it can. An idempotent task is run again as soon as they are suspect. The driver also decides in place of a silent worker whose heir it is.
 //!
-//! **Guarantees.** The waiters of an unavailable record are told within `LOSS_DEADLINE` of its last being readable. A
-//! declared loss fails those waiters and deletes nothing, so later readers get the record if a replica comes back. Only
+//! **Guarantees.** The waiters of an unavailable record are told within `LOSS_DEADLINE` of its last being readable, or within
+//! `RERUN_DEADLINE` if it is being computed again. A declared loss fails those waiters and deletes nothing, so later readers get the record if a replica comes back. Only
 //! the stripes that have no replica within reach are lost. A loss is final only when every node that may be alive has
 //! said that it has no replica.
 //!
@@ -22,6 +22,7 @@ mod tests;
 
 use std::mem;
 use std::ops::Range;
+use std::time::Duration;
 
 use self::holder_reports::HolderReports;
 use self::search::ReplicaSearch;
@@ -37,6 +38,7 @@ use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OwnerId, RecordId};
 use crate::protocol::member::Health;
 use crate::protocol::message::{OwnerToNode, OwnerToOwner, RequestId, UnreadablePieces};
 use crate::protocol::time::Time;
+use crate::protocol::timing::{BORROWED_RERUN_DEADLINE, RERUN_DEADLINE};
 
 #[derive(Debug, Default)]
 pub struct Recovery {
@@ -50,6 +52,8 @@ pub struct Recovery {
     search: ReplicaSearch,
     /// The end of the latest blackout after which the unavailable records were searched for.
     last_blackout_end: Option<Time>,
+    /// The records that are past `LOSS_DEADLINE`, and whose reruns may still have time.
+    overdue: Set<RecordId>,
     reruns: u64,
 }
 
@@ -249,10 +253,20 @@ impl Recovery {
     pub fn tick_deadlines(&mut self, ctx: &mut Context, objects: &mut Objects) {
         let now = ctx.now();
         objects.review_withheld_losses(ctx);
-        for id in objects.take_newly_overdue(now).into_iter().chain(self.unreadable.tick(now)) {
+        let newly_overdue = Vec::from_iter(objects.take_newly_overdue(now));
+        self.overdue.extend(&newly_overdue);
+        let is_last_look = |&id: &RecordId| {
+            let deadline = if objects.judges_replicas_of(ctx, id) { RERUN_DEADLINE } else { BORROWED_RERUN_DEADLINE };
+            !is_within(ctx, objects, id, deadline) || ctx.health(id.owner) != Health::Healthy
+        };
+        let last_looks = Vec::from_iter(self.overdue.extract_if(is_last_look));
+        for id in newly_overdue.into_iter().chain(last_looks).chain(self.unreadable.tick(now)) {
             if objects.judges_replicas_of(ctx, id) {
                 objects.examine_soon(id);
-            } else if objects.unavailable().is_being_located(id) && objects.unavailable().is_overdue(now, id) {
+            } else if objects.unavailable().is_being_located(id)
+                && objects.unavailable().is_overdue(now, id)
+                && !self.overdue.contains(&id)
+            {
                 let declared = self.what_a_borrower_has_lost(ctx, objects, id);
                 objects.declare_lost(ctx, id, declared);
             }
@@ -433,6 +447,11 @@ impl Recovery {
     ) -> Option<DeclaredLoss> {
         let (record, unavailable) = (&objects[id], objects.unavailable());
         let is_overdue = unavailable.is_overdue(ctx.now(), id);
+        // A loss that has been declared stands.
+        let has_time = objects.owns(id)
+            && unavailable.declared(id).is_none()
+            && tasks.is_being_computed(id)
+            && is_within(ctx, objects, id, RERUN_DEADLINE);
         let loss = |pieces: &Range<u32>, health| {
             // The deadline of a stripe that was lost long ago says nothing of a stripe that has been readable until now.
             let is_new =
@@ -440,7 +459,7 @@ impl Recovery {
             let cause = match health {
                 Health::Healthy => None,
                 Health::Suspect if is_new => None,
-                _ if can_be_made_again(objects, tasks, id) => is_overdue.then_some(Loss::RerunTooSlow),
+                _ if can_be_made_again(objects, tasks, id) => (is_overdue && !has_time).then_some(Loss::RerunTooSlow),
                 Health::Dead if search == Some(SearchResult::Complete) => Some(Loss::NoCopy),
                 Health::Dead | Health::GivenUp if search.is_some() => Some(Loss::Unreachable),
                 _ => is_overdue.then_some(Loss::Unreachable),
@@ -458,6 +477,11 @@ impl Recovery {
         let is_whole = losses.len() == stripes.len() && losses.iter().all(|&(_, other)| other == cause);
         Some(if is_whole { DeclaredLoss::Whole(cause) } else { DeclaredLoss::Pieces(losses) })
     }
+}
+
+/// Whether a record is unavailable, and was last readable less than this long ago.
+fn is_within(ctx: &Context, objects: &Objects, id: RecordId, deadline: Duration) -> bool {
+    objects.unavailable().last_good(id).is_some_and(|last_good| ctx.now() - last_good < deadline)
 }
 
 /// Whether this process can compute the record again, as its owner or in place of a silent creator.

@@ -13,7 +13,7 @@ use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{AttemptReport, UnreadablePieces};
 use crate::protocol::replica_locations::ReplicaLocations;
 use crate::protocol::task::{Kind, Returns, Template};
-use crate::protocol::timing::{FLUSH_REPORTS_WITHIN, LOSS_DEADLINE};
+use crate::protocol::timing::{FLUSH_REPORTS_WITHIN, LOSS_DEADLINE, RERUN_DEADLINE};
 
 /// A driver with the result of one task, whose replicas are on nodes 2 and 3.
 struct SavedResult {
@@ -78,7 +78,8 @@ fn a_task_is_run_again_only_once_both_holders_are_given_up_on_and_not_if_one_is_
     assert_eq!((saved.loss_after(LOSS_DEADLINE / 2), saved.recovery.reruns()), (None, 0));
     saved.set_health(&[2, 3], Health::GivenUp);
     saved.objects.set_search_result(saved.id, Some(super::SearchResult::Incomplete));
-    assert_eq!((saved.loss_after(LOSS_DEADLINE / 2), saved.recovery.reruns()), (Some(Loss::RerunTooSlow), 1));
+    assert_eq!((saved.loss_after(LOSS_DEADLINE / 2), saved.recovery.reruns()), (None, 1));
+    assert_eq!(saved.loss_after(RERUN_DEADLINE - LOSS_DEADLINE), Some(Loss::RerunTooSlow));
     saved.set_health(&[2], Health::GivenUp);
     assert_eq!(saved.loss_after(Duration::ZERO), None);
     assert!(saved.tasks.get(saved.id).is_some_and(|task| !task.is_unfinished()));
@@ -106,7 +107,7 @@ fn an_idempotent_task_is_run_again_once_both_holders_are_suspect_and_its_waiters
     saved.set_health(&[2, 3], Health::Suspect);
     assert_eq!(saved.loss_after(Duration::ZERO), None);
     assert!(saved.tasks.is_unfinished(saved.id));
-    assert_eq!((saved.loss_after(LOSS_DEADLINE), saved.recovery.reruns()), (Some(Loss::RerunTooSlow), 1));
+    assert_eq!((saved.loss_after(RERUN_DEADLINE), saved.recovery.reruns()), (Some(Loss::RerunTooSlow), 1));
 }
 
 #[test]
@@ -136,7 +137,7 @@ fn a_stalled_replica_that_comes_back_only_to_be_found_damaged_keeps_its_deadline
     assert_eq!(saved.loss_after(Duration::ZERO), None);
     saved.recovery.on_damaged_pieces(&mut saved.objects, node, attempt_id, vec![0]);
     assert_eq!(saved.loss_after(Duration::ZERO), None);
-    assert_eq!(saved.loss_after(LOSS_DEADLINE / 2), Some(Loss::RerunTooSlow));
+    assert_eq!(saved.loss_after(RERUN_DEADLINE - LOSS_DEADLINE / 2), Some(Loss::RerunTooSlow));
 }
 
 #[test]

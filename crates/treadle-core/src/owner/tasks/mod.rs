@@ -54,6 +54,7 @@ mod leftovers;
 mod lineage;
 mod lineage_budget;
 mod list_readers;
+mod memory_kills;
 mod missed_inputs;
 mod needed;
 mod predecessors;
@@ -148,6 +149,7 @@ pub struct Tasks {
     pacing: rerun_pacing::RerunPacing,
     former_workers: FormerWorkers,
     losers: Losers,
+    memory_kills: memory_kills::MemoryKills,
     leftovers: Leftovers,
     predecessors: Predecessors,
     calls: CallQueues,
@@ -183,6 +185,7 @@ pub struct Tasks {
 impl Tasks {
     pub fn new(me: OwnerId) -> Self {
         Self {
+            memory_kills: Default::default(),
             table: TaskTable::new(me),
             input_lists: Default::default(),
             lineage: Default::default(),

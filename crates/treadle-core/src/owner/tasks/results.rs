@@ -48,6 +48,7 @@ impl Tasks {
         if id.item > 0 {
             return self.on_item(ctx, objects, placement, attempt_id, result);
         }
+        let result = self.heed_memory_kills(attempt_id, result);
         let result = match self.refuse_if_unreplicated(ctx, objects, attempt_id, result) {
             AttemptResult::Hindered { error, retryable, is_name_taken }
                 if !(self.is_wanted_rerun(objects, id) || (is_name_taken && self.may_await_predecessor(id))) =>

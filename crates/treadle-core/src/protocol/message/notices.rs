@@ -26,6 +26,8 @@ pub enum NodeToOwner {
     AttemptEnded(AttemptReport),
     /// To a task's owner, from a node that was sent `KeepResult`.
     ResultLeft(Box<LeftResult>),
+    /// Answers `AskForLeftResults`, behind every `ResultLeft` that the sender has had for this process.
+    LeftResultsSent(RequestId),
     /// To an owner whose tasks were handed back because no worker would start: one has now.
     WorkersStart,
     /// To the receiver of a stop whose worker has gone.
@@ -42,6 +44,8 @@ pub enum NodeToOwner {
     ResultStalled(AttemptId),
     /// To a task's owner: says that the attempt had begun when this worker was stopped, and that this node runs it again.
     AttemptRestarted(AttemptId, OwnerId),
+    /// To a task's owner, ahead of any report: the attempt's worker has been killed for memory, this long after it was sent the attempt.
+    KilledForMemory { attempt_id: AttemptId, after: Duration, reason: String },
     /// To an owner whose tasks are queued on this node for these resources. `ResourcesAvailable` follows when the node
     /// has room again.
     ResourcesBusy(Resources),

@@ -67,6 +67,8 @@ pub enum OwnerToNode {
     /// From a caller that has heard of this instance's end from elsewhere. Answered by `CallsWillBeAnswered` or
     /// `CallsMayNotBeAnswered`, after every result that is on its way.
     AskAboutCalls { actor: RecordId, epoch: Attempt },
+    /// To every node, when one has died in mid-drain. Answered by `LeftResultsSent`.
+    AskForLeftResults(RequestId),
     /// From an actor's owner to its node: kills the actor's process as if it had crashed. Once the process is gone, the
     /// node answers with `ActorEnded`, or with the failure of the actor's constructor. An instance that is exiting already
     /// is only sent `ActorKilled`.

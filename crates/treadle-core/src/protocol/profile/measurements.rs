@@ -28,6 +28,8 @@ struct FunctionMeasurements {
     saving_us: Histogram,
     input_bytes: Histogram,
     memory_bytes: Histogram,
+    memory_kills: u64,
+    killed_us: u64,
     spilled_bytes: u64,
     first_start_us: u64,
     last_end_us: u64,
@@ -68,6 +70,11 @@ impl Measurements {
     #[inline]
     pub fn add_run(&mut self, function: &str, run: Run) {
         self.of(function).add(run);
+    }
+
+    pub fn add_memory_kill(&mut self, function: &str, after_us: u64) {
+        let function = self.of(function);
+        (function.memory_kills, function.killed_us) = (function.memory_kills + 1, function.killed_us + after_us);
     }
 
     pub fn add_spill(&mut self, function: Option<&str>, bytes: u64, has_overflowed: bool) {
@@ -121,6 +128,8 @@ impl FunctionMeasurements {
 
     fn merge(&mut self, other: &Self, later_us: u64) {
         self.spilled_bytes += other.spilled_bytes;
+        (self.memory_kills, self.killed_us) =
+            (self.memory_kills + other.memory_kills, self.killed_us + other.killed_us);
         if other.attempts == 0 {
             return;
         }
@@ -158,6 +167,8 @@ impl FunctionMeasurements {
             saving_us: self.saving_us.spread(self.attempts),
             input_bytes: self.input_bytes.spread(self.attempts),
             memory_bytes: self.memory_bytes.spread(self.memory_bytes.count_above_zero()),
+            memory_kills: self.memory_kills,
+            killed_us: self.killed_us,
             spilled_bytes: self.spilled_bytes,
             first_start_us: self.first_start_us.min(self.last_end_us),
             last_end_us: self.last_end_us,

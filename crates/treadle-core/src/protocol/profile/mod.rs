@@ -83,6 +83,11 @@ pub struct FunctionProfile {
     pub input_bytes: Spread,
     /// Covers only the attempts whose memory is known.
     pub memory_bytes: Spread,
+    /// The further attempts that were killed for memory, and how long they had run in all.
+    #[serde(default)]
+    pub memory_kills: u64,
+    #[serde(default)]
+    pub killed_us: u64,
     pub spilled_bytes: u64,
     pub first_start_us: u64,
     pub last_end_us: u64,
