@@ -104,3 +104,16 @@ def test_the_profile_of_any_number_of_functions_is_bounded():
     rows, _ = end_job()
     assert len(rows) == 33 and sum(row["attempts"] for row in rows.values()) == 300
     assert all(len(row["name"]) <= 200 and len(row["timeline"]["busy_us"]) <= 64 for row in rows.values())
+
+
+def test_a_kill_for_memory_is_named():
+    def grow():
+        kept = b"x" * (300 << 20)
+        time.sleep(60)
+        return kept
+
+    treadle.init(up("--memory=200MiB"))
+    with pytest.raises(treadle.exceptions.OutOfMemoryError):
+        treadle.get(named("grow", grow).remote())
+    _, causes = end_job()
+    assert causes["out_of_memory"]["function"] == "grow" and "once" in causes["out_of_memory"]["sentence"]

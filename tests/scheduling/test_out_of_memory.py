@@ -467,3 +467,50 @@ def test_a_small_task_that_never_ends_does_not_hold_up_the_retry_of_one_of_a_cro
     crowd_may_end.open()
     assert treadle.get(crowd, timeout=30) == [200 * MIB] * 5
     assert not treadle.wait([endless], timeout=0)[0]
+
+
+@treadle.remote(max_restarts=-1, max_task_retries=-1)
+class Hungry:
+    def __init__(self, starts: Log, size: int = 0) -> None:
+        starts.add()
+        self.kept = b"x" * size
+        time.sleep(60 if size else 0)
+
+    def eat(self, size: int) -> int:
+        kept = b"x" * size
+        time.sleep(60 if size > LIMIT else 0)
+        return len(kept)
+
+
+@enforced
+def test_a_call_that_fits_nowhere_fails_whatever_its_retries_and_the_calls_behind_it_run(small_node, tmp_path, capfd):
+    actor = Hungry.remote(starts := Log(tmp_path / "starts"))
+    large, small = actor.eat.remote(LIMIT + 100 * MIB), actor.eat.remote(MIB)
+    with pytest.raises(OutOfMemoryError, match=r"Hungry\.eat\(\) was killed .* 4 times in a row"):
+        treadle.get(large)
+    assert (treadle.get(small), len(starts.lines())) == (MIB, 5)
+    assert capfd.readouterr().err.count("Hungry.eat() was killed") == 1
+
+
+@enforced
+def test_a_constructor_that_fits_nowhere_is_not_restarted_for_ever(small_node, tmp_path: Path):
+    actor = Hungry.remote(starts := Log(tmp_path / "starts"), LIMIT + 100 * MIB)
+    with pytest.raises(ActorDiedError, match="4 times in a row"):
+        treadle.get(actor.eat.remote(MIB))
+    assert len(starts.lines()) == 4
+
+
+@enforced
+def test_a_programs_own_retries_end_too_unless_the_method_returns_in_between(small_node, tmp_path: Path):
+    def eat(size: int) -> int:
+        actor = Hungry.options(max_restarts=0, max_task_retries=0).remote(Log(tmp_path / "starts"))
+        return treadle.get(actor.eat.remote(size))
+
+    for _ in range(2):
+        assert eat(MIB) == MIB
+        for _ in range(3):
+            with pytest.raises(ActorDiedError, match="memory ran out"):
+                eat(LIMIT + 100 * MIB)
+    with pytest.raises(OutOfMemoryError):
+        eat(LIMIT + 100 * MIB)
+    assert eat(MIB) == MIB

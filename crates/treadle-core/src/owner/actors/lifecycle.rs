@@ -205,6 +205,7 @@ impl Actors {
             Failure::WorkerCrashed { reason } => died(format!("its process ended in the constructor: {reason}"), None),
             Failure::NodeDied(node) => died(format!("node {node} was lost while it was starting"), None),
             Failure::Lost { object, .. } => died(format!("its constructor's argument {object} was lost"), None),
+            Failure::OutOfMemory { reason } => died(format!("memory ran out: {reason}"), None),
             _ => died("its constructor, or a task that made one of its arguments, did not finish".to_owned(), None),
         };
         let failure = Arc::new(failure);

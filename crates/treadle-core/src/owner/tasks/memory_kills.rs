@@ -10,6 +10,7 @@ use crate::protocol::failure::Failure;
 use crate::protocol::ids::AttemptId;
 use crate::protocol::message::AttemptResult;
 use crate::protocol::task::Kind;
+use crate::protocol::time::Time;
 
 /// The first kill may be for what earlier calls have leaked, and the next for what ran beside the call.
 const MOST_KILLS: u32 = 4;
@@ -26,8 +27,8 @@ pub(super) struct MemoryKills {
 #[derive(Debug, Default)]
 struct Streak {
     kills: u32,
-    /// An earlier call was submitted before the latest kill was known, and so is no retry.
-    next_serial: u64,
+    /// When the latest that counts became known. A call that was ready before then is no retry.
+    killed_at: Time,
 }
 
 impl Tasks {
@@ -42,8 +43,8 @@ impl Tasks {
             ctx.warn(format!("{reason}. This is said only once, and `treadle jobs --profile` counts every such kill."));
             Streak::default()
         });
-        if id.serial >= streak.next_serial {
-            *streak = Streak { kills: streak.kills + 1, next_serial: ctx.next_serial() };
+        if task.ready_at >= streak.killed_at {
+            *streak = Streak { kills: streak.kills + 1, killed_at: ctx.real_now() };
         }
         let of_call = of_calls.entry(id.serial).or_default();
         *of_call += 1;
