@@ -84,6 +84,11 @@ class Nemesis:
             time.sleep(3)
             self._kill_nodes(2, True, 1)
             self._tail.await_waiters()
+        for name, inject in {"crash-in-drain": self._crash_in_drain, "churn": self._churn}.items():
+            if name in only:
+                time.sleep(max(3, self._repaired_at - time.time()))
+                inject()
+                self._tail.await_waiters()
         schedule = [entry for entry in self._first_schedule if self._is_wanted(entry.name, only)]
         while time.time() < until:
             time.sleep(self._rng.uniform(1, 3))
@@ -226,6 +231,29 @@ class Nemesis:
     def _kill_nodes(self, count: int, empty: bool, seconds: float) -> None:
         label = f"{count} killed, back with {'no' if empty else 'the old'} folder"
         self._restart(label, self._rng.sample(self._cluster.nodes, count), seconds, empty=empty)
+
+    def _crash_in_drain(self) -> None:
+        machine = self._rng.choice(self._cluster.nodes)
+        with self._recorded("kill", "1 killed in mid-drain", [machine]) as fault:
+            signal_all(machine.daemons(), "terminate")
+            time.sleep(0.3)
+            self._cluster.kill_node(machine)
+            time.sleep(_OPERATOR_S)
+            self._cluster.start_node(machine, empty=True)
+            self._await_catching_up([machine], fault)
+
+    def _churn(self) -> None:
+        """Replaces three machines, each 3 s after the last, and waits for no repair."""
+        machines = self._rng.sample(self._cluster.nodes, min(3, len(self._cluster.nodes)))
+        with contextlib.ExitStack() as stack:
+            faults = []
+            for machine in machines:
+                faults.append(stack.enter_context(self._recorded("kill", "1 replaced in steady churn", [machine])))
+                self._cluster.kill_node(machine)
+                self._cluster.start_node(machine, empty=True)
+                time.sleep(_OPERATOR_S)
+            for fault in faults:
+                self._await_catching_up(machines, fault)
 
     def _restart_each_in_turn(self, _seconds: float) -> None:
         for machine in self._rng.sample(self._cluster.nodes, min(5, len(self._cluster.nodes))):

@@ -53,6 +53,20 @@ are checked one by one before it is sent.
 - An actor's call whose input fails its checksum, with no other copy in reach just then, failed for good, because later
   calls might have run by then. Since 9bc4697 it waits in its turn.
 
+### A rerun gets four seconds more
+
+A result that has lost both copies may not be computed again for 15 s, since its task's effects could repeat. That left 5 s before the deadline.
+When forty jobs with tasks of 5 s lost a tenth of 100 machines, eight or nine got an error a moment before their bytes.
+
+| Option | Why not |
+|---|---|
+| Start the rerun sooner | A pause of 10 s must repeat no task. |
+| Move the deadline for every cause | A read that begins just before it may take 8 s to miss. Only a rerun needs the time. |
+| Wait only if the function's usual time fits | A short rerun may be queued behind long tasks, and a borrower knows no such time. |
+| **24 s while a rerun is under way, and 25 s for a borrower whose owner answers** | Chosen. None of the forty gets an error. A small read still fails at 28 s, and borrowers of a delayed task give up at 26 s. |
+
+A rerun of over 8 s still gives an error that is not final. The promise of 30 s leaves no more, and `patience` is for that.
+
 ## Wrong guesses
 
 We had hoped to keep no state for readers. Three things remain.

@@ -42,6 +42,21 @@ cost. The file takes about 60 ms for each GiB. With four leaks at once, each kil
 counting CPU time in place of wall time did not help. The daemon now reuses the difference between the two counts. In 45
 leaks on two such nodes with a busy machine, the largest then reached 619 MiB.
 
+## Kills that are retried without end
+
+Daft runs its tasks in actors, and answers an actor's death by sending the task to a new one. A task that fitted nowhere was killed 36 times in 150 s,
+and nothing said why. `max_task_retries=-1` did the same.
+
+| Option | Why not |
+|---|---|
+| Raise `OutOfMemoryError` at the first kill | An actor that leaks is cured by its restart, and such jobs finish today. |
+| Count the kills of one call | A library's retry is a new call. |
+| Count them by arguments | A library may put new ids in each try. |
+| Count all the kills of a method | A long job with a slow leak would fail in the end, and so would a hundred actors that are killed once, together. |
+| **Count the kills of a method since it last returned, and only of calls that were made after the last** | Chosen, with the count for each call beside it (`owner/tasks/memory_kills.rs`). Other work ends sooner or later, so the fourth kill comes. |
+
+"After the last" was first judged by serials. A process reserves those in blocks, so Daft's kills never counted.
+
 ## What is left
 
 A worker can outrun the samples if it allocates more than the margin within 10 ms. The node does not learn a function's

@@ -29,7 +29,8 @@ Only the chosen option of each question was built, unless a row says otherwise.
 | | With the task, from the worker | Only the driver knows its budget, so 400 workers could each send it all that they have. |
 | | **It fetches the argument before it confirms the task** | The result waits for that, for 2 s at most. After such a wait nothing waits until the driver has caught up. |
 | Who keeps a silent owner's results after a drain? | One node, awaited for 8 s if the goodbye was heard first (b26e5de2) | One crash, a slow keeper or a proof of death that overtook the goodbye lost them. |
-| | **Two nodes, awaited for 15 s after the death of any draining node that is not known to have left none** | The tasks of a node that crashes in mid-drain are retried up to 15 s later. |
+| | Two nodes, awaited for 15 s after the death of any draining node that is not known to have left none (6351fa91) | The tasks of a node that crashed in mid-drain were retried 15 s later: after 28 s, where it had been 13. |
+| | **The same, but the owner asks every node, and stops waiting when all have answered or been given up on** | An answer comes behind whatever its node keeps. It costs one message to each node, and only after such a crash. |
 
 Three smaller faults went with these.
 

@@ -121,3 +121,8 @@ fn the_first_seeds_with_waves_and_lost_zones_keep_every_promise() {
 fn an_input_that_is_read_and_freed_between_two_inspections_counts_towards_the_lineages_budget() {
     assert_all_pass([72_002_056]);
 }
+
+#[test]
+fn the_first_seeds_with_crashes_in_drains_churn_and_slow_starts_keep_every_promise() {
+    assert_all_pass(14_000_000_000..14_000_000_020_u64);
+}

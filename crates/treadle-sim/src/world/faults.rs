@@ -152,8 +152,17 @@ impl World {
                 self.begin_multi_step_fault(MultiStepFault::Restart { left, awaited: None, ready_since: None });
             }
             Fault::RollingDrain => self.begin_multi_step_fault(MultiStepFault::Drain { left: 4, awaited: None }),
+            Fault::CrashInDrain if others_remain => {
+                self.drain(node);
+                self.begin_multi_step_fault(MultiStepFault::Crash(node));
+            }
+            Fault::Churn => self.begin_multi_step_fault(MultiStepFault::Churn { left: 3 }),
+            Fault::SlowStarts => {
+                self.slow_starts_until = self.now() + REPAIR_TIME;
+                return REPAIR_TIME;
+            }
             Fault::Drain if others_remain => self.drain(node),
-            Fault::KillNode | Fault::Drain | Fault::Join => {
+            Fault::KillNode | Fault::Drain | Fault::CrashInDrain | Fault::Join => {
                 let site = self.topology.add_site();
                 self.start_node(site);
             }

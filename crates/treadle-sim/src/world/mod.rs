@@ -89,6 +89,7 @@ pub struct World {
     /// running.
     next_fault_from: Option<Time>,
     next_fork_fails: bool,
+    slow_starts_until: Time,
     /// The faults that have been injected, in order.
     injected_faults: Vec<Fault>,
     /// How many multi-step faults are under way.
@@ -117,6 +118,7 @@ impl World {
             processes: BTreeMap::new(),
             next_fault_from: Some(Time(0)),
             next_fork_fails: false,
+            slow_starts_until: Time(0),
             injected_faults: Vec::new(),
             multi_step_faults: 0,
         }

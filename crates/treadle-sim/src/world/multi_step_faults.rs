@@ -19,6 +19,10 @@ const STEP_LIMIT: Duration = Duration::from_secs(150);
 pub enum MultiStepFault {
     /// Kills this many more nodes, with time for a repair after each.
     KillSpaced { left: u32 },
+    /// Kills this many more nodes, with no time for a repair.
+    Churn { left: u32 },
+    /// Kills this draining node, soon.
+    Crash(NodeId),
     /// Restarts each node of `left`, each `SETTLING_GAP` after the node at the `awaited` site has said that it is
     /// ready.
     Restart { left: Vec<NodeId>, awaited: Option<Site>, ready_since: Option<Time> },
@@ -36,6 +40,10 @@ impl World {
         assert!(self.oracle.time_since_faults_ended() < STEP_LIMIT, "a restart or a drain never finished: {fault:?}");
         let next = match fault {
             MultiStepFault::KillSpaced { left } => self.kill_next(left),
+            MultiStepFault::Churn { left } => {
+                self.kill_next(left).map(|_| (self.rng.millis(2_000..3_000), MultiStepFault::Churn { left: left - 1 }))
+            }
+            MultiStepFault::Crash(node) => self.crash_soon(node),
             MultiStepFault::Restart { left, awaited, ready_since } => self.restart_next(left, awaited, ready_since),
             MultiStepFault::Drain { left, awaited } => self.drain_next(left, awaited),
         };
@@ -59,6 +67,17 @@ impl World {
         let down_for = self.kill_node(node);
         self.oracle.fault_injected(self.now() + down_for);
         (left > 1).then_some((REPAIR_TIME + SETTLING_GAP, MultiStepFault::KillSpaced { left: left - 1 }))
+    }
+
+    fn crash_soon(&mut self, node: NodeId) -> Option<(Duration, MultiStepFault)> {
+        self.daemons.get(&node)?;
+        if !self.rng.one_in(3) {
+            return Some((POLL_INTERVAL, MultiStepFault::Crash(node)));
+        }
+        self.note(format_args!("FAULT kills {node:?}"));
+        let down_for = self.kill_node(node);
+        self.oracle.fault_injected(self.now() + down_for);
+        None
     }
 
     fn restart_next(

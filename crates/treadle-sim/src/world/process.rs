@@ -68,7 +68,8 @@ impl World {
 
     pub(super) fn start_worker(&mut self, worker: OwnerId) {
         self.oracle.born(worker.into(), self.daemons[&worker.home].site);
-        self.event_queue.after(self.rng.millis(1..200), SimEvent::Fork(worker));
+        let millis = if self.now() < self.slow_starts_until { 6_000..6_200 } else { 1..200 };
+        self.event_queue.after(self.rng.millis(millis), SimEvent::Fork(worker));
     }
 
     /// Starts a worker that a node has asked for, unless a fault makes the start fail.

@@ -88,6 +88,7 @@ impl Tasks {
         // An operator's drain is not the task's fault, so a task that may run twice at all spends no retry.
         let was_drained =
             task.template.retries > 0 && ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain);
+        let has_drained = ctx.cluster().member_state(node).is_some_and(MemberState::has_drained);
         // A silence destroys nothing, so it must not use up the retries on which a saved object depends.
         let is_silent_rerun = ctx.health(node) == Health::GivenUp && self.is_wanted_rerun(objects, id);
         // On a node that answers, a second attempt is worth making only if it can run elsewhere, and a third never is.
@@ -96,7 +97,7 @@ impl Tasks {
         // Each attempt may bring down its node, so a task has no more at once than it could have one after another.
         let has_attempt_left = task.may_retry() && self.in_flight.of(id.serial).len() <= task.retries_left as usize;
         let may_run_twice = has_attempt_left && (task.template.is_idempotent || attempt.is_result_stalled);
-        if task.template.kind != Kind::Method && ctx.health(node) >= Health::GivenUp && !was_drained {
+        if task.template.kind != Kind::Method && ctx.health(node) >= Health::GivenUp && !has_drained {
             quarantine(&mut self.table[id].template, node, Duration::ZERO);
         }
         let task = &self.table[id];

@@ -184,7 +184,7 @@ impl Tasks {
         lost_with: Option<(NodeId, Duration)>,
     ) {
         match lost_with
-            .filter(|&(node, _)| !ctx.cluster().member_state(node).is_some_and(MemberState::has_begun_to_drain))
+            .filter(|&(node, _)| !ctx.cluster().member_state(node).is_some_and(MemberState::has_drained))
         {
             Some((node, lived)) => quarantine(&mut self.table[id].template, node, lived),
             None => release_from_quarantine(&mut self.table[id].template),
