@@ -122,7 +122,9 @@ def jobs(_case: str, options: argparse.Namespace) -> Figures:
         for node in nodes[:JOBS]:
             code = f"import recovery; recovery.run_one_job({node.address!r}, {begin_at})"
             with node.host.entered():
-                drivers += [subprocess.Popen([sys.executable, "-c", code], cwd=Path(__file__).parent, stdout=subprocess.PIPE)]
+                drivers += [
+                    subprocess.Popen([sys.executable, "-c", code], cwd=Path(__file__).parent, stdout=subprocess.PIPE)
+                ]
         time.sleep(begin_at + WAVE_AT_S - time.time())
         vanish(fleet, [] if options.calm else random.sample(nodes[JOBS:], options.machines // 10))
         seconds, errors = zip(*(json.loads(driver.communicate()[0]) for driver in drivers), strict=True)

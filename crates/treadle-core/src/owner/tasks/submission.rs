@@ -183,9 +183,7 @@ impl Tasks {
         id: RecordId,
         lost_with: Option<(NodeId, Duration)>,
     ) {
-        match lost_with
-            .filter(|&(node, _)| !ctx.cluster().member_state(node).is_some_and(MemberState::has_drained))
-        {
+        match lost_with.filter(|&(node, _)| !ctx.cluster().member_state(node).is_some_and(MemberState::has_drained)) {
             Some((node, lived)) => quarantine(&mut self.table[id].template, node, lived),
             None => release_from_quarantine(&mut self.table[id].template),
         }
