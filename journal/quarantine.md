@@ -44,6 +44,22 @@ A node is *exposed* while it runs such work. Each of its irreplaceable stripes t
 
 With k of N nodes exposed, about (k/N)² of the irreplaceable data gets a third copy, in room that nothing else needs. If all are exposed, it is copied to all.
 
+## What it gains
+
+These are single runs in the `quick` build, with 100 nodes on 32 cores that had a load of 70 to 400. The old figures are from another day.
+
+| | b26e5de2 | Now |
+|---|---|---|
+| A killed node's task starts again, with a fifth of the nodes idle | 293 s | 0.9 s |
+| The same for an actor | 267 s | 0.5 s |
+| The last restart after a tenth have fallen silent | 112 s | 16 s |
+| Forty jobs of 29 s lose a tenth | 56 to 61 s | 42 s |
+
+## What is left
+
+The subtasks that a retry submits are not marked, though their earlier attempts may have brought down their parent's node. To mark them all would expose every node
+for as long as an innocent parent with a wide fan-out runs. Marking only the functions that ran on the lost node would do, but only that node knew them.
+
 ## What no design can have
 
 **First attempts.** Before any node has died, a deadly task differs in nothing from another. To be safe from it, a system would have to keep a copy of everything
@@ -58,6 +74,7 @@ each retry would wait for a tenth of its node's data after a wave, which in a he
 ## How to measure it again
 
 ```sh
+python bench/recovery.py task actor tenth jobs    # as root
 cargo test --profile checked -p treadle-sim --test staged_faults quarantine
 .venv/bin/pytest tests/faults/test_deadly_tasks.py tests/fixed_issues -k 'deadly or freeze_one or quarantine or kill_their'
 ```
