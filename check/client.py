@@ -29,6 +29,12 @@ class PlannedError(Exception):
     """What a task raises when it is told to fail."""
 
 
+class _BytesWithRef(bytes):
+    """A value that no rerun gives again, since the ref would be another."""
+
+    ref: Any
+
+
 @dataclass(frozen=True)
 class Named:
     name: str
@@ -108,6 +114,9 @@ def _produce(plan: dict[str, Any], size: int, delay: float, *inputs: Any, rest: 
     if plan["fails"]:
         raise PlannedError(names[0])
     values = make(names, size, "".join(seen.values()) if plan["pure"] else recorder.unique(), array=plan["array"])
+    if plan["holds_ref"]:
+        values[0] = _BytesWithRef(values[0])
+        values[0].ref = treadle.put(0)
     node = treadle.get_runtime_context().get_node_id()
     recorder.note("ran", name=names[0], start=start, cpus=plan["cpus"], node=node, waits=waits)
     return values if len(names) > 1 else values[0]
@@ -130,13 +139,16 @@ def submit(
     host: str | None = None,
     streams: bool = False,
     may_be_cut: bool = False,
+    holds_ref: bool = False,
 ) -> list[Named]:
     """Submits one task with a result for each name. Unless the task is `pure`, each run gives different bytes.
 
     A task `may_be_cut` if its owner's lineage outgrows its budget. Its results must then have a further copy.
+    So must one that `holds_ref`, which its task makes.
     """
     given = [each.name for each in inputs]
     plan = {"names": names, "inputs": given, "pure": pure, "fails": fails, "array": array, "cpus": cpus}
+    plan["holds_ref"] = holds_ref
     recorder.note("declare", **plan, copies=copies + may_be_cut, once=once, timeout=timeout, may_be_cut=may_be_cut)
     options: dict[str, Any] = {"copies": 1} if copies == 1 else {}
     options |= ({"max_retries": 0} if once else {}) | ({"timeout": timeout} if timeout else {}) | pinned(host)

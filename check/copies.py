@@ -23,7 +23,19 @@ def may_all_be_on(history: History, name: str, hosts: Set[str], time: float) -> 
     were_apart = not any(fault.of_disks or fault.breaks_links for fault in earlier if fault.nodes != hosts)
     domains = {history.zones.get(host, host) for host in affected} if were_apart else affected
     enough = len(domains) >= (1 if had_one_copy(history, name, time) else 2)
+    if len(affected) < 3 and _has_a_third_copy(history, name, hosts, time):
+        return False
     return enough and (first_copy_moved or bool(affected & makers))
+
+
+def _has_a_third_copy(history: History, name: str, hosts: Set[str], time: float) -> bool:
+    """Whether the result is owed one, and a repair's time had passed with no fault when the fault of `hosts` began."""
+    if not history.objects[name].get("holds_ref") or len(history.nodes) < 3:
+        return False
+    present = [fault for fault in history.faults if fault.nodes == hosts and fault.overlaps(time, time)]
+    calm_from = min((fault.start for fault in present), default=time) - REPAIR_S
+    others = (fault for fault in history.faults if fault not in present)
+    return history.saved_at(name) < calm_from and not any(fault.overlaps(calm_from, time) for fault in others)
 
 
 def had_one_copy(history: History, name: str, time: float) -> bool:
@@ -45,9 +57,10 @@ def had_one_copy(history: History, name: str, time: float) -> bool:
 
 
 def can_be_recomputed(history: History, name: str, time: float) -> bool:
-    """Whether the task is deterministic, is within its lineage's budget, and its owner or an heir lives."""
+    """Whether the task is deterministic, its rerun can be counted on, and its owner or an heir lives."""
     declared = history.objects[name]
-    return bool(declared.get("pure")) and not declared.get("may_be_cut") and not history.is_ownerless(name, time)
+    is_doubtful = declared.get("may_be_cut") or declared.get("holds_ref")
+    return bool(declared.get("pure")) and not is_doubtful and not history.is_ownerless(name, time)
 
 
 def _may_move(history: History, name: str, fault: Fault, hosts: Set[str]) -> bool:

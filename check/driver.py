@@ -107,7 +107,7 @@ def _rows(via: str | None, basic: bool) -> Sequence[Sequence[_Workload]]:
     rows: list[Sequence[_Workload]] = [*THREADS, [many_owners], [endless]] if runs_many_owners else [*THREADS]
     if not basic:
         rows += [[ownership.kept_refs], [ownership.idle_owners], [ownership.replaced_owners]]
-        rows += [[results.varying_stream], [results.files]]
+        rows += [[ownership.further_copies], [results.varying_stream], [results.files]]
         rows += [[results.ended_stream, settings.environments, settings.placement]]
         rows += [[queues.shared_queue], [sizes.broadcast], [groups.gang], [observing.listed_actor]]
     # These fill the disks and the history, so only one driver runs them.

@@ -89,6 +89,11 @@ class Nemesis:
                 time.sleep(max(3, self._repaired_at - time.time()))
                 inject()
                 self._tail.await_waiters()
+        while "kill-two-later" in only and time.time() + REPAIR_S < until:
+            # Only what was saved a repair's time earlier must have its further copy.
+            time.sleep(REPAIR_S + 20)
+            self._kill_nodes(2, True, 1)
+            self._tail.await_waiters()
         schedule = [entry for entry in self._first_schedule if self._is_wanted(entry.name, only)]
         while time.time() < until:
             time.sleep(self._rng.uniform(1, 3))

@@ -101,6 +101,17 @@ def _pass_on_a_chain(name: str, keeper: Any) -> None:
     _await(keeper.keep.remote(name, client.wait(link, 1)))
 
 
+def further_copies(name: str, _rng: Random) -> None:
+    """Keeps results that no rerun gives again. Each must outlast any two machines."""
+
+    def begin(turn: int) -> Callable[[], None]:
+        result = client.submit([f"{name}/{turn}"], STORED, holds_ref=True)
+        client.wait(result, 1)
+        return lambda: read_each(result)
+
+    revisit(begin, every_s=1, after_s=_KEPT_S)
+
+
 def long_calls(name: str, _rng: Random) -> None:
     """Waits for one long call after another, so that the nemesis can kill an actor that its driver is waiting for."""
     actor = Handle.create(name, restarts=False, retries=False)

@@ -126,6 +126,18 @@ CASES: dict[str, tuple[Rule, list[Event], list[Event]]] = {
         ],
         lost("job/y", 31),
     ),
+    "a result that is owed a further copy is lost with two machines": (
+        rules.no_needless_error,
+        [
+            *(declare(name, pure=True, holds_ref=True) for name in ("job/y", "job/young")),
+            event("made", 1, digests={"job/y": FIRST, "job/young": FIRST}),
+            *request(2, "job/y", "wait", ready=["job/y"]),
+            *request(50, "job/young", "wait", ready=["job/young"]),
+            fault("kill", 60, 61, "n0", "n1"),
+            *lost("job/young", 80),
+        ],
+        lost("job/y", 81),
+    ),
     "a stalled disk has its node given up on": (
         rules.healthy_nodes_stay,
         [fault("stall", 2, 16, "n1")],
