@@ -229,6 +229,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 |---|---|
 | [where-the-time-goes](runs/where-the-time-goes.md) | The heavy night on 400 machines: its limit, its phases, what the machines did, and why the last were last. |
 | [rules-for-guesses](runs/rules-for-guesses.md) | What the rules for values, endings, writers and ids cost, and what records under faults showed. |
+| [refuges-and-further-copies](runs/refuges-and-further-copies.md) | Records under faults, the main job on 1 to 70 nodes, and what refuges and further copies missed. |
 | [main-job-speed](runs/main-job-speed.md) | The main job's times at each stage. A hundred times Ray's speed was missed, at 63 to 73 times. |
 | [everyday-operations](runs/everyday-operations.md) | Rates of tasks, calls, puts and gets, against Ray's on the same machine. |
 | [other-shapes](runs/other-shapes.md) | Thirteen jobs that are unlike the main one. |

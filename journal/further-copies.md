@@ -67,6 +67,20 @@ These are three runs each on three nodes, in the `quick` build, on 32 cores with
 | One of 100 MiB | 0.30 to 0.46 s |
 | 1,000 of 100 KiB | 0.15 to 0.23 s |
 
+Ray Data and Dask pay nothing. On four nodes, a map, a Parquet write and read, a sort, a shuffle, a repartition by key, a stage of actors and
+a Dask array each pushed the same megabytes at 1aa9a59e as at 6351fa91.
+
+Nearly full disks cost time. Four nodes with 160 MiB each took 128 results of 2 MiB, whose two copies fill four fifths of them. Nothing failed, but the third
+copies give way only after 10 s of need, and are sent again and refused. These are single runs at 1aa9a59e, on a crowded machine.
+
+| The first 72 | The last 56 | Their time | Pushed in all |
+|---|---|---|---|
+| Plain results | Plain results | 0.8 s | 256 MiB |
+| With third copies | The same | 22.8 s | 1,464 MiB |
+| With third copies | Results with no retries | 12.3 s | 900 MiB |
+| With third copies | Puts | 23.7 s | 1,098 MiB |
+| Puts, while every node runs a restarted actor | The same | 17.2 s | 3,250 MiB |
+
 ## Wrong guesses
 
 We took it for enough to ask one holder once. If that holder is lost before it has made the copy, the other repairs the result to two copies and knows of no third.

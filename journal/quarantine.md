@@ -55,12 +55,9 @@ These are single runs in the `quick` build, with 100 nodes on 32 cores that had 
 | The last restart after a tenth have fallen silent | 112 s | 16 s |
 | Forty jobs of 29 s lose a tenth | 56 to 61 s | 42 s |
 
-## What is left
+## What it does not guard
 
-The subtasks that a retry submits are not marked, though their earlier attempts may have brought down their parent's node. To mark them all would expose every node
-for as long as an innocent parent with a wide fan-out runs. Marking only the functions that ran on the lost node would do, but only that node knew them.
-
-## What no design can have
+The promises allow each of these losses, since every copy goes before a repair is due. No design can prevent the first two. The last two are choices.
 
 **First attempts.** Before any node has died, a deadly task differs in nothing from another. To be safe from it, a system would have to keep a copy of everything
 away from every task, on machines that run nothing. Two first attempts that strike together are therefore like any two machines that fail together, which two copies do not outlast.
@@ -70,6 +67,10 @@ The data is then as safe as from any other failure of that node.
 
 **Results that only seem to be recomputable.** A task that may be retried is taken to be deterministic, and only a rerun can show that it is not. To guard all such results,
 each retry would wait for a tenth of its node's data after a wave, which in a heavy night is a gigabyte. So they are copied for 2 s at most, which covers a small job whole.
+
+**Subtasks that were lost with their parent.** The subtasks that a retry submits are not marked, though their earlier attempts may have brought down their parent's node. To mark them all would expose every node
+for as long as an innocent parent with a wide fan-out runs. Marking only the functions that ran on the lost node would do, but only that node knew them.
+Such subtasks destroyed both copies in 3 of 3 runs, and the same work from the driver in none. The loss is a known issue.
 
 ## How to measure it again
 
