@@ -8,6 +8,8 @@ import operator
 import random
 import sys
 import tracemalloc
+import weakref
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -103,6 +105,26 @@ def test_a_transpose_keeps_no_ref_for_each_object():
     _, peak = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     assert peak < 50 * COUNT and sys.getallocatedblocks() - blocks < COUNT
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_ref_never_changes_whichever_others_are_dropped(seed):
+    refs, chance = numbers.remote(), random.Random(seed)
+
+    def keep_some(_):
+        kept = {ref: index for index, ref in enumerate(refs) if chance.random() < 0.3}
+        return kept | {refs[index]: index for index in chance.sample(range(COUNT), 500)}
+
+    with ThreadPoolExecutor(4) as threads:
+        found = list(threads.map(keep_some, range(8)))
+    last = [refs[index] for index in range(3)]
+    refs = None
+    assert treadle.get(last) == [0, 1, 2]
+    for kept in found:
+        assert treadle.get(list(kept)) == list(kept.values())
+        assert all(ref in kept for ref in kept)
+    with pytest.raises(TypeError):
+        weakref.ref(last[0])
 
 
 def drop_sequence(rows):

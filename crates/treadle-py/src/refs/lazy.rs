@@ -2,6 +2,7 @@
 //!
 //! A list of refs takes 40 bytes for each object, so a shuffle's driver would grow with maps times reduces.
 
+use std::mem;
 use std::sync::{Arc, OnceLock};
 
 use pyo3::exceptions::PyIndexError;
@@ -10,6 +11,7 @@ use pyo3::types::PyList;
 use pyo3::{PyTraverseError, PyVisit};
 use treadle_core::protocol::ids::{ObjectId, RecordId};
 
+use super::recent::RecentRefs;
 use super::{ObjectRef, Record};
 use crate::hooks;
 use crate::session::Session;
@@ -41,6 +43,7 @@ pub fn copy_of_list<'py>(value: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py
 pub struct LazyRefs {
     record: Arc<Record>,
     count: u32,
+    recent: GilCell<RecentRefs>,
     /// Once a program has asked for what only a real list can do, that list is the sequence.
     list: OnceLock<Py<PyList>>,
 }
@@ -50,7 +53,7 @@ impl LazyRefs {
     pub fn adopt(session: &Session, task: RecordId, count: u32) -> Self {
         let drop_queue = Some(Arc::clone(&session.drop_queue));
         let record = Arc::new(Record { id: task, drop_queue, shared_counts: Some(GilCell::default()) });
-        Self { record, count, list: OnceLock::new() }
+        Self { record, count, recent: GilCell::default(), list: OnceLock::new() }
     }
 
     /// Returns an object's id without making its ref, or raises as that ref would. The sequence must not have become a list.
@@ -62,8 +65,7 @@ impl LazyRefs {
 
     #[inline]
     fn make<'py>(&self, py: Python<'py>, index: u32) -> PyResult<Bound<'py, ObjectRef>> {
-        let slot = self.record.shared_counts(py).add_ref(index);
-        Bound::new(py, ObjectRef { record: Arc::clone(&self.record), index, hold: slot.into() })
+        self.recent.get(py).make(py, &self.record, index)
     }
 
     #[inline]
@@ -76,6 +78,9 @@ impl LazyRefs {
     }
 
     fn let_go(&self, py: Python<'_>) {
+        // Freeing a ref may run Python code, so these go last.
+        let recent = mem::take(&mut *self.recent.get(py));
+        recent.give_slots(py);
         let unheld = self.record.shared_counts(py).let_go(self.count);
         if let Some(drop_queue) = &self.record.drop_queue {
             unheld.into_iter().for_each(|indices| drop_queue.release(self.record.id.span(indices)));

@@ -9,6 +9,7 @@
 
 pub mod lazy;
 pub mod pieces;
+mod recent;
 mod shared_counts;
 pub mod streamed;
 
@@ -35,6 +36,8 @@ use crate::sync::GilCell;
 const OWN_COUNT: u32 = u32::MAX;
 /// The ref has given up its count for now, as one in a worker's cached function does between that function's tasks.
 const PARKED: u32 = u32::MAX - 1;
+/// The ref is one of its lazy sequence's recent ones, and gets a slot only if it outlasts that.
+const RECENT: u32 = u32::MAX - 2;
 
 fn nil_object() -> ObjectId {
     let owner = OwnerId { home: NodeId::from_bits(u64::MAX), number: u32::MAX };
@@ -55,8 +58,9 @@ struct Record {
 #[derive(Debug)]
 pub struct ObjectRef {
     record: Arc<Record>,
-    index: u32,
-    /// [`OWN_COUNT`], [`PARKED`], or else the ref's slot in its record's shared counts.
+    /// Changes only while no program has the ref.
+    index: AtomicU32,
+    /// [`OWN_COUNT`], [`PARKED`], [`RECENT`], or else the ref's slot in its record's shared counts.
     hold: AtomicU32,
 }
 
@@ -71,7 +75,7 @@ pub fn take_has_woken() -> bool {
 
 impl ObjectRef {
     fn new(record: Arc<Record>, index: u32) -> Self {
-        Self { record, index, hold: AtomicU32::new(OWN_COUNT) }
+        Self { record, index: index.into(), hold: OWN_COUNT.into() }
     }
 
     /// Makes a ref that takes over a reference count which the owner has already added.
@@ -129,9 +133,9 @@ impl ObjectRef {
     fn release(&self) {
         let was_last_hold = match self.hold.load(Ordering::Relaxed) {
             OWN_COUNT => true,
-            PARKED => false,
+            PARKED | RECENT => false,
             // SAFETY: a ref with a slot lives only in a Python object, which only the GIL's holder parks or frees.
-            slot => self.record.shared_counts(unsafe { Python::assume_attached() }).remove_ref(slot, self.index),
+            slot => self.record.shared_counts(unsafe { Python::assume_attached() }).remove_ref(slot, self.index()),
         };
         if was_last_hold && let Some(drop_queue) = &self.record.drop_queue {
             drop_queue.release(self.object().span());
@@ -149,8 +153,13 @@ impl ObjectRef {
     }
 
     #[inline]
+    fn index(&self) -> u32 {
+        self.index.load(Ordering::Relaxed)
+    }
+
+    #[inline]
     pub fn object(&self) -> ObjectId {
-        self.record.id.object(self.index)
+        self.record.id.object(self.index())
     }
 
     /// Returns the object's id, or raises if the ref is nil or stale.
