@@ -2,18 +2,20 @@
 //!
 //! A list of refs takes 40 bytes for each object, so a shuffle's driver would grow with maps times reduces.
 
+use std::ffi::c_void;
 use std::mem;
 use std::sync::{Arc, OnceLock};
 
 use pyo3::exceptions::PyIndexError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
-use pyo3::{PyTraverseError, PyVisit};
+use pyo3::{PyTraverseError, PyVisit, ffi};
 use treadle_core::protocol::ids::{ObjectId, RecordId};
 
 use super::recent::RecentRefs;
 use super::{ObjectRef, Record};
 use crate::hooks;
+use crate::interpreter::Cached;
 use crate::session::Session;
 use crate::sync::GilCell;
 
@@ -107,8 +109,9 @@ impl LazyRefs {
         item.flatten().ok_or_else(|| PyIndexError::new_err("list index out of range"))
     }
 
-    fn __iter__(slf: Py<Self>) -> LazyRefsIterator {
-        LazyRefsIterator(GilCell::new(Some((slf, 0))))
+    fn __iter__<'py>(slf: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        static CLASS: Cached<Py<PyAny>> = Cached::new();
+        CLASS.get_or_compute(|| quick_iterator_class(slf.py()))?.bind(slf.py()).call1((slf,))
     }
 
     fn become_list(&self, py: Python<'_>) -> PyResult<Py<PyList>> {
@@ -130,12 +133,17 @@ impl LazyRefs {
 }
 
 /// As a list's iterator does, this sees changes to the sequence, and lets go of the sequence at its end.
-#[pyclass(frozen, module = "treadle._native")]
+#[pyclass(frozen, subclass, module = "treadle._native")]
 #[derive(Debug)]
 pub struct LazyRefsIterator(GilCell<Option<(Py<LazyRefs>, usize)>>);
 
 #[pymethods]
 impl LazyRefsIterator {
+    #[new]
+    fn new(refs: Py<LazyRefs>) -> Self {
+        Self(GilCell::new(Some((refs, 0))))
+    }
+
     fn __iter__(slf: Py<Self>) -> Py<Self> {
         slf
     }
@@ -154,5 +162,38 @@ impl LazyRefsIterator {
             *self.0.get(py) = Some((refs, position + 1));
         }
         Ok(item)
+    }
+}
+
+/// Makes a subclass whose usual step passes PyO3 by, since that takes a mutex at every call.
+fn quick_iterator_class(py: Python<'_>) -> PyResult<Py<PyAny>> {
+    let mut slots = [ffi::PyType_Slot { slot: ffi::Py_tp_iternext, pfunc: step as _ }, ffi::PyType_Slot::default()];
+    let name = c"treadle._native.RefIterator".as_ptr();
+    let mut spec = ffi::PyType_Spec { name, basicsize: 0, itemsize: 0, flags: 0, slots: slots.as_mut_ptr() };
+    let base = py.get_type::<LazyRefsIterator>();
+    // SAFETY: the slots end with an empty one, and the name is static.
+    Ok(unsafe { Bound::from_owned_ptr_or_err(py, ffi::PyType_FromSpecWithBases(&mut spec, base.as_ptr())) }?.unbind())
+}
+
+/// # Safety
+///
+/// The caller has the GIL, and `iterator` is a living [`LazyRefsIterator`].
+unsafe extern "C" fn step(iterator: *mut ffi::PyObject) -> *mut ffi::PyObject {
+    // SAFETY: the caller has promised both.
+    let this = unsafe { Borrowed::from_ptr(Python::assume_attached(), iterator).cast_unchecked::<LazyRefsIterator>() };
+    let py = this.py();
+    if let Some((refs, position)) = this.get().0.get(py).as_mut()
+        && *position < refs.get().count as usize
+        // A sequence that has become a list has no recent refs.
+        && let Some(reused) = refs.get().recent.get(py).reuse(py, *position as u32)
+    {
+        *position += 1;
+        return reused.into_ptr();
+    }
+    let base = py.get_type::<LazyRefsIterator>();
+    // SAFETY: the base class has `__next__`, so its slot is a function of this type, which asks what this one does.
+    unsafe {
+        let slot = ffi::PyType_GetSlot(base.as_type_ptr(), ffi::Py_tp_iternext);
+        mem::transmute::<*mut c_void, ffi::iternextfunc>(slot)(iterator)
     }
 }
