@@ -19,7 +19,11 @@ def main(size: int) -> None:
     results = [take.remote(*column) for column in zip(*rows, strict=True)]
     del rows
     seconds = time.process_time() - began
-    print(json.dumps({"tasks": 2 * len(results), "cpu_s": round(seconds, 2), "ns_a_piece": round(seconds / size**2 * 1e9)}))
+    print(
+        json.dumps(
+            {"tasks": 2 * len(results), "cpu_s": round(seconds, 2), "ns_a_piece": round(seconds / size**2 * 1e9)}
+        )
+    )
 
 
 if __name__ == "__main__":
