@@ -51,9 +51,22 @@ With the GIL as the only guard it took 12.8 and 13.9 s.
 
 Calls with over 3,000 returns give the lazy sequence. Up to there a list is small, and it is what Ray gives within its own published limit.
 
-A piece still costs 110 ns, against the 40 of the roofline. In a profile, a quarter is the mutex of PyO3's pool of deferred references, which
-it takes at every call and every free, and a seventh is making and dropping the ref, with its two atomic counts. A type that is written against the C API would
-remove the first, for a page of unsafe code. Turning that pool off would make any drop of a Python object without the GIL a panic, so we left it on.
+A piece then still cost 110 ns, against the 40 of the roofline. In a profile, a quarter was the mutex of PyO3's pool of deferred references, which
+it takes at every call and every free, and a seventh was making and dropping the ref. Turning that pool off would make any drop of a Python object
+without the GIL a panic, so it stays on. Two changes pass it by:
+
+1. **The sequence keeps its last three refs, and one that no program has any more becomes the next.** Nothing is then made, counted or freed. A ref takes a slot
+   only if it outlasts those three. Keeping them in the sequence, and not in its iterator, serves indexing too, and keeps no object alive once the sequence has become a list.
+2. **The iterator's usual step is a bare slot,** in a subclass that is made through the stable API. Every other step goes to PyO3's.
+
+`bench/submitting.py 10000`, with the `quick` profile, on a machine with a load of over 200. Each pair of columns is from three runs in turn.
+
+| The driver's CPU, seconds | Before | After |
+|---|---|---|
+| Both changes | 20.3, 19.9, 24.6 | 4.1, 3.6, 3.6 |
+| The second, on top of the first | 8.7, 7.0, 7.8 | 6.1, 4.5, 4.5 |
+
+Nearly a third of what is left is reading each argument's ref, which misses the cache. Calls of up to 3,000 returns gain nothing.
 
 ## Wrong guesses
 
@@ -62,6 +75,7 @@ We took an idle mutex to be nearly free. There were twelve atomic operations for
 ## Measuring it again
 
 ```sh
+python bench/submitting.py 10000
 treadle up --nodes 8 --cpus 4
 python bench/shuffle.py --size 10000 --mean-bytes 16
 ```

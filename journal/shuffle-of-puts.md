@@ -59,6 +59,15 @@ tried either, because a forked child may start a session of its own.
 Both of the changes that were built are kept. The second makes the puts about 4% faster, which is little more than the noise of
 the plain form. Its price is that a pinned record can keep up to 32 MiB of unwanted pieces alive.
 
+## The cliff on one node
+
+A worker keeps a stored run's values for as long as they have only one holder, and they count towards its budget of 512 MiB. On one node that filled the
+budget, after which each put was stored as a record of its own, with one holder all the same. So a worker now keeps such values only while 64 MiB of its budget stay free.
+
+At 1,200 x 1,200 on two workers, in two runs of each in turn with the `quick` profile and a load of over 200, all processes took 213 and 163 s of CPU before, and 35 and 40 s after. The plain form took 21 s.
+
+The cliff is still there for a driver, and for one task that puts more than the room that is left. Storing a full run whole would end it, and is not built.
+
 ## Wrong guesses
 
 - We guessed that the pins were most of the driver's time. They were a fifth of it.

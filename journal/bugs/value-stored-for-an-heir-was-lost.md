@@ -18,7 +18,7 @@ again, and stores it again for its heirs.
 
 ## The cost
 
-Such values stay in the worker's memory for as long as there is no second node. They count towards its limit.
+Such values stay in the worker's memory for as long as there is no second node. They count towards its limit, and [are not kept near it](../shuffle-of-puts.md#the-cliff-on-one-node).
 
 ## The test
 
