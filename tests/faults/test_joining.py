@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import signal
 import socket
 import threading
@@ -10,7 +11,7 @@ import time
 import pytest
 
 from support import ON_RAY, eventually
-from support.command import alive, ask, foreground, run, up
+from support.command import alive, ask, attempt, foreground, run, up
 from support.needs import need
 from support.processes import driver
 
@@ -53,6 +54,31 @@ def test_a_stranger_at_one_address_in_the_list_does_not_keep_a_node_out(tmp_path
         up("--key-file", tmp_path / "key", f"--join=127.0.0.1:{listener.getsockname()[1]},{other_cluster},{member}")
         listener.shutdown(socket.SHUT_RDWR)
     assert (len(alive(member)), len(alive(other_cluster))) == (2, 1)
+
+
+def test_a_crowd_joins_although_the_first_of_it_are_killed():
+    """The first node sends most of a crowd to its earlier members."""
+    first = up()
+    with contextlib.ExitStack() as stack:
+        crowd = []
+        for _ in range(24):
+            crowd.append(stack.enter_context(foreground("--cpus=1", f"--join={first}")))
+            stack.callback(crowd[-1].kill)
+        for _ in range(4):
+            joined, *_ = select.select([node.stdout for node in crowd], [], [])[0]
+            crowd.pop([node.stdout for node in crowd].index(joined)).kill()
+        addresses = {first, *(node.stdout.readline().strip() for node in crowd)}
+        assert len(addresses - {""}) == 21
+        eventually(lambda: {node["address"] for node in alive(first)} == addresses, 90)
+
+
+def test_up_says_what_it_waits_for_and_then_why_it_has_failed(tmp_path):
+    run("key", tmp_path / "key")
+    with socket.create_server(("127.0.0.1", 0)) as mute:
+        address = f"127.0.0.1:{mute.getsockname()[1]}"
+        done = attempt("up", "--cpus=1", "--key-file", tmp_path / "key", f"--join={address}")
+    assert (done.returncode, done.stdout) == (1, f"Joining the cluster through {address}.\n")
+    assert f"cannot join {address}: the other side did not answer in time" in done.stderr
 
 
 def test_a_name_in_the_list_that_does_not_resolve_does_not_keep_a_node_out():

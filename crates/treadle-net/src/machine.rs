@@ -7,6 +7,7 @@
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::{BufRead, BufReader};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
@@ -24,8 +25,10 @@ pub struct Machine {
 
 impl Machine {
     pub fn claim(key: &ClusterKey) -> Self {
-        let sockets = fs::read("/proc/self/net/unix").unwrap_or_default();
-        let number = number_among(&String::from_utf8_lossy(&sockets), key).unwrap_or_else(first_number);
+        // The list has several sockets for each node of the machine, and the kernel writes only as much of it as is read.
+        let sockets = fs::File::open("/proc/self/net/unix").into_iter().flat_map(|it| BufReader::new(it).split(b'\n'));
+        let number_in = |line: Vec<u8>| number_among(&String::from_utf8_lossy(&line), key);
+        let number = sockets.map_while(Result::ok).find_map(number_in).unwrap_or_else(first_number);
         let address = SocketAddr::from_abstract_name(signed(key, number) + &hex::encode(random::<8>()));
         let name = address.and_then(|address| UnixDatagram::bind_addr(&address));
         // Anyone can send to the socket, so it takes nothing in.

@@ -37,6 +37,8 @@ pub struct Arbiter {
     usher: Usher,
     permits: Permits,
     few: usize,
+    /// Partners, ushers and the relays that lead to them change with each newcomer, so what no job needs waits for a crowd to arrive.
+    waits_for_crowd: bool,
     has_disk: bool,
     has_read_disk: bool,
     was_briefed: bool,
@@ -74,6 +76,7 @@ impl Arbiter {
             usher: Usher::default(),
             permits: Permits::default(),
             few: FEW,
+            waits_for_crowd: false,
             has_disk,
             has_read_disk: !has_disk,
             was_briefed: false,
@@ -164,9 +167,12 @@ impl Arbiter {
         let must_see_off = self.roster.dead().next().is_some()
             && (!self.claims.is_empty() || self.roster.ushers().first() == Some(&self.roster.me));
         let keeps_watch = self.is_among_few() || !self.leases.is_empty() || must_see_off;
+        let is_needed = self.is_among_few() || !self.leases.is_empty() || !self.claims.is_empty();
+        let is_staying = self.roster.status(self.roster.me) < Some(MemberStatus::Draining);
+        self.waits_for_crowd = !is_needed && is_staying && self.roster.is_crowd_arriving(now);
         self.spreading.choose_partners(now, &self.roster, keeps_watch);
         self.voter.drop_what_binds_no_more(now, &self.facts);
-        self.applicant.poll(now, &mut self.facts, &mut self.roster, &mut self.effects);
+        self.applicant.poll(now, &mut self.facts, &mut self.roster, self.waits_for_crowd, &mut self.effects);
         // Whatever is left of the disk of an absent node at this address, this node has it. A member is not seen off in this way,
         // since it may have known more than the survivors, and its disk may be gone.
         if self.has_read_disk {
@@ -273,7 +279,7 @@ impl Arbiter {
             Message::Admission(turn, introduction) => {
                 self.take_introduction(now, from, introduction);
                 self.applicant.admitted_turn = self.applicant.admitted_turn.max(Some(turn));
-                self.applicant.poll(now, &mut self.facts, &mut self.roster, &mut self.effects);
+                self.applicant.poll(now, &mut self.facts, &mut self.roster, self.waits_for_crowd, &mut self.effects);
             }
             Message::AskForPermit(life, asked_at) => {
                 self.hear_of(now, [from]);
@@ -377,7 +383,9 @@ impl Arbiter {
 
     pub fn poll(&mut self, now: Time) -> Vec<Effect> {
         let mut effects = Vec::new();
-        self.spreading.poll(now, &self.facts, &self.roster, &mut effects);
+        if !self.waits_for_crowd {
+            self.spreading.poll(now, &self.facts, &self.roster, &mut effects);
+        }
         self.permits.ask(now, &mut self.effects);
         loop {
             let is_ready = |it: &mut UnsavedAnswer| it.serial <= self.saved || it.due_at.is_some_and(|at| now >= at);
@@ -389,7 +397,9 @@ impl Arbiter {
             }
             if self.roster.has_joined() {
                 mem::take(&mut self.woken).into_iter().for_each(|life| self.advance(now, life));
-                for Presence { node, turn, .. } in self.usher.poll(now, &self.roster, &mut self.effects) {
+                for Presence { node, turn, .. } in
+                    self.usher.poll(now, &self.roster, self.waits_for_crowd, &mut self.effects)
+                {
                     self.effects.push(Effect::Send(node, Message::Admission(turn, self.introduction(now, None))));
                 }
             }

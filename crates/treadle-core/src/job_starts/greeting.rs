@@ -32,7 +32,14 @@ impl Applicant {
         Self { address, asked: None, tries: 0, admitted_turn: None }
     }
 
-    pub fn poll(&mut self, now: Time, facts: &mut Facts, roster: &mut Roster, effects: &mut Vec<Effect>) {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        facts: &mut Facts,
+        roster: &mut Roster,
+        must_wait: bool,
+        effects: &mut Vec<Effect>,
+    ) {
         let me = roster.me;
         if !roster.is_running(me) || facts.presence(me).is_some_and(|own| own.has_vote && !own.has_left) {
             return;
@@ -45,7 +52,7 @@ impl Applicant {
         roster.hear_of(now, me, facts);
         if is_known {
             (self.asked, self.tries) = (None, 0);
-        } else if self.asked.is_none_or(|(usher, until)| now >= until || !roster.is_running(usher)) {
+        } else if !must_wait && self.asked.is_none_or(|(usher, until)| now >= until || !roster.is_running(usher)) {
             let ushers = roster.ushers();
             let usher = self.tries.checked_rem(ushers.len()).map_or(me, |nth| ushers[nth]);
             self.asked = Some((usher, now + ASK_VOTERS_EVERY + 4 * time_for_batch(roster)));
@@ -82,16 +89,16 @@ impl Usher {
     }
 
     /// Returns those whom a majority has now welcomed.
-    pub fn poll(&mut self, now: Time, roster: &Roster, effects: &mut Vec<Effect>) -> Vec<Presence> {
+    pub fn poll(&mut self, now: Time, roster: &Roster, must_wait: bool, effects: &mut Vec<Effect>) -> Vec<Presence> {
         let is_welcome = !self.batch.is_empty()
             && roster.is_majority_where(|node| self.welcomed_by.contains_key(&node), |node| self.welcomed_by[&node]);
         let admitted = if is_welcome { mem::take(&mut self.batch) } else { Vec::new() };
-        if self.batch.is_empty() && !self.waiting.is_empty() && now >= self.next_batch_at {
+        if self.batch.is_empty() && !self.waiting.is_empty() && now >= self.next_batch_at && !must_wait {
             self.batch = mem::take(&mut self.waiting).into_values().collect();
             (self.batch_number, self.next_batch_at) = (self.batch_number + 1, now + time_for_batch(roster));
             (self.greeted, self.welcomed_by) = Default::default();
         }
-        if !self.batch.is_empty() {
+        if !self.batch.is_empty() && !must_wait {
             let digest = roster.digest();
             let running = roster.running().map(|(node, _)| node).chain(self.batch.iter().map(|it| it.node));
             for node in running.filter(|&node| self.greeted.insert(node)) {

@@ -11,7 +11,7 @@ use super::facts::Facts;
 use crate::protocol::ids::NodeId;
 use crate::protocol::member::{MemberState, MemberStatus};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{IN_TOUCH_FOR, LIFE_LEASE};
+use crate::protocol::timing::{CROWD, IN_TOUCH_FOR, LIFE_LEASE, crowd_arrives_within};
 use crate::{Map, Set};
 
 #[derive(Debug)]
@@ -74,7 +74,12 @@ impl Roster {
         let is_living = |node: &NodeId| self.listed.get(node).is_some_and(|it| it.0 < MemberStatus::Expired);
         self.members.retain(|node, _| *node == self.me || is_living(node) || !facts.has_left(*node));
         self.inherited.retain(|node| self.members.contains_key(node));
-        if !self.is_majority(|node| self.is_running(node)) {
+        // Word of a newcomer can outrun the gossip about it, and is no sign that this node is cut off.
+        let is_on_its_way = |node| {
+            let Seat { has_vote, known_since, .. } = self.members[&node];
+            !has_vote && self.status(node).is_none() && now - known_since < LIFE_LEASE
+        };
+        if !self.is_majority(|node| self.is_running(node) || is_on_its_way(node)) {
             self.behind_at = Some(now);
         }
     }
@@ -153,6 +158,11 @@ impl Roster {
 
     pub fn known_since(&self, node: NodeId) -> Option<Time> {
         Some(self.members.get(&node)?.known_since)
+    }
+
+    pub fn is_crowd_arriving(&self, now: Time) -> bool {
+        let within = crowd_arrives_within(self.members.len());
+        self.members.values().filter(|seat| now - seat.known_since < within).count() >= CROWD
     }
 
     pub fn has_vote(&self, node: NodeId) -> bool {

@@ -190,6 +190,10 @@ impl Node {
         self.cluster.member_to_dial(node)
     }
 
+    pub fn member_state(&self, node: NodeId) -> Option<&MemberState> {
+        self.cluster.peers().membership().member_state(node)
+    }
+
     pub fn member(&self, node: NodeId) -> Option<&Arc<Member>> {
         self.cluster.peers().member(node)
     }

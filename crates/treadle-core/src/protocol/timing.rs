@@ -71,6 +71,21 @@ const _: () =
 const _: () = assert!(fit_within(&[PROBE_EVERY, TICK, SUSPECT_AFTER, TICK], Duration::from_secs(6)));
 const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
 
+// Joining.
+
+/// When this many nodes have joined within [`crowd_arrives_within`], more are likely to follow.
+pub const CROWD: usize = 8;
+
+/// A large cluster takes longer to hear of each newcomer.
+pub fn crowd_arrives_within(members: usize) -> Duration {
+    (Duration::from_millis(2) * members as u32).clamp(Duration::from_secs(1), Duration::from_secs(2))
+}
+
+/// How often a node takes in a few newcomers itself, when a crowd of them joins through it.
+pub const TAKE_IN_A_FEW_EVERY: Duration = Duration::from_secs(1);
+/// For how long after it has come a newcomer is named as the sponsor of later ones.
+pub const OFFER_A_SPONSOR_FOR: Duration = Duration::from_secs(5);
+
 // Relays.
 
 /// How long a relayed packet with no messages is held on each hop, so that those of many channels share one write.

@@ -15,7 +15,8 @@ use treadle_core::protocol::timing::PROMISED_LIMIT;
 use treadle_net::discovery::{AUTO, Entry, Home};
 use treadle_net::{ClusterKey, Connection, Hello};
 use treadle_node::daemon::admin::{
-    Follower, JobReply, JobRequest, LiveOutput, NodeStatus, Records, Reply, Request, Submission, Submitted, UnsavedStop,
+    Follower, JobReply, JobRequest, Listed, LiveOutput, NodeStatus, Records, Reply, Request, Submission, Submitted,
+    UnsavedStop,
 };
 use treadle_node::logs::{Log, LogCursor, Tail};
 use treadle_node::overview::Overview;
@@ -162,6 +163,11 @@ impl Admin {
     pub fn membership(&mut self) -> Result<Vec<MemberState>, Error> {
         let Reply::Membership(membership) = self.ask(Request::Membership)? else { return Err(self.wrong_reply()) };
         Ok(membership)
+    }
+
+    pub fn lists(&mut self, nodes: &[NodeId]) -> Result<Listed, Error> {
+        let Reply::Listed(listed) = self.ask(Request::Lists(nodes.to_vec()))? else { return Err(self.wrong_reply()) };
+        Ok(listed)
     }
 
     pub fn node_status(&mut self) -> Result<NodeStatus, Error> {

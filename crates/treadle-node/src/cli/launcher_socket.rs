@@ -10,6 +10,7 @@ use std::os::unix::process::parent_id;
 use std::process::Stdio;
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Signal, getpid, kill_process};
 use treadle_net::discovery::Entry;
 
@@ -37,6 +38,12 @@ impl LauncherSocket {
     /// Returns the launcher's end of a new socket, and the standard input to give to the node.
     pub fn pair() -> io::Result<(Self, Stdio)> {
         UnixStream::pair().map(|(near, far)| (Self::new(near), OwnedFd::from(far).into()))
+    }
+
+    /// Returns whether, within the time, the node has begun its report or has exited.
+    pub fn has_news_within(&self, time: Duration) -> bool {
+        poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], time.try_into().ok().as_ref())
+            .is_ok_and(|ready| ready > 0)
     }
 
     /// Waits for the node's report. Returns `None` if the node exited without sending one, or sent none in time.

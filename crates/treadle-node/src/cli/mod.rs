@@ -19,6 +19,7 @@ mod monitoring;
 mod node;
 mod options;
 mod profile;
+mod progress;
 mod runs;
 mod scale;
 mod search_paths;

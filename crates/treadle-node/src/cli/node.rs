@@ -30,6 +30,9 @@ pub struct Node {
     /// The kind of process that holds the other end of the launcher socket on standard input.
     #[arg(long, hide = true)]
     launcher: Option<Launcher>,
+    /// The major and the minor version of `--python`.
+    #[arg(long, hide = true, value_delimiter = '.')]
+    python_version: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -179,6 +182,7 @@ impl Node {
             is_history_lasting: options.history_dir.is_some(),
             submitted: folder.join(treadle_node::daemon::job_folders::SUBMITTED),
             python: python.ok_or_else(|| Error::NoPython(options.python.clone()))?,
+            python_version: <[u8; 2]>::try_from(&self.python_version[..]).ok().map(Into::into),
             environment,
         })
     }

@@ -4,23 +4,27 @@
 use std::collections::HashSet;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytesize::ByteSize;
-use treadle_core::protocol::member::{MemberState, MemberStatus};
+use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::resources::MEMORY;
 use treadle_net::ClusterKey;
 use treadle_net::discovery::{Entry, Home};
+use treadle_node::daemon::admin::Listed;
 
-use super::cluster::{Directory, in_parallel};
+use super::cluster::Directory;
 use super::folder::Folder;
 use super::launcher_socket::LauncherSocket;
 use super::options::NodeOptions;
-use super::{Error, count_nodes, down, history_folder, say, say_meanwhile};
+use super::progress::Progress;
+use super::{Error, count_nodes, down, history_folder, say};
 
+/// A start fails once it has not advanced for this long. A node's own limits on its join end sooner, and say more.
 const TIMEOUT: Duration = Duration::from_secs(120);
-const EXPLAIN_WAIT_AFTER: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(20);
+/// With more nodes than this starting at once, each would wait so long for a core that its handshakes could time out.
+const STARTING_A_CORE: usize = 8;
 
 #[derive(Debug, clap::Args)]
 pub struct Up {
@@ -42,9 +46,12 @@ impl Up {
             return Err(Error::TooFewPorts { first, nodes: self.nodes });
         }
         let mut launched = Vec::new();
-        let entries = start_all(&options, self.nodes, &mut launched).inspect_err(|_| abandon(&home, &launched))?;
-        await_catching_up(&entries)?;
-        let first = &entries[0];
+        let (started, have_caught_up) =
+            start_all(&options, self.nodes, &mut launched).inspect_err(|_| abandon(&home, &launched))?;
+        if !have_caught_up {
+            started.await_catching_up()?;
+        }
+        let first = &started.entries[0];
 
         let (resources, store) = (options.resources(), ByteSize(options.store_bytes()));
         let describe = |(name, amount)| match name {
@@ -61,65 +68,90 @@ impl Up {
     }
 }
 
-/// Starts the nodes and returns their entries. The other nodes join through the node of the first entry.
-fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) -> Result<Vec<Entry>, Error> {
-    launched.push(Launched::spawn(options)?);
-    let first = launched[0].await_start()?;
-    for nth in 1..nodes {
-        let count_up = |first: Option<u16>| first.filter(|&port| port != 0).map(|port| port + nth);
-        launched.push(Launched::spawn(&NodeOptions {
-            join: vec![first.address.clone()],
-            key_file: Some(first.key_file.clone()),
-            listen: Some(first.listen),
-            port: count_up(options.port),
-            http_port: count_up(options.http_port),
-            ..options.clone()
-        })?);
-    }
-    let mut entries = vec![first.clone()];
-    for node in &launched[1..] {
-        entries.push(node.await_start()?);
-    }
-    await_memberships(&entries, |state| state.status == MemberStatus::Alive)?;
-    launched.iter().try_for_each(|node| node.launcher_socket.release()).map_err(|_| Error::NodeSilent)?;
-    Ok(entries)
+/// The nodes that have joined, in the order in which they were launched.
+struct Started {
+    entries: Vec<Entry>,
+    ids: Vec<NodeId>,
+    directory: Directory,
 }
 
-/// Waits until the nodes have caught up, and each lists the others so. There is no time limit, since a script would go
-/// on to the next machine if this returned. The nodes keep running if the wait is interrupted.
-fn await_catching_up(nodes: &[Entry]) -> Result<(), Error> {
-    let directory = Directory::new(ClusterKey::load(&nodes[0].key_file)?, nodes.to_vec());
-    let (mut explain_at, mut explained) = (Instant::now() + EXPLAIN_WAIT_AFTER, String::new());
-    for node in nodes {
-        let mut admin = directory.connect(&node.node_id, &node.address, TIMEOUT)?;
-        while let Some(why) = admin.node_status()?.report.why_catching_up() {
-            if Instant::now() >= explain_at && why != explained {
-                say_meanwhile(format_args!("Waiting until every object has its copies. {why}"));
-                (explain_at, explained) = (Instant::now() + EXPLAIN_WAIT_AFTER, why);
-            }
-            sleep(POLL);
-        }
-    }
-    await_memberships(nodes, |state| !state.is_catching_up)
-}
-
-/// Waits until each of the nodes lists them all in a state that passes the test.
-fn await_memberships(nodes: &[Entry], test: fn(&MemberState) -> bool) -> Result<(), Error> {
-    let directory = Directory::new(ClusterKey::load(&nodes[0].key_file)?, nodes.to_vec());
-    let ours: HashSet<&String> = nodes.iter().map(|node| &node.node_id).collect();
-    let deadline = Instant::now() + TIMEOUT;
-    let await_membership = |node: &Entry| {
-        let mut admin = directory.connect(&node.node_id, &node.address, TIMEOUT)?;
-        loop {
-            let alive = admin.membership()?.into_iter().filter(test);
-            match ours.len() - alive.filter(|member_state| ours.contains(&member_state.member.id.to_string())).count() {
-                0 => return Ok(()),
-                _ if Instant::now() < deadline => sleep(POLL),
-                missing => return Err(Error::NotJoined { address: node.address.clone(), missing }),
-            }
-        }
+/// Starts the nodes, and returns them with whether they have all caught up. Each joins through the latest that has started.
+fn start_all(options: &NodeOptions, nodes: u16, launched: &mut Vec<Launched>) -> Result<(Started, bool), Error> {
+    let mut progress = Progress::new();
+    launched.push(Launched::spawn(options, None)?);
+    let task = match &options.join[..] {
+        [] => "Starting the first node.".to_owned(),
+        addresses => format!("Joining the cluster through {}.", addresses.join(", ")),
     };
-    in_parallel(nodes, await_membership).into_iter().collect()
+    let first = launched[0].await_start(&mut progress, &task)?;
+    let key = ClusterKey::load(&first.key_file)?;
+    let python = Directory::new(key.clone(), vec![first.clone()])
+        .connect(&first.node_id, &first.address, TIMEOUT)?
+        .member()
+        .python;
+    let (mut entries, at_once) = (vec![first.clone()], STARTING_A_CORE * treadle_net::cores());
+    while entries.len() < nodes.into() {
+        while launched.len() < (entries.len() + at_once).min(nodes.into()) {
+            let count_up =
+                |first: Option<u16>| first.filter(|&port| port != 0).map(|port| port + launched.len() as u16);
+            let options = NodeOptions {
+                join: vec![entries[entries.len() - 1].address.clone()],
+                key_file: Some(first.key_file.clone()),
+                listen: Some(first.listen),
+                port: count_up(options.port),
+                http_port: count_up(options.http_port),
+                ..options.clone()
+            };
+            launched.push(Launched::spawn(&options, python)?);
+        }
+        let task = format!("{} of {nodes} nodes have joined.", entries.len());
+        entries.push(launched[entries.len()].await_start(&mut progress, &task)?);
+    }
+    let ids =
+        entries.iter().map(|entry| NodeId::parse(&entry.node_id)).collect::<Option<_>>().ok_or(Error::NodeSilent)?;
+    let started = Started { ids, directory: Directory::new(key, entries.clone()), entries };
+    let have_caught_up = started.await_memberships(&mut progress, |listed| listed.alive)?;
+    launched.iter().try_for_each(|node| node.launcher_socket.release()).map_err(|_| Error::NodeSilent)?;
+    Ok((started, have_caught_up))
+}
+
+impl Started {
+    /// Waits until the nodes have caught up, and each lists the others so. There is no time limit, since a script would go
+    /// on to the next machine if this returned. The nodes keep running if the wait is interrupted.
+    fn await_catching_up(&self) -> Result<(), Error> {
+        let mut progress = Progress::new();
+        for node in &self.entries {
+            let mut admin = self.directory.connect(&node.node_id, &node.address, TIMEOUT)?;
+            while let Some(why) = admin.node_status()?.report.why_catching_up() {
+                progress.show(&format!("Waiting until every object has its copies. {why}"));
+                sleep(POLL);
+            }
+        }
+        self.await_memberships(&mut progress, |listed| listed.caught_up).map(drop)
+    }
+
+    /// Waits until each of the nodes counts them all. Returns whether each then listed them all as having caught up.
+    fn await_memberships(&self, progress: &mut Progress, count: fn(Listed) -> usize) -> Result<bool, Error> {
+        let (all, mut have_caught_up) = (self.ids.len(), true);
+        for (nth, node) in self.entries.iter().enumerate() {
+            let mut admin = self.directory.connect(&node.node_id, &node.address, TIMEOUT)?;
+            let (mut listed, mut most) = (admin.lists(&self.ids)?, 0);
+            progress.note_advance();
+            while count(listed) < all {
+                if count(listed) > most {
+                    most = count(listed);
+                    progress.note_advance();
+                } else if progress.has_stalled_for(TIMEOUT) {
+                    return Err(Error::NotJoined { address: node.address.clone(), missing: all - count(listed) });
+                }
+                progress.show(&format!("{nth} of {all} nodes have heard of all the others."));
+                sleep(POLL);
+                listed = admin.lists(&self.ids)?;
+            }
+            have_caught_up &= listed.caught_up == all;
+        }
+        Ok(have_caught_up)
+    }
 }
 
 /// Stops and cleans up the nodes of a start that has failed. Some of those nodes may still be trying to join.
@@ -144,18 +176,27 @@ struct Launched {
 }
 
 impl Launched {
-    fn spawn(options: &NodeOptions) -> Result<Self, Error> {
+    fn spawn(options: &NodeOptions, python: Option<(u8, u8)>) -> Result<Self, Error> {
         let spawn = || {
             let (launcher_socket, stdin) = LauncherSocket::pair()?;
             let mut command = Command::new(std::env::current_exe()?);
             command.args(["node", "--launcher=up"]).args(options.arguments());
+            command.args(python.map(|(major, minor)| format!("--python-version={major}.{minor}")));
             command.stdin(stdin).stdout(Stdio::null()).stderr(Stdio::null());
             Ok(Self { process: command.spawn()?, launcher_socket })
         };
         spawn().map_err(Error::Launch)
     }
 
-    fn await_start(&self) -> Result<Entry, Error> {
+    fn await_start(&self, progress: &mut Progress, task: &str) -> Result<Entry, Error> {
+        progress.note_advance();
+        while !self.launcher_socket.has_news_within(POLL) {
+            if progress.has_stalled_for(TIMEOUT) {
+                return Err(Error::NodeSilent);
+            }
+            progress.show(task);
+        }
+        progress.show(task);
         self.launcher_socket.await_report(TIMEOUT).ok_or(Error::NodeSilent)?.map_err(Error::NodeRefused)
     }
 }

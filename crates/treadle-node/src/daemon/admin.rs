@@ -13,7 +13,7 @@ use treadle_core::protocol::ids::{JobId, NodeId};
 use treadle_core::protocol::job::{JobOrigin, JobStats};
 use treadle_core::protocol::member::{Member, MemberState};
 use treadle_core::protocol::report::{DrainReport, NodeReport};
-use treadle_net::{Hello, Link};
+use treadle_net::{Hello, Link, now};
 
 use super::accept::with_handshake_timeout;
 pub use super::jobs::{
@@ -55,6 +55,10 @@ pub enum Request {
     Dial(String),
     /// Waits a few seconds for the node to join its cluster. Answered by `HasJoined`.
     AwaitJoin,
+    /// From a node that is about to join. Answered by `Sponsor`.
+    TakeIn(Arc<Member>),
+    /// Asks how this node lists these. Answered by `Listed`.
+    Lists(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,6 +73,16 @@ pub enum Reply {
     Jobs(JobReply),
     Reached(Option<NodeId>),
     HasJoined(bool),
+    /// The node through which the newcomer should join, unless that is this one.
+    Sponsor(Option<Arc<Member>>),
+    Listed(Listed),
+}
+
+/// How many of some nodes are listed as alive, and how many as having caught up.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Listed {
+    pub alive: usize,
+    pub caught_up: usize,
 }
 
 /// Everything that a node reports about itself.
@@ -112,6 +126,13 @@ pub(super) async fn serve(mut link: Link, context: Arc<Context>) -> Option<()> {
             if let Request::AwaitJoin = request {
                 let has_joined = timeout(LONGEST_WAIT_FOR_JOIN, context.await_join()).await.is_ok();
                 send(&mut link, &Reply::HasJoined(has_joined)).await?;
+                continue;
+            }
+            if let Request::TakeIn(newcomer) = request {
+                // A node that is itself joining could be waiting for the sponsor that it named.
+                let assign = || context.sponsors.lock().expect("a panic ends the daemon").assign(now(), newcomer);
+                let has_joined = *context.has_joined.borrow();
+                send(&mut link, &Reply::Sponsor(has_joined.then(assign).flatten())).await?;
                 continue;
             }
             if matches!(request, Request::Drain(_) | Request::AwaitDeparture) {

@@ -47,6 +47,8 @@ pub struct Config {
     /// The folder in which each submitted job gets a subfolder for its files.
     pub submitted: PathBuf,
     pub python: PathBuf,
+    /// The version of `python`, if the launcher knows it. To ask costs a third as much as the rest of a node's start.
+    pub python_version: Option<(u8, u8)>,
     /// Variables to add to the environment of workers and submitted commands.
     pub environment: Vec<(String, PathBuf)>,
 }

@@ -10,13 +10,14 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use treadle_core::node::{Effect, Event, JobEvent, JobRecordCopies, Node};
 use treadle_core::protocol::ids::{Endpoint, JobId};
+use treadle_core::protocol::member::MemberStatus;
 use treadle_core::protocol::report::NodeReport;
 use treadle_core::protocol::resources::UNIT;
 use treadle_core::protocol::time::Time;
 use treadle_net::memory::{self, Buffer};
 use treadle_net::{now, random};
 
-use super::admin::{NodeStatus, Reply, Request};
+use super::admin::{Listed, NodeStatus, Reply, Request};
 use super::heartbeat_targets::HeartbeatTargets;
 use super::housekeeping::Housekeeping;
 use super::idle_wait::IdleWait;
@@ -228,6 +229,11 @@ impl CoreLoop {
     fn answer(&self, now: Time, request: Request, to: oneshot::Sender<Reply>) -> Option<Event> {
         let (reply, event) = match request {
             Request::Membership => (Reply::Membership(self.node.membership()), None),
+            Request::Lists(nodes) => {
+                let states = || nodes.iter().filter_map(|&node| self.node.member_state(node));
+                let alive = states().filter(|state| state.status == MemberStatus::Alive).count();
+                (Reply::Listed(Listed { alive, caught_up: states().filter(|it| !it.is_catching_up).count() }), None)
+            }
             Request::NodeStatus | Request::AwaitDeparture => (Reply::NodeStatus(Box::new(self.node_status(now))), None),
             Request::Log(log, after) => {
                 let folder = self.logs.clone();
@@ -248,7 +254,7 @@ impl CoreLoop {
                 self.context.jobs.starts.change(|arbiter, _| arbiter.see_off(nodes.iter().copied()));
                 (Reply::Accepted, Some(Event::Forget(nodes)))
             }
-            Request::Jobs(_) | Request::Dial(_) | Request::AwaitJoin => {
+            Request::Jobs(_) | Request::Dial(_) | Request::AwaitJoin | Request::TakeIn(_) => {
                 unreachable!("the task that serves the link answers these requests itself")
             }
         };

@@ -1,4 +1,4 @@
-//! Joins a cluster through any one of its members.
+//! Joins a cluster through any one of its members, or through the sponsor that a busy member names (`sponsors`).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use treadle_core::node::Event;
 use treadle_core::protocol::frame::Connection;
 use treadle_core::protocol::ids::NodeId;
 use treadle_core::protocol::member::{Member, MemberState, MemberStatus};
-use treadle_net::Hello;
+use treadle_net::{Hello, Link};
 
 use super::accept::with_handshake_timeout;
 use super::admin::{self, Reply, Request};
@@ -22,10 +22,20 @@ use super::{Context, Error, loopback};
 
 /// Joining is retried for long enough that machines which were all started at the same moment find each other.
 const KEEP_TRYING_FOR: Duration = Duration::from_secs(10);
+const FURTHER_TRIES: u32 = 2;
 const PAUSE: Duration = Duration::from_millis(200);
 const MEMBERSHIP_LIMIT: Duration = Duration::from_secs(30);
+/// A sponsor that has not sent the membership by then may have died, so the listed node is asked too.
+const SPONSOR_LIMIT: Duration = Duration::from_secs(10);
 const GREETINGS_AT_ONCE: usize = 8;
 const BETWEEN_GREETINGS: Duration = Duration::from_secs(5);
+
+struct Reached {
+    /// The listed address that has answered.
+    address: String,
+    /// The address of the node that takes this one in.
+    host: String,
+}
 
 pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot::Receiver<()>) -> Result<(), Error> {
     let reached = tokio::select! {
@@ -33,11 +43,19 @@ pub async fn join(addresses: Vec<String>, context: &Context, mut joined: oneshot
         reached = reach_any(addresses, context) => reached?,
         outcome = &mut joined => return outcome.map_err(|_| Error::Stopped),
     };
-    let Some(address) = reached else {
+    let Some(Reached { address, host }) = reached else {
         // A node that joins through itself is a cluster of one.
         context.inbox.send(Event::JoinThrough(Arc::new(context.member.clone()))).await;
         return Ok(());
     };
+    if host != address {
+        if let Ok(outcome) = timeout(SPONSOR_LIMIT, &mut joined).await {
+            return outcome.map_err(|_| Error::Stopped);
+        }
+        if let Ok(Some(member)) = open_link(&address, context).await {
+            context.inbox.send(Event::JoinThrough(member)).await;
+        }
+    }
     match timeout(MEMBERSHIP_LIMIT, joined).await {
         Ok(outcome) => outcome.map_err(|_| Error::Stopped),
         Err(_) => Err(Error::Join { address, cause: treadle_net::Error::TimedOut }),
@@ -83,19 +101,24 @@ async fn greet(address: &str, context: &Context, known_nodes: &Set<NodeId>) -> R
     Ok(())
 }
 
-/// Returns the address that answered, or `None` if the list has no address other than this node's own.
+/// Returns `None` if the list has no address other than this node's own.
 ///
 /// A node that is still joining cannot say whether this one must catch up, so the next few addresses are tried first. If
 /// it is on this machine, it is not used while the list names another. A machine that was restarted out of its cluster's
 /// reach would otherwise be a new cluster, and would report that the next machine can be restarted.
-async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Option<String>, Error> {
-    let give_up = Instant::now() + KEEP_TRYING_FOR;
+async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Option<Reached>, Error> {
+    let (give_up, mut further_tries) = (Instant::now() + KEEP_TRYING_FOR, 0..FURTHER_TRIES);
     let (mut failure, mut put_off, me) = (None, Set::default(), context.member.id);
     // These listed hosts have not turned out to be this machine.
     let mut other_hosts: Set<String> = addresses.iter().map(|address| host_of(address).to_owned()).collect();
     while !addresses.is_empty() {
         let address = addresses.remove(0);
-        let members = with_handshake_timeout(members_at(&address, context)).await;
+        let asked = ask_to_be_taken_in(&address, context).await;
+        let has_answered = asked.is_ok();
+        let (host, members) = match async { find_host(&address, asked?).await }.await {
+            Ok((host, members)) => (host, Ok(members)),
+            Err(cause) => (address.clone(), Err(cause)),
+        };
         if let Ok(states) = &members
             && states.iter().all(|state| state.is_catching_up && state.member.id.machine() == me.machine())
         {
@@ -125,7 +148,7 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
                     return Err(Error::ZonesCollide(other.zone_name().unwrap_or_default().to_owned()));
                 }
                 if states.iter().any(|state| is_namesake(&context.member, state)) {
-                    match with_handshake_timeout(reached_at_own_address(&address, context)).await {
+                    match with_handshake_timeout(reached_at_own_address(&host, context)).await {
                         Ok(node) if node == me => {}
                         Ok(_) => return Err(Error::AddressTaken(context.member.address())),
                         Err(_) => {
@@ -136,7 +159,7 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
                         }
                     }
                 }
-                open_link(&address, context).await
+                open_link(&host, context).await
             }
             Err(cause) => Err(cause),
         };
@@ -145,10 +168,15 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
             Ok(None) => addresses.extend(nodes_behind(&address).await),
             Ok(Some(member)) => {
                 context.inbox.send(Event::JoinThrough(member)).await;
-                return Ok(Some(address));
+                return Ok(Some(Reached { address, host }));
             }
             // Anyone can listen at the address of a node that is down, so a wrong answer rules out only that address.
             Err(cause) if cause.is_mismatch() => failure = Some(Error::Join { address, cause }),
+            // A sponsor or a busy node may have used up the time, but the cluster is there.
+            Err(_) if has_answered && further_tries.next().is_some() => {
+                addresses.push(address);
+                sleep(PAUSE).await;
+            }
             // An address that drops packets can use up all the time, so each remaining address still gets one try.
             Err(cause) if Instant::now() > give_up => _ = failure.get_or_insert(Error::Join { address, cause }),
             Err(_) => {
@@ -165,9 +193,8 @@ async fn reach_any(mut addresses: Vec<String>, context: &Context) -> Result<Opti
 /// Once it has joined, this node takes its own answer at that address for proof that any other member which advertises it is
 /// dead. But a name may lead to each of two machines from itself, and the other's silence proves nothing.
 async fn reached_at_own_address(seed: &str, context: &Context) -> Result<NodeId, treadle_net::Error> {
-    let (link, welcome) = context.connector.dial(seed, &Hello::Admin).await?;
-    match admin::ask_peer(context, &welcome.member, &mut Some(link), Request::Dial(context.member.address())).await {
-        Some(Reply::Reached(Some(node))) => Ok(node),
+    match Host::dial(seed, context).await?.ask(Request::Dial(context.member.address())).await? {
+        Reply::Reached(Some(node)) => Ok(node),
         _ => Err(treadle_net::Error::Closed),
     }
 }
@@ -185,20 +212,69 @@ fn host_of(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
-/// Returns the members of the cluster at the address, without joining it. This node also takes that cluster's
+async fn ask_to_be_taken_in<'a>(address: &str, context: &'a Context) -> Result<(Host<'a>, Reply), treadle_net::Error> {
+    with_handshake_timeout(async {
+        let mut host = Host::dial(address, context).await?;
+        host.ask(Request::TakeIn(Arc::new(context.member.clone()))).await.map(|reply| (host, reply))
+    })
+    .await
+}
+
+/// Returns the address of the node that will take this one in, and the members of its cluster. That is the node at `address`,
+/// unless its reply names a sponsor that goes on to join.
+async fn find_host(
+    address: &str,
+    (mut host, reply): (Host<'_>, Reply),
+) -> Result<(String, Vec<MemberState>), treadle_net::Error> {
+    let context = host.context;
+    if let Reply::Sponsor(Some(sponsor)) = reply {
+        drop(host);
+        if let Ok(Some(members)) = timeout(MEMBERSHIP_LIMIT, members_at_sponsor(&sponsor, context)).await {
+            return Ok((sponsor.address(), members));
+        }
+        host = with_handshake_timeout(Host::dial(address, context)).await?;
+    }
+    Ok((address.to_owned(), with_handshake_timeout(members_at(&mut host)).await?))
+}
+
+async fn members_at_sponsor(sponsor: &Member, context: &Context) -> Option<Vec<MemberState>> {
+    let dialled = with_handshake_timeout(Host::dial(&sponsor.address(), context)).await;
+    let mut host = dialled.ok().filter(|host| host.member.id == sponsor.id)?;
+    while let Reply::HasJoined(false) = with_handshake_timeout(host.ask(Request::AwaitJoin)).await.ok()? {}
+    with_handshake_timeout(members_at(&mut host)).await.ok()
+}
+
+/// An administrative link to a node that may take this one in.
+struct Host<'a> {
+    context: &'a Context,
+    member: Member,
+    link: Option<Link>,
+}
+
+impl<'a> Host<'a> {
+    async fn dial(address: &str, context: &'a Context) -> Result<Self, treadle_net::Error> {
+        let (link, welcome) = context.connector.dial(address, &Hello::Admin).await?;
+        Ok(Self { context, member: welcome.member, link: Some(link) })
+    }
+
+    async fn ask(&mut self, request: Request) -> Result<Reply, treadle_net::Error> {
+        admin::ask_peer(self.context, &self.member, &mut self.link, request).await.ok_or(treadle_net::Error::Closed)
+    }
+}
+
+/// Returns the members of the host's cluster, without joining it. This node also takes that cluster's
 /// reading of the job history's clock, so that it has the reading before any other node can send it a job, and
 /// copies its facts about ids and stops.
-async fn members_at(address: &str, context: &Context) -> Result<Vec<MemberState>, treadle_net::Error> {
-    let (link, welcome) = context.connector.dial(address, &Hello::Admin).await?;
-    let mut link = Some(link);
-    let clock = admin::ask_peer(context, &welcome.member, &mut link, Request::Jobs(JobRequest::Clock)).await;
-    let Some(Reply::Jobs(JobReply::Clock(reading))) = clock else { return Err(treadle_net::Error::Closed) };
+async fn members_at(host: &mut Host<'_>) -> Result<Vec<MemberState>, treadle_net::Error> {
+    let context = host.context;
+    let clock = host.ask(Request::Jobs(JobRequest::Clock)).await?;
+    let Reply::Jobs(JobReply::Clock(reading)) = clock else { return Err(treadle_net::Error::Closed) };
     context.jobs.history.update(|recorder| recorder.set_clock(reading));
-    let briefing = admin::ask_peer(context, &welcome.member, &mut link, Request::Jobs(JobRequest::Briefing)).await;
-    let Some(Reply::Jobs(JobReply::Briefing(briefing))) = briefing else { return Err(treadle_net::Error::Closed) };
+    let briefing = host.ask(Request::Jobs(JobRequest::Briefing)).await?;
+    let Reply::Jobs(JobReply::Briefing(briefing)) = briefing else { return Err(treadle_net::Error::Closed) };
     context.jobs.starts.change(|arbiter, now| arbiter.take_briefing(now, briefing));
-    match admin::ask_peer(context, &welcome.member, &mut link, Request::Membership).await {
-        Some(Reply::Membership(states)) => Ok(states),
+    match host.ask(Request::Membership).await? {
+        Reply::Membership(states) => Ok(states),
         _ => Err(treadle_net::Error::Closed),
     }
 }

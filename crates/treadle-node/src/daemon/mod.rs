@@ -40,6 +40,7 @@ mod sockets;
 mod speed_test;
 mod spill_files;
 mod spill_quota;
+mod sponsors;
 mod threads;
 mod write_back;
 mod zygote;
@@ -70,6 +71,7 @@ use self::jobs::Jobs;
 pub use self::jobs::job_folders;
 use self::program_metrics::ProgramMetrics;
 use self::sockets::Sockets;
+use self::sponsors::Sponsors;
 use self::threads::{MainRuntime, Threads};
 
 /// A signal to a process group arrives twice if the node's parent passes signals on, as process 1 and `timeout` do.
@@ -98,6 +100,7 @@ struct Context {
     inbox: Inbox,
     threads: Threads,
     has_joined: tokio::sync::watch::Sender<bool>,
+    sponsors: Mutex<Sponsors>,
     /// Once the node has left, this holds the report of the work and data that ended with it.
     departure: tokio::sync::watch::Sender<Option<DrainReport>>,
     drain_callers: Mutex<DrainCallers>,
@@ -156,7 +159,10 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         resources: config.resources.clone(),
         labels: config.labels.clone(),
         store_bytes: config.store_bytes,
-        python: zygote::python_version(&config).await,
+        python: match config.python_version {
+            None => zygote::python_version(&config).await,
+            known => known,
+        },
         hash_seed: zygote::hash_seed(),
         loopback: loopback::of_this_node(&config.advertise, config.listen.ip()),
     };
@@ -171,6 +177,7 @@ async fn launch(config: Config, threads: Threads) -> Result<(Arc<Context>, JoinH
         heartbeats,
         inbox,
         has_joined,
+        sponsors: Mutex::default(),
         departure,
         drain_callers,
         threads,

@@ -298,6 +298,7 @@ mod tests {
             inbox,
             threads,
             has_joined,
+            sponsors: Default::default(),
             departure,
             drain_callers,
             jobs,

@@ -326,6 +326,7 @@ pub(super) mod tests {
             drain_deadline: None,
             submitted: folder.into(),
             python,
+            python_version: None,
             environment,
         }
     }
