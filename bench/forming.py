@@ -110,7 +110,7 @@ class Machine:
             )
 
     def run_with_an_id(self) -> float | None:
-        """Returns the seconds that an empty job with an id takes, or `None` if it fails. Most nodes must have their votes."""
+        """Returns the seconds that an empty job with an id takes, or `None` if it fails."""
         began, command = time.monotonic(), [str(TREADLE), "submit", "--id=first", "--", "true"]
         with self.host.entered():
             done = subprocess.run(
