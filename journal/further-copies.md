@@ -86,6 +86,10 @@ copies give way only after 10 s of need, and are sent again and refused. These a
 We took it for enough to ask one holder once. If that holder is lost before it has made the copy, the other repairs the result to two copies and knows of no third.
 The owner now marks the record, and asks again whenever a holder has been replaced.
 
+That was not enough either, since an heir has no such mark. A tester killed a result's creator and then two of its three holders. If the one that was left
+had never been asked, it repaired the result to two copies, and the next two losses destroyed it. That holder also took the result to be recomputable, and sought no refuge for it.
+So the owner now tells every holder, and names the one that is to make the copy. The others step in when that one goes. If two do, the result has a fourth copy, which gives way as the third does.
+
 ## Measuring it again
 
 ```sh

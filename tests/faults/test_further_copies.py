@@ -206,6 +206,19 @@ def test_the_loss_of_all_three_copies_is_a_final_error(fleet, make):
         get_eventually(result)
 
 
+@pytest.mark.parametrize("survivor", range(3))
+def test_an_inherited_result_outlasts_two_machines_twice(fleet, survivor):
+    result = submitted_by_a_worker_that_then_crashed(fleet)
+    eventually(lambda: len(holders(fleet)) == 3)
+    doomed = holders(fleet)
+    del doomed[survivor]
+    fleet.start(2, resources="work=1")
+    eventually(lambda: sum(node["Alive"] for node in treadle.nodes()) == 5)
+    fleet.kill(*doomed)
+    lose(fleet, 2)
+    assert get_eventually(result) == bytes(SIZE)
+
+
 def test_a_result_that_can_be_computed_again_has_no_further_copy(fleet):
     plain = saved(at_work(lambda data: data[:SIZE]).remote(bytes(SIZE)))
     # The copies are asked for in order, so the plain result and its argument would have theirs first.

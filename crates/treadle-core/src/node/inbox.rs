@@ -298,6 +298,7 @@ impl Node {
             OwnerToNode::MakeSpares { id, stripes, waits_for_room } => {
                 replicator.make_spares(ctx, cluster.peers_mut(), owner, id, stripes, waits_for_room)
             }
+            OwnerToNode::BackUpSpares(stripes) => replicator.back_up_spares(stripes),
             OwnerToNode::WantSpares(job) => replicator.want_spares(ctx, store, job),
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
             OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),

@@ -102,3 +102,26 @@ fn a_further_copy_is_made_although_either_holder_is_lost_before_it_is_asked() {
         assert!((0..pieces).all(|index| cluster.replicas(task.object(index)).len() >= 3), "{pieces} {lost}");
     }
 }
+
+#[test]
+fn an_inherited_result_has_its_further_copy_again_whichever_holder_is_left() {
+    for survivor in 0..3 {
+        let mut cluster = Cluster::start(7);
+        let (parent, creator) = cluster.start_task(cluster.driver, 1);
+        let (child, worker) = cluster.start_task(creator, 2);
+        cluster.owner(worker).note_unrepeatable();
+        cluster.finish(worker, child, Ending::Returned(output(child, 1, LARGE, &[])));
+        cluster.run_for(seconds(1));
+        cluster.finish(creator, parent, Ending::Returned(output(parent, 1, 16, &[child.object(0)])));
+        cluster.run_for(seconds(2));
+        cluster.kill_worker(creator);
+        cluster.run_for(seconds(2));
+        let mut doomed = Vec::from_iter(cluster.replicas(child.object(0)).into_iter().map(|(machine, _)| machine));
+        assert_eq!(doomed.len(), 3);
+        doomed.remove(survivor);
+        cluster.move_driver((0..7).find(|it| !doomed.contains(it)).expect("five machines are left"));
+        doomed.into_iter().for_each(|machine| cluster.kill_node(cluster.node_id(machine)));
+        cluster.run_for(seconds(30));
+        assert!(cluster.replicas(child.object(0)).len() >= 3, "{survivor}");
+    }
+}

@@ -595,6 +595,12 @@ impl Replicator {
         self.assess(ctx, peers);
     }
 
+    pub fn back_up_spares(&mut self, stripes: Vec<(AttemptId, Range<u32>, NodeId)>) {
+        for (attempt_id, indices, maker) in stripes {
+            self.table.leave_spare_to(&StripeId { attempt_id, indices }, maker);
+        }
+    }
+
     pub fn want_spares(&mut self, ctx: &mut Context, store: &mut Store, job: JobId) {
         if store.want_spares(ctx, job) {
             let groups = self.table.groups().filter(|(set, _)| !set.second_copy());

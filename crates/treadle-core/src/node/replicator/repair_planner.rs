@@ -339,7 +339,10 @@ impl RepairPlanner {
             Need::Copy(Goal::AnotherMachine { than: view.me.machine() })
         } else if let Some(than) = view.me.zone().filter(|_| is_within_zone(&is_staying)) {
             Need::Copy(Goal::AnotherZone { than })
-        } else if set.wants_spare() && view.co_holders_where(set, is_reachable).count() < wanted {
+        } else if set.wants_spare()
+            && view.co_holders_where(set, is_reachable).count() < wanted
+            && view.co_holders_where(set, is_staying).all(|node| Some(node) != set.spare_left_to())
+        {
             let second = view.co_holders_where(set, is_reachable).next().filter(|_| view.spans_machines);
             Need::Copy(Goal::SpareReplica { not_on: second.map(|node| [view.me, node].map(NodeId::machine)) })
         } else {

@@ -28,6 +28,8 @@ pub(super) struct ReplicaSet {
     second_copy: bool,
     /// The stripe should have one more replica than it was made with, while there is room for it.
     wants_spare: bool,
+    /// The co-holder that makes that replica, for as long as it stays.
+    spare_left_to: Option<NodeId>,
     /// This node's replica came to it as a spare one.
     is_spare: bool,
     /// The stripe is from a task that may be run again.
@@ -44,6 +46,7 @@ impl ReplicaSet {
             lacking: Holders::new(),
             second_copy,
             wants_spare: false,
+            spare_left_to: None,
             is_spare: false,
             is_recomputable: false,
         }
@@ -68,6 +71,10 @@ impl ReplicaSet {
 
     pub fn wants_spare(&self) -> bool {
         self.wants_spare
+    }
+
+    pub fn spare_left_to(&self) -> Option<NodeId> {
+        self.spare_left_to
     }
 
     pub fn is_spare(&self) -> bool {
@@ -159,12 +166,21 @@ impl ReplicaTable {
         }
     }
 
-    /// Notes that a stripe should have a spare replica.
+    /// Notes that this node should give a stripe a spare replica.
     pub fn want_spare(&mut self, id: &StripeId) {
+        if self.get(id).is_some_and(|(_, set)| !set.wants_spare || set.spare_left_to.is_some())
+            && let Some((bytes, set)) = self.remove(id)
+        {
+            self.insert(id.clone(), bytes, ReplicaSet { wants_spare: true, spare_left_to: None, ..set });
+        }
+    }
+
+    /// Notes that a co-holder should. Only the first such news counts, or two holders could leave it to each other.
+    pub fn leave_spare_to(&mut self, id: &StripeId, maker: NodeId) {
         if self.get(id).is_some_and(|(_, set)| !set.wants_spare)
             && let Some((bytes, set)) = self.remove(id)
         {
-            self.insert(id.clone(), bytes, ReplicaSet { wants_spare: true, ..set });
+            self.insert(id.clone(), bytes, ReplicaSet { wants_spare: true, spare_left_to: Some(maker), ..set });
         }
     }
 

@@ -102,6 +102,10 @@ impl Objects {
         // `copies=1` applies to large values. A small value was never exposed to the loss of another node, and stays so.
         record.set_wants_one_replica(false);
         for (indices, holders) in locations.holdings().filter(|_| record.is_owed_a_spare()) {
+            for &backup in &holders[1..] {
+                let stripes = vec![(locations.stored_as(id), indices.clone(), holders[0])];
+                ctx.send_to_node(backup, OwnerToNode::BackUpSpares(stripes));
+            }
             let (request, stripes) = (ctx.new_request(), vec![(locations.stored_as(id), indices)]);
             let message = OwnerToNode::MakeSpares { id: request, stripes, waits_for_room: true };
             ctx.send_to_node(holders[0], message);

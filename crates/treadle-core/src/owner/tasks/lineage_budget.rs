@@ -229,15 +229,22 @@ fn ask_for_copies(ctx: &mut Context, cut: &mut Cut, shortage_ends_at: Time) {
             ctx.send_to_owner(creator, OwnerToOwner::CutLineage { up_to });
         }
     }
-    let mut by_holder = Map::<NodeId, Vec<_>>::default();
+    let (mut by_holder, mut by_backup) = (Map::<NodeId, Vec<_>>::default(), Map::<NodeId, Vec<_>>::default());
     for (id, locations) in &cut.results {
         for (indices, holders) in locations.holdings() {
-            let holder = holders.into_iter().min_by_key(|&node| ctx.health(node));
-            match holder.filter(|&node| ctx.health(node) < Health::GivenUp) {
-                Some(node) => by_holder.entry(node).or_default().push((locations.stored_as(*id), indices)),
-                None => cut.unasked.push(*id),
+            let maker = holders.iter().copied().min_by_key(|&node| ctx.health(node));
+            let Some(maker) = maker.filter(|&node| ctx.health(node) < Health::GivenUp) else {
+                cut.unasked.push(*id);
+                continue;
+            };
+            for node in holders.into_iter().filter(|&node| node != maker && ctx.health(node) != Health::Dead) {
+                by_backup.entry(node).or_default().push((locations.stored_as(*id), indices.clone(), maker));
             }
+            by_holder.entry(maker).or_default().push((locations.stored_as(*id), indices));
         }
+    }
+    for (node, stripes) in by_backup {
+        stripes.chunks(LIST_LIMIT).for_each(|it| ctx.send_to_node(node, OwnerToNode::BackUpSpares(it.to_vec())));
     }
     for (node, stripes) in by_holder {
         for stripes in stripes.chunks(LIST_LIMIT) {

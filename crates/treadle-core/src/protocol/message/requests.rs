@@ -12,7 +12,7 @@ use crate::protocol::backlog::Waiting;
 use crate::protocol::failure::Failure;
 use crate::protocol::groups::GroupRequest;
 use crate::protocol::ids::{
-    Attempt, AttemptId, Endpoint, FunctionId, InputListId, JobId, ObjectId, OperationId, OwnerId, RecordId,
+    Attempt, AttemptId, Endpoint, FunctionId, InputListId, JobId, NodeId, ObjectId, OperationId, OwnerId, RecordId,
 };
 use crate::protocol::job::DriverReport;
 use crate::protocol::member::Member;
@@ -111,6 +111,9 @@ pub enum OwnerToNode {
     /// a spare replica whenever there is room. Answered by `SparesMade`, which a passing lack of room holds back if
     /// `waits_for_room`.
     MakeSpares { id: RequestId, stripes: Vec<(AttemptId, Range<u32>)>, waits_for_room: bool },
+    /// Goes with `MakeSpares` to the other holders of those stripes, and names the holder that was asked for each. They make
+    /// the spare replica if that one goes, so it depends on no one node, and not on the owner.
+    BackUpSpares(Vec<(AttemptId, Range<u32>, NodeId)>),
     /// From an owner to a node that may have an unreported replica. Answered at once by `ReportsFlushed`, which the
     /// channel delivers after any earlier `ReplicaReport`.
     FlushReports(RequestId),
