@@ -55,3 +55,7 @@ The question for 400 machines: do 1,200 nodes that all join through one address 
 
 They did, in one run. The first machine's driver saw all 1,200 nodes 20 s after the common start, of which 3 s were its own start.
 `up` had returned after 5 s on the median machine, and after 6 s on nine tenths. By then the median machine had sent 369 packets, and the first 30,607. The run ended there, so it does not show how the cluster settles.
+
+## One hop on 400
+
+The question for 400 machines: with outboxes, and every large stage on all the machines, does one hop beat the grid, and what is the tail then? The simulator has no price for a packet.
