@@ -59,3 +59,18 @@ They did, in one run. The first machine's driver saw all 1,200 nodes 20 s after 
 ## One hop on 400
 
 The question for 400 machines: with outboxes, and every large stage on all the machines, does one hop beat the grid, and what is the tail then? The simulator has no price for a packet.
+
+**It collapsed.** This is one run of 9f17e72a, which is on the branch `placement`, with the `quick` profile and its rule for overtaken sinks switched off. That set's limit was about 75 s (64.2 and 11.0).
+
+| | The grid, above | One hop to 400 sinks |
+|---|---|---|
+| Jobs that failed or were unfinished at 270 s | none | 14 of 41 |
+| MiB a second from the mean machine: at 20 to 30 s; at 100 to 110 s | 32; 33 | 31; 18 |
+| Packets a second, at 100 to 110 s | 1,430 | 2,100 |
+| Packets for each MiB | 42 | 120 |
+| Times that a healthy node was suspected; given up on | 261; 0 | 152,190; 18,307 |
+| Transfers hedged | 6,102 | 134,945 |
+| The median machine's connections | 480 | 1,358 |
+
+Of the mean machine's first 258 s, the tunnel took 90, the node 50, the host 34 and the workers 9, and 73 were idle. The digests of the jobs that ended were not checked.
+The cause is not traced. The packets that carry no data grow with a node's peers, so those must go before stages are this wide.
