@@ -35,7 +35,9 @@ def counts_of(case):
 
 def test_a_small_task_makes_no_more_system_calls_than_it_did():
     # The poll shows whether the task has kept a file open, which its worker must then finish at the job's end.
-    limits, counts = {"epoll_ctl": 4, "getcwd": 2, "poll": 1, "recvmsg": 8, "sendmsg": 4}, counts_of("round_trip")
+    # A task that is not brief, and none is under strace, may have opened many. The select shows how far to poll.
+    limits = {"epoll_ctl": 4, "getcwd": 2, "poll": 1, "pselect6": 1, "recvmsg": 8, "sendmsg": 4}
+    counts = counts_of("round_trip")
     del counts["case"]
     assert counts["sendmsg"] > 0
     assert {call: count for call, count in counts.items() if count > limits.get(call, 0)} == {}
