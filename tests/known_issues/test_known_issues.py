@@ -1,4 +1,4 @@
-"""Runs the script of each open bug, and expects it to show that bug. The README lists these bugs.
+"""Runs the script of each open bug, and expects it to show that bug. docs/known-issues.md lists these bugs.
 
 When a bug is fixed, a test in another folder takes its script's place, or the script moves to `fixed_issues`.
 """

@@ -58,6 +58,7 @@ def test_every_page_is_in_the_sites_menu():
 
 def test_the_known_issues_name_the_script_of_every_open_bug_and_no_other():
     known_issues = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+    known_issues += (ROOT / "docs/known-issues.md").read_text()
     named = re.findall(r"\w+", " ".join(re.findall(r"\((`\w+`(?:,\s+`\w+`)*)\)", known_issues)))
     assert sorted(named) == sorted(script.stem for script in ROOT.glob("tests/known_issues/*/*.py"))
 
