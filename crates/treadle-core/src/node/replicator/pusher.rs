@@ -200,6 +200,7 @@ impl Pusher {
     ) {
         let push = Push::joining(
             ctx,
+            peers,
             store,
             replica.whole(),
             PushReason::FirstReplica { is_optional },
@@ -221,8 +222,8 @@ impl Pusher {
         // The new holder is not told of co-holders that have been given up on. It would count on them until it had
         // given up on them too.
         let reachable = set.co_holders().iter().copied().filter(|&node| peers.health(ctx, node) < Health::GivenUp);
-        let push =
-            Push::joining(ctx, store, replica, PushReason::Repair(goal), reachable.chain([ctx.me()]).collect(), set);
+        let holders = reachable.chain([ctx.me()]).collect();
+        let push = Push::joining(ctx, peers, store, replica, PushReason::Repair(goal), holders, set);
         self.targets.refresh_row(ctx, peers);
         self.try_next_target(ctx, peers, store, push);
     }
@@ -597,6 +598,7 @@ impl Push {
     /// Describes a push whose receiver joins existing `holders`, and announces itself to them and to the owner.
     fn joining(
         ctx: &Context,
+        peers: &Peers,
         store: &Store,
         (stripe, body): (StripeId, PushBody),
         reason: PushReason,
@@ -614,6 +616,7 @@ impl Push {
             wants_spare: set.wants_spare(),
             is_spare: is_spare(reason),
             is_recomputable: set.is_recomputable(),
+            is_from_a_drain: peers.is_leaving(),
             was_intact,
             gaps,
         };

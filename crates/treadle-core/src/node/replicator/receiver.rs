@@ -42,7 +42,9 @@ impl Receiver {
         let is_damaged = was_intact && unverified.is_some_and(|segment| !ctx.is_intact(segment, stripe.attempt_id));
         ctx.counters.corrupt_copies += u64::from(is_damaged);
         let replaces_a_copy = matches!(&origin, PushOrigin::Repair(repair)
-            if !repair.holders.contains(&from) || repair.holders.iter().any(|&holder| is_draining(holder)));
+            if repair.is_from_a_drain
+                || !repair.holders.contains(&from)
+                || repair.holders.iter().any(|&holder| is_draining(holder)));
         // Owners take all the stripes on a failing disk to be out of reach, so new pieces would be of no use to one.
         // Any other repair may be spilled there too, so no sound copy may be given up for it. One that only adds a copy is
         // better than none, and a single bad file can make a sound disk look dead.

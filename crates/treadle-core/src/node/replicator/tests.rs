@@ -175,6 +175,7 @@ fn a_repair_that_was_damaged_on_its_way_is_not_kept() {
             is_spare: false,
             holders: [node(1)].into_iter().collect(),
             second_copy: true,
+            is_from_a_drain: false,
             was_intact: true,
             gaps: Vec::new(),
         };
@@ -247,6 +248,7 @@ fn with_a_spare_replica() -> Fixture {
         wants_spare: true,
         is_spare: true,
         is_recomputable: false,
+        is_from_a_drain: false,
         was_intact: true,
         gaps,
     };

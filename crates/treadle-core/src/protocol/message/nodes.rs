@@ -227,6 +227,8 @@ pub struct RepairOrigin {
     pub is_spare: bool,
     /// Whether the stripe is from a task that may be run again.
     pub is_recomputable: bool,
+    /// Whether the sender drains. Its first pushes can arrive before the gossip that says so.
+    pub is_from_a_drain: bool,
     /// Whether every piece passed its checksum at the sender.
     pub was_intact: bool,
     /// The pieces that are left out because the sender's are damaged or unreadable.
