@@ -66,7 +66,8 @@ With no comparison (3071ba35), `rsync` to machines with their own copies gave 19
 With only that (d6eb599c), the record went with its machine, and after its loss the others ran the new version. Refusing a newer file once any machine is lost would fail a
 generated module for a fault. So a node's first import of a module is told to the next node, on another machine if there is one, and the record is lost only with both.
 Waiting for each answer made a first import of 100 modules take 1.8 s for 0.05, on a debug build, so the import goes on meanwhile.
-On one machine that task left a spare worker, which tests/scale/test_counts.py noticed, so there the note is written straight into the other node's folder.
+On one machine that task left a spare worker, which tests/scale/test_counts.py noticed, so 71394698 wrote the note straight into the other node's folder. That folder stayed
+for good if its node never had a worker of the job, and two tests failed for it. So a cluster of one machine now tells nobody, and refuses a newer file once it has lost a node, unless another vouches for it.
 
 ## A task that rewrites a module
 

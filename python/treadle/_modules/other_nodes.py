@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import json
 import operator
 import os
 import pickle
@@ -14,7 +13,6 @@ from typing import TYPE_CHECKING, TypeVar
 from treadle import _native
 from treadle._modules import loads, manifests, sightings
 from treadle._modules.sightings import Opinion, Sighting
-from treadle._runtime_env.code_cache import CodeCache
 from treadle.exceptions import RayError
 
 if TYPE_CHECKING:
@@ -24,8 +22,6 @@ _Answer = TypeVar("_Answer")
 
 _FUNCTION_ID = b"check-own-module"
 _RETRIES = 3
-# A node sets this for its workers, and a task may change it.
-_HOME = os.environ.get("TREADLE_HOME")
 # One node that vouches is enough, so a few are asked first, and then this many times as many.
 _GROWTH = 4
 
@@ -42,10 +38,12 @@ def ask(sighting: Sighting) -> Iterator[Opinion]:
                 opinions.append(_native.get(answer))
         yield from opinions
         left, count = [] if {*opinions} == {"has another file"} else left[count:], count * _GROWTH
+    if _has_lost_an_only_record():
+        yield "objects"
 
 
 def tell(sighting: Sighting) -> None:
-    """Has one other node keep a sighting. No import waits for that, and a package's many modules need one worker."""
+    """Has one other machine keep a sighting. No import waits for that, and a package's many modules need one worker."""
     members = _members()
     others = [it for it in members[1:] if it["is_alive"]]
     if elsewhere := [it["node_id"] for it in others if it["host"] != members[0]["host"]]:
@@ -53,15 +51,12 @@ def tell(sighting: Sighting) -> None:
             earlier = [it for it in _last_told if not _native.is_ready(it)]
             _last_told[:] = [told := _submit(elsewhere[0], sightings.hear, sighting, *earlier)]
             told.future()  # This reads any error, so none is printed.
-    elif others:
-        _write_to(others[0]["node_id"], sighting)
 
 
-def _write_to(neighbour: str, sighting: Sighting) -> None:
-    """A node of this machine announces its folder, so no worker need be started there."""
-    with contextlib.suppress(OSError), open(f"{_HOME}/{neighbour}.json", "rb") as announcement:
-        if os.path.isdir(folder := json.load(announcement)["folder"]):
-            sightings.add(sighting, "heard", CodeCache(folder).notes_of_this_job())
+def _has_lost_an_only_record() -> bool:
+    """A cluster of one machine tells nobody, since that would start a worker on every node of every small job."""
+    members = _native.membership() if _native.is_connected() else []
+    return len({it["host"] for it in members}) == 1 and any(it["status"] in ("silent", "dead") for it in members)
 
 
 def _members() -> list[MemberState]:

@@ -1,7 +1,7 @@
 """Records which version of a file a job's workers have imported on this node, where the driver has no such module.
 
 A version that is newer than the job may have replaced another everywhere, so it is entered in the other nodes' records
-too. Any other is told to one more node, so that the record outlasts this one.
+too. Any other is told to one more machine, so that the record outlasts this one.
 """
 
 from __future__ import annotations
@@ -26,15 +26,15 @@ class Sighting(NamedTuple):
     began: float  # When the edition's first task was submitted.
     is_of_job: bool  # A folder that a task has put on the path may be its machine's alone.
 
-    def record(self, kind: _Kind, notes: str) -> str:
+    def record(self, kind: _Kind) -> str:
         """Returns the folder that has an empty file for each version."""
         import hashlib
 
         name = hashlib.blake2b(os.fsencode(self.file), digest_size=16).hexdigest()
-        return f"{notes}/{self.edition}-{name}-{kind}"
+        return f"{folder}/{self.edition}-{name}-{kind}"
 
     def is_in(self, kind: _Kind) -> bool:
-        return os.path.exists(f"{self.record(kind, folder)}/{self.digest.hex()}")
+        return os.path.exists(f"{self.record(kind)}/{self.digest.hex()}")
 
 
 class Others(Protocol):
@@ -91,18 +91,14 @@ def _enter(sighting: Sighting, kind: _Kind) -> bool | None:
     Each worker adds its entry before it looks for others, so two versions cannot both pass.
     """
     try:
-        add(sighting, kind, folder)
+        os.makedirs(record := sighting.record(kind), exist_ok=True)
+        os.close(os.open(f"{record}/{sighting.digest.hex()}", os.O_CREAT | os.O_RDONLY, 0o600))
     except OSError:
         return None
     return not _has_other(sighting, kind)
 
 
-def add(sighting: Sighting, kind: _Kind, notes: str) -> None:
-    os.makedirs(record := sighting.record(kind, notes), exist_ok=True)
-    os.close(os.open(f"{record}/{sighting.digest.hex()}", os.O_CREAT | os.O_RDONLY, 0o600))
-
-
 def _has_other(sighting: Sighting, kind: _Kind) -> bool:
     with contextlib.suppress(FileNotFoundError):
-        return any(it != sighting.digest.hex() for it in os.listdir(sighting.record(kind, folder)))
+        return any(it != sighting.digest.hex() for it in os.listdir(sighting.record(kind)))
     return False
