@@ -66,6 +66,9 @@ without the GIL a panic, so it stays on. Two changes pass it by:
 | Both changes | 20.3, 19.9, 24.6 | 4.1, 3.6, 3.6 |
 | The second, on top of the first | 8.7, 7.0, 7.8 | 6.1, 4.5, 4.5 |
 
+With release builds on an idle machine of 32 cores, in turn, b26e5de2 took 8.1, 8.3 and 7.7 s, and 9fac2fbc took 2.7, 2.7 and 2.8.
+In the same runs the main job, tasks a second, round trips, chains and small puts differed by less than the noise of a fifth.
+
 Nearly a third of what is left is reading each argument's ref, which misses the cache. Calls of up to 3,000 returns gain nothing.
 
 ## Wrong guesses
