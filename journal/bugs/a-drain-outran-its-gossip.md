@@ -4,10 +4,12 @@
 
 In one run of CI, a node whose disk could not be read took 3 of a draining node's 30 only copies.
 
+Found by CI.
+
 ## The cause
 
 Such a node declines a copy that replaces another, and it told that by whether gossip had the sender as draining. The first pushes can arrive before
-that gossip. This was found by reading, and the failure was not repeated.
+that gossip. This cause comes from reading the code, since the failure did not repeat.
 
 ## The fix
 
