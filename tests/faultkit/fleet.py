@@ -19,6 +19,7 @@ import psutil
 from faultkit.disk import Disk
 from faultkit.network import Host, Network
 from faultkit.processes import suspend, workers_of
+from support import eventually
 from support.metrics import scrape
 from support.ports import PORTS_IN_A_RUN, free_ports
 from support.processes import await_stop
@@ -176,7 +177,8 @@ class Fleet:
         if node.is_running():
             self.kill(node)
         if folder != "old":
-            shutil.rmtree(node.folder)
+            # Its workers outlive it by a moment, and may still be writing there.
+            eventually(lambda: _try_to_remove(node.folder))
         if isinstance(folder, Path):
             shutil.copytree(folder, node.folder)
         return self._launch(node.host, node.options | {"port": node.port, "dir": node.folder} | options)
@@ -248,3 +250,8 @@ def await_membership(nodes: list[Member]) -> None:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"After {_JOIN_S} s, {node} still has no news of {', '.join(sorted(missing))}")
             time.sleep(0.02)
+
+
+def _try_to_remove(folder: Path) -> bool:
+    shutil.rmtree(folder, ignore_errors=True)
+    return not folder.exists()
