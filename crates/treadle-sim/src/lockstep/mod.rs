@@ -6,6 +6,7 @@
 //! - `host` is one node with its processes.
 //! - `growth`, `shuffle` and `night` are the measurements behind the commands `grow`, `shuffle` and `night`. The last is
 //!   made of `machine` and `night_job`.
+//! - `traffic` counts packets by their purpose.
 //! - The other modules contain only scenarios.
 
 #[cfg(test)]
@@ -22,6 +23,7 @@ mod night_job;
 #[cfg(test)]
 mod partial_partitions;
 mod shuffle;
+mod traffic;
 
 use std::mem;
 use std::sync::Arc;
@@ -163,6 +165,7 @@ impl LockstepCluster {
         self.hosts.par_iter_mut().enumerate().for_each(|(nth, host)| {
             if (self.steps + nth).is_multiple_of(STEPS_PER_HEARTBEAT) {
                 host.heartbeats += host.watched.len();
+                host.traffic.add_heartbeats(host.watched.len());
                 let answered = host.watched.iter().copied().filter(|&node| connects(nth, node));
                 host.inbox.push(Event::Heartbeats(answered.map(|node| (node, Duration::ZERO)).collect()));
             }

@@ -1,0 +1,76 @@
+//! Counts the packets that a node sends, by what they are for. TCP's own acknowledgements are left out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use treadle_core::Map;
+use treadle_core::protocol::frame::{Frame, RoutedFrame};
+use treadle_core::protocol::ids::{Endpoint, NodeId};
+use treadle_core::protocol::message::{Message, NodeToNode};
+use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, heartbeat_interval};
+
+use super::host::Host;
+
+/// The frames that leave on one connection in one turn share a packet, which counts as the first of their kinds in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// Messages of jobs. Everything else is background.
+    Work,
+    Gossip,
+    Probes,
+    ChannelProbes,
+    NodesAcknowledgements,
+    ProcessesAcknowledgements,
+    TestsOfPaths,
+    /// Each ping counts twice, for its answer.
+    Heartbeats,
+}
+
+#[derive(Debug, Default)]
+pub struct Traffic(BTreeMap<Purpose, f64>);
+
+impl Traffic {
+    pub fn add_turn(&mut self, frames: &[(NodeId, Frame)]) {
+        let mut packets = Map::default();
+        for (to, frame) in frames {
+            let purpose = purpose_of(frame);
+            packets.entry((to, frame.connection())).and_modify(|it| *it = purpose.min(*it)).or_insert(purpose);
+        }
+        packets.into_values().for_each(|purpose| *self.0.entry(purpose).or_default() += 1.0);
+    }
+
+    /// Call this once in each `HEARTBEAT_INTERVAL`.
+    pub fn add_heartbeats(&mut self, pinged: usize) {
+        let rounds = HEARTBEAT_INTERVAL.div_duration_f64(heartbeat_interval(pinged));
+        *self.0.entry(Purpose::Heartbeats).or_default() += 2.0 * pinged as f64 * rounds;
+    }
+}
+
+/// Returns what the mean of these hosts has sent in a second.
+pub fn packets_a_second(hosts: &[Host], over: Duration) -> BTreeMap<Purpose, f64> {
+    let mut totals = BTreeMap::<Purpose, f64>::new();
+    for (&purpose, count) in hosts.iter().flat_map(|host| &host.traffic.0) {
+        *totals.entry(purpose).or_default() += count / hosts.len() as f64 / over.as_secs_f64();
+    }
+    totals.into_iter().map(|(purpose, rate)| (purpose, (10.0 * rate).round() / 10.0)).collect()
+}
+
+fn purpose_of(frame: &Frame) -> Purpose {
+    let is_gossip = |message: &Message| matches!(message, Message::NodeToNode(NodeToNode::Gossip(_)));
+    match frame {
+        Frame::Packet(packet) | Frame::Relay { routed_frame: RoutedFrame::Packet(packet), .. } => {
+            match (&packet.messages, packet.from, packet.to) {
+                (Some(messages), ..) if messages.iter().all(is_gossip) => Purpose::Gossip,
+                (Some(_), ..) => Purpose::Work,
+                _ if packet.flags.probe || packet.flags.answer => Purpose::ChannelProbes,
+                (_, Endpoint::Node(_), Endpoint::Node(_)) => Purpose::NodesAcknowledgements,
+                _ => Purpose::ProcessesAcknowledgements,
+            }
+        }
+        Frame::Probes(_) | Frame::OvertakingProbe(_) => Purpose::Probes,
+        Frame::SourceRouted(_) | Frame::TestTransfer { .. } | Frame::RelayStatus { .. } => Purpose::TestsOfPaths,
+        _ => Purpose::Work,
+    }
+}
