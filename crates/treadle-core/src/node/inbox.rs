@@ -122,6 +122,7 @@ impl Node {
             cluster.on_round_trip(ctx, link);
         }
         if let Endpoint::Node(node) = link {
+            cluster.on_heard(ctx, node);
             router.note_heard(ctx, node);
         }
         match (frame, link) {

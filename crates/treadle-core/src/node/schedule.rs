@@ -294,7 +294,7 @@ impl Node {
     fn needs_punctual_ticks(&self, step: Periodic) -> bool {
         let peers = self.cluster.peers();
         match step {
-            Periodic::Retransmission => self.ctx.transport.needs_ticks(),
+            Periodic::Retransmission => self.ctx.transport.peers_needing_ticks().any(|it| !peers.is_dormant(it)),
             Periodic::LinkTests => !peers.transfer_monitor().is_idle(),
             Periodic::Store => !self.store.parts().is_empty(),
             Periodic::Pushes => self.replicator.has_commits(),
@@ -304,7 +304,9 @@ impl Node {
             Periodic::Quarantine => self.ward.is_exposed(),
             Periodic::Drain => peers.is_leaving(),
             Periodic::FallbackPaths => self.router.has_fallback_paths_to_review(),
-            Periodic::Probes => self.router.has_probes_to_send() || peers.detector().unhealthy().next().is_some(),
+            Periodic::Probes => {
+                self.router.has_probes_to_send() || peers.detector().unhealthy().any(|(it, _)| !peers.is_dormant(it))
+            }
             // These steps are urgent only while a job, a process or an unhealthy peer keeps the ticks punctual anyway.
             Periodic::SpeedMonitor
             | Periodic::Expiry

@@ -58,6 +58,10 @@ pub const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 /// A node that has been silent for this long no longer counts against the observer's local health.
 pub const IGNORE_IN_LOCAL_HEALTH_AFTER: Duration = Duration::from_secs(60);
+/// A node that is listed as silent, and has not been heard for this long, is looked for only in its turn. Every waiter has its error by then.
+pub const VANISHED_AFTER: Duration = PROMISED_LIMIT;
+/// How long such a turn lasts, which is enough to find a fallback path and to probe over it.
+pub const LOOK_FOR_A_VANISHED_NODE_FOR: Duration = Duration::from_secs(2);
 /// The longest time from an endpoint's falling silent until a process that depends on it hears that it is given up on,
 /// whichever packets are dropped. It adds up the process's next watch request, its node's next tick, the fixed wait,
 /// and the tick that ends the wait.

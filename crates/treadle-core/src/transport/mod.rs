@@ -163,6 +163,11 @@ impl Transport {
         !self.needing_ticks.is_empty()
     }
 
+    /// Lists the peers for whose sake `needs_ticks` is true.
+    pub fn peers_needing_ticks(&self) -> impl Iterator<Item = Endpoint> {
+        self.needing_ticks.iter().map(|&(peer, _)| peer)
+    }
+
     /// Stops the transmission of the messages that `is_obsolete` picks. The peer may still receive such a message from an
     /// earlier transmission, but never twice or out of order.
     pub fn withdraw(&mut self, peer: Endpoint, is_obsolete: impl Fn(&Message) -> bool) {

@@ -74,3 +74,45 @@ fn purpose_of(frame: &Frame) -> Purpose {
         _ => Purpose::Work,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use treadle_core::protocol::member::MemberStatus;
+    use treadle_core::protocol::timing::{GIVE_UP_AFTER, SEARCH_FOR_LOST_NODES_EVERY, SUSPECT_AFTER, VANISHED_AFTER};
+
+    use super::super::LockstepCluster;
+    use super::*;
+
+    impl LockstepCluster {
+        /// Runs for a while, and returns the packets a second that the mean host from `first` on sent in the background.
+        fn background_of(&mut self, first: usize, over: Duration) -> f64 {
+            self.hosts.iter_mut().for_each(|host| host.traffic = Traffic::default());
+            self.run_for(over);
+            let rates = packets_a_second(&self.hosts[first..], over);
+            println!("{rates:?}");
+            rates.into_iter().filter(|&(purpose, _)| purpose != Purpose::Work).map(|(_, rate)| rate).sum()
+        }
+
+        fn listed_as(&self, by: usize, status: MemberStatus) -> usize {
+            self.hosts[by].node.membership().iter().filter(|state| state.status == status).count()
+        }
+    }
+
+    #[test]
+    fn vanished_machines_cost_little_however_many_they_are_and_are_soon_listed_again_if_they_return() {
+        let mut cluster = LockstepCluster::start(25);
+        cluster.run_for(GIVE_UP_AFTER);
+        let before = cluster.background_of(0, SEARCH_FOR_LOST_NODES_EVERY);
+        (0..15).for_each(|_| cluster.start_node());
+        cluster.run_for(SUSPECT_AFTER);
+        cluster.partition = Some(|one, _| one < 15);
+        cluster.run_for(2 * VANISHED_AFTER);
+        let after = cluster.background_of(15, SEARCH_FOR_LOST_NODES_EVERY);
+        assert!(after < 1.3 * before, "{before} packets a second, and then {after}");
+        assert_eq!(cluster.listed_as(20, MemberStatus::Silent), 15);
+
+        cluster.partition = None;
+        cluster.run_for(3 * SUSPECT_AFTER);
+        assert_eq!(cluster.listed_as(20, MemberStatus::Alive), 40);
+    }
+}

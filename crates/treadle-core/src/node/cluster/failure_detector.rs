@@ -435,15 +435,22 @@ impl FailureDetector {
     }
 
     /// Judges every watched endpoint. `now` is by the running clock, and `real_now` is by the clock that includes this
-    /// node's own pauses.
-    pub fn tick(&mut self, now: Time, real_now: Time, is_idle: impl Fn(OwnerId) -> bool) -> Due {
+    /// node's own pauses. A node that `has_vanished` says nothing about this one's health.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        real_now: Time,
+        is_idle: impl Fn(OwnerId) -> bool,
+        has_vanished: impl Fn(NodeId) -> bool,
+    ) -> Due {
         let observe = |(id, node): (&NodeId, &WatchedNode)| Observation {
             health: node.health,
             unheard_for: now - node.heard_at(),
             is_on_another_machine: id.machine() != self.me.machine(),
             may_answer: node.may_answer(),
         };
-        self.score.update(real_now, &self.nodes.iter().map(observe).collect::<Vec<_>>());
+        let observed = self.nodes.iter().filter(|(id, _)| !has_vanished(**id));
+        self.score.update(real_now, &observed.map(observe).collect::<Vec<_>>());
 
         self.nodes.retain(|&id, node| {
             self.changes.extend(node.judge(now, &self.score).map(|health| (id.into(), health)));

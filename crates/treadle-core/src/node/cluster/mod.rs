@@ -12,7 +12,7 @@
 //! - `membership`, `gossip`, `cluster_merge`, `expiry` and `lost_neighbours` maintain the list of members, and `grid`
 //!   lays the list out.
 //! - `failure_detector`, with `process_monitor` and `local_health`, judges silence, and `scout` finds a way out
-//!   when every peer is silent.
+//!   when every peer is silent. `dormancy` rests the search for nodes that have vanished.
 //! - `transfer_monitor` and `link_tester` judge links by the progress of their transfers.
 //! - `speed_monitor` and `outliers` find slow machines. Slowness steers work and never changes an endpoint's health.
 //! - `local_processes`, `health_report` and `partition_notifier` serve the processes that are attached to this node.
@@ -21,6 +21,7 @@
 //! with the others. A new fact that every node must learn is a `GossipUpdate`, handled in [`Cluster::merge`].
 
 mod cluster_merge;
+mod dormancy;
 mod expiry;
 mod failure_detector;
 mod gossip;
@@ -221,6 +222,7 @@ impl Cluster {
         if ctx.is_dead(member.id) {
             ctx.emit(Effect::Send { link: member.id.into(), frame: Frame::Goodbye });
         }
+        self.wake_if_vanished(ctx, member.id);
         self.peers.reset_retransmission_backoff(ctx, &Set::from_iter([member.id]));
         if self.peers.member(member.id).is_none() {
             // The node has not said how it is. It must not be listed as alive if it may have to catch up.
@@ -651,11 +653,14 @@ impl Cluster {
     pub fn refresh_health_reports(&mut self, ctx: &mut Context) {
         self.partition_notifier.tick(ctx, &self.peers, self.gossip.subscribers());
         health_report::correct_stale_reports(ctx, &mut self.peers);
-        if self.scout.tick(ctx, &self.peers) {
+        let is_cut_off = scout::is_cut_off(ctx, &self.peers);
+        let Peers { dormancy, detector, membership, .. } = &mut self.peers;
+        if dormancy.tick(ctx.now(), detector, membership, is_cut_off) | self.scout.tick(ctx, &self.peers) {
             self.peers.detector.repeat_heartbeat_targets();
         }
         self.scout.found().to_vec().into_iter().for_each(|node| self.watch_over_direct_link(ctx, node));
         if let Some(mut nodes) = self.peers.detector.take_heartbeat_targets() {
+            nodes.retain(|&node| self.peers.dormancy.may_ping(node));
             if self.scout.is_sweeping() {
                 nodes =
                     nodes.into_iter().chain(self.peers.membership.others()).collect::<Set<_>>().into_iter().collect();
@@ -669,6 +674,17 @@ impl Cluster {
 impl Cluster {
     pub fn on_round_trip(&mut self, ctx: &Context, endpoint: Endpoint) {
         self.peers.detector.round_trip(ctx.now(), endpoint);
+    }
+
+    /// Call this for every frame that comes from another node over a direct link.
+    pub fn on_heard(&mut self, ctx: &Context, node: NodeId) {
+        self.wake_if_vanished(ctx, node);
+    }
+
+    fn wake_if_vanished(&mut self, ctx: &Context, node: NodeId) {
+        if self.peers.dormancy.on_heard(ctx.now(), node) {
+            self.peers.detector.repeat_heartbeat_targets();
+        }
     }
 
     pub fn set_link_lossy(&mut self, ctx: &mut Context, process: OwnerId, lossy_for: Option<Duration>) {
@@ -688,6 +704,7 @@ impl Cluster {
 
     pub fn on_heartbeats(&mut self, ctx: &mut Context, round_trips: Vec<(NodeId, Duration)>) {
         for (node, round_trip) in round_trips {
+            self.wake_if_vanished(ctx, node);
             if round_trip >= HEARTBEAT_STALE_AFTER {
                 self.peers.detector.stale_heartbeat(ctx.now(), node, round_trip);
                 self.peers.transfer_monitor.on_stale_heartbeat(ctx.now(), node, round_trip);
@@ -711,6 +728,7 @@ impl Cluster {
 
     /// Takes a probe or a reply that is addressed to this node. Returns the reply to a probe.
     pub fn on_probe(&mut self, ctx: &mut Context, probe: Probe) -> Option<Probe> {
+        self.wake_if_vanished(ctx, probe.from);
         if let ProbeBody::Reply(_) = probe.body {
             self.peers.detector.probe_answered(ctx.now(), probe.from, probe.asked_at);
         }
@@ -773,7 +791,9 @@ impl Cluster {
 
     /// Judges every watched endpoint, pings local processes, and returns the probes that the router must send.
     pub fn run_failure_detector(&mut self, ctx: &mut Context, is_idle_worker: impl Fn(OwnerId) -> bool) -> Vec<Probe> {
-        let due = self.peers.detector.tick(ctx.now(), ctx.real_now(), is_idle_worker);
+        let Peers { detector, dormancy, .. } = &mut self.peers;
+        let mut due = detector.tick(ctx.now(), ctx.real_now(), is_idle_worker, |node| dormancy.has_vanished(node));
+        due.probes.retain(|&(node, _)| !dormancy.is_dormant(node));
         for owner in due.pings {
             if !owner.is_driver() {
                 self.peers.processes.send(ctx, owner, Frame::Ping);

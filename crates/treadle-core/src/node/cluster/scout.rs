@@ -57,7 +57,7 @@ impl Scout {
     }
 }
 
-fn is_cut_off(ctx: &Context, peers: &Peers) -> bool {
+pub(super) fn is_cut_off(ctx: &Context, peers: &Peers) -> bool {
     let is_elsewhere = is_elsewhere(ctx, peers);
     let mut direct = peers.detector.answering_direct_nodes();
     !direct.any(|node| is_elsewhere(node) && peers.silence(ctx, node) <= LATE_AFTER)

@@ -148,6 +148,9 @@ impl Router {
             }
             addressee => peers.node_of(addressee),
         };
+        if peers.is_dormant(node) {
+            return;
+        }
         if self.fallback.is_relayed(node) {
             self.fallback.send(ctx.now(), node, routed_frame);
             return self.flush_fallback(ctx, peers);
@@ -252,7 +255,7 @@ impl Router {
     /// needed any more.
     pub fn review_fallback_paths(&mut self, ctx: &mut Context, peers: &mut Peers) {
         let health = PathHealth { ctx, peers, routes: &self.routes };
-        let is_failing = |&node: &NodeId| health.is_failing(&self.fallback, node);
+        let is_failing = |&node: &NodeId| !peers.is_dormant(node) && health.is_failing(&self.fallback, node);
         let failing: Set<NodeId> = peers.detector().watched_nodes().filter(is_failing).collect();
         self.fallback.tick(ctx.now(), &failing, &health);
         let announced = peers.membership().own().gateway;
