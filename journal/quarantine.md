@@ -68,9 +68,16 @@ The data is then as safe as from any other failure of that node.
 **Results that only seem to be recomputable.** A task that may be retried is taken to be deterministic, and only a rerun can show that it is not. To guard all such results,
 each retry would wait for a tenth of its node's data after a wave, which in a heavy night is a gigabyte. So they are copied for 2 s at most, which covers a small job whole.
 
-**Subtasks that were lost with their parent.** The subtasks that a retry submits are not marked, though their earlier attempts may have brought down their parent's node. To mark them all would expose every node
-for as long as an innocent parent with a wide fan-out runs. Marking only the functions that ran on the lost node would do, but only that node knew them.
-Such subtasks destroyed both copies in 3 of 3 runs, and the same work from the driver in none. The loss is a known issue.
+**Subtasks that were lost with their parent.** Their owner is gone, so nobody knows which of them ran on the lost node. Unmarked, four such subtasks destroyed both copies
+in 3 of 3 runs. Now what suspect work submits is suspect too (`owner/tasks/suspect_children.rs`), within two bounds: until its function has returned once, and on 16 nodes.
+Beyond those, subtasks are first attempts. None of the designs without bounds was built:
+
+| Design | Why not |
+|---|---|
+| Mark every descendant | An innocent parent with a wide fan-out exposes all nodes, and all irreplaceable data goes to each. |
+| And keep them to half of the machines | The retry takes twice as long, and subtasks that wait for each other may never all start. |
+| The node names the functions that it runs to the parent's owner | A fan-out nearly always runs on its parent's node too, so this marks the same tasks. |
+| Record each subtask's start on another machine | It is exact, but costs every nested task a message, and needs each task to know the machines of all its ancestors. |
 
 ## How to measure it again
 

@@ -127,6 +127,7 @@ pub fn template(name: &str) -> Template {
         replaces: None,
         serves_rerun: None,
         refused_nodes: Default::default(),
+        suspect_parent: None,
         left_bundle: None,
         tenure: None,
         streams_inputs_from: None,

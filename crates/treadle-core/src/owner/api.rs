@@ -332,6 +332,9 @@ impl Owner {
         if let Some(nodes) = parent.filter(|_| rerun.is_some()).and_then(|it| worker.nodes_refused_to(it)) {
             Arc::make_mut(&mut submission.template).refused_nodes = nodes.clone();
         }
+        if submission.template.kind != Kind::Method && parent.is_some_and(|it| worker.is_suspect(it)) {
+            Arc::make_mut(&mut submission.template).suspect_parent = parent;
+        }
         // An actor that needs no tenure still passes its creators on to its own actors.
         if submission.template.kind == Kind::Actor || submission.template.needs_tenure() {
             let is_replaceable = submission.template.may_be_evicted();

@@ -74,6 +74,7 @@ pub fn sample_template(kind: Kind, retries: u32) -> Arc<Template> {
         replaces: None,
         serves_rerun: None,
         refused_nodes: Default::default(),
+        suspect_parent: None,
         left_bundle: None,
         tenure: None,
         streams_inputs_from: None,

@@ -9,6 +9,7 @@ use crate::protocol::ids::{Attempt, AttemptId, FunctionId, JobId, NodeId, OwnerI
 use crate::protocol::job::JobOrigin;
 use crate::protocol::labels::LabelSelector;
 use crate::protocol::resources::{BundleChoice, MEMORY, Resources};
+use crate::protocol::timing::LEAST_PROBATION;
 use crate::protocol::wire::Blob;
 
 /// The options that a remote function was called with. All calls with the same options share one template.
@@ -59,6 +60,8 @@ pub struct Template {
     pub serves_rerun: Option<AttemptId>,
     /// The nodes for which the first run of this task, or of the rerun that it serves, had descendants refused.
     pub refused_nodes: BTreeSet<NodeId>,
+    /// The suspect work that submitted this task, which makes it suspect too. See `owner/tasks/suspect_children.rs`.
+    pub suspect_parent: Option<RecordId>,
     /// The bundles that a rerun was given, while it runs outside them. Its code is still told that it is in their group.
     pub left_bundle: Option<Box<BundleChoice>>,
     /// The owner sets this for each actor, and for a generator that has more than CPUs.
@@ -102,6 +105,18 @@ impl Constraint {
 }
 
 impl Template {
+    /// If this is suspect work, returns for how long an actor stays so after its constructor. See `node/quarantine.rs`.
+    pub fn probation(&self) -> Option<Duration> {
+        match self.strategy {
+            Strategy::Quarantined { probation_s, .. } => Some(Duration::from_secs(probation_s.into())),
+            _ => self.suspect_parent.map(|_| LEAST_PROBATION),
+        }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.probation().is_some()
+    }
+
     /// Whether a task is run again when its result is lost.
     pub fn may_be_rerun(&self) -> bool {
         self.kind == Kind::Function && self.retries > 0

@@ -303,6 +303,7 @@ impl Template {
             replaces: None,
             serves_rerun: None,
             refused_nodes: Default::default(),
+            suspect_parent: None,
             left_bundle: None,
             tenure: None,
             streams_inputs_from: None,

@@ -89,6 +89,7 @@ pub fn template(returns: u32) -> Template {
         replaces: None,
         serves_rerun: None,
         refused_nodes: Default::default(),
+        suspect_parent: None,
         left_bundle: None,
         tenure: None,
         streams_inputs_from: None,

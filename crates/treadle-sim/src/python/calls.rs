@@ -227,6 +227,7 @@ pub fn draw_template(ctx: &mut Context, kind: Kind, returns: Returns) -> Arc<Tem
         replaces: None,
         serves_rerun: None,
         refused_nodes: Default::default(),
+        suspect_parent: None,
         left_bundle: None,
         tenure: None,
         streams_inputs_from: None,

@@ -470,6 +470,7 @@ impl Cluster {
             replaces: None,
             serves_rerun: None,
             refused_nodes: Default::default(),
+            suspect_parent: None,
             left_bundle: None,
             tenure: None,
             streams_inputs_from: None,

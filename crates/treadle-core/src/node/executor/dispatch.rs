@@ -14,7 +14,7 @@ use crate::protocol::ids::{AttemptId, OwnerId};
 use crate::protocol::message::{
     AttemptReport, AttemptResult, Execution, InputPieces, NodeToOwner, RetirePolicy, StreamId,
 };
-use crate::protocol::task::{Kind, Strategy};
+use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 use crate::protocol::timing::{EXTRA_SLOT_DELAY, TICK};
 use crate::protocol::wire::Blobs;
@@ -147,8 +147,8 @@ impl Executor {
             for &attempt_id in &self.workers.get(id).expect("the worker was just listed").unsent {
                 self.tasks.release_from_quarantine(attempt_id);
                 let template = &self.tasks[attempt_id].batch.template;
-                if let (Kind::Actor, Strategy::Quarantined { probation_s, .. }) = (template.kind, template.strategy) {
-                    constructors.push((attempt_id, Duration::from_secs(probation_s.into())));
+                if let (Kind::Actor, Some(probation)) = (template.kind, template.probation()) {
+                    constructors.push((attempt_id, probation));
                 }
             }
             self.workers.mark_dirty(id);
@@ -157,7 +157,7 @@ impl Executor {
     }
 
     pub fn runs_suspect_tasks(&self) -> bool {
-        self.tasks.iter().any(|(_, task)| task.batch.template.strategy.is_quarantined() && !task.is_held)
+        self.tasks.iter().any(|(_, task)| task.batch.template.is_suspect() && !task.is_held)
     }
 
     pub fn has_task(&self, attempt_id: AttemptId) -> bool {

@@ -134,7 +134,7 @@ impl Task {
         streamed_inputs.iter().for_each(|inputs| inputs.add_budget(ctx.scale(), parts, &mut input_size));
         let rank = Rank { depth: Reverse(spec.depth), is_rerun: Reverse(batch.restarted), arrival: ctx.new_id() };
         Self {
-            is_held: batch.template.strategy.is_quarantined(),
+            is_held: batch.template.is_suspect(),
             input_size,
             streamed_inputs,
             job,

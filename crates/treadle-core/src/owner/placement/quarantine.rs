@@ -32,6 +32,9 @@ pub fn release_from_quarantine(template: &mut Arc<Template>) {
     if template.strategy.is_quarantined() {
         Arc::make_mut(template).strategy = Strategy::Default;
     }
+    if template.suspect_parent.is_some() {
+        Arc::make_mut(template).suspect_parent = None;
+    }
 }
 
 /// Returns the key by which nodes are filled, given a node and its slots. Large nodes come first, and the driver's node last.

@@ -146,6 +146,7 @@ impl Tasks {
         }
         let is_list_ready = self.has_ready_list(ctx, objects, id, node);
         let task = &mut self.table[id];
+        self.suspect_children.before_sending(&mut task.template, node);
         if task.retries_left == 0 && task.template.tenure.as_ref().is_some_and(|it| it.is_replaceable) {
             Arc::make_mut(&mut task.template).tenure.iter_mut().for_each(|it| it.is_replaceable = false);
         }

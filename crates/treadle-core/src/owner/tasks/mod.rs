@@ -27,6 +27,7 @@
 //! - `rerun_notes`: what an accepted result adds to its task's arguments.
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
 //! - `silent_sources`: what follows when the attempt that a stream comes from is given up on.
+//! - `suspect_children`: for how long the subtasks of a lost node's work are suspect too.
 //! - `predecessors`: when a restarted actor waits for the names that its earlier instance has.
 //! - `leftovers`: what becomes of the tasks that a failed rerun has left running.
 //! - `rerun_pacing`: how many past stages are made again at once.
@@ -70,6 +71,7 @@ mod speculation;
 mod state;
 mod streaming;
 mod submission;
+mod suspect_children;
 #[cfg(test)]
 mod tests;
 mod ties;
@@ -148,6 +150,7 @@ pub struct Tasks {
     tied_reruns: Map<u64, untying::Stay>,
     pacing: rerun_pacing::RerunPacing,
     former_workers: FormerWorkers,
+    suspect_children: suspect_children::SuspectChildren,
     losers: Losers,
     memory_kills: memory_kills::MemoryKills,
     leftovers: Leftovers,
@@ -199,6 +202,7 @@ impl Tasks {
             pacing: Default::default(),
             unwanted_reruns: Default::default(),
             former_workers: Default::default(),
+            suspect_children: Default::default(),
             leftovers: Default::default(),
             predecessors: Default::default(),
             losers: Default::default(),

@@ -136,8 +136,11 @@ impl Tasks {
         }
         let task = &mut self.table[id];
         let (kind, is_rerun) = (task.template.kind, !objects[id].is_pending());
-        if kind == Kind::Function && matches!(result, AttemptResult::Succeeded(_)) {
-            release_from_quarantine(&mut task.template);
+        if matches!(result, AttemptResult::Succeeded(_)) {
+            self.suspect_children.on_returned(&task.template);
+            if kind == Kind::Function {
+                release_from_quarantine(&mut task.template);
+            }
         }
         match (result, task.target.actor()) {
             (AttemptResult::Succeeded(output), _) if kind == Kind::Actor => {

@@ -66,6 +66,9 @@ impl Tasks {
     ) {
         let Submission { template, target, arguments, inputs, put_bytes, nested, call, .. } = submission;
         ctx.subscribe_to_membership();
+        if template.suspect_parent.is_some() && self.unfinished_count() == 0 {
+            self.suspect_children.clear();
+        }
         self.counter.on_submitted(&template.name);
         if call.is_none() {
             placement.on_submitted(ctx, id.serial, &template);

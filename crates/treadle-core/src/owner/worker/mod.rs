@@ -95,6 +95,8 @@ pub struct Worker {
     creator: Option<OwnerId>,
     /// That actor's instance, and those of the actors that it would end with.
     instances: Vec<Creator>,
+    /// Until then, that actor's calls are suspect work.
+    probation_ends_at: Time,
     tasks_started: u64,
     last_started_at: Time,
     last_calls: LastCalls,
@@ -126,6 +128,7 @@ struct RunningTask {
     cancels_children: bool,
     /// This attempt if it is a rerun, and otherwise the nearest rerun that it descends from.
     rerun: Option<AttemptId>,
+    is_suspect: bool,
     may_be_retried: bool,
     may_be_passed: bool,
     is_list_ready: bool,
@@ -486,6 +489,7 @@ impl Worker {
         if template.kind == Kind::Actor {
             self.creator = Some(task.owner).filter(|creator| !creator.is_driver());
             self.last_calls.on_constructor_started(task, &template.name);
+            self.probation_ends_at = now + template.probation().unwrap_or_default();
         }
         let (arguments, inputs, mut usage) = (arguments.0, inputs.into_list(), Usage::default());
         usage.add_input(arguments.len() + inputs.iter().map(received_len).sum::<usize>());
@@ -500,6 +504,7 @@ impl Worker {
             children: Vec::new(),
             cancels_children: false,
             rerun: (restarted && template.kind == Kind::Function).then_some(attempt_id).or(template.serves_rerun),
+            is_suspect: template.is_suspect() || (template.kind == Kind::Method && now < self.probation_ends_at),
             may_be_retried: template.retries > 0,
             may_be_passed: template.may_be_passed,
             is_list_ready,
@@ -584,6 +589,10 @@ impl Worker {
 
     pub fn rerun_served_by(&self, task: RecordId) -> Option<AttemptId> {
         self.running.get(&task)?.rerun
+    }
+
+    pub fn is_suspect(&self, task: RecordId) -> bool {
+        self.running.get(&task).is_some_and(|it| it.is_suspect)
     }
 
     /// The nodes for which the children of this task must be refused, as they were in the first run.

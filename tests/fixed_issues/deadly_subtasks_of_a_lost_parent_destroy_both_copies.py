@@ -2,7 +2,7 @@
 
 The saved results of other tasks must survive. With `--control` the driver submits the four itself.
 
-Cause: only an owner marks lost work as suspect (owner/placement/quarantine.rs), and this owner was lost with it.
+Their owner was lost with them, so they are suspect because their parent is (owner/tasks/suspect_children.rs).
 """
 
 import os
