@@ -6,7 +6,7 @@ Their owner was lost with them, so they are suspect because their parent is (own
 """
 
 import os
-import signal
+import subprocess
 import sys
 import time
 import traceback
@@ -29,11 +29,15 @@ def make(number):
 
 @treadle.remote
 def kill_the_node(daemons, folder):
-    (folder / f"started-{os.getpid()}").touch()
+    (folder / f"started-{os.getpid()}-{treadle.get_runtime_context().get_node_id()}").touch()
     while len(list(folder.glob("started-*"))) % TASKS:
         time.sleep(0.02)
     time.sleep(0.5)
-    os.kill(daemons[treadle.get_runtime_context().get_node_id()], signal.SIGKILL)
+    # One task strikes for all, since the first death could otherwise get the others cancelled as orphans.
+    own = treadle.get_runtime_context().get_node_id()
+    struck = {path.name.rpartition("-")[2] for path in folder.glob("started-*")}
+    pids = [daemons[node] for node in sorted(struck, key=lambda node: node == own)]
+    subprocess.run(["sh", "-c", 'kill -KILL "$@"', "kill", *map(str, pids)], check=False, start_new_session=True)
     time.sleep(60)
 
 
