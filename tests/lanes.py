@@ -110,3 +110,9 @@ def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.Tes
                 lines = log.read_text(errors="replace").splitlines()
                 report.sections.append((str(log), "\n".join(lines[-LOG_TAIL_LINES:])))
     return report
+
+
+def pytest_runtest_logreport(report: pytest.TestReport) -> None:
+    """Shows a worker's failure at once, since the summary may be twenty minutes away."""
+    if report.failed and hasattr(report, "node"):
+        print(f"\nFailed just now: {report.nodeid}", *report.longreprtext.splitlines()[-25:], sep="\n", flush=True)
