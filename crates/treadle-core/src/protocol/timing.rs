@@ -75,6 +75,38 @@ const _: () =
 const _: () = assert!(fit_within(&[PROBE_EVERY, TICK, SUSPECT_AFTER, TICK], Duration::from_secs(6)));
 const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
 
+// A node with a crowd of peers. Whatever a process waits for is probed and given up on as above, so no deadline changes.
+
+/// A peer that is sent no heartbeats is expected to be heard this long after it last was, when it has answered a probe.
+pub const NEXT_PROBE_WITHIN: Duration = PROBE_EVERY.saturating_add(TICK);
+/// How long a new link's transfers may stall before its peer's first heartbeat without that counting against the link.
+pub const FIRST_STALL_COUNTS_FOR: Duration = LINK_SAMPLE_PERIOD;
+/// Nodes that were lost within this time of each other may have been each other's only neighbours.
+pub const LOSSES_ARE_ONE_WAVE_WITHIN: Duration = SUSPECT_AFTER.saturating_mul(2);
+/// What is allowed for urgent news to reach every node: ten hops, each behind the batch before it.
+const GOSSIP_SPREADS_WITHIN: Duration = Duration::from_millis(500);
+/// How long a node of a large cluster holds an acknowledgement, in case a reply can carry it.
+pub const ACKNOWLEDGE_IN_A_CROWD_WITHIN: Duration = HEARTBEAT_INTERVAL;
+/// Replaces [`ACKNOWLEDGE_REPLIES_WITHIN`] there, because a node has bulk data for each of its peers only that often.
+pub const ACKNOWLEDGE_REPLIES_IN_A_CROWD_WITHIN: Duration = Duration::from_secs(15);
+// A held acknowledgement provokes no probe, and makes no deadline late.
+const _: () = assert!(fit_within(&[TICK, ACKNOWLEDGE_IN_A_CROWD_WITHIN, TICK, TICK], PROBE_EVERY));
+const _: () = assert!(fit_within(&[Duration::from_secs(29), ACKNOWLEDGE_IN_A_CROWD_WITHIN, TICK], PROMISED_LIMIT));
+// A peer that only this node cannot reach is pinged before it is suspect, and is then found through a relay in time.
+const _: () = assert!(fit_within(&[NEXT_PROBE_WITHIN, LATE_AFTER, TICK, SUSPECT_AFTER], SUSPECT_AT_THE_LATEST));
+const _: () = assert!(fit_within(&[SUSPECT_AT_THE_LATEST, TICK, CONNECT_LIMIT, SEARCH_TAKES], GIVE_UP_AFTER));
+// The repair for a trusted holder is due in time even if no doubt is passed on: its neighbours list it as silent, and it is
+// then suspect here, which together count as giving up.
+const _: () = assert!(fit_within(
+    &[GIVE_UP_AFTER, TICK, GOSSIP_SPREADS_WITHIN, TICK, SUSPECT_AT_THE_LATEST, TICK, RETRY_REPAIR_AFTER, TICK],
+    PROMISED_LIMIT
+));
+// If its neighbours were lost with it, they are listed as silent, and it is then watched as if its probe were due.
+const _: () = assert!(fit_within(
+    &[GIVE_UP_AFTER, TICK, GOSSIP_SPREADS_WITHIN, TICK, GIVE_UP_AFTER.saturating_sub(PROBE_EVERY), TICK, TICK],
+    PROMISED_LIMIT
+));
+
 // Joining.
 
 /// When this many nodes have joined within [`crowd_arrives_within`], more are likely to follow.

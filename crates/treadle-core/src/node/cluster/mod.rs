@@ -12,7 +12,8 @@
 //! - `membership`, `gossip`, `cluster_merge`, `expiry` and `lost_neighbours` maintain the list of members, and `grid`
 //!   lays the list out.
 //! - `failure_detector`, with `process_monitor` and `local_health`, judges silence, and `scout` finds a way out
-//!   when every peer is silent. `dormancy` rests the search for nodes that have vanished.
+//!   when every peer is silent. `trust` spares a node with many peers from pinging them, and `dormancy` rests the search for
+//!   nodes that have vanished.
 //! - `transfer_monitor` and `link_tester` judge links by the progress of their transfers.
 //! - `speed_monitor` and `outliers` find slow machines. Slowness steers work and never changes an endpoint's health.
 //! - `local_processes`, `health_report` and `partition_notifier` serve the processes that are attached to this node.
@@ -41,6 +42,7 @@ mod speed_monitor;
 #[cfg(test)]
 mod tests;
 mod transfer_monitor;
+mod trust;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -157,6 +159,7 @@ impl Cluster {
 
     pub fn set_one_row_up_to(&mut self, nodes: usize) {
         self.peers.grid.set_one_row_up_to(nodes);
+        self.peers.detector.trust.limit_few_peers(nodes);
     }
 
     pub fn peers(&self) -> &Peers {
@@ -326,7 +329,14 @@ impl Cluster {
             }
             _ if !membership.merge(ctx.now(), update.clone(), from) => {}
             GossipUpdate::ReplicasExist => {}
+            GossipUpdate::Doubt { node, .. } => self.peers.detector.trust.doubt(ctx.now(), node),
             GossipUpdate::Node(state) => {
+                if state.status == MemberStatus::Silent {
+                    self.peers.detector.trust.doubt(ctx.now(), state.member.id);
+                }
+                if matches!(state.status, MemberStatus::Silent | MemberStatus::Dead) && !state.has_drained() {
+                    self.peers.detector.trust.on_loss(ctx.now());
+                }
                 // The node itself says that it is leaving, and has not finished a drain.
                 if state.status == MemberStatus::Dead && from == Some(state.member.id) && !state.has_drained() {
                     self.awaited_goodbyes.remove(&state.member.id);
@@ -484,7 +494,7 @@ impl Cluster {
 
     fn watch_over_direct_link(&mut self, ctx: &Context, node: NodeId) {
         self.events.push_back(ClusterEvent::DirectLinkNeeded(node));
-        self.peers.watch(ctx, node);
+        self.peers.detector.watch_closely(ctx.now(), node);
     }
 
     pub fn gossip_due_at(&self, now: Time) -> Option<Time> {
@@ -679,6 +689,7 @@ impl Cluster {
     /// Call this for every frame that comes from another node over a direct link.
     pub fn on_heard(&mut self, ctx: &Context, node: NodeId) {
         self.wake_if_vanished(ctx, node);
+        self.peers.detector.heard(ctx.now(), node);
     }
 
     fn wake_if_vanished(&mut self, ctx: &Context, node: NodeId) {
@@ -714,6 +725,9 @@ impl Cluster {
                 self.watch_over_direct_link(ctx, node);
                 // Gossip is never relayed, so it makes the other end use the direct link too.
                 ctx.send_to_node(node, NodeToNode::Gossip(Vec::new()));
+            }
+            if self.peers.detector.awaits_first_heartbeat(node) {
+                self.peers.transfer_monitor.on_first_contact(ctx.now(), node);
             }
             self.peers.detector.heartbeat(ctx.now(), node);
             self.peers.transfer_monitor.on_heartbeat(ctx.now(), node, round_trip);
@@ -791,7 +805,12 @@ impl Cluster {
 
     /// Judges every watched endpoint, pings local processes, and returns the probes that the router must send.
     pub fn run_failure_detector(&mut self, ctx: &mut Context, is_idle_worker: impl Fn(OwnerId) -> bool) -> Vec<Probe> {
-        let Peers { detector, dormancy, .. } = &mut self.peers;
+        ctx.transport.set_unhurried(self.peers.uses_relays());
+        let may_trust = self.peers.uses_relays() && self.neighbours_answer(ctx);
+        let Peers { detector, dormancy, membership, .. } = &mut self.peers;
+        detector.review_trust(ctx.now(), may_trust, |node| {
+            membership.member_state(node).is_some_and(|it| it.status == MemberStatus::Silent)
+        });
         let mut due = detector.tick(ctx.now(), ctx.real_now(), is_idle_worker, |node| dormancy.has_vanished(node));
         due.probes.retain(|&(node, _)| !dormancy.is_dormant(node));
         for owner in due.pings {
@@ -805,6 +824,31 @@ impl Cluster {
         let probe = |(to, owners)| Probe { from, to, asked_at, body: ProbeBody::Request(owners) };
         due.overtaking_probes.into_iter().for_each(|due| self.send_overtaking_probe(ctx, probe(due)));
         due.probes.into_iter().map(probe).collect()
+    }
+
+    /// If most do not, the fault is probably this node's own. It then neither believes that it would hear of others' faults,
+    /// nor troubles them with its doubts.
+    fn neighbours_answer(&self, ctx: &Context) -> bool {
+        let is_elsewhere = scout::is_elsewhere(ctx, &self.peers);
+        let vote = |node: NodeId| match self.peers.detector.health(node.into()) {
+            Health::Healthy => i32::from(self.peers.member(node).is_some()),
+            Health::Suspect => -1,
+            Health::GivenUp | Health::Dead => 0,
+        };
+        self.gossip.neighbours().filter(|&node| is_elsewhere(node)).map(vote).sum::<i32>() >= 0
+    }
+
+    /// Only neighbours publish doubts, so an overloaded node cannot have everybody look at everybody.
+    fn publish_doubt(&mut self, ctx: &mut Context, node: NodeId) {
+        let is_news = self.peers.status(node).is_running() && !self.peers.detector.trust.is_in_doubt(node);
+        if is_news
+            && self.peers.uses_relays()
+            && self.gossip.neighbours().any(|it| it == node)
+            && self.neighbours_answer(ctx)
+        {
+            self.merge(ctx, self.peers.membership.next_doubt_about(node), None);
+            self.gossip.send_without_delay();
+        }
     }
 
     pub fn has_health_changes(&self) -> bool {
@@ -838,6 +882,7 @@ impl Cluster {
                 Endpoint::Node(node) if health == Health::GivenUp && !self.is_degraded_but_heard(ctx, node) => {
                     self.publish_silence(ctx, node);
                 }
+                Endpoint::Node(node) if health == Health::Suspect => self.publish_doubt(ctx, node),
                 Endpoint::Node(_) => {}
             }
         }

@@ -243,6 +243,12 @@ impl Peers {
         self.detector.watch(ctx.now(), endpoint.into());
     }
 
+    /// Says that something needs to know if the node stops, but awaits nothing from it. In a crowd this sends no packet until
+    /// the node is in doubt, and does not notice a partition between the two nodes alone. Repeat it like `watch`.
+    pub fn rely_on(&mut self, ctx: &Context, node: NodeId) {
+        self.detector.rely_on(ctx.now(), node, self.membership.status(node).is_running());
+    }
+
     /// Watches a sample of the other machines while many of the watched nodes are silent. That shows whether this node
     /// is isolated sooner than trying the others one by one would, and it finds the nodes that can still be reached.
     pub fn probe_for_isolation(&mut self, ctx: &mut Context) {

@@ -343,6 +343,11 @@ pub enum GossipUpdate {
     Demand(super::Demand),
     /// Some node has stored a replica. From then on, every node that joins catches up before it is called ready.
     ReplicasExist,
+    /// One of the node's neighbours suspects it, so whoever relies on it should look. Each new doubt has a higher serial.
+    Doubt {
+        node: NodeId,
+        serial: u32,
+    },
 }
 
 impl GossipUpdate {
