@@ -57,9 +57,10 @@ struct WatchedNode {
     /// When something last said that it depends on the node.
     wanted_at: Time,
     attention: Attention,
-    /// Until this time something needs the node's heartbeats, even in a crowd.
-    close_until: Time,
-    /// When this node, in a crowd, last began to pay the node more attention. An earlier lack of heartbeats means nothing.
+    /// The least attention that something has asked for, even in a crowd, and until when.
+    asked_for: (Attention, Time),
+    /// When this node, in a crowd, last began to ping the node, and to watch it closely. An earlier lack of heartbeats means nothing.
+    pinged_since: Time,
     looked_at: Time,
     /// When a frame last came over the direct link. It is recorded only in a crowd.
     frame_at: Time,
@@ -86,7 +87,7 @@ struct WatchedNode {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Attention {
+pub(super) enum Attention {
     /// The node is only probed.
     Little,
     /// Its answer is overdue, so it is pinged too.
@@ -144,7 +145,8 @@ impl WatchedNode {
             health: Health::Healthy,
             wanted_at: now,
             attention,
-            close_until: Time(0),
+            asked_for: (Attention::Little, Time(0)),
+            pinged_since: Time(0),
             looked_at: Time(0),
             frame_at: Time(0),
             last_good: now,
@@ -185,13 +187,14 @@ impl WatchedNode {
     }
 
     fn attention_needed(&self, now: Time, is_in_doubt: bool) -> Attention {
-        if is_in_doubt || now < self.close_until || self.health != Health::Healthy || self.is_on_fallback_path {
+        let needed = if is_in_doubt || self.health != Health::Healthy || self.is_on_fallback_path {
             Attention::Close
         } else if now - self.last_good > NEXT_PROBE_WITHIN + LATE_AFTER || self.is_behind_a_transfer(now) {
             Attention::Pinged
         } else {
             Attention::Little
-        }
+        };
+        if now < self.asked_for.1 { needed.max(self.asked_for.0) } else { needed }
     }
 
     /// Heartbeats then count as round trips, so they must not stop just because they have shown one.
@@ -332,10 +335,14 @@ impl FailureDetector {
         }
     }
 
-    /// Watches the node, and has it pinged even in a crowd. Repeat it at every tick.
-    pub fn watch_closely(&mut self, now: Time, node: NodeId) {
+    /// Watches the node, and pays it this much attention even in a crowd. Repeat it at every tick.
+    pub(super) fn watch_with(&mut self, now: Time, node: NodeId, attention: Attention) {
         self.watch(now, node.into());
-        self.nodes.entry(node).and_modify(|watched| watched.close_until = now + LATE_AFTER);
+        if let Some(watched) =
+            self.nodes.get_mut(&node).filter(|it| attention >= it.asked_for.0 || now >= it.asked_for.1)
+        {
+            watched.asked_for = (attention, now + LATE_AFTER);
+        }
     }
 
     /// Watches the node unless it is taken on trust. When trust ends, its probe is due at once.
@@ -357,6 +364,9 @@ impl FailureDetector {
         for (&id, node) in &mut self.nodes {
             let needed = node.attention_needed(now, !self.trust.is_in_crowd() || self.trust.is_in_doubt(id));
             let before = mem::replace(&mut node.attention, needed);
+            if before == Attention::Little && needed > before {
+                node.pinged_since = now;
+            }
             if before < needed && needed == Attention::Close {
                 node.looked_at = now;
             }
@@ -514,7 +524,7 @@ impl FailureDetector {
 
     /// Returns whether the node was lately sent no heartbeats, because this one is in a crowd, and has answered none since.
     pub fn awaits_first_heartbeat(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|it| it.looked_at > it.heartbeat_at.unwrap_or_default())
+        self.nodes.get(&node).is_some_and(|it| it.pinged_since > it.heartbeat_at.unwrap_or_default())
     }
 
     pub fn heartbeat(&mut self, now: Time, node: NodeId) {

@@ -50,6 +50,7 @@ use std::time::Duration;
 
 use self::cluster_merge::ClusterMerge;
 use self::expiry::{Expiry, ExpiryResult};
+use self::failure_detector::Attention;
 pub(super) use self::failure_detector::RelayRoute;
 use self::gossip::Gossip;
 pub(super) use self::grid::{Grid, Relays};
@@ -489,12 +490,15 @@ impl Cluster {
     fn choose_and_watch_neighbours(&mut self, ctx: &mut Context) {
         self.gossip.choose_neighbours(ctx, &self.peers);
         let listed: Vec<NodeId> = self.gossip.neighbours().filter(|&node| self.peers.member(node).is_some()).collect();
-        listed.into_iter().for_each(|node| self.watch_over_direct_link(ctx, node));
+        for node in listed {
+            self.events.push_back(ClusterEvent::DirectLinkNeeded(node));
+            self.peers.detector.watch_with(ctx.now(), node, Attention::Close);
+        }
     }
 
     fn watch_over_direct_link(&mut self, ctx: &Context, node: NodeId) {
         self.events.push_back(ClusterEvent::DirectLinkNeeded(node));
-        self.peers.detector.watch_closely(ctx.now(), node);
+        self.peers.detector.watch_with(ctx.now(), node, Attention::Pinged);
     }
 
     pub fn gossip_due_at(&self, now: Time) -> Option<Time> {
