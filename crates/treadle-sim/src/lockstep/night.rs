@@ -87,13 +87,22 @@ pub fn night(
     run(&jobs, &speeds, wave, slow)
 }
 
-struct Wave {
+pub(super) struct Wave {
     at: Duration,
     lost: Vec<usize>,
 }
 
-/// The driver of each job is on the machine that has the job's number.
 fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>, slow: &[(Duration, f64)]) -> NightReport {
+    run_and_keep(jobs, speeds, wave, slow).1
+}
+
+/// The driver of each job is on the machine that has the job's number.
+pub(super) fn run_and_keep(
+    jobs: &[NightJob],
+    speeds: &[f64],
+    wave: Option<Wave>,
+    slow: &[(Duration, f64)],
+) -> (LockstepCluster, NightReport) {
     let mut cluster = LockstepCluster::start_for_a_night(speeds.len());
     cluster.run_for(SETTLE_FOR);
     cluster.hosts.iter_mut().for_each(|host| host.traffic = Default::default());
@@ -143,7 +152,7 @@ fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>, slow: &[(Duration,
     let data: u64 = jobs.iter().map(|job| u64::from(job.size).pow(2) * job.mean_bytes).sum();
     let sent: u64 = reports.iter().map(|it| it.counters.bytes_pushed + it.counters.bytes_fetched).sum();
     let stored = || reports.iter().map(|report| report.memory_bytes as f64);
-    NightReport {
+    let report = NightReport {
         last_end_s: ends.iter().max().map_or(0.0, Duration::as_secs_f64),
         mean_job_s: mean(jobs_s.iter().copied()),
         jobs_s,
@@ -156,7 +165,8 @@ fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>, slow: &[(Duration,
         packets_a_second: packets_a_second(&cluster.hosts[jobs.len()..], cluster.now - started),
         first_drivers_packets_a_second: packets_a_second(&cluster.hosts[..1], cluster.now - started),
         peers_suspected: reports.iter().map(|it| it.counters.peers_suspected).sum(),
-    }
+    };
+    (cluster, report)
 }
 
 fn mean(values: impl ExactSizeIterator<Item = f64>) -> f64 {

@@ -57,6 +57,11 @@ pub fn packets_a_second(hosts: &[Host], over: Duration) -> BTreeMap<Purpose, f64
     totals.into_iter().map(|(purpose, rate)| (purpose, (10.0 * rate).round() / 10.0)).collect()
 }
 
+#[cfg(test)]
+pub fn background(rates: &BTreeMap<Purpose, f64>) -> f64 {
+    rates.iter().filter(|(purpose, _)| **purpose != Purpose::Work).map(|(_, rate)| rate).sum()
+}
+
 fn purpose_of(frame: &Frame) -> Purpose {
     let is_gossip = |message: &Message| matches!(message, Message::NodeToNode(NodeToNode::Gossip(_)));
     match frame {
@@ -85,12 +90,10 @@ mod tests {
 
     impl LockstepCluster {
         /// Runs for a while, and returns the packets a second that the mean host from `first` on sent in the background.
-        fn background_of(&mut self, first: usize, over: Duration) -> f64 {
+        pub(in crate::lockstep) fn background_of(&mut self, first: usize, over: Duration) -> f64 {
             self.hosts.iter_mut().for_each(|host| host.traffic = Traffic::default());
             self.run_for(over);
-            let rates = packets_a_second(&self.hosts[first..], over);
-            println!("{rates:?}");
-            rates.into_iter().filter(|&(purpose, _)| purpose != Purpose::Work).map(|(_, rate)| rate).sum()
+            background(&packets_a_second(&self.hosts[first..], over))
         }
 
         fn listed_as(&self, by: usize, status: MemberStatus) -> usize {
