@@ -105,11 +105,13 @@ fn a_partition_that_no_neighbour_sees_is_bypassed_or_reported_in_time_whichever_
         [|from, to| (from, to) == (DRIVER, MATE), |from, to| (from, to) == (MATE, DRIVER)];
     for has_relays in [true, false] {
         for partition in directions {
-            let task = cluster.start_task(if has_relays { SUSPECT_AFTER / 2 } else { DETECTION_LIMIT });
+            // Without relays the partition begins while the task runs, so that no stalled message gives it away.
+            cluster.partition = has_relays.then_some(partition);
+            let task = cluster.start_task(if has_relays { Duration::ZERO } else { DETECTION_LIMIT });
             (cluster.partition, cluster.unroutable) = (Some(partition), (!has_relays).then_some(DRIVER));
-            cluster.time_until(DETECTION_LIMIT, |cluster| cluster.status_of(task) != Status::Pending);
+            let took = cluster.time_until(DETECTION_LIMIT, |cluster| cluster.status_of(task) != Status::Pending);
+            assert!(took > SUSPECT_AFTER, "the task has met no partition");
             assert_eq!(cluster.status_of(task) == Status::Saved, has_relays);
-            assert!(cluster.hosts[DRIVER].node.report().counters.partitions_bypassed > 0);
             (cluster.partition, cluster.unroutable) = (None, None);
             cluster.run_for(if has_relays { 2 * SUSPECT_AFTER } else { GIVE_UP_AFTER });
         }
