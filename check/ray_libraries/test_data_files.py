@@ -226,6 +226,35 @@ def test_a_rerun_under_a_checkpoint_has_each_row_once(
     assert sorted(pd.read_parquet(output)["id"]) == [0, 1, 2, 3]
 
 
+@pytest.mark.parametrize("first", ["fails", "succeeds"])
+def test_an_overwrite_removes_no_row_that_a_kept_checkpoint_would_skip(
+    first: str, lake: dict[str, Any], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    from ray.data.checkpoint import CheckpointConfig
+
+    fs = S3FileSystem(default_metadata={"Content-Type": "text/csv"}, **lake)  # This cannot be staged.
+    config = CheckpointConfig("id", checkpoint_path=str(tmp_path / "notes"), delete_checkpoint_on_success=False)
+    monkeypatch.setattr(ray.data.DataContext.get_current(), "checkpoint_config", config)
+
+    def write(mode: str) -> None:
+        rows = failing_after_a_file(ray.data.range(4, override_num_blocks=4), tmp_path, "notes/*[0-9].parquet")
+        rows.write_csv("lake/rows", filesystem=fs, mode=mode)
+
+    if first == "fails":
+        with pytest.raises(ray.exceptions.UserCodeException):
+            write("overwrite")
+        with pytest.raises(UnfinishedWriteError, match="delete only the marker") as refusal:
+            write("overwrite")
+        fs.delete_file(*refusal.value.markers)
+    (tmp_path / "mended").touch()
+    if first == "succeeds":
+        write("overwrite")
+    with pytest.raises(UnfinishedWriteError, match="empty the checkpoint"):
+        write("overwrite")
+    write("append")
+    assert sorted(row["id"] for row in ray.data.read_csv("lake/rows", filesystem=fs).take_all()) == [0, 1, 2, 3]
+
+
 @pytest.mark.usefixtures("job")
 def test_a_programs_own_sink_finds_no_marker_when_its_write_is_complete(tmp_path: Path) -> None:
     class Sink(BlockBasedFileDatasink):  # type: ignore[misc]

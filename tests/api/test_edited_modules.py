@@ -1,11 +1,15 @@
 """A task runs the code that its driver had in its own modules when the task was submitted."""
 
+import importlib
 import os
 import subprocess
 import sys
 import textwrap
 
 import pytest
+
+import treadle
+from support import eventually
 
 pytestmark = pytest.mark.treadle_only("In Ray a worker runs whichever text it has read")
 
@@ -613,7 +617,7 @@ def test_new_workers_on_any_node_refuse_a_later_version_of_a_module_that_only_ta
 
 
 @pytest.mark.parametrize("path", ["of the job", "of the task"])
-@pytest.mark.parametrize("deploy", ["new folder", "older release"])
+@pytest.mark.parametrize("deploy", ["new folder", "older release", "renamed folder", "renamed target", "second link"])
 def test_a_module_that_only_tasks_import_is_refused_once_its_folder_is_replaced(run, deploy, path):
     run(f"""
         import shutil, tempfile
@@ -621,7 +625,12 @@ def test_a_module_that_only_tasks_import_is_refused_once_its_folder_is_replaced(
             current = Path(top, "current")
             def release(name, vat):
                 Path(top, name).mkdir(); Path(top, name, "rates.py").write_text(f"VAT = {{vat}}")
-            release("first", 19); release("older", 7); current.symlink_to("first"); time.sleep(0.05)
+            release("first", 19); release("older", 7); Path(top, "live").symlink_to("first")
+            if {deploy!r} == "renamed folder":
+                Path(top, "first").rename(current)
+            else:
+                current.symlink_to("live" if {deploy!r} == "second link" else "first")
+            time.sleep(0.05)
             sys.path += [str(current)] * ({path!r} == "of the job"); start()
             @treadle.remote(max_calls=1)
             def vat():
@@ -633,8 +642,11 @@ def test_a_module_that_only_tasks_import_is_refused_once_its_folder_is_replaced(
             time.sleep(0.05)
             if {deploy!r} == "new folder":
                 shutil.rmtree(Path(top, "first")); release("first", 7)
+            elif "renamed" in {deploy!r}:
+                (place := current.resolve()).rename(Path(top, "former")); Path(top, "older").rename(place)
+                Path(place, "__pycache__").mkdir()
             else:
-                current.unlink(); current.symlink_to("older")
+                (link := Path(top, "live") if {deploy!r} == "second link" else current).unlink(); link.symlink_to("older")
             assert "Import it in the driver" in refusal(on_b.remote())
             assert "Import it in the driver" in refusal(on_a.remote())
     """)
@@ -662,3 +674,65 @@ def test_tasks_may_import_a_module_that_an_earlier_task_generates(run):
             return __import__("made").VAT
         assert everywhere(vat) == {19}
     """)
+
+
+IN_A_CHILD = """
+        def vat(folder=os.getcwd()):
+            sys.path.append(folder); importlib.invalidate_caches()
+            return __import__("rates").VAT
+        def in_a_child():
+            import multiprocessing
+            with multiprocessing.get_context("fork").Pool(1, lambda: setattr(sys, "vat", vat)) as pool:
+                return pool.apply(eval, ["__import__('sys').vat()"])
+"""
+
+
+@pytest.mark.parametrize("first", ["vat", "in_a_child"])
+def test_a_tasks_child_refuses_a_later_version_than_another_node_has_imported(run, first):
+    run(f"""{IN_A_CHILD}
+        set_vat(19); start()
+        def on(node, function):
+            return treadle.remote(max_calls=1, resources={{node: 0.01}})(function).remote()
+        assert treadle.get(on("a", {first})) == 19
+        time.sleep(0.05); set_vat(7)
+        if "sent" in sys.argv:
+            assert treadle.get(on("b", in_a_child)) == 19
+        else:
+            assert "Import it in the driver" in refusal(on("b", in_a_child))
+    """)
+
+
+@pytest.mark.parametrize("kind", ["", "async "], ids=["threaded", "async"])
+def test_children_may_import_a_module_that_is_written_in_mid_job(run, kind):
+    run(f"""{IN_A_CHILD}
+        start()
+        @treadle.remote
+        class Parent:
+            {kind}def call(self):
+                return in_a_child()
+        parent = Parent.options(max_concurrency=2, resources={{"b": 0.01}}).remote()
+        assert everywhere(lambda: 1) == {{1}}
+        time.sleep(0.05); set_vat(19)
+        assert treadle.get(parent.call.remote()) == 19 and everywhere(in_a_child) == {{19}}
+    """)
+
+
+def test_new_files_in_the_folders_on_the_way_to_a_module_do_not_have_it_refused_after_a_fault(cluster, tmp_path, monkeypatch):
+    (package := tmp_path / "project" / "levies").mkdir(parents=True)
+    for name in "__init__", "first", "second":
+        (package / f"{name}.py").write_text("VAT = 19")
+    monkeypatch.syspath_prepend(package.parent)
+    cluster.add_node(num_cpus=1)
+    cluster.remove_node(cluster.add_node(num_cpus=1))
+
+    def vats():
+        first = importlib.import_module("levies.first").VAT
+        (package / "output").touch()
+        return first, importlib.import_module("levies.second").VAT
+
+    with treadle.init(cluster.address):
+        eventually(lambda: not all(node["Alive"] for node in treadle.nodes()))
+        treadle.get(treadle.remote(lambda: None).remote())
+        for folder in tmp_path, package.parent:
+            (folder / "output").touch()
+        assert treadle.get(treadle.remote(vats).remote()) == (19, 19)

@@ -14,7 +14,7 @@ from types import CodeType
 from typing import Any, NamedTuple
 
 from treadle import _native
-from treadle._modules import loads
+from treadle._modules import loads, paths
 from treadle._modules.loads import Load
 from treadle._runtime_env.job_setup import JobSetup
 from treadle._serialization.definitions import class_updates, running_calls
@@ -33,6 +33,7 @@ class Manifest(NamedTuple):
     last_part: bytes = b""  # The name of the object that has the end of the log, and the names of the earlier ones.
     digests: bytes = b""  # That of each module's name, followed by that of its code.
     began: float = 0  # When the edition's first task was submitted.
+    folders: frozenset[bytes] = frozenset()  # The marks of the driver's module path at that time.
 
     def encode(self) -> bytes:
         return marshal.dumps(tuple(self))
@@ -92,7 +93,7 @@ class _Publisher:
     """A driver's account of its log to one job."""
 
     def __init__(self, job: str | None) -> None:
-        self.manifest = Manifest(job, optimize=sys.flags.optimize, began=time.time())
+        self.manifest = Manifest(job, optimize=sys.flags.optimize, began=time.time(), folders=paths.marks_of(sys.path))
         self.reloads = 0  # How often code has been replaced since the job's first task.
         self._began: float | None = None
         self._parts: list[_native.ObjectRef[bytes]] = []
@@ -123,6 +124,7 @@ class _Publisher:
             length=old.length + len(new),
             edition=old.edition + is_new_edition,
             began=time.time() if is_new_edition else old.began,
+            folders=paths.marks_of(sys.path) if is_new_edition else old.folders,
             last_part=_native.name_of_ref(part),
         )
 

@@ -60,7 +60,7 @@ def _has_lost_an_only_record() -> bool:
 
 
 def _members() -> list[MemberState]:
-    """Returns this node and then the others, in a ring. A process that a task has forked can reach none."""
+    """Returns this node and then the others, in a ring. A worker that has left its node can reach none."""
     if not _native.is_connected():
         return []
     own = _native.identity()["node_id"]

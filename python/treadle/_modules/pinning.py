@@ -16,7 +16,7 @@ from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
 from treadle import _native
-from treadle._modules import intentions, loads, manifests, replay, sightings, unpinned
+from treadle._modules import intentions, loads, manifests, paths, replay, sightings, unpinned
 from treadle._modules.loads import Load
 from treadle._modules.manifests import Manifest, digest_of
 from treadle._runtime_env import variables
@@ -167,6 +167,8 @@ def _choose_code(module: ModuleType, loader: SourceFileLoader, is_reload: bool) 
         return None
     if _native.is_connected() and not _native.identity()["is_worker"]:  # A forked child has started a job of its own.
         return None
+    if not loader.path.startswith(tuple(_copies)):
+        paths.note_folder_of(loader.path, manifests.received.began)
     manifest = _manifest_for(name)
     digest = manifest.digest_for(name)
     is_asked_for = not _is_importing() if is_reload else name in _imported and intentions.may_drop_modules()

@@ -1,7 +1,7 @@
 """Records which version of a file a job's workers have imported on this node, where the driver has no such module.
 
-A version that is newer than the job may have replaced another everywhere, so it is entered in the other nodes' records
-too. Any other is told to one more machine, so that the record outlasts this one.
+A version that may have come since the job began may have replaced another everywhere, so it is entered in the other
+nodes' records too. Any other is told to one more machine, so that the record outlasts this one.
 """
 
 from __future__ import annotations
@@ -10,6 +10,8 @@ import contextlib
 import os
 from collections.abc import Iterable
 from typing import Literal, NamedTuple, Protocol
+
+from treadle._modules import paths
 
 Opinion = Literal["vouches", "objects", "knows no other", "has another file"]
 # A version may be imported here, no other node objects to it, or another node has imported it.
@@ -24,6 +26,7 @@ class Sighting(NamedTuple):
     digest: bytes
     edition: int
     began: float  # When the edition's first task was submitted.
+    folders: frozenset[bytes]  # The marks of the driver's folders at that time.
     is_of_job: bool  # A folder that a task has put on the path may be its machine's alone.
 
     def record(self, kind: _Kind) -> str:
@@ -48,6 +51,7 @@ def is_first_version(sighting: Sighting, others: Others) -> bool:
         return False
     if _is_original(sighting):
         if is_news:
+            _enter(sighting, "agreed")  # A later worker may find the file's folder in doubt.
             others.tell(sighting)
         return True
     if sighting.is_in("agreed"):
@@ -77,12 +81,7 @@ def hear(sighting: Sighting, *_earlier: None) -> None:
 
 
 def _is_original(sighting: Sighting) -> bool:
-    """`rsync` and `cp -p` keep a file's `st_mtime`, and a link may have been pointed at an older release."""
-    parts = sighting.file.split("/")
-    links = filter(os.path.islink, ("/".join(parts[:end]) for end in range(2, len(parts) + 1)))
-    with contextlib.suppress(OSError):
-        return all(it.st_ctime < sighting.began for it in (os.stat(sighting.file), *map(os.lstat, links)))
-    return False
+    return paths.is_unchanged(sighting.file, sighting.began, sighting.folders)
 
 
 def _enter(sighting: Sighting, kind: _Kind) -> bool | None:

@@ -15,7 +15,7 @@ from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
 from treadle import _native
-from treadle._modules import intentions, loads, manifests, other_nodes, sightings
+from treadle._modules import children, intentions, loads, manifests, other_nodes, sightings
 from treadle._modules.earlier_imports import words_in
 from treadle.exceptions import RuntimeEnvSetupError
 
@@ -58,11 +58,13 @@ def read(module: ModuleType, loader: SourceFileLoader, *, is_of_job: bool) -> Co
     version = _version_of(loader.path)
     code = loads.read_code(loader, loader.name)
     manifest = manifests.received
-    sighting = sightings.Sighting(loader.path, manifests.digest_of(code), manifest.edition, manifest.began, is_of_job)
+    sighting = sightings.Sighting(
+        loader.path, manifests.digest_of(code), manifest.edition, manifest.began, manifest.folders, is_of_job
+    )
     is_edited = (
         _is_imported_by_name()
         and not (loader.name in watched and intentions.may_reload())
-        and not sightings.is_first_version(sighting, other_nodes)
+        and not sightings.is_first_version(sighting, children if children.is_child() else other_nodes)
     )
     if is_edited and not intentions.may_reload():
         raise _error_for(loader.name)

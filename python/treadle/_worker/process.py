@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, NoReturn
 
 from treadle import _native
-from treadle._modules import pinning
+from treadle._modules import children, pinning
 from treadle._runtime_env import drift, task_environment, task_folder
 from treadle._runtime_env.code_cache import CodeCache
 from treadle._runtime_env.job_setup import JobSetup
@@ -218,6 +218,7 @@ def main(
     _native.connect_worker(socket, key_file, node_id, number)
     worker = _Worker(code_cache, output)
     waking.hold_functions_that_wake()
+    children.serve()
     note_start()
     try:
         is_job_ending = _native.serve(worker.dispatch, worker.cancel, worker.install_packages, worker.run_hook)

@@ -27,7 +27,7 @@ from unittest import mock
 from fsspec.implementations.local import LocalFileSystem
 
 import treadle
-from treadle._output import markers, uploads
+from treadle._output import uploads
 from treadle._output.attempt import Attempt, Staged
 from treadle._output.errands import Errands, call_under, current_umask
 from treadle._output.folder import Folder, absolute, arrow_folder, is_hidden, s3fs_like
@@ -126,17 +126,16 @@ def _has_notes(checkpoint: Any) -> bool:
     return bool(checkpoint.filesystem.get_file_info(notes))
 
 
-def _restart(checkpoint: Any, unfinished: list[markers.Marker]) -> None:
-    """An overwrite removes the rows that an unfinished write has noted, so it must not skip them."""
+def _restart(checkpoint: Any) -> None:
+    """An overwrite removes the rows that earlier writes have noted, so it must not skip them."""
     from ray.data.checkpoint.load_checkpoint_callback import LoadCheckpointCallback
 
-    if checkpoint.delete_checkpoint_on_success:
-        LoadCheckpointCallback(checkpoint)._delete_checkpoint()
-    elif any(markers.left_by(it).checkpoint == checkpoint.checkpoint_path for it in unfinished):
+    if not checkpoint.delete_checkpoint_on_success:
         raise UnfinishedWriteError(
-            f"An unfinished write has noted rows in the checkpoint {checkpoint.checkpoint_path}. An overwrite would "
-            'remove those, and not write them again. Finish that write with mode="append", or empty the checkpoint.'
+            f"An earlier write has noted rows in the checkpoint {checkpoint.checkpoint_path}. An overwrite would "
+            'remove those, and not write them again. Add the other rows with mode="append", or empty the checkpoint.'
         )
+    LoadCheckpointCallback(checkpoint)._delete_checkpoint()
 
 
 @contextlib.contextmanager
@@ -211,9 +210,9 @@ def _patch_dataset(module: Any) -> None:
         folder = _folder_of(datasink)
         checkpoint = dataset.context.checkpoint_config
         if overwrites := datasink.mode == SaveMode.OVERWRITE:
-            unfinished = Marking(folder).stop_others()
+            Marking(folder).stop_others()
             if checkpoint and _has_notes(checkpoint):
-                _restart(checkpoint, unfinished)
+                _restart(checkpoint)
         datasink.on_write_start()  # This applies the `mode`, only once.
         with _keeping_checkpoint(checkpoint), Staging() as staging:
             if not (output := _staged_folder(staging, datasink, folder)):
