@@ -68,7 +68,7 @@ The first staged version let Data delete its checkpoint as the last task ended. 
 checkpoint now goes after the marker. Its test also showed that Data's recovery failed in any worker that had yet to import Data.
 
 Data's own recovery lost rows in two ways. An overwrite's rerun removed the files and skipped their rows, which left 320 of 400 after a killed driver.
-It now starts afresh. And a pending copy of a committed note had that note's files deleted, so such a copy is dropped first.
+It now starts afresh, [whether or not a marker is left](bugs/overwrite-skipped-a-kept-checkpoints-rows.md). And a pending copy of a committed note had that note's files deleted, so such a copy is dropped first.
 
 ## Uploads on three kinds of server
 

@@ -69,6 +69,21 @@ Waiting for each answer made a first import of 100 modules take 1.8 s for 0.05, 
 On one machine that task left a spare worker, which tests/scale/test_counts.py noticed, so 71394698 wrote the note straight into the other node's folder. That folder stayed
 for good if its node never had a worker of the job, and two tests failed for it. So a cluster of one machine now tells nobody, and refuses a newer file once it has lost a node, unless another vouches for it.
 
+A file's own times miss [a folder that is renamed into place](bugs/tasks-mixed-releases-of-a-module.md), so each step of its path counts.
+
+| For a folder | Verdict |
+|---|---|
+| Doubt it if its `st_ctime` is later than the job's start. | Any new file in `/tmp` or a home folder would have every import ask every node. Not built. |
+| Doubt it if its `st_ctime` is later than its `st_mtime`. | One new entry, such as a `__pycache__`, hides the rename. Not built. |
+| **Doubt it if it and its parent have both changed, unless the driver or this worker has seen that very folder in place.** | Chosen. |
+
+| For a task's forked child, which has no link | Verdict |
+|---|---|
+| Refuse whatever is in doubt. | Fails a data loader's lazy import in a busy folder. Not built. |
+| Check when the task ends. | The child has had its effects by then, and may outlive the task. Not built. |
+| A thread and a socket for each fork. | Both count as work that a task has left. Not built. |
+| **The child leaves a request in the job's folder, and signals its worker.** | Chosen. |
+
 ## A task that rewrites a module
 
 Dropping a module and importing it again now reads the file, as a reload does. But `sys.modules.pop(name, None)` leaves no trace in a worker that lacked the module.
