@@ -646,7 +646,8 @@ def test_a_module_that_only_tasks_import_is_refused_once_its_folder_is_replaced(
                 (place := current.resolve()).rename(Path(top, "former")); Path(top, "older").rename(place)
                 Path(place, "__pycache__").mkdir()
             else:
-                (link := Path(top, "live") if {deploy!r} == "second link" else current).unlink(); link.symlink_to("older")
+                link = Path(top, "live") if {deploy!r} == "second link" else current
+                link.unlink(); link.symlink_to("older")
             assert "Import it in the driver" in refusal(on_b.remote())
             assert "Import it in the driver" in refusal(on_a.remote())
     """)
@@ -717,7 +718,9 @@ def test_children_may_import_a_module_that_is_written_in_mid_job(run, kind):
     """)
 
 
-def test_new_files_in_the_folders_on_the_way_to_a_module_do_not_have_it_refused_after_a_fault(cluster, tmp_path, monkeypatch):
+def test_new_files_in_the_folders_on_the_way_to_a_module_do_not_have_it_refused_after_a_fault(
+    cluster, tmp_path, monkeypatch
+):
     (package := tmp_path / "project" / "levies").mkdir(parents=True)
     for name in "__init__", "first", "second":
         (package / f"{name}.py").write_text("VAT = 19")

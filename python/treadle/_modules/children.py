@@ -53,8 +53,8 @@ def ask(sighting: Sighting) -> Iterator[Opinion]:
                     return
             os.kill(_worker, _SIGNAL)
     raise RuntimeEnvSetupError(
-        f"{sighting.file} may have been replaced since other tasks imported it, and this child process has not been able "
-        "to ask its worker. Import the module in the driver, or in the task before it starts the child."
+        f"{sighting.file} may have been replaced since other tasks imported it, and this child process has not been "
+        "able to ask its worker. Import the module in the driver, or in the task before it starts the child."
     )
 
 

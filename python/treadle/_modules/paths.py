@@ -58,7 +58,7 @@ def is_unchanged(path: str, since: float, marks: frozenset[bytes]) -> bool:
 
 
 def _has_stayed(step: _Step, since: float, marks: frozenset[bytes]) -> bool:
-    """A rename changes both a folder and its new parent. So do new files in each, which only a mark can tell from it."""
+    """A rename changes both a folder and its new parent. So do new files in each, and only a mark tells which."""
     if not stat.S_ISDIR(step.status.st_mode):
         return step.status.st_ctime < since
     if min(step.status.st_ctime, step.parent.st_ctime) < since:
