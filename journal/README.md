@@ -8,7 +8,8 @@ replaced it. [Logs of runs](#logs-of-runs) keep the measurements and failures th
 The folder `bugs` has one short file for each bug: how it showed, its cause, its fix, what that cost, and its test.
 
 To add an entry, copy those headings, keep to 150 lines, and add a row below. Say so if only one design was built, if a
-losing design has no commit, or if a comparison had fewer than three alternating runs.
+losing design has no commit, or if a comparison had fewer than three alternating runs. Merge a losing design with `git merge -s ours`,
+so that its commit lasts. About twenty trial commits that older entries name were not merged, and no longer exist.
 
 Start with [the main job](main-job.md), [a record for each task](record-per-task.md),
 [where the second copy goes](second-copy.md) and [no head node](no-head-node.md). The

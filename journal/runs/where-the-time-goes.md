@@ -60,7 +60,7 @@ They did, in one run. The first machine's driver saw all 1,200 nodes 20 s after 
 
 The question for 400 machines: with outboxes, and every large stage on all the machines, does one hop beat the grid, and what is the tail then? The simulator has no price for a packet.
 
-**It collapsed.** This is one run of 9f17e72a, which is on the branch `placement`, with the `quick` profile and its rule for overtaken sinks switched off. That set's limit was about 75 s (64.2 and 11.0).
+**It collapsed.** This is one run of a trial build, whose code was not kept, with the `quick` profile and its rule for overtaken sinks switched off. That set's limit was about 75 s (64.2 and 11.0).
 
 | | The grid, above | One hop to 400 sinks |
 |---|---|---|
