@@ -59,9 +59,8 @@ struct WatchedNode {
     attention: Attention,
     /// The least attention that something has asked for, even in a crowd, and until when.
     asked_for: (Attention, Time),
-    /// When this node, in a crowd, last began to ping the node, and to watch it closely. An earlier lack of heartbeats means nothing.
+    /// When this node, in a crowd, last began to ping the node. An earlier lack of heartbeats means nothing.
     pinged_since: Time,
-    looked_at: Time,
     /// When a frame last came over the direct link. It is recorded only in a crowd.
     frame_at: Time,
     /// The time of the node's last round trip with this node, or else the time at which watching began.
@@ -147,7 +146,6 @@ impl WatchedNode {
             attention,
             asked_for: (Attention::Little, Time(0)),
             pinged_since: Time(0),
-            looked_at: Time(0),
             frame_at: Time(0),
             last_good: now,
             has_answered: false,
@@ -210,7 +208,7 @@ impl WatchedNode {
     }
 
     fn is_late(&self, now: Time) -> bool {
-        self.health != Health::Healthy || now - self.heard_at().max(self.looked_at) > LATE_AFTER
+        self.health != Health::Healthy || now - self.heard_at() > LATE_AFTER
     }
 
     fn may_answer(&self) -> bool {
@@ -222,7 +220,7 @@ impl WatchedNode {
         let is_healthy = self.health == Health::Healthy;
         // Worsening local health must not clear a node that is already suspect.
         let suspect_after = if is_healthy { score.suspect_after(score.is_congested) } else { SUSPECT_AFTER };
-        let heard_at = if is_healthy { self.heard_at().max(self.looked_at) } else { self.heard_at() };
+        let heard_at = if is_healthy { self.heard_at().max(self.pinged_since) } else { self.heard_at() };
         let is_unheard = self.attention == Attention::Close && now - heard_at >= suspect_after;
         // A node that falls silent again at once has only answered old frames, so its earlier silence goes on.
         if let Some(burst) = self.burst.take_if(|_| now - self.last_good >= SUSPECT_AT_THE_LATEST || is_unheard) {
@@ -354,7 +352,7 @@ impl FailureDetector {
         self.watch(now, node.into());
         if let Some(watched) = self.nodes.get_mut(&node).filter(|_| was_trusted) {
             let earlier = now.earlier_by(PROBE_EVERY);
-            (watched.last_good, watched.probed_at, watched.looked_at) = (earlier, earlier, now);
+            (watched.last_good, watched.probed_at, watched.pinged_since) = (earlier, earlier, now);
         }
     }
 
@@ -366,9 +364,6 @@ impl FailureDetector {
             let before = mem::replace(&mut node.attention, needed);
             if before == Attention::Little && needed > before {
                 node.pinged_since = now;
-            }
-            if before < needed && needed == Attention::Close {
-                node.looked_at = now;
             }
             self.heartbeat_targets_changed |= (before == Attention::Little) != (needed == Attention::Little);
         }
