@@ -2,8 +2,8 @@
 
     python crowd.py --nodes 80
 
-Each node has a network namespace of its own. A shuffle leaves its pieces on all of them, and the kernel counts what the median
-node sends, TCP's acknowledgements included. Then one machine vanishes. One line of JSON is printed.
+Each node has a network namespace of its own. A shuffle leaves its pieces on all of them, and the kernel counts
+what the median node sends, TCP's acknowledgements included. Then one machine vanishes. It prints one line of JSON.
 """
 
 import argparse
@@ -70,16 +70,13 @@ def main() -> None:
         report["packets_s_while_holding"] = median_packets_during(fleet, lambda: time.sleep(HOLD_S)) / HOLD_S
         report["false_suspicions"] = fleet.total("peers_suspected_total")
         lost = max(fleet.members[1:], key=lambda node: node.metrics()["pushed_bytes_total"])
-        witnesses = [node for node in fleet.members[1:] if node is not lost][::8]
-        before = [node.metrics()["peers_suspected_total"] for node in witnesses]
-
-        def do_most_suspect() -> bool:
-            counts = zip(witnesses, before, strict=True)
-            return sum(node.metrics()["peers_suspected_total"] > count for node, count in counts) > len(witnesses) / 2
-
         fleet.power_off(lost.host)
-        lost_at = time.monotonic()
-        report["suspected_s"] = seconds_until(do_most_suspect)
+        lost_at, suspicions = time.monotonic(), []
+        while time.monotonic() - lost_at < HOLD_S:
+            time.sleep(0.2)
+            suspicions.append((fleet.total("peers_suspected_total", fleet.answering()), time.monotonic() - lost_at))
+        report["suspicions"] = suspicions[-1][0]
+        report["most_suspect_s"] = next(round(at, 1) for count, at in suspicions if count > report["suspicions"] / 2)
         report["repaired_s"] = seconds_until(lambda: fleet.total("under_replicated_bytes", fleet.answering()) == 0)
         read_all()
         print(json.dumps(report))

@@ -79,7 +79,7 @@ const _: () = assert!(fit_within(&[PROBE_EVERY, TICK], WATCH_FOR));
 
 /// A peer that is sent no heartbeats is expected to be heard this long after it last was, when it has answered a probe.
 pub const NEXT_PROBE_WITHIN: Duration = PROBE_EVERY.saturating_add(TICK);
-/// How long a new link's transfers may stall before its peer's first heartbeat without that counting against the link.
+/// However long a link has stalled before its peer's first heartbeat, only this much counts against it.
 pub const FIRST_STALL_COUNTS_FOR: Duration = LINK_SAMPLE_PERIOD;
 /// Nodes that were lost within this time of each other may have been each other's only neighbours.
 pub const LOSSES_ARE_ONE_WAVE_WITHIN: Duration = SUSPECT_AFTER.saturating_mul(2);
