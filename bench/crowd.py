@@ -2,8 +2,8 @@
 
     python crowd.py --nodes 80
 
-Each node has a network namespace of its own. A shuffle leaves its pieces on all of them, and the kernel counts
-what the median node sends, TCP's acknowledgements included. Then one machine vanishes. It prints one line of JSON.
+Each node has a network namespace of its own. A shuffle leaves its pieces on many of them, and the kernel counts
+what the median holder sends, TCP's acknowledgements included. Then one machine vanishes. It prints a line of JSON.
 """
 
 import argparse
@@ -17,7 +17,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 
 import treadle
-from faultkit import Fleet
+from faultkit import Fleet, Member
 
 PIECE_BYTES = 64 << 10
 HOLD_S = 10
@@ -34,14 +34,14 @@ def add_up(*pieces: bytes) -> int:
     return sum(piece[-1] for piece in pieces)
 
 
-def packets_sent(fleet: Fleet) -> list[int]:
-    return [int(Path(f"/proc/{it.pid}/net/dev").read_text().split("eth0:")[1].split()[9]) for it in fleet.members]
+def packets_sent(nodes: list[Member]) -> list[int]:
+    return [int(Path(f"/proc/{it.pid}/net/dev").read_text().split("eth0:")[1].split()[9]) for it in nodes]
 
 
-def median_packets_during(fleet: Fleet, work: Callable[[], object]) -> float:
-    before = packets_sent(fleet)
+def median_packets_during(nodes: list[Member], work: Callable[[], object]) -> float:
+    before = packets_sent(nodes)
     work()
-    return statistics.median(now - then for now, then in zip(packets_sent(fleet), before, strict=True))
+    return statistics.median(now - then for now, then in zip(packets_sent(nodes), before, strict=True))
 
 
 def main() -> None:
@@ -65,12 +65,13 @@ def main() -> None:
         treadle.init(address=fleet.start(nodes)[0].address),
     ):
         rows = [make.options(num_returns=size).remote(size) for _ in range(size)]
-        report = {"packets_of_the_shuffle": median_packets_during(fleet, read_all)}
+        read_all()
+        holders = [node for node in fleet.members[1:] if node.metrics()["pushed_bytes_total"] > 0]
+        report: dict[str, float] = {"holders": len(holders)}
         time.sleep(HOLD_S)
-        report["packets_s_while_holding"] = median_packets_during(fleet, lambda: time.sleep(HOLD_S)) / HOLD_S
+        report["packets_s_while_holding"] = median_packets_during(holders, lambda: time.sleep(HOLD_S)) / HOLD_S
         report["false_suspicions"] = fleet.total("peers_suspected_total")
-        lost = max(fleet.members[1:], key=lambda node: node.metrics()["pushed_bytes_total"])
-        fleet.power_off(lost.host)
+        fleet.power_off(max(holders, key=lambda node: node.metrics()["stored_parts"]).host)
         lost_at, suspicions = time.monotonic(), []
         while time.monotonic() - lost_at < HOLD_S:
             time.sleep(0.2)
