@@ -142,7 +142,7 @@ pub fn field(text: &str, name: &str) -> Option<u64> {
 }
 
 /// The kernel gives each of these files in one read, so this asks neither for its size nor for its end.
-fn read(path: PathBuf) -> String {
+pub fn read(path: PathBuf) -> String {
     let mut text = [0; 8 << 10];
     let length = fs::File::open(path).and_then(|mut file| file.read(&mut text)).unwrap_or(0);
     String::from_utf8_lossy(&text[..length]).into_owned()

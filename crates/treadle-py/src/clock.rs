@@ -29,6 +29,8 @@ pub fn timespec(span: Duration) -> Timespec {
 }
 
 /// A timer that wakes the background thread. Setting the timer wakes no thread, and usually needs no system call.
+///
+/// It is never read, so it must be watched for edges.
 #[derive(Debug)]
 pub struct Alarm {
     timer: OwnedFd,
@@ -57,7 +59,7 @@ impl Alarm {
     /// is made during that work would be forgotten.
     pub fn silence(&self) {
         let mut due = lock(&self.due);
-        if rustix::io::read(&self.timer, &mut [0; 8]).is_ok() {
+        if *due <= now() {
             *due = NEVER;
         }
     }

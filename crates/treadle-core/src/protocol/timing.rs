@@ -203,6 +203,8 @@ pub const DISK_UNUSABLE_AFTER: Duration = Duration::from_secs(5);
 pub const FIRST_READ_BACKOFF: Duration = TICK;
 /// The pause before a spill, and before a compaction, is retried after a transient error.
 pub const RETRY_SPILL_AFTER: Duration = Duration::from_secs(1);
+/// How long small spills go by one look at the memory that is left for unwritten pages.
+pub const SPILLS_SHARE_A_LOOK_FOR: Duration = Duration::from_secs(1);
 pub const RETRY_COMPACTION_AFTER: Duration = Duration::from_secs(10);
 /// A piece that could not be read for this long is copied again from another holder. It is not deleted.
 pub const REPLACE_UNREADABLE_AFTER: Duration = GIVE_UP_AFTER;

@@ -4,16 +4,16 @@
 //! limit, and more often as they near it.
 
 use std::cell::LazyCell;
+use std::fs;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use std::{fs, process};
 
 use rustix::process::Pid;
 use tokio::task::spawn_blocking;
-use treadle_core::Map;
 use treadle_core::node::MemorySample;
 use treadle_core::protocol::ids::OwnerId;
 use treadle_core::protocol::time::Time;
+use treadle_core::{Map, Set};
 
 use super::descendants::Mark;
 use super::inbox::{Inbox, Input};
@@ -170,7 +170,8 @@ pub(super) fn process_trees(workers: &[(OwnerId, Pid)]) -> Map<OwnerId, Vec<u32>
     let by_pid: Map<u32, OwnerId> = workers.iter().map(|&(id, pid)| (pid.as_raw_pid() as u32, id)).collect();
     let mut trees: Map<_, _> = by_pid.iter().map(|(&pid, &id)| (id, process_tree(pid))).collect();
     if !workers.is_empty() {
-        let adopted = children(process::id()).flat_map(children).filter(|pid| !by_pid.contains_key(pid));
+        let zygotes = Set::from_iter(by_pid.keys().copied().filter_map(parent));
+        let adopted = zygotes.into_iter().flat_map(children).filter(|pid| !by_pid.contains_key(pid));
         let by_mark =
             LazyCell::new(|| Map::from_iter(by_pid.iter().filter_map(|(&pid, &id)| Some((Mark::of(pid)?, id)))));
         for (orphan, &id) in adopted.filter_map(|pid| Some((pid, by_mark.get(&Mark::of(pid)?)?))) {
@@ -178,6 +179,12 @@ pub(super) fn process_trees(workers: &[(OwnerId, Pid)]) -> Map<OwnerId, Vec<u32>
         }
     }
     trees
+}
+
+/// This is far less to read than the children of each of the daemon's threads.
+fn parent(pid: u32) -> Option<u32> {
+    let stat = memory_limits::read(format!("/proc/{pid}/stat").into());
+    stat.rsplit_once(')')?.1.split_whitespace().nth(1)?.parse().ok()
 }
 
 /// The kernel lists a child under the thread that started it.
@@ -201,7 +208,7 @@ fn process_tree(root: u32) -> Vec<u32> {
 
 /// Leaves out mapped files and shared memory, and therefore the stored objects that the process is reading.
 fn resident_anonymous_bytes(pid: u32) -> Option<u64> {
-    let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
+    let statm = memory_limits::read(format!("/proc/{pid}/statm").into());
     let mut pages = statm.split_whitespace().skip(1).map(|field| field.parse::<u64>().ok());
     let (resident, file_backed) = (pages.next()??, pages.next()??);
     Some(resident.saturating_sub(file_backed) * procfs::page_size())

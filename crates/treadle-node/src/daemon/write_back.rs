@@ -6,10 +6,33 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, IntoRawFd};
+use std::sync::Mutex;
+use std::time::Instant;
 
+use treadle_core::protocol::timing::SPILLS_SHARE_A_LOOK_FOR;
 use treadle_net::memory_limits;
 
 const STEP_BYTES: u64 = 1 << 20;
+/// Later files may take this fraction of the room that one look has found, since other nodes may have found it too.
+const SHARE_DIVISOR: u64 = 32;
+
+/// What is left of that share, and when it was found.
+static SHARE: Mutex<Option<(u64, Instant)>> = Mutex::new(None);
+
+/// A look takes more system calls than a small file does, so such files share one.
+fn has_room_for(bytes: u64) -> bool {
+    let share = || SHARE.lock().expect("a panic ends the daemon");
+    if let Some((left, found_at)) = &mut *share()
+        && bytes <= *left
+        && found_at.elapsed() < SPILLS_SHARE_A_LOOK_FOR
+    {
+        *left -= bytes;
+        return true;
+    }
+    let rest = memory_limits::room_for_unwritten_pages().checked_sub(bytes);
+    *share() = rest.map(|rest| (rest / SHARE_DIVISOR, Instant::now()));
+    rest.is_some()
+}
 
 /// Paces the writing of one file.
 pub struct WriteBack {
@@ -25,7 +48,7 @@ impl WriteBack {
     }
 
     pub fn wrote(&mut self, file: &File, bytes: usize) -> io::Result<()> {
-        self.must_wait.get_or_insert_with(|| self.file_bytes > memory_limits::room_for_unwritten_pages());
+        self.must_wait.get_or_insert_with(|| !has_room_for(self.file_bytes));
         self.unwritten_bytes += bytes as u64;
         if self.unwritten_bytes >= STEP_BYTES { self.wait(file) } else { Ok(()) }
     }

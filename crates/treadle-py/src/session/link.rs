@@ -84,7 +84,7 @@ impl Link {
     pub fn new(sender: Sender, receiver: Receiver, alarm: &Alarm) -> io::Result<Self> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let socket = receiver.socket();
-        epoll::add(&epoll, alarm, ALARM, EventFlags::IN)?;
+        epoll::add(&epoll, alarm, ALARM, EventFlags::IN | EventFlags::ET)?;
         epoll::add(&epoll, &socket, SOCKET, EventFlags::IN)?;
         let leader_wakeup = event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         DESCRIPTOR.store(socket.as_raw_fd(), Ordering::SeqCst);
