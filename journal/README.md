@@ -188,6 +188,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [tables-in-groups](tables-in-groups.md) | A task exports its small tables in groups. Importing them so was undone. | A worker spends 23 µs on an Arrow piece, against 30. |
 | [packed-tables](packed-tables.md) | A table under 1 MiB stores only the bytes that vary. | It halves TPC-H's rows, as LZ4 does, at no measurable cost. |
 | [small-task-cost](small-task-cost.md) | A small task's path is trimmed, and its system calls are counted. | Ready gets are as quick as in 0.1.0, and tasks about a tenth slower. |
+| [slack-in-counts](slack-in-counts.md) | Alarms, memory samples and small spills make fewer system calls. | A piece costs 0.30 calls for 0.32, and 0.35 for 0.41 if it is spilled. |
 | [workers-allocator](workers-allocator.md) | Small C++ objects come from mimalloc. | An Arrow job's workers take a tenth less time. |
 | [pool-snapshot](pool-snapshot.md) | A pool takes a snapshot of its script, and the driver judges what has changed since. | A `map` that uses a global of 200 MB takes 0.1 to 0.2 s, against 2 s. |
 | [queue-ledgers](queue-ledgers.md) | A queue stages its puts, and all attempts at a task read one log. | No put is compared with another, and no attempt is claimed or refused. |
