@@ -74,3 +74,8 @@ The question for 400 machines: with outboxes, and every large stage on all the m
 
 Of the mean machine's first 258 s, the tunnel took 90, the node 50, the host 34 and the workers 9, and 73 were idle. The digests of the jobs that ended were not checked.
 The cause is not traced. The packets that carry no data grow with a node's peers, so those must go before stages are this wide.
+
+## Rounds on 400
+
+The questions for 400 machines: with bounded background packets, does one hop still collapse? Do large stages end sooner on sets of their own or on all the machines,
+and what do outboxes add? One machine has no price for a packet, no slow hosts, and no delay for a first contact.
