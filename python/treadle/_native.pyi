@@ -611,11 +611,14 @@ def kill_actor(actor: ObjectRef[Any], restart: bool) -> None: ...
 
 # ---- Partitioned tables
 
-def hash_partitions(keys: object, count: int) -> bytearray | tuple[int, str]:
+def hash_partitions(keys: object, count: int, seed: int) -> bytearray | tuple[int, str]:
     """Returns each row's partition as a `uint32`, or the position and the type of a column that cannot be hashed.
 
     `keys` has an `__arrow_c_stream__` of the key columns.
     """
+
+def hash_rows(keys: object) -> bytearray | tuple[int, str]:
+    """Like `hash_partitions`, but gives each row's whole hash as a `uint64`."""
 
 @final
 class RowOrder:
@@ -631,14 +634,19 @@ class RowOrder:
 
 @disjoint_base
 class Partitioned:
-    """A task that returns this has a result for each pair of adjacent bounds, which holds those rows of the table."""
+    """A task that returns this has a result for each pair of adjacent bounds, which holds those rows of the table.
 
-    def __new__(cls, table: Any, bounds: Sequence[int]) -> Self: ...
+    A `note` is one more result, after those.
+    """
+
+    def __new__(cls, table: Any, bounds: Sequence[int], note: object = None) -> Self: ...
     def __len__(self) -> int: ...
     @property
     def table(self) -> Any: ...
     @property
     def bounds(self) -> list[int]: ...
+    @property
+    def note(self) -> Any: ...
 
 @final
 class Merged:

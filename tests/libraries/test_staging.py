@@ -112,7 +112,7 @@ def test_a_folder_is_shared_only_if_every_machine_sees_it_even_one_with_no_free_
     with connected_fleet(3, cpus=1), Staging() as staging:
         eventually(lambda: treadle.cluster_resources()["CPU"] == 3)
         nodes = [node | {"NodeManagerHostname": node["NodeID"]} for node in treadle.nodes()]
-        monkeypatch.setattr(treadle, "nodes", lambda: nodes)
+        monkeypatch.setattr("treadle._output.errands.nodes", lambda: nodes)
         occupant = Occupant.remote()
         treadle.get(occupant.__ray_ready__.remote())
         assert not any(staging._is_seen_by_nodes(Folder(Unmounted(on=it["NodeID"]), str(tmp_path))) for it in nodes)

@@ -2,6 +2,7 @@
 
 import datetime as dt
 import struct
+import uuid
 from decimal import Decimal
 
 import numpy as np
@@ -99,6 +100,25 @@ def test_the_libraries_own_types_meet():
     assert partitions(mixed) == partitions(pa.array([1, 2, 3.5, 0.1, 5, 2.0**70, None, None]))
 
 
+def test_wide_numbers_uuids_and_numpys_strings_meet_their_plain_forms():
+    for kind, numbers in (pl.Int128, [-1, 2**100 + 1]), (pl.UInt128, [3, 2**127]), (pl.Float16, [0.5, -3]):
+        assert partitions(pl.Series([*numbers, None], dtype=kind)) == partitions([*map(float, numbers), None])
+    assert partitions(pd.Series([*np.array(["Leeds", "grå"]), None], dtype=object)) == partitions(
+        ["Leeds", "grå", None]
+    )
+    one = uuid.UUID(int=7)
+    as_arrow = pa.array([one.bytes, None], pa.uuid())
+    for form in as_arrow, pd.Series([one, None]), pd.Series(pd.arrays.ArrowExtensionArray(as_arrow)):
+        assert partitions(form) == partitions([one.bytes, None])
+
+
+@pytest.mark.parametrize(("count", "seed"), [(2, 0), (7, 0), (32, 0), (16, 1)])
+def test_another_count_or_seed_spreads_the_rows_of_one_partition(count, seed):
+    partition = list(tables.by_key(pa.table({"key": np.arange(1_000_000)}), "key", 16))[3]
+    sizes = [len(piece) for piece in tables.by_key(partition, "key", count, seed=seed)]
+    assert max(sizes) < 1.2 * min(sizes)
+
+
 def test_zeros_meet_and_so_do_nulls_and_every_nan():
     other_nan = struct.unpack("d", struct.pack("Q", 0xFFF8_0000_0000_0123))[0]
     found = partitions(pa.array([0.0, -0.0, np.nan, other_nan, None]))
@@ -137,10 +157,9 @@ UNPROVED = [
     pa.array([{"a": 1}]),
     pa.array([], pa.list_(pa.int8())),
     pa.array([(1, 2, 3)], pa.month_day_nano_interval()),
-    pa.array([bytes(16)], pa.uuid()),
+    pa.array(["{}"], pa.json_()),
     pl.Series([[1]]),
     pl.Series([object()], dtype=pl.Object),
-    pl.Series([1], dtype=pl.Int128),
     *map(pd.Series, ([1, "1"], [(1, 2)], [1j], [pd.Period("2020")], [pd.Interval(0, 1)], [10**400, None])),
     pd.Series([pd.Period("2020")], dtype="category"),
     pd.Series([dt.date(2020, 1, 1), dt.datetime(2020, 1, 1, 9)]),

@@ -73,7 +73,7 @@ mod _native {
     #[pymodule_export]
     use crate::own_code::{note_code_change, prepare_each_task, take_changed_classes, unwatch_classes, watch_class};
     #[pymodule_export]
-    use crate::partitions::{RowOrder, hash_partitions};
+    use crate::partitions::{RowOrder, hash_partitions, hash_rows};
     #[pymodule_export]
     use crate::refs::pieces::Merged;
     #[pymodule_export]

@@ -19,5 +19,5 @@ results saved, so only its files are *committed*, which puts them in place. See 
 | `errands` | Runs a write's own small tasks, which need none of the program's resources. |
 | `staging` | The caller's side: has files committed, and removes what is left. |
 
-The writers that use all this are in `treadle._dask` and `treadle._as_ray`.
+The writers that use all this are in `treadle.tables`, `treadle._dask` and `treadle._as_ray`.
 """

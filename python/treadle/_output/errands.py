@@ -13,8 +13,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-import treadle
 from treadle._native import ObjectRef
+from treadle._objects.operations import get
+from treadle._remote import remote
+from treadle._session.cluster_info import nodes
 from treadle.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 
@@ -24,14 +26,14 @@ class Errands:
 
     def ask_each_machine(self, question: Callable[..., bool], *arguments: Any) -> bool:
         """Whether every machine that has CPUs says yes. The task of a machine which has failed runs on another."""
-        return all(treadle.get([self._start(_ASK, machine, question, *arguments) for machine in self._machines]))
+        return all(get([self._start(_ASK, machine, question, *arguments) for machine in self._machines]))
 
     def ask(self, question: Callable[..., bool], *arguments: Any) -> bool:
-        return bool(treadle.get(self._start(_ASK, secrets.choice(self._machines), question, *arguments)))
+        return bool(get(self._start(_ASK, secrets.choice(self._machines), question, *arguments)))
 
     def call_once(self, step: Callable[..., None], *arguments: Any) -> None:
         """The task is never run again, so the death of its node is an error."""
-        treadle.get(self._start(_CALL_ONCE, secrets.choice(self._machines), step, *arguments))
+        get(self._start(_CALL_ONCE, secrets.choice(self._machines), step, *arguments))
 
     def start(self, step: Callable[..., Any], *arguments: Any, anywhere: bool = False) -> ObjectRef[Any]:
         """With `anywhere` the task runs near its arguments, even on a machine that has no CPUs."""
@@ -43,8 +45,8 @@ class Errands:
 
     @functools.cached_property
     def _machines(self) -> list[Any]:
-        nodes = [node for node in treadle.nodes() if node["Alive"] and node["Resources"].get("CPU")]
-        machines = {(node["NodeManagerHostname"], node["NodeManagerAddress"]): node["NodeID"] for node in nodes}
+        alive = [node for node in nodes() if node["Alive"] and node["Resources"].get("CPU")]
+        machines = {(node["NodeManagerHostname"], node["NodeManagerAddress"]): node["NodeID"] for node in alive}
         return [NodeAffinitySchedulingStrategy(node_id, soft=True) for node_id in machines.values()] or ["DEFAULT"]
 
 
@@ -61,6 +63,6 @@ def call_under(umask: int, step: Callable[..., Any], *arguments: Any) -> Any:
         os.umask(own)
 
 
-_ASK = treadle.remote(name="find-output", num_cpus=0, idempotent=True)(call_under)
-_CALL = treadle.remote(name="commit-output", num_cpus=0)(call_under)
-_CALL_ONCE = treadle.remote(name="change-output", num_cpus=0, max_retries=0)(call_under)
+_ASK = remote(name="find-output", num_cpus=0, idempotent=True)(call_under)
+_CALL = remote(name="commit-output", num_cpus=0)(call_under)
+_CALL_ONCE = remote(name="change-output", num_cpus=0, max_retries=0)(call_under)

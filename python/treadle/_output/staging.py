@@ -13,8 +13,9 @@ from typing import IO, Any, NamedTuple
 
 from fsspec.implementations.memory import MemoryFileSystem
 
-import treadle
 from treadle._native import ObjectRef
+from treadle._objects.operations import get
+from treadle._session.cluster_info import cluster_resources
 from treadle._output import markers, permits, uploads
 from treadle._output.attempt import Staged
 from treadle._output.errands import Errands
@@ -50,7 +51,7 @@ class Commit(NamedTuple):
 
 def room_for_staged_bytes() -> float:
     """A write keeps no more than this in the stores. Each file has two copies, and the query needs room."""
-    return treadle.cluster_resources().get("object_store_memory", 0) / 4
+    return cluster_resources().get("object_store_memory", 0) / 4
 
 
 class Staging:
@@ -152,7 +153,7 @@ class Staging:
                 self._shelf = self._clean_ups.enter_context(open_shelf(folder.path))
             except OSError:  # NFS, for one, has no files without names.
                 return batch
-        return Batch(batch.files, shelve(self._shelf, batch.unpack(treadle.get(batch.contents))))
+        return Batch(batch.files, shelve(self._shelf, batch.unpack(get(batch.contents))))
 
     def declare(self, batches: Sequence[Batch]) -> None:
         """Enters the files in their markers. A commit does this too, but it is cheaper for many batches at once."""
@@ -181,12 +182,12 @@ class Staging:
         task = self._errands.start(_commit, granted, *batch, anywhere=not any(folder.uploads for folder in folders))
 
         def finish() -> None:
-            rest = batch._replace(files=[batch.files[position] for position in treadle.get(task)])
+            rest = batch._replace(files=[batch.files[position] for position in get(task)])
             self._revocations.pop(revocations)()
             if theirs := [file for file in rest.files if file.folder in self._of_the_nodes]:
                 self._errands.call_once(_commit_once, self._markers_of(theirs), theirs, rest.contents, rest.unpack)
             if ours := [file for file in rest.files if file.folder not in self._of_the_nodes]:
-                _commit_once(self._markers_of(ours), ours, treadle.get(rest.contents), rest.unpack)
+                _commit_once(self._markers_of(ours), ours, get(rest.contents), rest.unpack)
 
         return Commit(task, finish)
 
@@ -199,7 +200,7 @@ class Staging:
                 running.popleft()()
 
         self.declare(batches)
-        cpus = treadle.cluster_resources().get("CPU", 0)
+        cpus = cluster_resources().get("CPU", 0)
         with ThreadPoolExecutor() as threads:
             for batch in batches:
                 if isinstance(batch.contents, Shelved):
@@ -211,6 +212,10 @@ class Staging:
                     running.append(self.start_commit(batch).finish)
                 leave_running(max(cpus - 1, 0))
             leave_running(0)
+
+    def look(self, folder: Folder, question: Callable[..., Any], *arguments: Any) -> Any:
+        """Asks a process that sees the folder."""
+        return self._at(folder, question, *arguments)
 
     def _markers_of(self, files: Iterable[Staged]) -> list[Marker]:
         markings = filter(None, map(self._markings.get, {file.folder for file in files}))
@@ -225,7 +230,7 @@ class Staging:
 
     def _open_uploads(self, fs: Any, path: str, *, is_of_the_nodes: bool) -> Folder:
         begin = uploads.begin_write, Folder(fs, path, hidden_path_in(path))
-        folder, earlier = treadle.get(self._errands.start(*begin)) if is_of_the_nodes else begin[0](begin[1])
+        folder, earlier = get(self._errands.start(*begin)) if is_of_the_nodes else begin[0](begin[1])
         self._of_the_nodes.update([folder] if is_of_the_nodes else [])
         self._clean_ups.callback(_if_possible, functools.partial(self._at, folder, uploads.close, folder))
         self._earlier_uploads[folder] = earlier
@@ -248,7 +253,7 @@ class Staging:
     def _is_shared_among_nodes(self, folder: Folder) -> bool:
         for _ in range(_LOOKS):
             try:
-                treadle.get(self._errands.start(folder.fs.makedirs, sign := hidden_path_in(folder.path), True))
+                get(self._errands.start(folder.fs.makedirs, sign := hidden_path_in(folder.path), True))
             except OSError:
                 return False
             is_shared = self._errands.ask_each_machine(_exists, folder.fs, sign)
@@ -258,7 +263,7 @@ class Staging:
 
     def _at(self, folder: Folder, step: Callable[..., Any], *arguments: Any) -> Any:
         """Takes a step that may be repeated, in a process that sees the folder."""
-        return treadle.get(self._errands.start(step, *arguments)) if folder in self._of_the_nodes else step(*arguments)
+        return get(self._errands.start(step, *arguments)) if folder in self._of_the_nodes else step(*arguments)
 
 
 def _if_possible(clean_up: Callable[[], object]) -> None:

@@ -21,7 +21,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import IO, Any, NamedTuple
 
-import treadle
+from treadle._session.cluster_info import get_node_ip_address
 from treadle._output.folder import Folder, concurrently
 from treadle.exceptions import UnsupportedError
 
@@ -128,7 +128,7 @@ def stage(folder: Folder, files: Sequence[tuple[str, Content]]) -> list[StagedUp
         uploads = concurrently(begin, targets)
         if not is_open(folder):  # If the write is still open now, whoever closes it will find these uploads.
             raise UnsupportedError(
-                f"The node at {treadle.util.get_node_ip_address()} does not see the write to {folder.path}. Give every "
+                f"The node at {get_node_ip_address()} does not see the write to {folder.path}. Give every "
                 "node the same bucket, and let nothing abort its incomplete uploads while the write lasts."
             )
         parts = [part for upload, file in zip(uploads, files, strict=True) for part in _parts_of(upload, file[1])]

@@ -28,18 +28,20 @@ class Partitioned(_native.Partitioned, Generic[T]):
 
     def __iter__(self) -> Iterator[T]:
         library = library_of(self.table)
-        return (library.slice(self.table, start, end) for start, end in pairwise(self.bounds))
+        yield from (library.slice(self.table, start, end) for start, end in pairwise(self.bounds))
+        if self.note is not None:
+            yield self.note
 
     def __reduce__(self) -> tuple[Any, ...]:
         return by_bounds, (self.table, self.bounds)
 
 
-def by_key(table: T, keys: str | Sequence[Hashable], count: int) -> Partitioned[T]:
+def by_key(table: T, keys: str | Sequence[Hashable], count: int, *, seed: int = 0) -> Partitioned[T]:
     """Cuts a table into `count` partitions by the hash of its key columns. Each partition's rows keep their order.
 
     Equal keys get the same partition whatever their type or library, as `partition_of` describes.
     """
-    return _sorted(table, partition_of(table, keys, count), count)
+    return _sorted(table, partition_of(table, keys, count, seed=seed), count)
 
 
 def by_row(table: T, partitions: ArrayLike, count: int) -> Partitioned[T]:
@@ -63,12 +65,13 @@ def by_bounds(table: T, bounds: ArrayLike) -> Partitioned[T]:
     return Partitioned(library.whole(table), numbers.tolist())
 
 
-def partition_of(table: object, keys: str | Sequence[Hashable], count: int) -> NDArray[np.uint32]:
+def partition_of(table: object, keys: str | Sequence[Hashable], count: int, *, seed: int = 0) -> NDArray[np.uint32]:
     """Returns the partition that `by_key` gives each row.
 
-    It depends only on the values of the keys, on their order and on `count`. Numbers of every type go by their nearest
-    float64, dates and times by their nanoseconds, and strings by their bytes. Nulls and NaNs all go together. A key of
-    any other type raises `UnsupportedError`. A key of a pandas frame may name a level of its index, and needs pyarrow.
+    It depends only on the values of the keys, their order, `count` and `seed`. Another count or seed spreads the rows
+    of one partition again. Numbers of every type go by their nearest float64, dates and times by their nanoseconds, and
+    strings and UUIDs by their bytes. Nulls and NaNs all go together. A key of any other type raises `UnsupportedError`.
+    A key of a pandas frame may name a level of its index, and needs pyarrow.
     """
     library, count = library_of(table), checked_count(count)
     # The order of a set may differ between maps, and equal keys would then not meet.
@@ -77,7 +80,9 @@ def partition_of(table: object, keys: str | Sequence[Hashable], count: int) -> N
     names: list[Any] = [keys] if isinstance(keys, str) else list(keys)
     if not names:
         raise ValueError("Name at least one key column.")
-    match _native.hash_partitions(library.keys(table, names), count):
+    if not 0 <= operator.index(seed) < 1 << 32:
+        raise ValueError(f"The seed must be from 0 to 2**32 - 1, not {seed}.")
+    match _native.hash_partitions(library.keys(table, names), count, seed):
         case int(position), str(kind):
             raise unsupported_key(names[position], kind)
         case partitions:

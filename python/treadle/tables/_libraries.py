@@ -5,6 +5,7 @@ from __future__ import annotations
 import datetime
 import decimal
 import sys
+import uuid
 from abc import ABC, abstractmethod
 from typing import Any
 
@@ -94,7 +95,14 @@ def _key_table(names: list[Any], columns: list[Any]) -> Any:
         # arrow-rs would take the values of such a dictionary for their storage.
         if pa.types.is_dictionary(column.type) and isinstance(column.type.value_type, pa.BaseExtensionType):
             raise unsupported_key(name, column.type)
-    return _bare_table(columns)
+    return _bare_table(list(map(_uuids_as_bytes, columns)))
+
+
+def _uuids_as_bytes(column: Any) -> Any:
+    import pyarrow as pa
+
+    is_uuid = getattr(column.type, "extension_name", None) == "arrow.uuid"
+    return column.cast(pa.binary(16)) if is_uuid else column
 
 
 def _bare_table(columns: list[Any]) -> Any:
@@ -127,6 +135,8 @@ class _Polars(Library):
         def plain(column: pl.Series) -> pl.Series:
             if isinstance(column.dtype, pl.Categorical | pl.Enum | pl.Null):
                 column = column.cast(pl.String)
+            elif type(column.dtype).__name__ in ("Int128", "UInt128", "Float16"):
+                column = column.cast(pl.Float64)
             if column.dtype.is_nested() or not polars_survives_arrow(["key"], [column.dtype]):
                 raise unsupported_key(column.name, f"{column.dtype} of Polars {pl.__version__}")
             return column
@@ -247,7 +257,9 @@ def _pandas_key(name: Any, values: Any) -> Any:
         classes = set(map(type, objects[~is_null]))
         if all(map(_is_number, classes)):
             return pa.array(np.where(is_null, np.nan, objects).astype(np.float64))
-        if classes <= {str, bytes} or classes == {datetime.date}:
+        if classes == {uuid.UUID}:
+            return pa.array([None if null else it.bytes for it, null in zip(objects, is_null, strict=True)])
+        if classes <= {str, bytes, np.str_, np.bytes_} or classes == {datetime.date}:
             return pa.array(objects, pa.date32() if datetime.date in classes else pa.large_binary(), mask=is_null)
     except (pa.ArrowException, TypeError, OverflowError, UnicodeError) as error:
         raise unsupported_key(name, values.dtype) from error

@@ -36,8 +36,8 @@ fn accepts_type(kind: &DataType) -> bool {
 }
 
 /// Returns the hash of each row. Every column must be one that [`accepts`] accepts.
-pub fn rows(keys: &RecordBatch) -> Vec<u64> {
-    let mut hashes = vec![0; keys.num_rows()];
+pub fn rows(keys: &RecordBatch, seed: u64) -> Vec<u64> {
+    let mut hashes = vec![mix(seed); keys.num_rows()];
     for column in keys.columns() {
         hashes.iter_mut().zip(words(column)).for_each(|(hash, word)| *hash = mix(*hash ^ word));
     }

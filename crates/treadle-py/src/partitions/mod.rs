@@ -19,28 +19,42 @@ const STREAM_CAPSULE: &std::ffi::CStr = c"arrow_array_stream";
 
 #[derive(Debug, IntoPyObject)]
 pub enum Hashed<'py> {
-    Partitions(Bound<'py, PyByteArray>),
+    Numbers(Bound<'py, PyByteArray>),
     /// The position and the type of a column that cannot be hashed.
     Refused(usize, String),
 }
 
 /// Returns the partition of each row of a table that has only key columns.
 #[pyfunction]
-pub fn hash_partitions<'py>(keys: &Bound<'py, PyAny>, count: u32) -> PyResult<Hashed<'py>> {
+pub fn hash_partitions<'py>(keys: &Bound<'py, PyAny>, count: u32, seed: u32) -> PyResult<Hashed<'py>> {
+    // With the count in the seed, the rows of one partition spread over any other number of partitions.
+    let seed = u64::from(seed) << 32 | u64::from(count);
+    hashed(keys, seed, |hash| ((((hash >> 32) * u64::from(count)) >> 32) as u32).to_ne_bytes())
+}
+
+/// Returns the whole hash of each row of such a table.
+#[pyfunction]
+pub fn hash_rows<'py>(keys: &Bound<'py, PyAny>) -> PyResult<Hashed<'py>> {
+    hashed(keys, 0, u64::to_ne_bytes)
+}
+
+fn hashed<'py, const WIDTH: usize>(
+    keys: &Bound<'py, PyAny>,
+    seed: u64,
+    number: impl Fn(u64) -> [u8; WIDTH] + Sync,
+) -> PyResult<Hashed<'py>> {
     let (schema, batches) = import(keys)?;
     // The types are checked even if there are no rows, so that every map of a shuffle fails alike.
     if let Some((position, field)) = schema.fields().iter().enumerate().find(|(_, field)| !hash::accepts(field)) {
         let kind = field.extension_type_name().map_or_else(|| field.data_type().to_string(), str::to_owned);
         return Ok(Hashed::Refused(position, kind));
     }
-    let partitions = keys.py().detach(|| {
-        let mut partitions = Vec::new();
-        for batch in &batches {
-            partitions.extend(hash::rows(batch).iter().map(|hash| (((hash >> 32) * u64::from(count)) >> 32) as u32));
-        }
-        partitions
+    let numbers = keys.py().detach(|| {
+        let mut numbers = Vec::with_capacity(batches.iter().map(RecordBatch::num_rows).sum());
+        batches.iter().for_each(|batch| numbers.extend(hash::rows(batch, seed).into_iter().map(&number)));
+        numbers
     });
-    to_python(keys.py(), &partitions).map(Hashed::Partitions)
+    Ok(Hashed::Numbers(PyByteArray::new(keys.py(), numbers.as_flattened())))
 }
 
 #[pyclass(frozen, module = "treadle._native")]

@@ -4,6 +4,7 @@
 //! concatenates the pieces. Both ways give the same values.
 
 use pyo3::prelude::*;
+use treadle_core::protocol::ids::RecordId;
 
 use super::decode::VerifiedPiece;
 use super::encode::{Encoded, has_serializer};
@@ -23,30 +24,36 @@ pub struct Partitioned {
     table: Py<PyAny>,
     #[pyo3(get)]
     bounds: Vec<usize>,
+    /// One more result, after the pieces.
+    #[pyo3(get)]
+    note: Option<Py<PyAny>>,
 }
 
 #[pymethods]
 impl Partitioned {
     #[new]
-    fn new(table: Py<PyAny>, bounds: Vec<usize>) -> Self {
-        Self { table, bounds }
+    #[pyo3(signature = (table, bounds, note = None))]
+    fn new(table: Py<PyAny>, bounds: Vec<usize>, note: Option<Py<PyAny>>) -> Self {
+        Self { table, bounds, note }
     }
 
     fn __len__(&self) -> usize {
-        self.bounds.len().saturating_sub(1)
+        self.bounds.len().saturating_sub(1) + usize::from(self.note.is_some())
     }
 }
 
 impl Partitioned {
     /// Returns `None` if the library must slice the table, or if the pieces would not be `count`.
-    pub fn cut(&self, py: Python<'_>, count: usize) -> PyResult<Option<Vec<Encoded>>> {
+    pub fn cut(&self, py: Python<'_>, record: RecordId, count: usize) -> PyResult<Option<Vec<Encoded>>> {
         let value = self.table.bind(py);
         if self.__len__() != count || has_serializer(value)? {
             return Ok(None);
         }
         let Some(Exported { schema, batches }) = Exported::of_any_library(value)? else { return Ok(None) };
         let Ok([batch]) = <[_; 1]>::try_from(batches) else { return Ok(None) };
-        Ok(table::cut(&schema, batch, &self.bounds).map(|pieces| pieces.into_iter().map(Encoded::tagged).collect()))
+        let Some(pieces) = table::cut(&schema, batch, &self.bounds) else { return Ok(None) };
+        let note = self.note.as_ref().map(|note| Encoded::deterministic(note.bind(py), record)).transpose()?;
+        Ok(Some(pieces.into_iter().map(Encoded::tagged).chain(note).collect()))
     }
 }
 

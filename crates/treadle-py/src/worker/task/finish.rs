@@ -162,7 +162,7 @@ fn encode_returns(task: &Task, record: RecordId, value: Bound<'_, PyAny>) -> PyR
         }
         (_, Returns::Fixed(count)) if let Ok(table) = value.cast::<Partitioned>() => {
             let sliced = || split_returns(template, record, &py.get_type::<PyList>().call1((table,))?, count as usize);
-            table.get().cut(py, count as usize)?.map_or_else(sliced, |pieces| Ok(pieces.into()))
+            table.get().cut(py, record, count as usize)?.map_or_else(sliced, |pieces| Ok(pieces.into()))
         }
         (_, Returns::Fixed(1)) if !is_generator(&value)? => Ok(smallvec![Encoded::deterministic(&value, record)?]),
         (Kind::Function, Returns::Fixed(count)) if is_lazy(&value) => {
