@@ -8,6 +8,7 @@ nav:
   - Code and values: values.md
   - Queues: queue.md
   - Data frames: dataframes.md
+  - Joining, grouping and sorting: tables.md
   - Shuffling tables: shuffles.md
   - Pool: pool.md
   - Placement groups: placement-groups.md

@@ -159,6 +159,10 @@ def test_a_grouping_is_pyarrows(monkeypatch, data):
     aggregations = []
     for function in data.draw(st.lists(st.sampled_from(list(FUNCTIONS)), min_size=not keys, max_size=3)):
         column = [] if function == "count_all" else data.draw(st.sampled_from(["a", "b", "b", *keys]))
+        if function == "distinct" and str(whole[column].type).startswith(("null", "dictionary")):
+            with pytest.raises(UnsupportedError, match="can abort"):
+                spread(data, whole).group_by(list(keys)).aggregate([(column, function)])
+            return
         aggregations.append((column, function, data.draw(st.sampled_from(FUNCTIONS[function]))))
     if not (
         results := both(
@@ -184,6 +188,8 @@ def test_a_grouping_is_pyarrows(monkeypatch, data):
             scale = float(max(numbers, default=0)) ** (2 if function == "variance" else 1)
             assert len(found) == len(expected)
             assert all(map(is_close, found, expected, [scale] * len(found))), (found, expected)
+        elif function == "distinct":  # pyarrow's own order changes with the table's chunks.
+            assert [sorted(map(repr, it)) for it in found] == [sorted(map(repr, it)) for it in expected]
         else:
             assert repr(found) == repr(expected)
 

@@ -176,7 +176,7 @@ class TestMapping:
 
     def test_a_failure_is_raised_without_waiting_and_a_long_step_shows_a_bar(self, gate, capsys, monkeypatch):
         def fail_or_wait(table):
-            return 1 / 0 if table["id"][0].as_py() else gate.pass_through() or table
+            return 1 / 0 if table["id"][0].as_py() else gate.hold() or table
 
         with pytest.raises(ZeroDivisionError):
             in_parts(SALES).map(fail_or_wait).sort_by("id")

@@ -15,7 +15,6 @@ from fsspec.implementations.memory import MemoryFileSystem
 
 from treadle._native import ObjectRef
 from treadle._objects.operations import get
-from treadle._session.cluster_info import cluster_resources
 from treadle._output import markers, permits, uploads
 from treadle._output.attempt import Staged
 from treadle._output.errands import Errands
@@ -26,6 +25,7 @@ from treadle._output.marking import Marking
 from treadle._output.permits import Permits
 from treadle._output.shelf import Shelved, open_shelf, shelve
 from treadle._output.uploads import StagedUpload
+from treadle._session.cluster_info import cluster_resources
 from treadle.exceptions import RayError, UnsupportedError
 
 # Each other write to a folder may take the sign of a look for a permit, and remove it.

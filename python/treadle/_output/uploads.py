@@ -21,8 +21,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import IO, Any, NamedTuple
 
-from treadle._session.cluster_info import get_node_ip_address
 from treadle._output.folder import Folder, concurrently
+from treadle._session.cluster_info import get_node_ip_address
 from treadle.exceptions import UnsupportedError
 
 Content = Path | IO[bytes]

@@ -71,7 +71,7 @@ def noted(pieces: Partitioned[Any]) -> Partitioned[Any]:
     return Partitioned(table, pieces.bounds, np.diff(bounds).tobytes() + sizes.tobytes())
 
 
-def _sizes(column: Any, bounds: NDArray[np.int64]) -> NDArray[np.int64]:
+def _sizes(column: Any, bounds: NDArray[np.int64]) -> Any:
     """A hot key's rows may be far wider than the others."""
     kind, rows = column.type, np.diff(bounds)
     if not len(column) or pa.types.is_null(kind):

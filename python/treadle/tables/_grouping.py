@@ -1,7 +1,7 @@
 """Aggregates the groups of a list of parts.
 
 If every aggregation can be made of partial results, each map combines its own rows first, and no key can be hot.
-Otherwise all the rows of a group go to one task, in their order, and pyarrow aggregates them as it would the whole table.
+Otherwise all the rows of a group go to one task, in order, and pyarrow aggregates them as it would the whole table.
 """
 
 from __future__ import annotations
@@ -14,6 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from treadle.exceptions import UnsupportedError
 from treadle.tables._exchange import check_keys, whole_keys
 from treadle.tables._parts import Budget, Part, packed, selected, size_of
 from treadle.tables._schemas import conformed, names_of, no_rows, with_one_dictionary
@@ -184,10 +185,6 @@ class Grouping(NamedTuple):
 
     @staticmethod
     def checked(source: Any, keys: list[str], given: Any) -> Grouping:
-        given = list(given)
-        schema = no_rows(source).group_by(keys, use_threads=False).aggregate(given).schema
-        if keys:
-            check_keys(source, keys)
         aggregations = [
             Aggregation(
                 tuple(names_of(columns, source, "aggregated columns")),
@@ -196,6 +193,12 @@ class Grouping(NamedTuple):
             )
             for columns, function, *options in given
         ]
+        for name in (name for each in aggregations if each.function == "distinct" for name in each.columns):
+            if pa.types.is_dictionary(kind := source.field(name).type) or pa.types.is_null(kind):
+                raise UnsupportedError(f"pyarrow can abort in the distinct of {name!r}, a {kind}. Cast it with map().")
+        schema = _aggregated(keys, aggregations, no_rows(source)).schema
+        if keys:
+            check_keys(source, keys)
         return Grouping(source, keys, aggregations, schema)
 
     def of(self, parts: Sequence[Part], budget: Budget, *, is_marked: bool) -> list[Part]:

@@ -1,9 +1,9 @@
 """Joins two lists of parts.
 
-Rows that may match are brought into a *grid*: slices of the left side against slices of the right. Each cell is one call
-of pyarrow's join. An ordinary partition is one cell, a hot key or a broadcast is a row of them, and a key that is hot on
-both sides is a whole grid. A slice that meets several others is unmatched only where it is so in every cell. So its
-cells leave out its unmatched rows, and one further part has those that no cell has matched.
+Rows that may match are brought into a *grid*: slices of the left side against slices of the right. Each cell is one
+call of pyarrow's join. An ordinary partition is one cell, a hot key or a broadcast is a row of them, and a key that is
+hot on both sides is a whole grid. A slice that meets several others is unmatched only where it is so in every cell. So
+its cells leave out its unmatched rows, and one further part has those that no cell has matched.
 """
 
 from __future__ import annotations
@@ -67,7 +67,7 @@ class Join(NamedTuple):
         options = {"join_type": self.kind, **self.options, **changes}
         return with_one_dictionary(left).join(with_one_dictionary(right), *self.keys, use_threads=False, **options)
 
-    def cell(self, only_matched: tuple[bool, bool], left: Any, right: Any) -> Any:
+    def cell(self, only_matched: tuple[bool, ...], left: Any, right: Any) -> Any:
         both = left, right
         return self.of(*(both[at].filter(self.matched(at, *both)) if only_matched[at] else both[at] for at in _SIDES))
 

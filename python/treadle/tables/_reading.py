@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import dataclasses
 import hashlib
 import pickle
 import posixpath
@@ -52,7 +53,8 @@ class _Footer(NamedTuple):
     """The rows of each row group, and about how many bytes its wanted columns take in memory."""
 
 
-class _Read(NamedTuple):
+@dataclasses.dataclass(frozen=True)
+class _Read:
     schema: Any
     runs: list[tuple[_File, list[int]]]
 
@@ -61,7 +63,7 @@ class _Read(NamedTuple):
         return pa.concat_tables(tables) if tables else no_rows(self.schema)
 
     def narrowed(self, columns: list[str]) -> _Read:
-        return self._replace(schema=pa.schema(map(self.schema.field, columns)))
+        return _Read(pa.schema(map(self.schema.field, columns)), self.runs)
 
     def _read(self, file: _File, groups: list[int]) -> Any:
         with file.opened() as reader:
@@ -129,8 +131,8 @@ def _files_in(places: Sequence[tuple[Any, str]]) -> list[_File]:
         ]
         if markers := [it for it in found if re.fullmatch("_started_treadle_[0-9a-f]{32}", posixpath.basename(it))]:
             error = UnfinishedWriteError(
-                f"A write to {path} is being committed or did not finish, so rows may be missing or doubled. Read again "
-                f"when it has ended or has been repeated. To read the files as they are, delete {markers[0]}."
+                f"A write to {path} is being committed or did not finish, so rows may be missing or doubled. Read "
+                f"again when it has ended or has been repeated. To read the files as they are, delete {markers[0]}."
             )
             error.markers = markers
             raise error

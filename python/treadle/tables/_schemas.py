@@ -91,7 +91,8 @@ def conformed(schema: Any, name: str, table: Any) -> Any:
 def in_arrow(table: Any) -> Any:
     if isinstance(table, pa.Table):
         return table
-    if isinstance(table, getattr(sys.modules.get("polars"), "DataFrame", ())):
+    frame: Any = getattr(sys.modules.get("polars"), "DataFrame", ())
+    if isinstance(table, frame):
         return table.to_arrow()
     raise TypeError(
         f"A partition must be a pyarrow Table or a DataFrame of Polars, not {type(table)}. Convert it with map(), "
@@ -108,7 +109,7 @@ def no_rows(schema: Any) -> Any:
     return trial_table(schema).slice(0, 0)
 
 
-def names_of(columns: object, schema: Any, what: str) -> list[str]:
+def names_of(columns: Any, schema: Any, what: str) -> list[str]:
     names = list(columns) if isinstance(columns, list | tuple) else [columns]
     for name in names:
         if not isinstance(name, str):

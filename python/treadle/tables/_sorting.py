@@ -1,7 +1,7 @@
 """Sorts a list of parts, by cutting them into ranges whose bounds come from a sample.
 
-pyarrow's sort is stable. So a row's place depends on its keys and then on its part, and a bound is such a pair. A run of
-equal keys is thereby cut between parts like any other range.
+pyarrow's sort is stable. So a row's place depends on its keys and then on its part, and a bound is such a pair. A run
+of equal keys is thereby cut between parts like any other range.
 """
 
 from __future__ import annotations
