@@ -96,8 +96,8 @@ class Partitions:
             raise TypeError(f"map() takes a plain function of one table, not {function!r}.")
         if "num_returns" in options:
             raise ValueError("map() does not take num_returns, since its function returns one table.")
-        name = getattr(function, "__name__", "map")
-        given: dict[str, Any] = {"name": name, **options}
+        name = options.get("name") or getattr(function, "__name__", "map")
+        given: dict[str, Any] = {**options, "name": name}
         task: Any = remote(**given)(partial(_mapped, function))
         parts = self._parts_and_schema()[0] if self._refs is None else list(map(Part.of, self._refs))
         resume = options.get("resume") or False
