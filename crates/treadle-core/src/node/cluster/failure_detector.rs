@@ -56,6 +56,8 @@ struct WatchedNode {
     health: Health,
     /// When something last said that it depends on the node.
     wanted_at: Time,
+    /// A process has asked about the node. Its requests may be far apart, so a gap in them does not show that it has lost interest.
+    has_waiter: bool,
     attention: Attention,
     /// The least attention that something has asked for, even in a crowd, and until when.
     asked_for: (Attention, Time),
@@ -143,6 +145,7 @@ impl WatchedNode {
         Self {
             health: Health::Healthy,
             wanted_at: now,
+            has_waiter: false,
             attention,
             asked_for: (Attention::Little, Time(0)),
             pinged_since: Time(0),
@@ -203,6 +206,7 @@ impl WatchedNode {
     /// Whether the next probe is due, although nothing has depended on the node since about its last round trip.
     fn is_not_worth_a_probe(&self, now: Time) -> bool {
         self.attention == Attention::Little
+            && !self.has_waiter
             && now - self.last_good >= PROBE_EVERY
             && self.wanted_at <= self.last_good + LATE_AFTER
     }
@@ -330,6 +334,14 @@ impl FailureDetector {
                 });
                 process.wanted_at = now;
             }
+        }
+    }
+
+    /// Watches an endpoint for one of this node's processes.
+    pub fn watch_for_waiter(&mut self, now: Time, endpoint: Endpoint) {
+        self.watch(now, endpoint);
+        if let Endpoint::Node(node) = endpoint {
+            self.nodes.entry(node).and_modify(|watched| watched.has_waiter = true);
         }
     }
 
@@ -508,12 +520,10 @@ impl FailureDetector {
 
     /// Call this for each frame that comes over the node's direct link. Only a working core loop sends frames.
     pub fn heard(&mut self, now: Time, node: NodeId) {
-        if self.trust.is_in_crowd() {
-            self.nodes
-                .get_mut(&node)
-                .filter(|it| it.health == Health::Healthy)
-                .into_iter()
-                .for_each(|it| it.frame_at = now);
+        if self.trust.is_in_crowd()
+            && let Some(watched) = self.nodes.get_mut(&node).filter(|it| it.health == Health::Healthy)
+        {
+            watched.frame_at = now;
         }
     }
 
@@ -565,14 +575,14 @@ impl FailureDetector {
         };
         let observed = self.nodes.iter().filter(|(id, _)| !has_vanished(**id));
         // Those in doubt would otherwise be most of the sample after a wave, and this node would take itself for isolated.
-        let trusted = self.trust.relied_on().filter(|id| self.trust.is_in_crowd() && !self.nodes.contains_key(id));
         let presume = |id: NodeId| Observation {
             health: Health::Healthy,
             unheard_for: Duration::ZERO,
             is_on_another_machine: id.machine() != self.me.machine(),
             may_answer: false,
         };
-        self.score.update(real_now, &observed.map(observe).chain(trusted.map(presume)).collect::<Vec<_>>());
+        let observations: Vec<_> = observed.map(observe).chain(self.trusted_nodes().map(presume)).collect();
+        self.score.update(real_now, &observations);
 
         self.nodes.retain(|&id, node| {
             self.changes.extend(node.judge(now, &self.score).map(|health| (id.into(), health)));
@@ -710,6 +720,11 @@ impl FailureDetector {
     /// Lists the watched nodes that have made a round trip with this node, and have not been given up on since.
     pub fn answering_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().filter(|(_, node)| node.may_answer()).map(|(&id, _)| id)
+    }
+
+    /// Lists the nodes that something relies on, and that are not watched because this node is in a crowd.
+    pub fn trusted_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.trust.relied_on().filter(|id| self.trust.is_in_crowd() && !self.nodes.contains_key(id))
     }
 
     /// Lists the answering nodes that are reached over a direct link.

@@ -149,13 +149,19 @@ impl Gossip {
     }
 
     /// Updates must go on spreading on each side of a partition before the other side is given up on. Only nodes that
-    /// already answer over a direct link are added, so suspicion causes no dialling.
+    /// already answer over a direct link are added, so suspicion causes no dialling. In a crowd those may
+    /// all be neighbours, so a trusted peer will do.
     fn add_neighbours_for_suspects(&mut self, ctx: &mut Context, peers: &Peers) {
         let is_healthy = |&node: &NodeId| peers.is_healthy(ctx, node);
         let wanted = NEIGHBOURS.saturating_sub(self.chosen.iter().copied().filter(is_healthy).count());
         if wanted > 0 && !self.is_joining() {
             let is_eligible = |node: &NodeId| !self.chosen.contains(node) && peers.status(*node) == MemberStatus::Alive;
-            let candidates = peers.detector.answering_direct_nodes().filter(is_healthy).filter(is_eligible);
+            let candidates = peers
+                .detector
+                .answering_direct_nodes()
+                .chain(peers.detector.trusted_nodes())
+                .filter(is_healthy)
+                .filter(is_eligible);
             candidates.take(wanted).collect::<Vec<_>>().into_iter().for_each(|node| self.add_neighbour(ctx, node));
         }
     }
