@@ -22,8 +22,6 @@ This is the mean node of the quarter night on 100 modelled machines, where each 
 Each row has its own cause, so the rows are each change's own gain. The model ignores that a ping can stand for an answer, so it overstates the first row's 254 by up to a third.
 The acknowledgements that remain are those of transfers that take over half a second, so they grow with the transfers in flight and not with the peers.
 
-MEASURED
-
 ## The options
 
 These were weighed on paper. Only the choice was built.
