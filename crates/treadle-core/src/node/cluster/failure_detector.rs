@@ -717,6 +717,11 @@ impl FailureDetector {
         self.remote_processes.keys().copied()
     }
 
+    /// Returns whether `answering_nodes` lists the node.
+    pub fn may_answer(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(WatchedNode::may_answer)
+    }
+
     /// Lists the watched nodes that have made a round trip with this node, and have not been given up on since.
     pub fn answering_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().filter(|(_, node)| node.may_answer()).map(|(&id, _)| id)

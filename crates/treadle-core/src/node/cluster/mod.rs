@@ -835,7 +835,7 @@ impl Cluster {
     fn neighbours_answer(&self, ctx: &Context) -> bool {
         let is_elsewhere = scout::is_elsewhere(ctx, &self.peers);
         let vote = |node: NodeId| match self.peers.detector.health(node.into()) {
-            Health::Healthy => i32::from(self.peers.member(node).is_some()),
+            Health::Healthy => i32::from(self.peers.detector.may_answer(node)),
             Health::Suspect => -1,
             Health::GivenUp | Health::Dead => 0,
         };
