@@ -37,7 +37,7 @@ These were weighed on paper. Only the choice was built.
 
 ## The choice
 
-A node is *in a crowd* if its cluster has over 64 members, it has over 24 peers, and most of its gossip neighbours answer. Any other node behaves as before. In a crowd:
+A node is *in a crowd* if its cluster has over 64 members and it has over 24 peers. Any other node behaves as before. In a crowd:
 
 | The peer is | It is sent | It is suspect |
 |---|---|---|
@@ -62,13 +62,15 @@ machines can delay by seconds. For the same reason, a stall before a link's firs
    the holder is given up on 13 s later, at 29.5 s. This needs the survivors to see three of the losses. They do unless two nodes were all that joined the lost to the rest, which a random graph of this degree all but excludes.
    The owner's node also watches every holder, so this case matters only if that is lost too.
 5. **A partition between two co-holders alone** is not noticed until one needs the other. It destroys no copy, so no repair is due.
-6. **A node that is cut off** finds most of its neighbours silent after 2 s, and then watches everybody as before.
+6. **A node that is cut off** finds most of its neighbours late after 1 s, and then pings all whom it awaits, as before. Giving up on those neighbours ends its trust in the rest.
 7. **The 100 ms.** Heartbeats are answered on their own thread as before. A node now gets about 12 a second, and one from each peer when it is put in doubt.
 
 ## Wrong guesses
 
 - We took the detector's probes for the largest part. They were a twelfth, since any acknowledgement already stood in for one.
 - A peer in doubt was first given a second to answer before it counted as late. A dead relay then held up reads for 4.8 s, where a test allows 4.
+- A node whose neighbours were silent first watched all its co-holders at once. Overload looks the same, and is the worst time for hundreds of new contacts.
+- Neighbours that answered through a relay counted as answering. A nearly isolated node then waited 8 s before each search, and gave up on a healthy peer.
 - Watching only the doubted makes the sample of local health look like isolation after a wave. The trusted count as answering there.
 
 ## What is left

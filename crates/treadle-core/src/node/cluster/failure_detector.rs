@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use super::local_health::{LocalHealth, LocalHealthScore, Observation};
 use super::process_monitor::ProcessMonitor;
-use super::trust::Trust;
+use super::trust::{Standing, Trust};
 use crate::Map;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, health_after};
@@ -309,7 +309,7 @@ impl FailureDetector {
             Endpoint::Node(node) if node == self.me => {}
             Endpoint::Node(node) => {
                 let watched = self.nodes.entry(node).or_insert_with(|| {
-                    let is_close = !self.trust.is_in_crowd() || self.trust.is_in_doubt(node);
+                    let is_close = self.trust.needs_close_watch(node);
                     self.heartbeat_targets_changed |= is_close;
                     WatchedNode::new(now, if is_close { Attention::Close } else { Attention::Little })
                 });
@@ -369,10 +369,10 @@ impl FailureDetector {
     }
 
     /// Call this before each tick. It decides how much attention each watched node gets.
-    pub fn review_trust(&mut self, now: Time, may_trust: bool, is_listed_silent: impl Fn(NodeId) -> bool) {
-        self.trust.tick(now, may_trust, self.nodes.keys().copied(), is_listed_silent);
+    pub fn review_trust(&mut self, now: Time, standing: Standing, is_listed_silent: impl Fn(NodeId) -> bool) {
+        self.trust.tick(now, standing, self.nodes.keys().copied(), is_listed_silent);
         for (&id, node) in &mut self.nodes {
-            let needed = node.attention_needed(now, !self.trust.is_in_crowd() || self.trust.is_in_doubt(id));
+            let needed = node.attention_needed(now, self.trust.needs_close_watch(id));
             let before = mem::replace(&mut node.attention, needed);
             if before == Attention::Little && needed > before {
                 node.pinged_since = now;
@@ -717,19 +717,14 @@ impl FailureDetector {
         self.remote_processes.keys().copied()
     }
 
-    /// Returns whether `answering_nodes` lists the node.
-    pub fn may_answer(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(WatchedNode::may_answer)
-    }
-
     /// Lists the watched nodes that have made a round trip with this node, and have not been given up on since.
     pub fn answering_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().filter(|(_, node)| node.may_answer()).map(|(&id, _)| id)
     }
 
-    /// Lists the nodes that something relies on, and that are not watched because this node is in a crowd.
+    /// Lists the nodes that something relies on, and that are presumed to answer although they are not watched.
     pub fn trusted_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.trust.relied_on().filter(|id| self.trust.is_in_crowd() && !self.nodes.contains_key(id))
+        self.trust.relied_on().filter(|id| self.trust.can_count_on_gossip() && !self.nodes.contains_key(id))
     }
 
     /// Lists the answering nodes that are reached over a direct link.

@@ -64,6 +64,7 @@ pub(super) use self::peers::Peers;
 use self::scout::Scout;
 use self::speed_monitor::{SPEED_CONTROL_GROUP_SIZE, SpeedMonitor, SpeedMonitorAction};
 use self::transfer_monitor::LinkTest;
+use self::trust::Standing;
 use crate::node::context::Context;
 use crate::node::event::{Effect, JobEvent};
 use crate::node::incident::Incident;
@@ -810,9 +811,9 @@ impl Cluster {
     /// Judges every watched endpoint, pings local processes, and returns the probes that the router must send.
     pub fn run_failure_detector(&mut self, ctx: &mut Context, is_idle_worker: impl Fn(OwnerId) -> bool) -> Vec<Probe> {
         ctx.transport.set_unhurried(self.peers.uses_relays());
-        let may_trust = self.peers.uses_relays() && self.neighbours_answer(ctx);
+        let standing = Standing { is_cluster_large: self.peers.uses_relays(), neighbours_answer: self.neighbours_answer(ctx) };
         let Peers { detector, dormancy, membership, .. } = &mut self.peers;
-        detector.review_trust(ctx.now(), may_trust, |node| {
+        detector.review_trust(ctx.now(), standing, |node| {
             membership.member_state(node).is_some_and(|it| it.status == MemberStatus::Silent)
         });
         let mut due = detector.tick(ctx.now(), ctx.real_now(), is_idle_worker, |node| dormancy.has_vanished(node));
@@ -830,14 +831,14 @@ impl Cluster {
         due.probes.into_iter().map(probe).collect()
     }
 
-    /// If most do not, the fault is probably this node's own. It then neither believes that it would hear of others' faults,
-    /// nor troubles them with its doubts.
+    /// If most do not, the fault is probably this node's own. It then does not count on hearing of others' faults, nor trouble
+    /// them with its doubts.
     fn neighbours_answer(&self, ctx: &Context) -> bool {
-        let is_elsewhere = scout::is_elsewhere(ctx, &self.peers);
-        let vote = |node: NodeId| match self.peers.detector.health(node.into()) {
-            Health::Healthy => i32::from(self.peers.detector.may_answer(node)),
-            Health::Suspect => -1,
+        let (detector, is_elsewhere) = (&self.peers.detector, scout::is_elsewhere(ctx, &self.peers));
+        let vote = |node: NodeId| match detector.health(node.into()) {
             Health::GivenUp | Health::Dead => 0,
+            _ if detector.is_late(ctx.now(), node) || detector.is_on_fallback_path(node) => -1,
+            _ => i32::from(detector.answers_on_preferred_path(node)),
         };
         self.gossip.neighbours().filter(|&node| is_elsewhere(node)).map(vote).sum::<i32>() >= 0
     }

@@ -3,7 +3,8 @@
 //! Such a node is *in a crowd*. It pings its gossip neighbours, and tells everybody when one of them falls silent. It takes the
 //! other nodes' lives on trust, until such a *doubt* arrives or an answer of its own is overdue. So every node that stops is
 //! noticed by all who rely on it, unless its neighbours stop with it. Those are at least three, and after three losses at
-//! once nobody is taken on trust. Nor is anybody by a node whose own neighbours are mostly silent.
+//! once nobody is taken on trust. A node whose own neighbours are mostly late pings all whom it awaits, and finds out about the
+//! others through those three losses.
 //!
 //! No waiter depends on any of this: the nodes that a process waits for are probed from end to end, in a crowd too.
 
@@ -19,8 +20,15 @@ const FEW_PEERS: usize = 24;
 /// How many gossip neighbours each node chooses, and so the fewest that watch it.
 pub(super) const NEIGHBOURS: usize = 3;
 
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Standing {
+    pub is_cluster_large: bool,
+    pub neighbours_answer: bool,
+}
+
 #[derive(Debug)]
 pub(super) struct Trust {
+    standing: Standing,
     few_peers: usize,
     is_in_crowd: bool,
     /// When something last relied on each node.
@@ -34,8 +42,8 @@ pub(super) struct Trust {
 
 impl Default for Trust {
     fn default() -> Self {
-        let (is_in_crowd, relied_on, doubts, losses, wave_until) = Default::default();
-        Self { few_peers: FEW_PEERS, is_in_crowd, relied_on, doubts, losses, wave_until }
+        let (standing, is_in_crowd, relied_on, doubts, losses, wave_until) = Default::default();
+        Self { standing, few_peers: FEW_PEERS, is_in_crowd, relied_on, doubts, losses, wave_until }
     }
 }
 
@@ -44,22 +52,30 @@ impl Trust {
         self.few_peers = FEW_PEERS.min(most);
     }
 
-    /// `may_trust` says that the cluster is large, and that this node's neighbours answer.
     pub fn tick(
         &mut self,
         now: Time,
-        may_trust: bool,
+        standing: Standing,
         watched: impl Iterator<Item = NodeId>,
         is_listed_silent: impl Fn(NodeId) -> bool,
     ) {
         self.relied_on.retain(|_, at| now - *at <= WATCH_FOR);
         self.doubts.retain(|&node, at| now - *at < VANISHED_AFTER || is_listed_silent(node));
         let peers = self.relied_on.len() + watched.filter(|node| !self.relied_on.contains_key(node)).count();
-        self.is_in_crowd = may_trust && peers > self.few_peers;
+        (self.standing, self.is_in_crowd) = (standing, standing.is_cluster_large && peers > self.few_peers);
     }
 
     pub fn is_in_crowd(&self) -> bool {
         self.is_in_crowd
+    }
+
+    /// Whether this node is in a crowd, and would hear of it if one of its peers stopped.
+    pub fn can_count_on_gossip(&self) -> bool {
+        self.is_in_crowd && self.standing.neighbours_answer
+    }
+
+    pub fn needs_close_watch(&self, node: NodeId) -> bool {
+        !self.can_count_on_gossip() || self.is_in_doubt(node)
     }
 
     /// Returns whether the node is taken on trust. Otherwise the caller must watch it.

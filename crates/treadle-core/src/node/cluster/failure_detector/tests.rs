@@ -249,7 +249,7 @@ fn a_node_with_hundreds_of_peers_suspects_later_and_gives_up_no_later() {
 /// Has node 0 rely on more peers than it would ping.
 fn tick_in_a_crowd(detector: &mut FailureDetector, now: Time) -> Due {
     (10..100).for_each(|number| detector.rely_on(now, node(number), true));
-    detector.review_trust(now, true, |_| false);
+    detector.review_trust(now, Standing { is_cluster_large: true, neighbours_answer: true }, |_| false);
     detector.tick(now, now, |_| false, |_| false)
 }
 
