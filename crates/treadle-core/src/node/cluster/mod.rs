@@ -811,7 +811,8 @@ impl Cluster {
     /// Judges every watched endpoint, pings local processes, and returns the probes that the router must send.
     pub fn run_failure_detector(&mut self, ctx: &mut Context, is_idle_worker: impl Fn(OwnerId) -> bool) -> Vec<Probe> {
         ctx.transport.set_unhurried(self.peers.uses_relays());
-        let standing = Standing { is_cluster_large: self.peers.uses_relays(), neighbours_answer: self.neighbours_answer(ctx) };
+        let standing =
+            Standing { is_cluster_large: self.peers.uses_relays(), neighbours_answer: self.neighbours_answer(ctx) };
         let Peers { detector, dormancy, membership, .. } = &mut self.peers;
         detector.review_trust(ctx.now(), standing, |node| {
             membership.member_state(node).is_some_and(|it| it.status == MemberStatus::Silent)
