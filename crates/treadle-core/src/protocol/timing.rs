@@ -125,6 +125,14 @@ const _: () = assert!(fit_within(&[HARMLESS_PAUSE, TICK, SEARCH_TAKES], GIVE_UP_
 
 // Transfers between nodes.
 
+/// A path of large packets is taken for a tunnel if no round trip was shorter than this. Loopback's take a few microseconds.
+pub const TUNNELS_ROUND_TRIP_FROM: Duration = Duration::from_micros(100);
+/// How long a tunnelled link waits for the next packet of a burst before it reads, for each link of its node that waits so.
+pub const AWAIT_NEXT_PACKET_FOR: Duration = Duration::from_millis(2);
+/// The longest that such a link leaves bytes unread. After 40 ms the kernel would acknowledge them anyway.
+pub const LONGEST_READ_DELAY: Duration = Duration::from_millis(30);
+/// By this time after a link's last read, the kernel has sent its delayed acknowledgement.
+pub const LINK_RESTS_AFTER: Duration = Duration::from_millis(100);
 /// How often the progress of a link is sampled while it has data to deliver.
 pub const LINK_SAMPLE_PERIOD: Duration = TICK;
 /// A link is failing once its bad samples exceed its good ones by this long, while its peer still answers heartbeats.
