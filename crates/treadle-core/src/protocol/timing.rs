@@ -127,8 +127,8 @@ const _: () = assert!(fit_within(&[HARMLESS_PAUSE, TICK, SEARCH_TAKES], GIVE_UP_
 
 /// A path of large packets is taken for a tunnel if no round trip was shorter than this. Loopback's take a few microseconds.
 pub const TUNNELS_ROUND_TRIP_FROM: Duration = Duration::from_micros(100);
-/// How long a tunnelled link waits for the next packet of a burst before it reads, for each link of its node that waits so.
-pub const AWAIT_NEXT_PACKET_FOR: Duration = Duration::from_millis(2);
+/// How long a tunnelled link waits for the next packet of a burst before it reads, for each link of its node that has bursts.
+pub const AWAIT_NEXT_PACKET_FOR: Duration = Duration::from_millis(4);
 /// The longest that such a link leaves bytes unread. After 40 ms the kernel would acknowledge them anyway.
 pub const LONGEST_READ_DELAY: Duration = Duration::from_millis(30);
 /// By this time after a link's last read, the kernel has sent its delayed acknowledgement.

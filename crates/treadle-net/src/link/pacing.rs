@@ -30,14 +30,15 @@ pub(super) const READ_BYTES: usize = 2 * ENOUGH_BYTES;
 /// A link that receives this much without a rest gets its whole window, which a long path needs.
 const LONG_TRANSFER_BYTES: usize = 16 << 20;
 
-/// How many of this process's links have bytes that they are not reading yet.
-static LINKS_WAITING: AtomicU32 = AtomicU32::new(0);
+/// How many of this process's links have had a burst since their last rest.
+static BUSY_LINKS: AtomicU32 = AtomicU32::new(0);
 
 #[derive(Debug, Default)]
 pub(super) struct Pacer {
     /// While the link waits, this ends the wait. After a read, it begins the link's rest.
     timer: Option<Pin<Box<Sleep>>>,
     wait: Option<Wait>,
+    busy: Option<Busy>,
     bytes_since_rest: usize,
 }
 
@@ -47,9 +48,20 @@ struct Wait {
     unread_bytes: usize,
 }
 
-impl Drop for Wait {
+/// Counts its link among the [`BUSY_LINKS`].
+#[derive(Debug)]
+struct Busy;
+
+impl Busy {
+    fn new() -> Self {
+        BUSY_LINKS.fetch_add(1, Ordering::Relaxed);
+        Self
+    }
+}
+
+impl Drop for Busy {
     fn drop(&mut self) {
-        LINKS_WAITING.fetch_sub(1, Ordering::Relaxed);
+        BUSY_LINKS.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -91,6 +103,7 @@ impl Pacer {
         if self.bytes_since_rest < LONG_TRANSFER_BYTES {
             self.bytes_since_rest = 0;
         }
+        self.busy = None;
         delay_acknowledgements(socket);
         Poll::Pending
     }
@@ -116,13 +129,11 @@ impl Pacer {
             return false;
         }
         let now = Instant::now();
-        let wait = self.wait.get_or_insert_with(|| {
-            LINKS_WAITING.fetch_add(1, Ordering::Relaxed);
-            Wait { until: now + LONGEST_READ_DELAY, unread_bytes }
-        });
+        self.busy.get_or_insert_with(Busy::new);
+        let wait = self.wait.get_or_insert(Wait { until: now + LONGEST_READ_DELAY, unread_bytes });
         wait.unread_bytes = unread_bytes;
         // The sender may be waiting for an acknowledgement. That costs the less, the more other links keep this node busy.
-        let until = wait.until.min(now + AWAIT_NEXT_PACKET_FOR * LINKS_WAITING.load(Ordering::Relaxed));
+        let until = wait.until.min(now + AWAIT_NEXT_PACKET_FOR * BUSY_LINKS.load(Ordering::Relaxed));
         self.set_timer(until);
         now < until
     }
