@@ -133,6 +133,10 @@ pub const AWAIT_NEXT_PACKET_FOR: Duration = Duration::from_millis(4);
 pub const LONGEST_READ_DELAY: Duration = Duration::from_millis(30);
 /// By this time after a link's last read, the kernel has sent its delayed acknowledgement.
 pub const LINK_RESTS_AFTER: Duration = Duration::from_millis(100);
+/// The time over which a bulk link's speed is judged, to decide whether it uses several connections.
+pub const FAST_LINK_PERIOD: Duration = Duration::from_millis(500);
+/// How long it goes on using them after it was last found to be fast.
+pub const LINK_STAYS_FAST_FOR: Duration = Duration::from_secs(2);
 /// How often the progress of a link is sampled while it has data to deliver.
 pub const LINK_SAMPLE_PERIOD: Duration = TICK;
 /// A link is failing once its bad samples exceed its good ones by this long, while its peer still answers heartbeats.

@@ -11,19 +11,21 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 
 use super::pacing::{self, Due, Pacer};
-use super::read_once;
 use super::records::{self, HEADER_BYTES, Keys, LONGEST_RECORD_BYTES, Opened};
+use super::{LinkEnd, read_once};
 use crate::error::{Error, Result};
 use crate::framing::{FrameReader, FrameWriter, Received, with_scratch};
 use crate::tls::{Secrets, WholeRecords};
 
 /// The amount that is written or read at once. It is enough to spread the cost of the system call, and little enough to
 /// stay in the CPU's cache.
-const BATCH_BYTES: usize = 16 * LONGEST_RECORD_BYTES;
+pub(super) const BATCH_BYTES: usize = 16 * LONGEST_RECORD_BYTES;
 
 #[derive(Debug)]
 pub(super) struct Encrypted {
     pub socket: TcpStream,
+    /// This end and the other.
+    pub ends: [LinkEnd; 2],
     session: Session,
     pacer: Option<Pacer>,
     /// What the socket did not take of the last batch.
@@ -42,10 +44,13 @@ struct Session {
 
 impl Encrypted {
     pub fn new(socket: WholeRecords, handshake: impl Into<Connection>, secrets: &Secrets) -> Result<Box<Self>> {
-        let (socket, (sending, receiving)) = (socket.into_inner(), secrets.take_over(handshake.into())?);
+        let (handshake, mut names) = (handshake.into(), [[0; 16]; 2]);
+        handshake.export_keying_material(names.as_flattened_mut(), b"EXPORTER-treadle-link-ends", None)?;
+        names.rotate_left(usize::from(matches!(handshake, Connection::Server(_))));
+        let (socket, (sending, receiving)) = (socket.into_inner(), secrets.take_over(handshake)?);
         let [sending, receiving] = [sending, receiving].map(|(secret, sequence)| Keys::new(secret, sequence));
         let (session, pacer) = (Session { sending, receiving, partial: Vec::new() }, Pacer::if_tunnelled(&socket));
-        Ok(Box::new(Self { socket, session, pacer, unsent: Bytes::new(), is_corked: false }))
+        Ok(Box::new(Self { socket, ends: names.map(LinkEnd), session, pacer, unsent: Bytes::new(), is_corked: false }))
     }
 
     pub fn has_unsent(&self) -> bool {
