@@ -124,3 +124,73 @@ impl Assemblies {
         Ok(Some(whole.buffer.freeze()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use treadle_core::protocol::wire::Blobs;
+
+    use super::super::{FrameReader, FrameWriter};
+    use super::*;
+
+    fn bytes_of(writer: &mut FrameWriter) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        while !writer.is_empty() {
+            writer.write_with(|slices, _| std::io::Write::write_vectored(&mut bytes, slices)).unwrap();
+        }
+        bytes
+    }
+
+    /// Returns the stream that has these frames, and each of their parcels.
+    fn encoded(frames: &[Blobs]) -> (Vec<u8>, Vec<Vec<u8>>) {
+        let mut writer = FrameWriter::default();
+        writer.parcels = Some(Vec::new());
+        frames.iter().for_each(|frame| writer.queue(frame));
+        let (stream, parcels) = (bytes_of(&mut writer), writer.parcels.take().unwrap());
+        let encode = |parcel| {
+            writer.queue_parcel(parcel);
+            bytes_of(&mut writer)
+        };
+        (stream, parcels.into_iter().map(encode).collect())
+    }
+
+    fn reader_of(assemblies: &Arc<Assemblies>) -> FrameReader {
+        let mut reader = FrameReader::for_a_store();
+        reader.accept_parcels(assemblies.clone());
+        reader
+    }
+
+    fn blobs(lengths: &[usize]) -> Blobs {
+        Blobs(lengths.iter().map(|&len| (0..len).map(|nth| ((nth + len) % 251) as u8).collect()).collect())
+    }
+
+    #[test]
+    fn parcels_may_come_in_any_order_before_or_after_their_frames() {
+        let sent = [blobs(&[300_000, 700_000, 3, 2 << 20, 9000]), blobs(&[]), blobs(&[PARCEL_FROM_BYTES]), blobs(&[7])];
+        let (stream, parcels) = encoded(&sent);
+        for seed in 0..20 {
+            let (mut order, assemblies) = (Vec::from_iter(parcels.iter().chain([&stream])), Arc::default());
+            fastrand::Rng::with_seed(seed).shuffle(&mut order);
+            let (mut trunk, mut strand, mut frames) = (reader_of(&assemblies), reader_of(&assemblies), Vec::new());
+            for bytes in order {
+                let reader = if bytes == &stream { &mut trunk } else { &mut strand };
+                bytes.chunks(9001).for_each(|chunk| reader.feed::<Blobs>(chunk, &mut frames).unwrap());
+                trunk.release(&mut frames).unwrap();
+            }
+            assert!(frames == sent && assemblies.lock().is_empty());
+        }
+    }
+
+    #[test]
+    fn a_parcel_is_refused_if_it_is_repeated_or_fits_no_attachment() {
+        let (stream, parcels) = encoded(&[blobs(&[PARCEL_BYTES + 1])]);
+        let (_, other_length) = encoded(&[blobs(&[PARCEL_BYTES])]);
+        let is_refused =
+            |mut reader: FrameReader, all: &[&[u8]]| reader.feed::<Blobs>(&all.concat(), &mut Vec::new()).is_err();
+        for wrong in [[&parcels[0], &parcels[0]], [&parcels[1], &other_length[0]], [&other_length[0], &stream]] {
+            assert!(is_refused(reader_of(&Arc::default()), &wrong.map(Vec::as_slice)));
+        }
+        assert!(is_refused(FrameReader::default(), &[&parcels[0]]) && is_refused(FrameReader::default(), &[&stream]));
+    }
+}

@@ -275,3 +275,82 @@ async fn receive_parcels(shared: &Shared, strand: Link) -> Result<()> {
         yield_now().await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustix::net::{Shutdown, shutdown};
+    use treadle_core::protocol::ids::NodeId;
+    use treadle_core::protocol::member::Member;
+    use treadle_core::protocol::wire::Blob;
+
+    use super::*;
+    use crate::memory::{self, Buffer};
+    use crate::{ClusterKey, Welcome};
+
+    /// Returns the two ends of a link whose first end sends on three strands.
+    async fn wide_link() -> (Link, Link) {
+        let (connector, listener) = (Connector::new(ClusterKey::generate()), crate::listen(([127, 0, 0, 1], 0).into()));
+        let (connector, listener) = (Arc::new(connector), listener.unwrap());
+        let address = listener.local_addr().unwrap().to_string();
+        let welcome = Welcome { member: Member::clone(&Member::sample(NodeId::from_bits(1))), owner: None };
+        let answer = async || {
+            let caller = connector.answer_tcp(listener.accept().await.unwrap().0).await.unwrap();
+            (caller.hello.clone(), caller.welcome(&welcome).await.unwrap())
+        };
+        let (near, (_, mut far)) = tokio::join!(connector.dial(&address, &Hello::Admin), answer());
+        let mut near = near.unwrap().0;
+        near.allow_strands(connector.clone(), address.clone(), 4);
+        far.allow_strands(connector.clone(), address, 1);
+        let strands = near.strands.as_mut().unwrap();
+        strands.period_began += Duration::from_secs(3600);
+        (0..3).for_each(|_| strands.on_trunk_wrote(FAST_BYTES, &listener));
+        strands.shared.state().fast_until = Some(strands.period_began);
+        for _ in 0..3 {
+            let (Hello::Strand { of }, strand) = answer().await else { panic!("it is no strand") };
+            Trunk::find(of).unwrap().add(strand, &Handle::current());
+        }
+        while near.strand_sockets().len() < 3 {
+            yield_now().await;
+        }
+        (near, far)
+    }
+
+    #[tokio::test]
+    async fn strands_carry_attachments_while_the_trunk_is_idle_and_frames_keep_their_order() {
+        let blob = |len: usize| {
+            let mut buffer = Buffer::shared(len).unwrap();
+            buffer.iter_mut().enumerate().for_each(|(nth, byte)| *byte = (nth % 251) as u8);
+            Blob(buffer.freeze())
+        };
+        let ((mut near, mut far), mut received) = (wide_link().await, Vec::<Blob>::new());
+        let sent = [9 << 20, 5, PARCEL_BYTES + 1, 20_000, PARCEL_BYTES, 200_000, 1].map(blob);
+        sent.iter().for_each(|frame| near.queue(frame));
+        while !near.strands.as_ref().unwrap().is_flushed() {
+            yield_now().await;
+        }
+        poll_fn(|cx| near.poll_send(cx)).await.unwrap();
+        assert!(near.is_flushed());
+        while received.len() < sent.len() {
+            poll_fn(|cx| far.poll_receive(cx, &mut received)).await.unwrap();
+        }
+        assert!(received == sent && memory::locate(&received[0]).is_some() && !far.is_mid_frame());
+    }
+
+    #[tokio::test]
+    async fn a_strand_that_breaks_ends_its_link_at_both_ends_and_a_link_that_has_ended_takes_no_strand() {
+        let (near, far) = wide_link().await;
+        let (sockets, end) = (near.strand_sockets(), far.strands.as_ref().unwrap().ends[0]);
+        shutdown(&sockets[1], Shutdown::Both).unwrap();
+        let mut links = [near, far];
+        for link in &mut links {
+            assert!(matches!(poll_fn(|cx| link.poll_receive::<()>(cx, &mut Vec::new())).await, Err(Error::Closed)));
+        }
+        drop(links);
+        assert!(Trunk::find(end).is_none());
+        while sockets.iter().any(|socket| Arc::strong_count(socket) > 1) {
+            yield_now().await;
+        }
+    }
+}
