@@ -84,7 +84,9 @@ def measure(args: argparse.Namespace, home: Path) -> None:
         shell(f"cc -O2 tunnel.c -o {home}/tunnel")
     machines, first = [Machine(nth, args, home) for nth in range(args.nodes)], None
     for machine in machines:
-        options = f"--cpus {args.cpus} --object-store-memory {args.store} --warm-memory {args.warm} --listen {machine.host}"
+        options = (
+            f"--cpus {args.cpus} --object-store-memory {args.store} --warm-memory {args.warm} --listen {machine.host}"
+        )
         options += f" --join {first}" if first else ""
         address = shell(f"{machine.enter} {TREADLE} up {options} 2>/dev/null").splitlines()[-1]
         first = first or address
@@ -95,7 +97,9 @@ def measure(args: argparse.Namespace, home: Path) -> None:
             before = totals(machines, nodes)
             job = json.loads(shell(f"{machines[0].enter} {sys.executable} {load} --address {first}").splitlines()[-1])
             used = totals(machines, nodes) - before
-            packets = {kind: round(used.pop(kind) / used["sent_mib"], 1) for kind in (*PACKET_KINDS, "all") if kind in used}
+            packets = {
+                kind: round(used.pop(kind) / used["sent_mib"], 1) for kind in (*PACKET_KINDS, "all") if kind in used
+            }
             results = {name: job[name] for name in ("wall_s", "correct", "median_ms", "p99_ms") if name in job}
             costs = {name: round(value, 2) for name, value in used.items()}
             print(json.dumps({"load": load, **results, **costs, "packets_a_mib": packets}), flush=True)

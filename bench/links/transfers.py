@@ -1,8 +1,8 @@
 """Loads whose own Python is nearly free, so that their time is that of the links. The last line is JSON.
 
-    python transfers.py pieces MAPS REDUCES BYTES    a shuffle
-    python transfers.py objects COUNT MIB            large results, each of which gets a second copy
-    python transfers.py trips COUNT BYTES            calls of an actor on another node, one at a time, with answers of that size
+python transfers.py pieces MAPS REDUCES BYTES    a shuffle
+python transfers.py objects COUNT MIB            large results, each of which gets a second copy
+python transfers.py trips COUNT BYTES            calls of an actor on another node, one at a time, with answers of that size
 """
 
 import argparse

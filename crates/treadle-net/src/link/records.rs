@@ -89,7 +89,7 @@ impl Keys {
     }
 
     /// Encrypts the first bytes of `slices` into `out`, in whole records. Returns how many bytes it took, and how many it wrote.
-    pub fn seal(&mut self, slices: &[IoSlice<'_>], out: &mut [u8]) -> (usize, usize) {
+    pub fn seal<'s>(&mut self, slices: &'s [IoSlice<'_>], out: &mut [u8]) -> (usize, usize) {
         let mut slices = slices.iter().map(|slice| &**slice).filter(|slice| !slice.is_empty());
         let (mut rest, mut taken, mut written) = (slices.next().unwrap_or_default(), 0, 0);
         while !rest.is_empty() && out.len() - written >= LONGEST_RECORD_BYTES {
@@ -98,8 +98,8 @@ impl Keys {
                 self.update();
                 continue;
             }
-            let mut take = |rest: &mut _, most: usize| {
-                let (front, back) = <[u8]>::split_at(*rest, most.min(<[u8]>::len(*rest)));
+            let mut take = |rest: &mut &'s [u8], most: usize| {
+                let (front, back) = rest.split_at(most.min(rest.len()));
                 *rest = if back.is_empty() { slices.next().unwrap_or_default() } else { back };
                 taken += front.len();
                 front
