@@ -100,6 +100,9 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [routing-around-partitions](routing-around-partitions.md) | One router carries all traffic round a partial partition. | None of 2,000 simulated partitions gives an error, against 313. A first read takes 3 s, and not 10 s. |
 | [packets-for-each-stripe](packets-for-each-stripe.md) | A push's reply carries its acknowledgement, and one node of a pair pings. | 15% fewer TCP packets, and 31% fewer heartbeats. |
 | [bulk-connection](bulk-connection.md) | Large payloads have their own connection and thread. | Small tasks' p99 fell from 139 to 78 ms. |
+| [few-acknowledgements](few-acknowledgements.md) | A tunnelled link reads each burst whole. | 4.8 acknowledgements a MiB, against 10. |
+| [tls-records](tls-records.md) | After the handshake, a node encrypts its own TLS records. | Four copies of each byte are gone. |
+| [strands](strands.md) | A fast bulk link grows further connections. | Two nodes of 16 cores move data 4.4 to 4.8 times as fast. |
 | [byte-credit](byte-credit.md) | Reads are served under a budget of bytes. | A node that serves 2.7 GB peaks at 58 MiB, against 2,604 MiB. |
 | [link-payload-cache](link-payload-cache.md) | A function or an input list crosses each link once. | The driver's node sends 21 to 23 MB, against 268 MB. |
 | [drivers-machine](drivers-machine.md) | A busy driver's packets share writes, and its node gets no work. | 1,423 writes against 3,518, in the simulator. |

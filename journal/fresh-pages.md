@@ -75,7 +75,7 @@ acknowledges a stripe.
 
 - **We suspected encryption.** TLS records already have the 16 KiB that TLS allows, and go in writes of 256 KiB.
   Encrypting and decrypting take 0.18 s of a node's job, and the copies around them 0.23 s. A record layer of our own
-  could save part of the second, and was not built.
+  could save part of the second, and [was built later](tls-records.md).
 - **We suspected the starting of workers.** With a [node set](node-sets.md) of its own, a job starts one worker on each
   node, and that worker's whole life costs 0.1 s in a small job.
 - **Huge pages seemed to change nothing** at first. The allocator turns them off for the whole process, and workers

@@ -44,7 +44,7 @@ datagrams are lost, it notices up to half a second later than it did.
   acknowledgement pushes the held bytes out. A cork holds them.
 - We expected a lost reply to show in the answer to the pusher's probe. On the bulk lane such an answer has no sequence number, as a test found.
 
-Half of the packets that remain are TCP's own acknowledgements, and we found no option that removes many.
+Half of the packets that remain are TCP's own acknowledgements, and no socket option alone removes many. [Reading each burst whole](few-acknowledgements.md) later did.
 
 ## Measuring it again
 

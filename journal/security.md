@@ -22,6 +22,7 @@ This entry was written afterwards. Only the last option was built (b981f54), and
 - **Connections.** The answering side signs the TLS handshake with a key that it made up when it started, which proves
   nothing. Each side then sends an HMAC-SHA256 of the session's channel binding (RFC 9266) under the cluster key. That
   proof cannot be replayed or relayed, because no other session has the same binding.
+- **Records.** After the proofs, a node [encrypts and decrypts the session's records itself](tls-records.md).
 - **Nothing is parsed for a stranger.** The greeting that carries the proof has a fixed size. A caller that is refused
   learns only the protocol's version.
 - **Heartbeats** are UDP datagrams with an HMAC. Each ping has a unique stamp that its answer repeats, so an answer
