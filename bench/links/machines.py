@@ -1,10 +1,11 @@
 """Runs loads on nodes that each have a network namespace and cores of their own, and prints what moving the bytes cost.
 
-    python machines.py --nodes 2 --cpus 16 --store 16GiB 'transfers.py pieces 800 800 32768' 'transfers.py objects 48 128'
+    python machines.py --nodes 2 --cpus 16 --store 16GiB 'transfers.py pieces 800 800 32768'
     python machines.py --nodes 14 --tunnel 100 '../shuffle.py --size 140 --reduces 280 --mean-bytes 100000'
 
-The nodes are joined by veth, or with --tunnel by tunnel.c, which counts packets. They share this process's cores evenly. It needs
-root, and runs in namespaces of its own. Each load is a script in this folder with its arguments, whose last line is JSON.
+The nodes are joined by veth, or with --tunnel by tunnel.c, which counts packets. They share this process's cores
+evenly. It needs root, and runs in namespaces of its own. Each load is a script in this folder with its arguments, whose
+last line is JSON.
 """
 
 import argparse

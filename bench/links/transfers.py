@@ -2,7 +2,7 @@
 
 python transfers.py pieces MAPS REDUCES BYTES    a shuffle
 python transfers.py objects COUNT MIB            large results, each of which gets a second copy
-python transfers.py trips COUNT BYTES            calls of an actor on another node, one at a time, with answers of that size
+python transfers.py trips COUNT BYTES            calls of an actor on another node, with answers of that size
 """
 
 import argparse
