@@ -41,7 +41,7 @@ Only the first and the last were built. The others were refused by reasoning, an
 |---|---|---|
 | Let a silent write finish after an error had listed its files | They were deleted as advised, and the write returned with 10 of 20 rows. | The append voids it before it lists them. |
 | Let Dask's append replace what was left | Dask numbers from the count of files. So a gap stayed, and the next append replaced 10 good rows. | An append's names replace nothing. |
-| Let an overwrite ignore a checkpoint | Daft's rerun skipped the sealed rows and removed their files, leaving 100 of 400. So did b26e5de2. | An overwrite seals only at its end, and is refused after a write that ended while sealing. |
+| Let an overwrite ignore a checkpoint | Daft's rerun skipped the sealed rows and removed their files, leaving 100 of 400. So did b26e5de2. | An overwrite seals only at its end, and [is refused if it would remove sealed rows](bugs/daft-overwrite-removed-its-checkpoints-rows.md). |
 | Listed files of the marker's own second | In 3 of 5 runs on a mock of S3, those included files of the write before. | The write waits for the store's next tick. Noting the earlier names would list the whole table at each append. |
 | Asked pyarrow for the times of s3fs | It gives none, so the marker stopped nothing. | s3fs is asked. A store without times stops every append. |
 | Took a file's former size as the query began | The advice would have cut off what others had appended since. | It is taken as the commit begins. |

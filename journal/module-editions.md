@@ -82,7 +82,9 @@ A file's own times miss [a folder that is renamed into place](bugs/tasks-mixed-r
 | Refuse whatever is in doubt. | Fails a data loader's lazy import in a busy folder. Not built. |
 | Check when the task ends. | The child has had its effects by then, and may outlive the task. Not built. |
 | A thread and a socket for each fork. | Both count as work that a task has left. Not built. |
-| **The child leaves a request in the job's folder, and signals its worker.** | Chosen. |
+| **The child leaves a request in the job's folder, and signals its worker.** | Chosen. A bare `read` of libc in the task then fails with `EINTR`. With `SA_RESTART`, a task that waits for its child would never answer. |
+
+A spawned child reads the files as they are, and gave 7 where its task had 19. So does one of plain Python, and it is left so.
 
 ## A task that rewrites a module
 

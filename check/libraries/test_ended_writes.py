@@ -93,6 +93,14 @@ def test_the_rerun_of_an_overwrite_under_a_checkpoint_keeps_every_row(top: Path)
     assert succeeds("daft-checkpoint-overwrite", top) and ids_in(top / "lake") == list(range(ROWS))
 
 
+def test_an_overwrite_removes_no_row_that_its_checkpoint_skips(top: Path) -> None:
+    assert succeeds("daft-checkpoint-overwrite", top)
+    assert "or empty the checkpoint" in refusal_of("daft-checkpoint-overwrite", top)
+    assert ids_in(top / "lake") == list(range(ROWS)) and not markers_in(top / "lake/output")
+    shutil.rmtree(top / "checkpoint")
+    assert succeeds("daft-checkpoint-overwrite", top) and ids_in(top / "lake") == list(range(ROWS))
+
+
 def test_an_overwrite_that_ends_as_it_seals_its_checkpoint_stops_its_rerun(top: Path) -> None:
     assert not succeeds("daft-checkpoint-overwrite", top, "raise", "sealing")
     assert "Empty that, delete the marker" in refusal_of("daft-checkpoint-overwrite", top)

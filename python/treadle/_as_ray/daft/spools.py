@@ -32,6 +32,11 @@ class Checkpoint(NamedTuple):
     path: str
     io_config: Any
 
+    def has_seals(self) -> bool:
+        from daft import CheckpointStore
+
+        return bool(CheckpointStore(self.path, self.io_config).list_checkpoints())
+
 
 @functools.cache
 def open_spools() -> None:
@@ -79,6 +84,9 @@ class Spool(NamedTuple):
                 seals |= {(number, str(file.relative_to(seal.parent))): file.read_bytes() for file in files}
                 shutil.rmtree(seal)
         return attempt.staged, attempt.contents, seals, attempt.size
+
+    def used_by(self, seals: list[Seals]) -> list[Checkpoint]:
+        return [self.checkpoints[number] for number in sorted({number for own in seals for number, _ in own})]
 
     def copy_to_checkpoints(self, seals: Seals) -> None:
         from daft.daft import io_put

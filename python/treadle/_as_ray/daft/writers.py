@@ -28,11 +28,11 @@ from treadle._as_ray.daft.readers import changed_files, escaped, local_outputs
 from treadle._as_ray.daft.spools import Checkpoint, Spool
 from treadle._as_ray.daft.workers import Handover, Writing, writing
 from treadle._output.attempt import Staged
-from treadle._output.folder import Folder, absolute, arrow_folder, concurrently
+from treadle._output.folder import Folder, absolute, arrow_folder, concurrently, is_hidden
 from treadle._output.markers import Entry
 from treadle._output.marking import Marking
 from treadle._output.staging import Batch, Staging
-from treadle.exceptions import UnsupportedError
+from treadle.exceptions import UnfinishedWriteError, UnsupportedError
 
 # The saved partitions of each write that is under way. Daft may pickle a source, which would keep its refs for good.
 _inputs: dict[str, list[Any]] = {}
@@ -184,11 +184,13 @@ def _write_on_workers(
     targets = listed.value._get_merged_micropartition(plan.schema()).get_column(0).to_pylist()
     uncommitted = [file.target for file in _files_of(handovers)]
     assert sorted(committed + uncommitted) == sorted(targets), "Daft lists the files of the tasks that count"
+    overwritten = {folder.path} if mode == WriteMode.Overwrite else set(map(posixpath.dirname, targets))
+    if mode != WriteMode.Append and spool.checkpoints:
+        _spare_skipped_rows(spool.used_by(treadle.get([task.seals for task in handovers])), folder, overwritten)
     if mode == WriteMode.Overwrite:
         staging.shut_out_all_others(folder)
     commit(handovers)
     if mode != WriteMode.Append:
-        overwritten = {folder.path} if mode == WriteMode.Overwrite else set(map(posixpath.dirname, targets))
         old = _files_in(folder, overwritten, options["io_config"]) - set(targets)
         marking.check()  # A write that has taken this one's place had added nothing when those were listed.
         _note_changes(folder, old)
@@ -196,6 +198,21 @@ def _write_on_workers(
     if options.get("write_success_file"):
         folder.fs.pipe_file(f"{folder.path}/_SUCCESS", b"")
     return listed, metadata
+
+
+def _spare_skipped_rows(checkpoints: list[Checkpoint], folder: Folder, overwritten: set[str]) -> None:
+    """An overwrite seals only as it ends, so any seal is an earlier write's, and the query has skipped its rows."""
+
+    def has_files(path: str) -> bool:
+        folder.fs.invalidate_cache(path)
+        return any(not is_hidden(it) and posixpath.basename(it) != "_SUCCESS" for it in folder.fs.find(path))
+
+    if (sealed := [it.path for it in checkpoints if it.has_seals()]) and any(map(has_files, overwritten)):
+        raise UnfinishedWriteError(
+            f"An earlier write has recorded rows in the checkpoint {sealed[0]}. An overwrite would remove those from "
+            f"{folder.path}, and not write them again. Nothing has been changed. Add the other rows with "
+            'write_mode="append", or empty the checkpoint.'
+        )
 
 
 def _files_of(tasks: list[Handover]) -> list[Staged]:
@@ -268,16 +285,17 @@ def _marking_and_sealing(
     """Surrounds a write by Daft's local engine. A data sink has no folder, so its marker is in the checkpoint's."""
     from daft.daft import WriteMode
 
-    used = {number for seals in treadle.get([*unsealed.values()]) for number, _ in seals}
+    used = spool.used_by(treadle.get([*unsealed.values()]))
     with contextlib.ExitStack() as stack:
-        places = [spool.checkpoints[number] for number in used]
-        of_checkpoints = [stack.enter_context(Marking(it)) for it in itertools.starmap(_folder_at, places)]
+        of_checkpoints = [stack.enter_context(Marking(it)) for it in itertools.starmap(_folder_at, used)]
         for marking in of_checkpoints:
             marking.will_add(is_lasting=True)
         if output:
             marking = stack.enter_context(Marking(output))
             if spool.checkpoints:
                 marking.will_skip_sealed_rows()
+            if options["write_mode"] != WriteMode.Append:
+                _spare_skipped_rows(used, output, {output.path})
             marking.overwrite() if options["write_mode"] == WriteMode.Overwrite else marking.will_add()
             marking.enter(Entry("lasting"), Entry("direct"), *[Entry("seal")] * bool(used))
         for marking in of_checkpoints:
