@@ -47,7 +47,7 @@ mod world;
 use std::panic::{self, AssertUnwindSafe};
 
 pub use job_starts::{StartStats, job_starts};
-pub use lockstep::{Growth, Night, NightReport, Shuffled, grow, night, shuffle};
+pub use lockstep::{Chain, ChainReport, Growth, Night, NightReport, Shuffled, grow, night, shuffle};
 pub use oracle::{AllowedError, AllowedErrorCounts, RunStats};
 pub use plan::{Fault, FaultProfile};
 use trace::Trace;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
-use treadle_sim::{Fault, FaultProfile, Night, Run, RunStats};
+use treadle_sim::{Chain, Fault, FaultProfile, Night, Run, RunStats};
 
 /// Runs Treadle's state machines under a seeded, faulty network and clock, and checks every promise.
 #[derive(Parser)]
@@ -37,6 +37,8 @@ enum Command {
         #[arg(long, default_value_t = 2000)]
         size: u32,
     },
+    /// Runs a chain of shuffles on modelled one-core machines, under waves of losses, and reports what was repeated, as JSON.
+    Chain(Chain),
     /// Runs a night of shuffles on this many modelled one-core machines, and reports its times and balance, as JSON.
     Night {
         night: Night,
@@ -64,6 +66,10 @@ fn main() -> ExitCode {
         }
         Command::Shuffle { nodes, size } => {
             println!("{}", serde_json::json!(treadle_sim::shuffle(nodes, size)));
+            true
+        }
+        Command::Chain(chain) => {
+            println!("{}", serde_json::json!(chain.run()));
             true
         }
         Command::Night { night, nodes, seed, wave, slow, slow_from } => {

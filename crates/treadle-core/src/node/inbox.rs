@@ -299,6 +299,7 @@ impl Node {
                 replicator.make_spares(ctx, cluster.peers_mut(), owner, id, stripes, waits_for_room)
             }
             OwnerToNode::BackUpSpares(stripes) => replicator.back_up_spares(stripes),
+            OwnerToNode::CopyForCheckpoint { stripes, to } => replicator.copy_for_checkpoint(stripes, &to),
             OwnerToNode::WantSpares(job) => replicator.want_spares(ctx, store, job),
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
             OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),

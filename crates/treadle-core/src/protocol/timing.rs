@@ -331,8 +331,12 @@ const _: () = assert!(fit_within(
 ));
 /// For this long after a suspect holder has answered again, no shorter silence starts a repair.
 pub const REMEMBER_FALSE_ALARMS_FOR: Duration = Duration::from_secs(60);
-/// For this long after one of its holders is lost, an owner keeps the inputs of a stage until the next stage has ended.
+/// For this long after one of its holders is lost, an owner keeps every past stage of its chain and takes more checkpoints.
 pub const EXPECT_MORE_LOSSES_FOR: Duration = Duration::from_secs(300);
+/// The least time between two checkpoints of a chain. A wave repeats a part of each stage that has run since the last.
+pub const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
+/// How often a holder is asked again for the copies that a checkpoint still lacks.
+pub const ASK_FOR_CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// How long a draining co-holder may make no progress with a repair before it is no longer counted on.
 pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
 /// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use treadle_core::protocol::frame::{Frame, Lane};
-use treadle_core::protocol::ids::{NodeId, OwnerId};
+use treadle_core::protocol::ids::{NodeId, OwnerId, RecordId};
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, heartbeat_interval};
 use treadle_core::protocol::wire;
@@ -54,6 +54,7 @@ pub struct Machine {
     /// For each worker that has run a task, when its present task began and how much of the core that still needs.
     workers: BTreeMap<OwnerId, Option<(Time, f64)>>,
     pub busy_s: f64,
+    pub tasks_run: Vec<RecordId>,
 }
 
 impl Machine {
@@ -137,6 +138,7 @@ impl Machine {
                     return 0.0;
                 }
                 left -= needs;
+                self.tasks_run.push(task.task);
                 let ending = job.perform(task);
                 host.finish(now, worker, ending, (now - began).max(STEP / 2));
             }

@@ -4,7 +4,7 @@
 //! the messages and links of a large cluster, and runs hand-written scenarios that make their own assertions.
 //!
 //! - `host` is one node with its processes.
-//! - `growth`, `shuffle` and `night` are the measurements behind the commands `grow`, `shuffle` and `night`. The last is
+//! - `growth`, `shuffle`, `night` and `chain` are the measurements behind the commands of those names. The last two are
 //!   made of `machine` and `night_job`.
 //! - The other modules contain only scenarios.
 
@@ -12,6 +12,7 @@
 mod blocked_tasks;
 #[cfg(test)]
 mod borrowing;
+mod chain;
 #[cfg(test)]
 mod flood;
 mod growth;
@@ -36,6 +37,7 @@ use treadle_core::protocol::resources::{CPU, Resources};
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
+pub use self::chain::{Chain, ChainReport};
 pub use self::growth::{Growth, grow};
 use self::host::Host;
 pub use self::night::{Night, NightReport, night};

@@ -156,7 +156,7 @@ fn mean(values: impl ExactSizeIterator<Item = f64>) -> f64 {
 
 impl LockstepCluster {
     /// Takes a step in which frames and tasks wait for their machines' cores. Returns the time that each driver gets.
-    fn step_with_costs(
+    pub(super) fn step_with_costs(
         &mut self,
         machines: &mut [Machine],
         jobs: &[NightJob],

@@ -25,19 +25,25 @@ pub struct NightJob {
     pub mean_bytes: u64,
     pub starts_after: Duration,
     is_hot: Vec<bool>,
+    task_s: f64,
 }
 
 impl NightJob {
     pub fn new(size: u32, mean_bytes: u64, starts_after: Duration, rng: &mut fastrand::Rng) -> Self {
         let mut is_hot = Vec::from_iter((0..size).map(|index| index < size / HOT_ONE_IN));
         rng.shuffle(&mut is_hot);
-        Self { size, mean_bytes, starts_after, is_hot }
+        Self { size, mean_bytes, starts_after, is_hot, task_s: PER_TASK }
+    }
+
+    /// Each task takes this long, apart from the work on its pieces.
+    pub fn with_tasks_of(self, task_s: f64) -> Self {
+        Self { task_s, ..self }
     }
 
     pub fn cost_of(&self, task: &Assignment) -> f64 {
         let read: usize = task.inputs.iter().map(Bytes::len).sum();
         let bytes = if task.inputs.is_empty() { u64::from(self.size) * self.mean_bytes } else { read as u64 };
-        PER_TASK + f64::from(self.size) * PER_PIECE_OF_A_TASK + bytes as f64 * PER_BYTE_OF_A_TASK
+        self.task_s + f64::from(self.size) * PER_PIECE_OF_A_TASK + bytes as f64 * PER_BYTE_OF_A_TASK
     }
 
     pub fn perform(&self, task: &Assignment) -> Ending {
@@ -47,7 +53,8 @@ impl NightJob {
             end += rng.u64(1..2 * usual) * if is_hot { HOT_FACTOR } else { 1 };
             end
         };
-        let ends: Vec<u64> = if task.inputs.is_empty() { self.is_hot.iter().map(end_of).collect() } else { vec![32] };
+        let ends: Vec<u64> =
+            if task.template.returns.pieces() > 1 { self.is_hot.iter().map(end_of).collect() } else { vec![32] };
         let data = ZEROES.slice(..ends[ends.len() - 1] as usize);
         Ending::Returned(Output { segment: Segment::new(ends, data), digest: 0, nested: Vec::new(), rerun_note: None })
     }

@@ -578,7 +578,7 @@ impl Replicator {
     }
 }
 
-/// These methods keep spare replicas for the results whose lineage is forgotten.
+/// These methods keep spare replicas for the results whose lineage is forgotten, and for checkpoints.
 impl Replicator {
     pub fn make_spares(
         &mut self,
@@ -598,6 +598,12 @@ impl Replicator {
     pub fn back_up_spares(&mut self, stripes: Vec<(AttemptId, Range<u32>, NodeId)>) {
         for (attempt_id, indices, maker) in stripes {
             self.table.leave_spare_to(&StripeId { attempt_id, indices }, maker);
+        }
+    }
+
+    pub fn copy_for_checkpoint(&mut self, stripes: Vec<(AttemptId, Range<u32>)>, to: &[NodeId]) {
+        for (attempt_id, indices) in stripes {
+            self.table.want_on(&StripeId { attempt_id, indices }, to);
         }
     }
 

@@ -384,6 +384,9 @@ impl Pusher {
                 .targets
                 .choose_in_node_set(ctx, peers, job, is_promising)
                 .or_else(|| self.targets.fallback_for(ctx, peers, intended).filter(|&node| is_promising(node))),
+            PushReason::Repair(Goal::CheckpointReplica { on }) => {
+                return Some(on).filter(|&node| is_allowed(node) && can_take_replicas(ctx, peers, node));
+            }
             PushReason::FirstReplica { .. } | PushReason::Repair(_) => {
                 push.lacking.iter().copied().find(|&node| is_allowed(node) && can_take_replicas(ctx, peers, node))
             }
@@ -524,7 +527,7 @@ enum NextStep {
 }
 
 fn is_spare(reason: PushReason) -> bool {
-    matches!(reason, PushReason::Repair(Goal::SpareReplica { .. } | Goal::EarlyReplica))
+    matches!(reason, PushReason::Repair(goal) if goal.is_spare())
 }
 
 impl Push {

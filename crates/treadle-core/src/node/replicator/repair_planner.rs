@@ -46,6 +46,8 @@ pub(super) struct ClusterView {
     pub co_holders: Map<NodeId, CoHolder>,
     /// A sample of the nodes that could take a replica now, from several machines and zones if there are several.
     pub targets: Vec<NodeId>,
+    /// Those of the nodes that checkpoints name which could take a replica now.
+    pub checkpoint_targets: Set<NodeId>,
     /// The membership lists a node on another machine.
     pub spans_machines: bool,
     /// Such a node has not been given up on.
@@ -68,7 +70,8 @@ impl ClusterView {
     }
 
     fn has_target(&self, set: &ReplicaSet, goal: Goal) -> bool {
-        self.targets.iter().any(|&node| set.whole().all(|holder| holder != node) && goal.accepts(node))
+        let is_named = matches!(goal, Goal::CheckpointReplica { .. });
+        is_named || self.targets.iter().any(|&node| set.whole().all(|holder| holder != node) && goal.accepts(node))
     }
 }
 
@@ -83,6 +86,10 @@ pub(super) enum Goal {
     SpareReplica {
         not_on: Option<[u32; 2]>,
     },
+    /// The stripe is part of a checkpoint, and gets a spare replica on this node.
+    CheckpointReplica {
+        on: NodeId,
+    },
     /// The stripe has enough replicas, but those that are staying are all on this one machine.
     AnotherMachine {
         than: u32,
@@ -94,10 +101,16 @@ pub(super) enum Goal {
 }
 
 impl Goal {
+    /// Whether the new replica takes only room that nothing else needs.
+    pub fn is_spare(self) -> bool {
+        matches!(self, Self::EarlyReplica | Self::SpareReplica { .. } | Self::CheckpointReplica { .. })
+    }
+
     pub fn accepts(self, target: NodeId) -> bool {
         match self {
             Self::AnotherReplica | Self::EarlyReplica => true,
             Self::SpareReplica { not_on } => not_on.is_none_or(|machines| !machines.contains(&target.machine())),
+            Self::CheckpointReplica { on } => on == target,
             Self::AnotherMachine { than } => than != target.machine(),
             Self::AnotherZone { than } => Some(than) != target.zone(),
         }
@@ -142,6 +155,7 @@ struct Safety {
     has_another_healthy_replica: bool,
     is_recomputable: bool,
     may_need_no_copy: bool,
+    is_for_checkpoint: bool,
 }
 
 #[derive(Debug)]
@@ -239,7 +253,8 @@ impl RepairPlanner {
                 has_another_healthy_replica: !self.endangered.contains(set)
                     && view.co_holders_where(set, is_dependable).next().is_some(),
                 is_recomputable: set.is_recomputable() && !set.wants_spare(),
-                may_need_no_copy: matches!(goal, Goal::EarlyReplica | Goal::SpareReplica { .. }),
+                may_need_no_copy: goal.is_spare(),
+                is_for_checkpoint: matches!(goal, Goal::CheckpointReplica { .. }),
             };
             let fresh = Shortage {
                 goal,
@@ -345,6 +360,8 @@ impl RepairPlanner {
         {
             let second = view.co_holders_where(set, is_reachable).next().filter(|_| view.spans_machines);
             Need::Copy(Goal::SpareReplica { not_on: second.map(|node| [view.me, node].map(NodeId::machine)) })
+        } else if let Some(&on) = set.wanted_on().iter().find(|node| view.checkpoint_targets.contains(node)) {
+            Need::Copy(Goal::CheckpointReplica { on })
         } else {
             Need::Nothing
         }
@@ -495,7 +512,7 @@ impl RepairPlanner {
     }
 
     pub fn is_short(&self, set: &ReplicaSet) -> bool {
-        self.shortages.contains_key(set)
+        self.shortages.get(set).is_some_and(|it| !it.safety.is_for_checkpoint)
     }
 
     /// Whether these stripes lacked a replica at the last assessment, and no copy of one has been refused from `since` on.

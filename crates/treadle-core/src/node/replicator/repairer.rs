@@ -242,6 +242,9 @@ fn cluster_view(ctx: &Context, peers: &Peers, table: &ReplicaTable) -> ClusterVi
         is_draining: peers.is_leaving(),
         co_holders: table.co_holders().filter_map(describe).collect(),
         targets: if has_replicas { sample_targets(ctx, peers) } else { Vec::new() },
+        checkpoint_targets: (table.groups().flat_map(|(set, _)| set.wanted_on()).copied())
+            .filter(|&node| can_take_replicas(ctx, peers, node))
+            .collect(),
         spans_machines,
         reaches_another_zone: has_replicas
             && peers.membership().spans_zones()

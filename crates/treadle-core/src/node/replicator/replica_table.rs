@@ -30,6 +30,8 @@ pub(super) struct ReplicaSet {
     wants_spare: bool,
     /// The co-holder that makes that replica, for as long as it stays.
     spare_left_to: Option<NodeId>,
+    /// The nodes that this node has yet to give a spare replica, for a checkpoint.
+    wanted_on: Holders,
     /// This node's replica came to it as a spare one.
     is_spare: bool,
     /// The stripe is from a task that may be run again.
@@ -47,6 +49,7 @@ impl ReplicaSet {
             second_copy,
             wants_spare: false,
             spare_left_to: None,
+            wanted_on: Holders::new(),
             is_spare: false,
             is_recomputable: false,
         }
@@ -75,6 +78,10 @@ impl ReplicaSet {
 
     pub fn spare_left_to(&self) -> Option<NodeId> {
         self.spare_left_to
+    }
+
+    pub fn wanted_on(&self) -> &[NodeId] {
+        &self.wanted_on
     }
 
     pub fn is_spare(&self) -> bool {
@@ -159,7 +166,8 @@ impl ReplicaTable {
 
     /// Adds the co-holder `added`, if there is one, and keeps those of the others that pass `keep`.
     pub fn update_co_holders(&mut self, id: &StripeId, added: Option<NodeId>, keep: impl Fn(NodeId) -> bool) {
-        if let Some((bytes, set)) = self.remove(id) {
+        if let Some((bytes, mut set)) = self.remove(id) {
+            set.wanted_on.retain(|node| Some(*node) != added);
             let kept = set.co_holders.iter().copied().filter(|&node| keep(node));
             let ReplicaSet { co_holders, lacking, .. } = ReplicaSet::new(kept.chain(added), set.second_copy);
             self.insert(id.clone(), bytes, ReplicaSet { co_holders, lacking, ..set });
@@ -181,6 +189,14 @@ impl ReplicaTable {
             && let Some((bytes, set)) = self.remove(id)
         {
             self.insert(id.clone(), bytes, ReplicaSet { wants_spare: true, spare_left_to: Some(maker), ..set });
+        }
+    }
+
+    /// Notes that this node should give a stripe a spare replica on each of these nodes.
+    pub fn want_on(&mut self, id: &StripeId, nodes: &[NodeId]) {
+        if let Some((bytes, set)) = self.remove(id) {
+            let wanted_on = nodes.iter().copied().filter(|node| !set.co_holders.contains(node)).collect();
+            self.insert(id.clone(), bytes, ReplicaSet { wanted_on, ..set });
         }
     }
 

@@ -215,6 +215,9 @@ impl Tasks {
         let may_be_stored = !is_stream && !ctx.is_driver() && !record.always_travels_inline();
         let is_kept = is_repeatable && may_rerun && (is_stored || may_be_stored);
         let is_cut_short = matches!(record.state(), RecordState::Failed(it) if !matches!(**it, Failure::Raised(_)));
+        if is_kept && is_stored {
+            self.add_to_chain(ctx, objects, placement, id);
+        }
         if is_kept {
             self.add_to_lineage(ctx, objects, id, is_stored);
         }

@@ -20,6 +20,7 @@ use super::state::held::Hold;
 use super::state::lineage::Needs;
 use super::state::table::{Prospect, Task};
 use crate::owner::objects::{Objects, Record, RecordState};
+use crate::owner::placement::Placement;
 use crate::owner::session::Context;
 use crate::protocol::ids::{JobId, NodeId, RecordId, Span};
 use crate::protocol::message::OwnerToNode;
@@ -99,9 +100,6 @@ impl Tasks {
         needs.holds_nested_refs = !nested.is_empty() && is_harmless(objects, nested);
         needs.held.extend(nested.iter().filter(|_| !needs.holds_nested_refs));
         needs.weak = needs.held.extract_if(.., |span| !is_harmless(objects, &[*span])).map(Span::weak).collect();
-        if let Some(list) = task.input_list().filter(|_| is_stored) {
-            self.kept_stages.on_result(ctx, objects, id, list, self.input_lists.records(list));
-        }
         let is_worse = mem::replace(&mut self.table[id].prospect, prospect) < prospect;
         let items = Vec::from_iter(self.streams.repeatable_items(id).filter(|_| is_worse));
         items.into_iter().chain([id]).for_each(|result| self.owe_copy_if_doubtful(id, result));
@@ -121,6 +119,16 @@ impl Tasks {
         if needs.holds_any() {
             self.announce_lineage(ctx, objects);
         }
+    }
+
+    /// Call this for a task with a stored result, before it enters the lineage.
+    pub(super) fn add_to_chain(&mut self, ctx: &Context, objects: &mut Objects, placement: &Placement, id: RecordId) {
+        let Some(list) = self.table[id].input_list() else { return };
+        let time_to_make = |input: RecordId| {
+            self.table.get(input.task()).and_then(|it| placement.estimate(it.template.function).0).unwrap_or_default()
+        };
+        let results = self.streams.repeatable_items(id).chain([id]);
+        self.kept_stages.on_results(ctx, objects, results, (list, self.input_lists.records(list)), time_to_make);
     }
 
     /// Has a finished task keep these alive, in place of whatever it has kept until now.
@@ -246,7 +254,7 @@ impl Tasks {
         is_urgent: bool,
         is_lasting: bool,
     ) {
-        if self.kept_stages.give_way(objects) {
+        if self.kept_stages.give_way(ctx.now(), objects) {
             self.input_lists.release_read_inputs_soon(ctx.now());
             if !is_urgent {
                 return;

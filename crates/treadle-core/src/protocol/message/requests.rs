@@ -114,6 +114,8 @@ pub enum OwnerToNode {
     /// Goes with `MakeSpares` to the other holders of those stripes, and names the holder that was asked for each. They make
     /// the spare replica if that one goes, so it depends on no one node, and not on the owner.
     BackUpSpares(Vec<(AttemptId, Range<u32>, NodeId)>),
+    /// From an owner to a holder of these stripes: each of these nodes should have a spare replica of them.
+    CopyForCheckpoint { stripes: Vec<(AttemptId, Range<u32>)>, to: Vec<NodeId> },
     /// From an owner to a node that may have an unreported replica. Answered at once by `ReportsFlushed`, which the
     /// channel delivers after any earlier `ReplicaReport`.
     FlushReports(RequestId),

@@ -29,6 +29,7 @@ impl Holder {
             is_draining: false,
             co_holders: Map::default(),
             targets: vec![node(3, 0)],
+            checkpoint_targets: Set::default(),
             spans_machines: true,
             reaches_another_machine: true,
             reaches_another_zone: false,

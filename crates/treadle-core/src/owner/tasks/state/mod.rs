@@ -4,6 +4,8 @@
 mod abridging;
 pub mod bequeathed;
 pub mod call_queues;
+pub mod checkpoint;
+pub mod circles;
 pub mod counter;
 pub mod cut;
 pub mod early_readers;
