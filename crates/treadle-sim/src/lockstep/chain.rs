@@ -58,16 +58,19 @@ pub struct ChainReport {
 }
 
 impl Chain {
-    /// Submits every stage, and keeps refs only to the results of the last, which it returns.
-    fn submit(&self, driver: &mut Owner) -> Vec<RecordId> {
-        (0..=self.shuffles).fold(Vec::new(), |rows: Vec<RecordId>, stage| {
+    /// Submits every stage, and keeps refs only to the results of the last. Returns the tasks of each.
+    fn submit(&self, driver: &mut Owner) -> Vec<Vec<RecordId>> {
+        let mut stages = Vec::<Vec<RecordId>>::new();
+        for stage in 0..=self.shuffles {
+            let rows = stages.last().map_or(&[][..], Vec::as_slice);
             let returns = if stage == self.shuffles { 1 } else { self.size };
             let template = Template { is_idempotent: self.idempotent, ..template(returns) };
             let columns = (0..self.size).map(|index| rows.iter().map(|row| row.object(index)).collect());
             let tasks = submit_as(driver, template, &Bytes::new(), columns);
             rows.iter().for_each(|row| driver.release(row.span(0..self.size)));
-            tasks
-        })
+            stages.push(tasks);
+        }
+        stages
     }
 
     pub fn run(&self) -> ChainReport {
@@ -78,7 +81,8 @@ impl Chain {
         let mut machines = Vec::from_iter((0..self.machines).map(|_| Machine::new(1.0)));
         let (started, limit) = (cluster.now, Duration::from_secs(self.limit));
         cluster.hosts[0].origin.patience = Patience(limit);
-        let last_stage = self.submit(cluster.hosts[0].driver(started));
+        let stages = self.submit(cluster.hosts[0].driver(started));
+        let last_stage = &stages[self.shuffles as usize];
         let (mut waves, mut replaced, mut most_stored, mut ended) = (0, 0, 0, 0);
         while ended < last_stage.len() && cluster.now - started < limit {
             let elapsed = cluster.now - started;
@@ -104,10 +108,9 @@ impl Chain {
                 ended += 1;
             }
         }
-        let mut runs_by_stage = vec![0; self.shuffles as usize + 1];
+        let mut runs_by_stage = vec![0; stages.len()];
         for task in machines.iter().flat_map(|machine| &machine.tasks_run) {
-            let later = (last_stage[last_stage.len() - 1].serial - task.serial) / u64::from(self.size);
-            runs_by_stage[(u64::from(self.shuffles) - later) as usize] += 1;
+            runs_by_stage[stages.partition_point(|stage| stage[0].serial <= task.serial) - 1] += 1;
         }
         let counters = cluster.hosts.iter().map(|host| host.node.report().counters);
         let sent: u64 = counters.map(|it| it.bytes_pushed + it.bytes_fetched).sum();
