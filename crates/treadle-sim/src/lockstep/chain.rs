@@ -102,7 +102,7 @@ impl Chain {
             }
             cluster.step_with_costs(&mut machines, slice::from_ref(&job), |_| false);
             let driver = cluster.hosts[0].driver(cluster.now);
-            while let Some(task) = last_stage.get(ended).filter(|&&it| driver.status(it) != Status::Pending) {
+            while let Some(task) = last_stage.get(ended).filter(|&&it| driver.status(it) == Status::Saved) {
                 let answer = driver.get(&[task.object(0).span()], None);
                 assert!(matches!(answer, Step::Done(Answer::Pieces(..))), "a task failed: {answer:?}");
                 ended += 1;
