@@ -371,6 +371,8 @@ impl Node {
             NodeToNode::Welcome(updates) => cluster.on_welcome(ctx, node, updates),
             NodeToNode::Introduction(updates) => cluster.on_introduction(ctx, node, updates),
             NodeToNode::AddNeighbour => cluster.set_chosen_by(node, true),
+            NodeToNode::AddNeighbourUnlessCrowded => cluster.on_chosen_at_random(ctx, node),
+            NodeToNode::ChooseInstead(state) => cluster.choose_instead(ctx, node, state),
             NodeToNode::RemoveNeighbour => cluster.set_chosen_by(node, false),
             NodeToNode::Gossip(updates) => cluster.on_gossip(ctx, node, updates),
             NodeToNode::Run { state, expires_in } => self.runs.merge(ctx, cluster, store, &state, expires_in),

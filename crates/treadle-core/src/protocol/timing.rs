@@ -329,6 +329,12 @@ const _: () = assert!(fit_within(
     &[SEARCH_FOR_ROOM_FOR.saturating_mul(4), OWNERS_MAKE_ROOM_WITHIN.saturating_mul(4)],
     PROMISED_LIMIT
 ));
+/// A node gossips the first change at once, and later ones in batches this far apart.
+pub const GOSSIP_INTERVAL: Duration = Duration::from_millis(50);
+/// News that nodes have arrived can wait for longer, so that a crowd of them does not keep every node awake.
+pub fn arrivals_interval(members: usize) -> Duration {
+    Duration::from_millis(members.min(1000) as u64)
+}
 /// For this long after a suspect holder has answered again, no shorter silence starts a repair.
 pub const REMEMBER_FALSE_ALARMS_FOR: Duration = Duration::from_secs(60);
 /// For this long after one of its holders is lost, an owner keeps every past stage of its chain and takes more checkpoints.

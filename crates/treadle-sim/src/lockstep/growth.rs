@@ -67,6 +67,14 @@ mod tests {
         assert!(many < 3 * few / 2, "{few} bytes a node, and then {many}");
     }
 
+    #[test]
+    fn the_first_nodes_of_a_crowd_are_not_everybodys_neighbours() {
+        let mut cluster = LockstepCluster::start(600);
+        cluster.run_for(IDLE_FOR);
+        let most = cluster.hosts.iter().map(|host| host.watched.len()).max();
+        assert!(most < Some(20), "{most:?}");
+    }
+
     /// Each join shifts the positions in the grid, so a node that was a relay a moment ago may no longer be in the same
     /// row.
     #[test]

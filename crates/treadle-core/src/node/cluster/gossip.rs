@@ -4,10 +4,13 @@
 //! therefore does not grow with the cluster, and the node through which others join has no special role. Local
 //! processes that subscribe to the membership are kept up to date in the same way.
 //!
+//! When a crowd joins, the few nodes that its members know at first would be everybody's neighbours, and every node would be
+//! woken for every few arrivals. So a crowded node passes its later choosers on, and arrivals go in batches. See journal/forming.md.
+//!
 //! This module only decides whom to tell and when. `Cluster::merge` acts on the updates that arrive.
 
+use std::collections::VecDeque;
 use std::mem;
-use std::time::Duration;
 
 use super::membership::Membership;
 use super::peers::Peers;
@@ -16,6 +19,7 @@ use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::{Health, MemberStatus};
 use crate::protocol::message::{GossipUpdate, NodeToNode, NodeToOwner};
 use crate::protocol::time::Time;
+use crate::protocol::timing::{GOSSIP_INTERVAL, arrivals_interval};
 use crate::{Map, Set};
 
 const NEIGHBOURS: usize = 3;
@@ -24,8 +28,9 @@ const NEIGHBOURS: usize = 3;
 const WELCOME_UP_TO: usize = 128;
 /// A node that joins a larger cluster is introduced to this many members, and learns the rest from its neighbours.
 const INTRODUCED: usize = 12;
-/// The first update is sent at once. When a thousand nodes join together, the rest go in batches this far apart.
-const GOSSIP_INTERVAL: Duration = Duration::from_millis(50);
+/// A node that this many have chosen passes on those that could do with any other neighbour.
+const CROWDED_FROM: usize = 3 * NEIGHBOURS;
+const MOST_STAND_INS: usize = 1024;
 
 #[derive(Debug, Default)]
 pub(super) struct Gossip {
@@ -33,6 +38,9 @@ pub(super) struct Gossip {
     chosen: Set<NodeId>,
     /// The neighbours that have chosen this node.
     chosen_by: Set<NodeId>,
+    /// The nodes to which the next choosers are passed on. They are earlier choosers, so each is connected with this node, and
+    /// each is listed twice, so they form a shallow tree.
+    stand_ins: VecDeque<NodeId>,
     /// A joining node chooses no neighbours until its request is answered. It knows only the node that it joins
     /// through, so every joining node would choose that one.
     is_awaiting_join_answer: bool,
@@ -40,13 +48,16 @@ pub(super) struct Gossip {
     introduced_by: Option<NodeId>,
     /// For each neighbour and each local subscriber, the last change of the membership that it has been sent.
     cursors: Map<Endpoint, u64>,
-    /// The last change that every listener has been sent. It is `None` after a listener has been added.
-    all_told_up_to: Option<u64>,
+    /// The last change that every neighbour has been sent, except any that has been added since.
+    neighbours_told_up_to: u64,
+    has_new_neighbour: bool,
     /// The last change that the local subscribers have been sent. They do not wait for `quiet_until`, so that a process
     /// is never behind its own node.
     subscribers_told_up_to: u64,
     /// The neighbours are sent nothing before this time.
     quiet_until: Time,
+    /// Before this time, nodes that have only arrived are no reason to send anything.
+    arrivals_wait_until: Time,
 }
 
 impl Gossip {
@@ -84,7 +95,7 @@ impl Gossip {
 
     pub fn add_subscriber(&mut self, owner: OwnerId) {
         self.cursors.insert(owner.into(), 0);
-        (self.all_told_up_to, self.quiet_until) = (None, Time(0));
+        self.subscribers_told_up_to = 0;
     }
 
     pub fn subscribers(&self) -> impl Iterator<Item = OwnerId> {
@@ -98,14 +109,43 @@ impl Gossip {
     }
 
     pub fn add_neighbour(&mut self, ctx: &mut Context, node: NodeId) {
+        self.choose(ctx, node, NodeToNode::AddNeighbour);
+    }
+
+    fn choose(&mut self, ctx: &mut Context, node: NodeId, request: NodeToNode) {
         self.chosen.insert(node);
         self.update_cursor(node);
-        ctx.send_to_node(node, NodeToNode::AddNeighbour);
+        ctx.send_to_node(node, request);
     }
 
     pub fn set_chosen_by(&mut self, node: NodeId, is_chosen: bool) {
         _ = if is_chosen { self.chosen_by.insert(node) } else { self.chosen_by.remove(&node) };
         self.update_cursor(node);
+    }
+
+    pub fn on_chosen_at_random(&mut self, ctx: &mut Context, peers: &Peers, by: NodeId) {
+        let crowded_from = ctx.scale().of(CROWDED_FROM).max(2);
+        let is_crowded = self.chosen_by.len() >= crowded_from && !self.cursors.contains_key(&by.into());
+        let is_fit =
+            |&node: &NodeId| node != by && peers.status(node) == MemberStatus::Alive && peers.is_healthy(ctx, node);
+        let stand_in = std::iter::from_fn(|| is_crowded.then(|| self.stand_ins.pop_front()).flatten()).find(is_fit);
+        match stand_in.and_then(|node| peers.membership.member_state(node)) {
+            Some(state) => ctx.send_to_node(by, NodeToNode::ChooseInstead(state.clone())),
+            None => self.set_chosen_by(by, true),
+        }
+        if self.chosen_by.len() >= crowded_from && self.stand_ins.len() < MOST_STAND_INS {
+            self.stand_ins.extend([by, by]);
+        }
+    }
+
+    /// The stand-in cannot refuse, so no choice is made more than twice.
+    pub fn choose_instead(&mut self, ctx: &mut Context, peers: &Peers, crowded: NodeId, stand_in: NodeId) {
+        if self.chosen.remove(&crowded) {
+            self.update_cursor(crowded);
+            if peers.member(stand_in).is_some() && stand_in != ctx.me() && !self.chosen.contains(&stand_in) {
+                self.add_neighbour(ctx, stand_in);
+            }
+        }
     }
 
     pub fn forget(&mut self, listener: Endpoint) {
@@ -119,7 +159,7 @@ impl Gossip {
     fn update_cursor(&mut self, node: NodeId) {
         if self.chosen.contains(&node) || self.chosen_by.contains(&node) {
             self.cursors.entry(node.into()).or_insert(0);
-            self.all_told_up_to = None;
+            self.has_new_neighbour = true;
         } else {
             self.cursors.remove(&node.into());
         }
@@ -137,7 +177,7 @@ impl Gossip {
                 peers.membership.others().filter(|&node| !self.chosen.contains(&node) && Some(node) != excluded);
             let candidates: Vec<NodeId> = others.filter(is_answering).collect();
             for node in ctx.rng.choose_multiple(candidates, NEIGHBOURS - working.len()) {
-                self.add_neighbour(ctx, node);
+                self.choose(ctx, node, NodeToNode::AddNeighbourUnlessCrowded);
             }
         } else if working.len() > 2 * NEIGHBOURS {
             let node = working[ctx.rng.usize(..working.len())];
@@ -162,33 +202,47 @@ impl Gossip {
 
     /// Lets the next update go to the neighbours without waiting for the interval.
     pub fn send_without_delay(&mut self) {
-        self.quiet_until = Time(0);
+        (self.quiet_until, self.arrivals_wait_until) = (Time(0), Time(0));
+    }
+
+    /// When all the neighbours should be brought up to date.
+    fn round_due_at(&self, membership: &Membership) -> Option<Time> {
+        let is_urgent = self.neighbours_told_up_to < membership.last_urgent_change();
+        let due_at = if is_urgent { self.quiet_until } else { self.quiet_until.max(self.arrivals_wait_until) };
+        (self.neighbours_told_up_to < membership.last_change()).then_some(due_at)
     }
 
     pub fn due_at(&self, now: Time, membership: &Membership) -> Option<Time> {
-        match membership.last_change() {
-            last_change if self.all_told_up_to == Some(last_change) => None,
-            last_change if self.subscribers_told_up_to < last_change => Some(now),
-            _ => Some(self.quiet_until.max(now)),
-        }
+        let for_subscribers = (self.subscribers_told_up_to < membership.last_change()).then_some(now);
+        let for_new_neighbours = self.has_new_neighbour.then_some(self.quiet_until);
+        [for_subscribers, for_new_neighbours, self.round_due_at(membership)]
+            .into_iter()
+            .flatten()
+            .min()
+            .map(|at| at.max(now))
     }
 
     pub fn send(&mut self, ctx: &mut Context, membership: &Membership) {
-        let last_change = membership.last_change();
-        if self.all_told_up_to == Some(last_change) {
+        let (now, last_change) = (ctx.now(), membership.last_change());
+        if self.due_at(now, membership) != Some(now) {
             return;
         }
-        let subscribers_are_behind = mem::replace(&mut self.subscribers_told_up_to, last_change) < last_change;
-        let may_tell_neighbours = ctx.now() >= self.quiet_until;
-        if may_tell_neighbours {
-            (self.all_told_up_to, self.quiet_until) = (Some(last_change), ctx.now() + GOSSIP_INTERVAL);
-        } else if !subscribers_are_behind {
-            return;
+        self.subscribers_told_up_to = last_change;
+        let tells_all = self.round_due_at(membership).is_some_and(|at| at <= now);
+        let tells_new = now >= self.quiet_until && mem::take(&mut self.has_new_neighbour);
+        let told_up_to = self.neighbours_told_up_to;
+        if tells_all {
+            (self.neighbours_told_up_to, self.arrivals_wait_until) =
+                (last_change, now + arrivals_interval(membership.len()));
+        }
+        if tells_all || tells_new {
+            self.quiet_until = now + GOSSIP_INTERVAL;
         }
         for (&listener, cursor) in self.cursors.iter_mut().filter(|(_, cursor)| **cursor < last_change) {
             match listener {
                 // A neighbour that has left the membership keeps its cursor, and is brought up to date if it returns.
-                Endpoint::Node(node) if !may_tell_neighbours || membership.member_state(node).is_none() => continue,
+                Endpoint::Node(node) if membership.member_state(node).is_none() => continue,
+                Endpoint::Node(_) if !(tells_all || (tells_new && *cursor < told_up_to.max(1))) => continue,
                 Endpoint::Node(node) => {
                     let updates: Vec<GossipUpdate> = membership.since(*cursor, Some(node)).cloned().collect();
                     if !updates.is_empty() {

@@ -21,6 +21,8 @@ pub(crate) struct Membership {
     /// this map.
     changes: BTreeMap<u64, Subject>,
     last_change: u64,
+    /// The last change that was more than the arrival of a node.
+    last_urgent_change: u64,
     /// An index of the members that have announced a gateway and have not expired or died.
     gateways: Map<NodeId, NodeId>,
     /// How many of the nodes that `others` lists are on each other machine.
@@ -56,6 +58,7 @@ impl Membership {
             entries: Map::default(),
             changes: BTreeMap::new(),
             last_change: 0,
+            last_urgent_change: 0,
             gateways: Map::default(),
             other_machines: Map::default(),
             outside_zone: 0,
@@ -96,6 +99,9 @@ impl Membership {
             };
         }
         self.last_change += 1;
+        if !update.member_state().is_some_and(|it| it.incarnation == 0 && it.status == MemberStatus::Alive) {
+            self.last_urgent_change = self.last_change;
+        }
         self.changes.insert(self.last_change, subject);
         self.entries.insert(subject, Entry { update, change: self.last_change, heard_from, heard_at: now });
         true
@@ -131,6 +137,10 @@ impl Membership {
 
     pub fn last_change(&self) -> u64 {
         self.last_change
+    }
+
+    pub fn last_urgent_change(&self) -> u64 {
+        self.last_urgent_change
     }
 
     /// Lists the entries that changed after `cursor`, except those that `listener` itself sent to this node.
@@ -200,9 +210,11 @@ impl Membership {
         self.entries.values().filter(move |entry| entry.heard_at >= time).filter_map(|entry| entry.update.demand())
     }
 
-    /// Returns whether a node that joins now must catch up.
+    /// Returns whether a node that joins now must catch up. A node that is lost from a cluster which has had no work
+    /// took nothing with it, or one failure among a thousand newcomers would have all the later ones ask all the others.
     pub fn may_have_lost_replicas(&self) -> bool {
-        self.entries.contains_key(&Subject::ReplicasExist) || self.member_states().any(|it| !it.status.is_running())
+        self.entries.contains_key(&Subject::ReplicasExist)
+            || (self.nodes_of_drivers().next().is_some() && self.member_states().any(|it| !it.status.is_running()))
     }
 
     /// Lists this node as catching up while it joins. Unlike any other change, this is no news to the other nodes, so a

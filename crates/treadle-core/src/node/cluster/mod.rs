@@ -284,6 +284,19 @@ impl Cluster {
         self.gossip.set_chosen_by(node, is_chosen);
     }
 
+    pub fn on_chosen_at_random(&mut self, ctx: &mut Context, by: NodeId) {
+        self.gossip.on_chosen_at_random(ctx, &self.peers, by);
+    }
+
+    pub fn choose_instead(&mut self, ctx: &mut Context, crowded: NodeId, state: MemberState) {
+        let stand_in = state.member.id;
+        self.merge(ctx, GossipUpdate::Node(state), Some(crowded));
+        self.gossip.choose_instead(ctx, &self.peers, crowded, stand_in);
+        if self.peers.member(stand_in).is_some() && stand_in != ctx.me() {
+            self.watch_over_direct_link(ctx, stand_in);
+        }
+    }
+
     pub fn on_gossip(&mut self, ctx: &mut Context, from: NodeId, mut updates: Vec<GossipUpdate>) {
         // A node that was isolated has listed all the others as silent, so those updates are ignored when it returns.
         if self.peers.detector.was_lately_unhealthy(ctx.now(), from) {

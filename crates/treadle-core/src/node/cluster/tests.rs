@@ -209,6 +209,30 @@ fn a_machine_is_given_up_on_only_for_the_silence_of_its_own_nodes_and_a_node_tha
 }
 
 #[test]
+fn a_loss_makes_newcomers_catch_up_only_once_the_cluster_has_had_work() {
+    let (mut ctx, mut cluster) = cluster_with([node(1), node(2)]);
+    cluster.publish_death(&mut ctx, node(1));
+    assert!(!cluster.peers().membership().may_have_lost_replicas());
+    let owner = OwnerId::driver(node(1), 0);
+    let driver = DriverState { owner, moves: 0, incarnation: 0, status: DriverStatus::At(node(1)) };
+    cluster.merge(&mut ctx, GossipUpdate::Driver(driver), None);
+    assert!(cluster.peers().membership().may_have_lost_replicas());
+}
+
+#[test]
+fn arrivals_wait_for_their_batch_and_a_death_does_not() {
+    let (mut ctx, mut cluster) = cluster_with((1..500).map(node));
+    cluster.send_gossip(&mut ctx);
+    let now = ctx.now();
+    cluster.on_handshake_completed(&mut ctx, member(node(500)));
+    cluster.send_gossip(&mut ctx);
+    assert_eq!(cluster.gossip_due_at(now), Some(now + Duration::from_millis(500)));
+    cluster.publish_death(&mut ctx, node(1));
+    cluster.send_gossip(&mut ctx);
+    assert_eq!(cluster.gossip_due_at(now), Some(now + crate::protocol::timing::GOSSIP_INTERVAL));
+}
+
+#[test]
 fn a_node_that_has_only_been_met_is_not_listed_as_alive_once_replicas_exist() {
     let (mut ctx, mut cluster) = cluster_with([node(1)]);
     cluster.peers_mut().publish_that_replicas_exist(&ctx);

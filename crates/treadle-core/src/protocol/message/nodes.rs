@@ -41,6 +41,10 @@ pub enum NodeToNode {
     /// From a node to a peer that it has chosen as a gossip neighbour. Neighbours watch each other, and pass every
     /// update on to each other.
     AddNeighbour,
+    /// The same, from a node that any other neighbour would serve as well. It may be answered by `ChooseInstead`.
+    AddNeighbourUnlessCrowded,
+    /// The sender has not become a neighbour, and names a node that is connected with it.
+    ChooseInstead(MemberState),
     /// From a node to a peer that it had chosen as a gossip neighbour: withdraws that choice.
     RemoveNeighbour,
     /// From a node to a neighbour: gives the updates that the neighbour has not been sent yet.
