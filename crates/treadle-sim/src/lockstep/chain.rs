@@ -124,3 +124,47 @@ impl Chain {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn small(shuffles: u32, every: u64, waves: usize) -> Chain {
+        let (machines, size, piece_bytes, task_s, lost) = (12, 24, 16 << 10, 4.0, 2);
+        let (idempotent, replaced_after, limit, seed) = (false, 30, 400, 0);
+        Chain {
+            machines,
+            shuffles,
+            size,
+            piece_bytes,
+            task_s,
+            idempotent,
+            lost,
+            every,
+            waves,
+            replaced_after,
+            limit,
+            seed,
+        }
+    }
+
+    #[test]
+    fn a_jobs_first_wave_repeats_a_part_of_each_stage() {
+        let report = small(3, 28, 1).run();
+        assert!(
+            report.seconds.is_some() && report.runs_by_stage.iter().all(|runs| (25..36).contains(runs)),
+            "{report:?}"
+        );
+    }
+
+    #[test]
+    fn waves_reach_back_only_to_a_checkpoint_and_what_is_behind_that_is_freed() {
+        let report = small(18, 90, 2).run();
+        assert!(report.seconds.is_some() && report.waves == 2, "{report:?}");
+        assert!(
+            report.runs_by_stage[..4] == [24; 4] && report.runs_by_stage.iter().all(|&runs| runs < 36),
+            "{report:?}"
+        );
+        assert!(report.most_stages_stored < 20.0, "{report:?}");
+    }
+}

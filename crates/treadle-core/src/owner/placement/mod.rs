@@ -185,8 +185,12 @@ impl Placement {
     }
 
     /// Ends every exclusion of this node. One that is still deserved begins again with the next task that the node hands back.
+    /// It also has the next turn at spread tasks, or one that the other nodes hand back would visit them all while they are cold.
     pub fn readmit(&mut self, node: NodeId) {
-        for class in self.classes.values_mut() {
+        for (key, class) in &mut self.classes {
+            if let Some(position) = class.nodes.get_index_of(&node).filter(|_| key.strategy == Strategy::Spread) {
+                class.first_node = position;
+            }
             if class.nodes.get_mut(&node).is_some_and(NodeCapacity::readmit) {
                 (class.is_dirty, self.is_dirty) = (true, true);
             }

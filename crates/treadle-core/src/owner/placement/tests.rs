@@ -113,6 +113,16 @@ fn a_task_that_is_tied_to_a_node_is_unschedulable_after_its_death_but_not_during
 }
 
 #[test]
+fn a_node_whose_slow_worker_has_started_has_the_next_turn_at_spread_tasks() {
+    let mut scheduler = Scheduler::new(Strategy::Spread);
+    let cold = scheduler.place(1, &[]);
+    let room = Room { work: WINDOW / 4, strategy: Strategy::Spread };
+    scheduler.placement.vacate(&scheduler.ctx, &scheduler.template, cold[0], room, None);
+    scheduler.placement.readmit(cold[0]);
+    assert_eq!(scheduler.place(1, &[]), [cold[0]]);
+}
+
+#[test]
 fn spread_tasks_keep_to_their_jobs_node_set() {
     for kind in [Kind::Function, Kind::Actor] {
         let mut scheduler = Scheduler::new(Strategy::Spread);
