@@ -57,6 +57,11 @@ pub(super) fn sample_inputs(
     samples
 }
 
+/// Whether fetching all of a task's inputs would add under a tenth to its run time.
+pub(super) fn are_cheap_to_move(samples: &[Sample], run_time: Duration) -> bool {
+    samples.iter().all(|it| it.all_bytes as f64 / SENT_BYTES_PER_SECOND < run_time.as_secs_f64() / 10.0)
+}
+
 pub(super) fn preference_by_inputs(
     ctx: &Context,
     class: &SchedulingClass,

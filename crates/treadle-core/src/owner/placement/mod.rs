@@ -66,7 +66,7 @@ use self::class::{ClassKey, Preference, SchedulingClass};
 use self::demand::{ClusterDemand, DECLARE_FROM_TASKS};
 use self::estimates::Estimates;
 pub use self::group_views::GroupViews;
-use self::locality::{preference_by_inputs, sample_inputs};
+use self::locality::{are_cheap_to_move, preference_by_inputs, sample_inputs};
 pub use self::quarantine::{quarantine, release_from_quarantine};
 pub use self::round::{DispatchOptions, Room};
 use self::stage::Stage;
@@ -129,12 +129,17 @@ impl Placement {
         let may_choose = key.strategy == Strategy::Default && !key.label_selector.has_fallbacks();
         let index = self.classes.get_index_of(&key).unwrap_or_else(|| self.add_class(ctx, key));
         let class = &mut self.classes[index];
-        let mut is_hot = false;
+        let (mut is_hot, record) = (false, ctx.own_record(task.serial));
+        let is_rerun = || task.has_been_sent && objects.get(record).is_some_and(|it| !it.is_pending());
         let preference = may_choose.then(|| {
             let hot_piece_bytes = |pieces, index| self.stages.get_mut(&pieces)?.add_reader(ctx.now(), index);
             let by_inputs = (input_count > 0).then(|| {
                 let samples = sample_inputs(objects, task.serial, input_count, input_at, hot_piece_bytes);
                 is_hot = samples.iter().any(|sample| sample.is_hot);
+                // The reruns of each past stage wait for the last of the stage before, so none should queue for its inputs' node.
+                if is_rerun() && self.estimates.usual(function).is_some_and(|it| are_cheap_to_move(&samples, it)) {
+                    return None;
+                }
                 preference_by_inputs(ctx, class, &samples, task.spillbacks > 0)
                     .or_else(|| (task.spillbacks > 0).then(|| class.helper_for_recalled_reader())?)
             });
@@ -144,9 +149,7 @@ impl Placement {
                 class.warm_node_for_sparse_task(ctx.now(), function, run_time)
             })
         });
-        if task.has_been_sent && preference.flatten().is_none() {
-            class.reruns += usize::from(objects.get(ctx.own_record(task.serial)).is_some_and(|it| !it.is_pending()));
-        }
+        class.reruns += usize::from(preference.flatten().is_none() && is_rerun());
         if is_hot && let Some(Preference::InColumn(node, _)) = preference.flatten() {
             class.nodes.entry(node).and_modify(|capacity| capacity.hot_readers += 1);
         }
