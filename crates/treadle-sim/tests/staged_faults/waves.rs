@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use treadle_core::owner::{Answer, Ending};
 use treadle_core::protocol::frame::{Frame, Packet};
@@ -10,7 +11,7 @@ use treadle_core::protocol::job::JobOrigin;
 use treadle_core::protocol::message::{Message, OwnerToNode};
 use treadle_core::protocol::patience::Patience;
 use treadle_core::protocol::task::{Returns, Template};
-use treadle_core::protocol::timing::EXPECT_MORE_LOSSES_FOR;
+use treadle_core::protocol::timing::{CHECKPOINT_EVERY, EXPECT_MORE_LOSSES_FOR};
 
 use crate::cluster::{Cluster, LARGE, SMALL, output, seconds};
 
@@ -94,20 +95,49 @@ fn a_rerun_with_other_bytes_adds_nothing_to_the_first_result() {
 }
 
 #[test]
-fn a_stage_outlives_its_readers_only_while_machines_are_being_lost_and_only_until_the_next_has_ended() {
-    for lost in [&[][..], &[3]] {
+fn a_stage_outlives_its_readers_only_if_it_was_slow_or_machines_are_being_lost_and_only_until_its_chain_has_ended() {
+    for (took_ms, lost, expected) in [(1, &[][..], 0), (1, &[3], 16), (250, &[], 16)] {
         let mut cluster = Cluster::start(4);
-        let first = run_a_stage(&mut cluster);
+        let run = |cluster: &mut Cluster, task, bytes| {
+            let (worker, now) = (cluster.start_attempt(task), cluster.now);
+            let ending = Ending::Returned(output(task, 1, bytes, &[]));
+            cluster.owner(worker).finish(now, task, ending, Duration::from_millis(took_ms));
+            cluster.run_for(seconds(1));
+        };
+        let first = Vec::from_iter((0..16).map(|nth| {
+            let task = submit(&mut cluster, nth % 4, 1, &[]);
+            run(&mut cluster, task, LARGE);
+            task.object(0)
+        }));
         destroy(&mut cluster, lost);
         let second = submit(&mut cluster, 1, 1, &first);
         let third = submit(&mut cluster, 1, 1, &[second.object(0)]);
         first.iter().for_each(|object| cluster.owner(cluster.driver).release(object.span()));
         let kept = |cluster: &Cluster| first.iter().filter(|&&it| !holders(cluster, it).is_empty()).count();
-        run(&mut cluster, second, 1, LARGE);
-        assert_eq!(kept(&cluster), 16 * lost.len());
-        run(&mut cluster, third, 1, SMALL);
+        run(&mut cluster, second, LARGE);
+        assert_eq!(kept(&cluster), expected);
+        run(&mut cluster, third, SMALL);
         assert_eq!(kept(&cluster), 0);
     }
+}
+
+#[test]
+fn past_stages_stay_through_tasks_with_one_input_until_a_checkpoint_has_its_copies() {
+    let mut cluster = Cluster::start(6);
+    let first = run_a_stage(&mut cluster);
+    let mut chain = vec![submit(&mut cluster, 1, 1, &first).object(0)];
+    (0..3).for_each(|nth| chain.push(submit(&mut cluster, 1, 1, &[chain[nth]]).object(0)));
+    first.iter().chain(&chain).for_each(|object| cluster.owner(cluster.driver).release(object.span()));
+    chain[..2].iter().for_each(|object| run(&mut cluster, object.record, 1, LARGE));
+    let worker = cluster.start_attempt(chain[2].record);
+    let copies = |cluster: &Cluster| [first[0], chain[0], chain[1]].map(|it| holders(cluster, it).len().min(3));
+    assert_eq!(copies(&cluster), [2, 2, 2]);
+    cluster.run_for(2 * CHECKPOINT_EVERY + seconds(2));
+    assert_eq!(copies(&cluster), [0, 0, 3]);
+    cluster.finish(worker, chain[2].record, Ending::Returned(output(chain[2].record, 1, LARGE, &[])));
+    assert_eq!(copies(&cluster), [0, 0, 3]);
+    run(&mut cluster, chain[3].record, 1, SMALL);
+    assert_eq!(copies(&cluster), [0, 0, 0]);
 }
 
 #[test]

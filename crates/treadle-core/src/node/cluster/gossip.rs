@@ -175,7 +175,12 @@ impl Gossip {
             let excluded = self.introduced_by.filter(|_| self.chosen.is_empty() && peers.membership.len() > 2);
             let others =
                 peers.membership.others().filter(|&node| !self.chosen.contains(&node) && Some(node) != excluded);
-            let candidates: Vec<NodeId> = others.filter(is_answering).collect();
+            let mut candidates: Vec<NodeId> = others.filter(is_answering).collect();
+            if self.chosen.is_empty() && candidates.len() > 2 * NEIGHBOURS {
+                // The earlier half has been on offer to every newcomer so far.
+                candidates.sort_unstable_by_key(|&node| peers.membership.last_change_of(node));
+                candidates.drain(..candidates.len() / 2);
+            }
             for node in ctx.rng.choose_multiple(candidates, NEIGHBOURS - working.len()) {
                 self.choose(ctx, node, NodeToNode::AddNeighbourUnlessCrowded);
             }
