@@ -12,6 +12,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
+use super::local_health::LocalHealth;
 use super::membership::Membership;
 use super::peers::Peers;
 use crate::node::context::Context;
@@ -170,17 +171,14 @@ impl Gossip {
     pub fn choose_neighbours(&mut self, ctx: &mut Context, peers: &Peers) {
         let is_answering = |&node: &NodeId| peers.member(node).is_some() && peers.health(ctx, node) < Health::GivenUp;
         let working: Vec<NodeId> = self.chosen.iter().copied().filter(is_answering).collect();
-        if working.len() < NEIGHBOURS && !self.is_awaiting_join_answer {
+        // An isolated node would only dial more nodes in vain. Its `Scout` finds any that answer, and they are added below.
+        let is_isolated = peers.local_health() >= LocalHealth::Isolated;
+        if working.len() < NEIGHBOURS && !self.is_awaiting_join_answer && !is_isolated {
             // The first neighbours exclude the node that introduced this one, because every joining node knows it.
             let excluded = self.introduced_by.filter(|_| self.chosen.is_empty() && peers.membership.len() > 2);
             let others =
                 peers.membership.others().filter(|&node| !self.chosen.contains(&node) && Some(node) != excluded);
-            let mut candidates: Vec<NodeId> = others.filter(is_answering).collect();
-            if self.chosen.is_empty() && candidates.len() > 2 * NEIGHBOURS {
-                // The earlier half has been on offer to every newcomer so far.
-                candidates.sort_unstable_by_key(|&node| peers.membership.last_change_of(node));
-                candidates.drain(..candidates.len() / 2);
-            }
+            let candidates: Vec<NodeId> = others.filter(is_answering).collect();
             for node in ctx.rng.choose_multiple(candidates, NEIGHBOURS - working.len()) {
                 self.choose(ctx, node, NodeToNode::AddNeighbourUnlessCrowded);
             }

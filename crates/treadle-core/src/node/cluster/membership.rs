@@ -153,16 +153,10 @@ impl Membership {
         self.entries.len()
     }
 
-    /// Returns up to `count` nodes that are alive, chosen at random, in the order of their last changes.
+    /// Returns up to `count` nodes that are alive, chosen at random.
     pub fn sample(&self, rng: &mut fastrand::Rng, count: usize) -> Vec<GossipUpdate> {
         let alive = self.member_states().filter(|state| state.status == MemberStatus::Alive);
-        let mut sample = rng.choose_multiple(alive, count);
-        sample.sort_unstable_by_key(|state| self.last_change_of(state.member.id));
-        sample.into_iter().cloned().map(GossipUpdate::Node).collect()
-    }
-
-    pub fn last_change_of(&self, node: NodeId) -> Option<u64> {
-        self.entries.get(&Subject::Node(node)).map(|entry| entry.change)
+        rng.choose_multiple(alive, count).into_iter().cloned().map(GossipUpdate::Node).collect()
     }
 
     pub fn member_state(&self, node: NodeId) -> Option<&MemberState> {
