@@ -3,13 +3,16 @@
 python recovery.py task actor tenth    a node is killed, or a tenth fall silent, while a fifth are idle
 python recovery.py jobs                forty jobs shuffle, and lose a tenth of the machines
 python recovery.py churn --every 3     a chain of five shuffles, while one machine after another is replaced
+python recovery.py last                the same chain loses a tenth of the machines in its last stage
+python recovery.py waves --machines 30    a chain of 25 shuffles loses a tenth every 120 s
 python recovery.py cold                Python takes 6 s to start on every node
 
-Tasks sleep, so that a few cores can stand in for many machines. With --calm, `jobs` and `churn` lose nothing.
+Tasks sleep, so that a few cores can stand in for many machines. With --calm, `jobs` and the chains lose nothing.
 """
 
 import argparse
 import json
+import math
 import os
 import random
 import subprocess
@@ -29,7 +32,7 @@ from faultkit.fleet import Member
 from treadle.exceptions import ObjectLostError
 
 Figures = dict[str, object]
-JOBS, WAVE_AT_S, REPLACED_AFTER_S, COLD_START_S = 40, 12, 10, 6
+JOBS, WAVE_AT_S, COLD_START_S = 40, 12, 6
 
 
 def vanish(fleet: Fleet, nodes: list[Member]) -> None:
@@ -131,25 +134,31 @@ def jobs(_case: str, options: argparse.Namespace) -> Figures:
         return {"last_job_s": round(max(seconds), 1), "jobs_with_an_error": sum(map(bool, errors))}
 
 
-def churn(_case: str, options: argparse.Namespace) -> Figures:
-    with Fleet(networked=True, object_store_memory="8MiB") as fleet:
-        home, *others = fleet.start(options.machines)
-        is_done, replace_at = threading.Event(), list[float]()
+def chain(case: str, options: argparse.Namespace) -> Figures:
+    machines, every = options.machines, options.every or {"churn": 3, "last": 33, "waves": 120}[case]
+    stages, width, piece_bytes, task_s = (25, 4 * machines, 8192, 4) if case == "waves" else (5, 5 * machines, 2048, 1)
+    count, replaced_after_s = (1, 10) if case == "churn" else (machines // 10, 30)
+    with Fleet(networked=True, object_store_memory="16MiB" if case == "waves" else "8MiB") as fleet:
+        home, *others = fleet.start(machines)
+        is_done = threading.Event()
 
         def replace_machines() -> None:
-            while not options.calm and not is_done.wait(options.every - (time.monotonic() - began) % options.every):
-                vanish(fleet, [others.pop(random.randrange(len(others)))])
-                replace_at.append(time.monotonic() + REPLACED_AFTER_S)
-                while replace_at[0] <= time.monotonic():
+            lose_at, replace_at = began + every, list[float]()
+            while not options.calm and not is_done.wait(0.1):
+                if time.monotonic() >= lose_at:
+                    vanish(fleet, [others.pop(random.randrange(len(others))) for _ in range(count)])
+                    replace_at += [lose_at + replaced_after_s] * count
+                    lose_at += math.inf if case == "last" else every
+                elif replace_at and time.monotonic() >= replace_at[0]:
                     others.append(fleet.start_on(fleet.network.add_host()))
                     del replace_at[0]
 
         with home.host.entered():
-            treadle.init(home.address, patience=600)
+            treadle.init(home.address, patience=3600)
         began = time.monotonic()
         (nemesis := threading.Thread(target=replace_machines)).start()
         try:
-            shuffle(5, 5 * options.machines, 2048, 1, idempotent=True)()
+            shuffle(stages, width, piece_bytes, task_s, idempotent=case == "churn")()
             return {"seconds": round(time.monotonic() - began, 1)}
         finally:
             is_done.set()
@@ -170,13 +179,14 @@ def cold(_case: str, _options: argparse.Namespace) -> Figures:
             return {"seconds": round(time.monotonic() - began, 1)}
 
 
-CASES = {"task": restart, "actor": restart, "tenth": restart, "jobs": jobs, "churn": churn, "cold": cold}
+CASES = {"task": restart, "actor": restart, "tenth": restart, "jobs": jobs, "cold": cold}
+CASES |= {"churn": chain, "last": chain, "waves": chain}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="+", choices=CASES)
     parser.add_argument("--machines", type=int, default=100)
-    parser.add_argument("--every", type=float, default=3)
+    parser.add_argument("--every", type=float)
     parser.add_argument("--calm", action="store_true")
     arguments = parser.parse_args()
     for name in arguments.cases:
