@@ -47,6 +47,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [inheritance](inheritance.md) | The driver inherits the saved objects of a dead worker. | One kill failed 14 of 17 runs before. |
 | [repair-by-holders](repair-by-holders.md) | Nodes replace lost replicas without the owner. | With the driver paused, two kills lost 185 of 500 objects before, and none after. |
 | [quarantine](quarantine.md) | While a lost node's work runs again, irreplaceable data keeps a copy away from it. | No pace was safe, and one of them kept a lost task waiting for 293 s beside idle nodes. |
+| [chains](chains.md) | Past stages stay back to a checkpoint, which is on fixed circles of nodes. | Simulated, 25 shuffles of 427 s take 505 s with a tenth lost every 120 s, and never used to end. |
 | [waves](waves.md) | Repair begins at suspicion, and a rerun stores only the stripes that were lost. | With a machine replaced every 10 s, a job of 40 s takes 45 s, and never used to end. |
 | [zones](zones.md) | A node's id has its zone, and two replicas go to two zones. | With three zones a shuffle sends 1.29 times its data, and outlives a zone with no rerun. |
 | [catching-up](catching-up.md) | A joining node is not ready until repairs have finished. | A rolling restart lost 436 of 500 objects before, and none after. |

@@ -30,7 +30,7 @@ largest cost in bytes that remains. The largest cost in time is waiting: 15 s be
 | Readers of intact stripes do not wait | `Recovery::only_pieces_sought` | One missing stripe used to stop every reader of the stage. |
 | The quarantine's step is a third of the wave | `placement/quarantine.rs` | See below. |
 | A new node takes a lost sink's indices, at any time | `placement/stage.rs` | A replacement did not grow the stage's set of sinks, and so got no stripes. Nor did any node that joined in the second half. |
-| The previous stage is kept for five minutes after a loss | `tasks/state/kept_stages.rs` | Otherwise 1% of one stage costs all of every stage before it. |
+| The previous stage is kept for five minutes after a loss | `tasks/state/kept_stages.rs` | Otherwise 1% of one stage costs all of every stage before it. That was not enough, and [checkpoints](chains.md) replaced it. |
 
 ### The allowance
 
