@@ -849,12 +849,16 @@ impl Cluster {
     /// them with its doubts.
     fn neighbours_answer(&self, ctx: &Context) -> bool {
         let (detector, is_elsewhere) = (&self.peers.detector, scout::is_elsewhere(ctx, &self.peers));
-        let vote = |node: NodeId| match detector.health(node.into()) {
-            Health::GivenUp | Health::Dead => 0,
-            _ if detector.is_late(ctx.now(), node) || detector.is_on_fallback_path(node) => -1,
-            _ => i32::from(detector.answers_on_preferred_path(node)),
-        };
-        self.gossip.neighbours().filter(|&node| is_elsewhere(node)).map(vote).sum::<i32>() >= 0
+        let (mut answering, mut late, mut given_up) = (0, 0, 0);
+        for node in self.gossip.neighbours().filter(|&node| is_elsewhere(node)) {
+            match detector.health(node.into()) {
+                Health::GivenUp | Health::Dead => given_up += 1,
+                _ if detector.is_late(ctx.now(), node) || detector.is_on_fallback_path(node) => late += 1,
+                _ => answering += usize::from(detector.answers_on_preferred_path(node)),
+            }
+        }
+        // Neighbours that have vanished pile up, so they count only if no other answers.
+        answering >= late && (answering > 0 || given_up == 0)
     }
 
     /// Only neighbours publish doubts, so an overloaded node cannot have everybody look at everybody.
