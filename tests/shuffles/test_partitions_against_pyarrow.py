@@ -213,6 +213,23 @@ def test_a_sort_is_pyarrows(monkeypatch, data):
         assert found.schema.metadata == expected.schema.metadata
 
 
+@generated
+@given(data=st.data())
+def test_a_grouping_after_a_shuffle_on_some_of_its_keys_is_pyarrows(monkeypatch, data):
+    give_each_task(monkeypatch, data.draw(budgets))
+    key = data.draw(st.sampled_from([VALUES[1], VALUES[8]]))
+    left, right = (data.draw(whole_tables(dict.fromkeys(names, key))) for names in (["a", "b"], ["b", "c", "a"]))
+    options = {"left_suffix": "_l", "right_suffix": data.draw(st.sampled_from(["_r", None]))}
+    options |= {"join_type": data.draw(st.sampled_from(JOINS)), "coalesce_keys": data.draw(st.booleans())}
+    found = spread(data, left).join(spread(data, right), "a", data.draw(st.sampled_from("abc")), **options)
+    if data.draw(st.booleans()):
+        found = found.map(lambda table: table).repartition(found.schema.names[:2])
+    whole = found.map(lambda table: table).collect()
+    for keys in [*([name] for name in whole.column_names), whole.column_names[:3]]:
+        expected = whole.group_by(keys).aggregate([([], "count_all")])
+        assert Counter(rows_of(found.group_by(keys).aggregate([([], "count_all")]).collect())) == Counter(rows_of(expected))
+
+
 def in_parts(table, count=20):
     size = -(-len(table) // count)
     return tables.Partitions(treadle.put(table.slice(start, size)) for start in range(0, len(table), size))

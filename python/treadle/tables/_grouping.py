@@ -2,6 +2,7 @@
 
 If every aggregation can be made of partial results, each map combines its own rows first, and no key can be hot.
 Otherwise all the rows of a group go to one task, in order, and pyarrow aggregates them as it would the whole table.
+A part that already has whole groups, as after a join on some of the keys, is aggregated where it is.
 """
 
 from __future__ import annotations
@@ -204,7 +205,14 @@ class Grouping(NamedTuple):
     def of(self, parts: Sequence[Part], budget: Budget, *, is_marked: bool) -> list[Part]:
         needed = [*self.keys, *(name for each in self.aggregations for name in each.columns)]
         needed = needed or self.source.names[:1]  # pyarrow does not always keep the rows of a table with no columns.
-        parts = [selected(part, self.source, list(dict.fromkeys(needed))) for part in parts]
+        whole, mixed = list[Part](), list[Part]()
+        for part in parts:
+            has_whole_groups = part.whole_by is not None and part.whole_by.issubset(self.keys)
+            (whole if has_whole_groups else mixed).append(selected(part, self.source, list(dict.fromkeys(needed))))
+        found = [part.then(partial(_aggregated, self.keys, self.aggregations), is_marked=is_marked) for part in whole]
+        return found + (self._across(mixed, budget, is_marked) if mixed else [])
+
+    def _across(self, parts: list[Part], budget: Budget, is_marked: bool) -> list[Part]:
         parts = packed(parts, budget.share(size_of(parts)))
 
         def brought_together(parts: Sequence[Part], keys: list[str]) -> list[Part]:

@@ -75,7 +75,7 @@ class Partitions:
         if self._refs is None:
             parts, schema = self._parts_and_schema()
             refs = [part.ref(self._name) for part in parts]
-            self._known = [Part.of(ref, it.rows, it.bytes) for ref, it in zip(refs, parts, strict=True)], schema
+            self._known = [it.kept_as(ref) for ref, it in zip(refs, parts, strict=True)], schema
             self._refs = refs
         return iter(self._refs)
 
@@ -125,7 +125,8 @@ class Partitions:
         check_keys(schema, names)
         parts = whole_keys(parts, names, _budget(), "repartition", is_marked=resume)
         restore = partial(_with_metadata, schema.metadata)
-        return self._of([part.then(restore, is_marked=resume) for part in parts], schema, "repartition")
+        parts = [part.then(restore, is_marked=resume)._replace(whole_by=frozenset(names)) for part in parts]
+        return self._of(parts, schema, "repartition")
 
     def join(
         self,
@@ -182,7 +183,7 @@ class Partitions:
         check_mode(mode)
         parts, schema = self._parts_and_schema()
         writing = Writing.checked(schema, partition_by, options)
-        writing.of(packed(parts, _budget().share(size_of(parts))), *located(path, filesystem), mode)
+        writing.of(packed(parts, _budget().large_share(size_of(parts))), *located(path, filesystem), mode)
 
 
 class GroupBy:

@@ -28,9 +28,11 @@ from treadle._output.staging import Batch, Staging
 from treadle.exceptions import UnsupportedError
 from treadle.tables._cutting import by_row
 from treadle.tables._locations import PATH_TYPES, folder_for, is_data
-from treadle.tables._parts import Part, each_gathered
+from treadle.tables._parts import Part, gathered
+from treadle.tables._ranks import OFFSET_BYTES
 from treadle.tables._schemas import decoded, names_of, no_rows
 
+_SAMPLE_ROWS = 2048
 _MODES = ("error", "append", "overwrite")
 # These describe the files beside them, so they would mislead a reader once those have gone.
 _SUMMARIES = ("_metadata", "_common_metadata")
@@ -63,19 +65,20 @@ class Writing(NamedTuple):
             raise UnsupportedError(f"write_parquet() does not take {refused.pop()}=.")
         notes = {PATH_TYPES: base64.b64encode(in_paths.serialize())} if names else {}
         writing = Writing(pa.schema(fields, (source.metadata or {}) | notes), names, options)
-        writing._write(no_rows(source), pa.BufferOutputStream())
+        writing._write(no_rows(source), pa.BufferOutputStream(), options)
         return writing
 
     def stage(self, folder: Folder, name: str, is_first: bool, table: Any) -> tuple[Any, Any]:
         """The first part's file is written even without rows, to keep the schema."""
+        options = {"use_dictionary": _worth_dictionaries(table.select(self.schema.names))} | self.options
         with Attempt() as attempt:
             for folders, rows in self._by_folder(table) if len(table) or (is_first and not self.partition_by) else ():
-                self._write(rows, attempt.open(folder, posixpath.join(folder.path, *folders, name)))
-        return (attempt.staged, attempt.size), attempt.contents
+                self._write(rows, attempt.open(folder, posixpath.join(folder.path, *folders, name)), options)
+        return attempt.staged, attempt.contents
 
-    def _write(self, table: Any, file: Any) -> None:
+    def _write(self, table: Any, file: Any, options: dict[str, Any]) -> None:
         own = pa.Table.from_arrays(table.select(self.schema.names).columns, schema=self.schema)
-        pq.write_table(own, file, **self.options)
+        pq.write_table(own, file, **options)
 
     def _by_folder(self, table: Any) -> Iterator[tuple[list[str], Any]]:
         if not self.partition_by:
@@ -113,11 +116,9 @@ class Writing(NamedTuple):
             tasks = [
                 it.then(step, is_marked=False).submit("write_parquet", 2) for it, step in zip(parts, steps, strict=True)
             ]
-            staged, contents = [task[0] for task in tasks], {at: task[1] for at, task in enumerate(tasks)}
-            del tasks
-            with contextlib.closing(each_gathered(staged, "write_parquet")) as finished:
-                batches = [staging.hold(Batch(files, contents.pop(at)), size) for at, (files, size) in finished]
-            batches = [batch for batch in batches if batch.files]
+            # The files wait in the stores, which spill them. Setting them aside would pass them all through here.
+            staged = gathered([files for files, _ in tasks], "write_parquet")
+            batches = [Batch(files, contents) for files, (_, contents) in zip(staged, tasks, strict=True) if files]
             check_that_files_may_be_added()
             if mode == "overwrite":
                 staging.shut_out_all_others(folder)
@@ -129,6 +130,19 @@ class Writing(NamedTuple):
                 staging.commit([Batch([StagedRemoval(folder, it) for it in old], put([]))])
                 if folder.is_local:
                     staging.look(folder, _remove_emptied, folder.path, old)
+
+
+def _worth_dictionaries(table: Any) -> list[str] | bool:
+    """A dictionary of values that hardly repeat takes most of the writer's time, and makes the file larger."""
+    if len(table) < _SAMPLE_ROWS or not all(map(_is_plain, table.schema.types)):
+        return True
+    window = table.slice(0, 16 * _SAMPLE_ROWS)  # `take` would join the chunks of the whole table.
+    sample = window.take(np.random.default_rng(0).choice(len(window), _SAMPLE_ROWS, replace=False))
+    return [name for name in table.column_names if len(sample[name].unique()) < 0.99 * _SAMPLE_ROWS]
+
+
+def _is_plain(kind: Any) -> bool:
+    return bool(pa.types.is_primitive(kind) or pa.types.is_decimal(kind) or str(kind) in OFFSET_BYTES)
 
 
 def check_mode(mode: object) -> None:
