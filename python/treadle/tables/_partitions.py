@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from typing import Any, Literal, Unpack
@@ -216,8 +217,11 @@ def read_parquet(
         raise ValueError(f"The columns must be a list of one or more different names, not {columns!r}.")
     if schema is not None and not (isinstance(schema, pa.Schema) and len(schema)):
         raise TypeError(f"The schema must be a pyarrow.Schema with at least one column, not {schema!r}.")
-    paths = [source] if isinstance(source, str | os.PathLike) else source
-    places, wanted = [located(path, filesystem) for path in paths], None if columns is None else list(columns)
+    if isinstance(source, str | os.PathLike):
+        places = [_reading.Place(*located(source, filesystem), "")]
+    else:  # Members of a list may differ in their Hive folders. A URI's query has none.
+        places = [_reading.Place(*located(it, filesystem), re.sub(r"(://.*?)\?.*", r"\1", os.fspath(it))) for it in source]
+    wanted = None if columns is None else list(columns)
     return Partitions._of(*_reading.planned(places, wanted, schema, _budget(), is_marked=resume), "read_parquet")
 
 

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import datetime
 import os
 import posixpath
-import time
+import re
 import uuid
 from collections.abc import Iterator, Sequence
 from functools import partial
@@ -95,7 +96,7 @@ class Writing(NamedTuple):
         pieces = by_row(table, numbers, count)
         for start, end in pairwise(pieces.bounds):
             if rows := pieces.table.slice(start, end - start):
-                texts = [decoded(rows[name][:1]).cast(pa.string())[0].as_py() for name in self.partition_by]
+                texts = [_text_of(name, decoded(rows[name][:1])) for name in self.partition_by]
                 yield list(map(folder_for, self.partition_by, texts)), rows
 
     def of(self, parts: Sequence[Part], filesystem: Any, path: str, mode: str) -> None:
@@ -106,12 +107,17 @@ class Writing(NamedTuple):
             def check_that_files_may_be_added() -> None:
                 if mode != "overwrite":
                     marking.will_add()
+                elif folder.is_local and (links := staging.look(folder, _linked_folders_in, folder.path)):
+                    raise UnsupportedError(
+                        f"{links[0]} is a link to a folder, whose files may be another table's too. Remove the link, "
+                        "and overwrite again."
+                    )
                 if mode == "error" and (found := staging.look(folder, _data_in, folder)):
                     raise FileExistsError(f'{path} has {found[0]} already. Give mode="append" or mode="overwrite".')
 
             check_that_files_may_be_added()
             # Files are read in the order of their names, which is so that of the writes and then of the parts.
-            write = f"{time.strftime('%Y%m%dT%H%M%S', time.gmtime())}-{uuid.uuid4().hex[:16]}"
+            write = f"{datetime.datetime.now(datetime.UTC):%Y%m%dT%H%M%S%f}-{uuid.uuid4().hex[:16]}"
             steps = [partial(self.stage, folder, f"{write}-{at:06}.parquet", not at) for at in range(len(parts))]
             tasks = [
                 it.then(step, is_marked=False).submit("write_parquet", 2) for it, step in zip(parts, steps, strict=True)
@@ -130,6 +136,13 @@ class Writing(NamedTuple):
                 staging.commit([Batch([StagedRemoval(folder, it) for it in old], put([]))])
                 if folder.is_local:
                     staging.look(folder, _remove_emptied, folder.path, old)
+
+
+def _text_of(name: str, value: Any) -> str | None:
+    text: str | None = value.cast(pa.string())[0].as_py()
+    if text and pa.types.is_date(value.type) and not re.fullmatch(r"\d{4}-\d\d-\d\d", text):
+        raise ValueError(f"The column {name!r} has the date {text}, which could not be read from a folder's name.")
+    return text
 
 
 def _worth_dictionaries(table: Any) -> list[str] | bool:
@@ -165,6 +178,11 @@ def _data_in(folder: Folder) -> list[str]:
     start = f"{folder.fs._strip_protocol(folder.path).rstrip('/')}/"
     names = {path: path.removeprefix(start) for path in folder.fs.find(start) if not path.endswith("/")}
     return [path for path, name in names.items() if path.startswith(start) and (is_data(name) or name in _SUMMARIES)]
+
+
+def _linked_folders_in(top: str) -> list[str]:
+    paths = (os.path.join(parent, name) for parent, folders, _ in os.walk(top) for name in folders)
+    return [path for path in paths if os.path.islink(path) and is_data(f"{os.path.relpath(path, top)}/file")]
 
 
 def _remove_emptied(top: str, removed: list[str]) -> None:
