@@ -8,9 +8,9 @@ nightly  Joins 48 million events to 12 million users, groups them into 18 millio
          country. One user has the fraction `--hot` of the events.
 sort     Sorts 30 million records of 100 bytes by their first 10.
 
-Treadle and dask.distributed have four nodes or more, which share this process's cores. After a warm-up on the first files,
-the clock runs from the first read to the last file. The CPU time is that of this process and its descendants, and the
-disk is the peak of the engine's own files. Each output must have DuckDB's rows, and must be in order. The last line printed
+Every engine has this process's cores, which Treadle divides among four nodes. After a warm-up on the first files, the
+clock runs from the first read to the last file. The CPU time is that of this process and its descendants, and the disk
+is the peak of the engine's own files. Each output must have DuckDB's rows, and must be in order. The last line printed
 is the result, as JSON.
 """
 
@@ -54,8 +54,9 @@ COLUMNS = {"nightly": 'country, "user", channel, cents_sum::BIGINT', "sort": "ke
 
 
 def make(args):
-    def random_bytes(random, rows, width):
-        return pa.Array.from_buffers(pa.binary(width), rows, [None, pa.py_buffer(random.bytes(rows * width))]).cast("binary")
+    def random_bytes(random, rows, width, values=range(256)):
+        text = random.integers(values.start, values.stop, rows * width, np.uint8)
+        return pa.Array.from_buffers(pa.binary(width), rows, [None, pa.py_buffer(text)]).cast("binary")
 
     def events(random, start, rows):
         user = np.where(random.random(rows) < args.hot, 7, random.integers(counts["users"], size=rows))
@@ -67,7 +68,10 @@ def make(args):
         return {"user": np.arange(start, start + rows) * 7919, "country": country}
 
     def records(random, start, rows):
-        return {"key": random_bytes(random, rows, 10), "payload": random_bytes(random, rows, 90)}
+        return {
+            "key": random_bytes(random, rows, 10, range(32, 127)).cast("string"),
+            "payload": random_bytes(random, rows, 90),
+        }
 
     def write(job):
         made, start = job
@@ -119,7 +123,9 @@ def on_tables(args, scratch, stack):
     cluster = stack.enter_context(Cluster())
     for node in range(NODES):
         cpus, memory = len(range(node, CORES, NODES)), args.node_memory and args.node_memory * 2**30
-        cluster.add_node(num_cpus=cpus, object_store_memory=stores * 2**30 / NODES, memory=memory, folder=f"{scratch}/{node}")
+        cluster.add_node(
+            num_cpus=cpus, object_store_memory=stores * 2**30 / NODES, memory=memory, folder=f"{scratch}/{node}"
+        )
     cluster.connect()
 
     def nightly(out, events, users):
@@ -135,8 +141,15 @@ def on_duckdb(args, scratch, stack):
     db = duckdb.connect(config={"threads": CORES, "temp_directory": scratch} | args.set)
 
     def nightly(out, **files):
-        query = f"{QUERIES['nightly']} ORDER BY cents_sum DESC"
-        db.execute(f"COPY ({query}) TO '{out}' (FORMAT parquet, PARTITION_BY country)", files)
+        if args.unordered:
+            query = f"{QUERIES['nightly']} ORDER BY cents_sum DESC"
+            return db.execute(f"COPY ({query}) TO '{out}' (FORMAT parquet, PARTITION_BY country)", files)
+        # Its own PARTITION_BY does not keep the order, so each country is a query.
+        db.execute(f"CREATE OR REPLACE TEMP TABLE totals AS {QUERIES['nightly']}", files)
+        for (country,) in db.execute("SELECT DISTINCT country FROM totals").fetchall():
+            os.makedirs(folder := f"{out}/country={country}")
+            query = f"SELECT * EXCLUDE country FROM totals WHERE country = '{country}' ORDER BY cents_sum DESC"
+            db.execute(f"COPY ({query}) TO '{folder}/all.parquet'")
 
     def sort(out, **files):
         os.mkdir(out)
@@ -282,7 +295,7 @@ def measure(args):
             ordered &= is_in_order(args.job, files)
         report |= dict(zip(["wall_s", "cpu_s", "disk_gb"], zip(*figures, strict=True), strict=True))
         print(json.dumps(report | {"correct": correct, "ordered": ordered}), flush=True)
-    return correct and ordered
+    return correct and (ordered or args.unordered)
 
 
 if __name__ == "__main__":
@@ -294,8 +307,11 @@ if __name__ == "__main__":
     parser.add_argument("--hot", type=float, default=0.25)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--stores", type=float, help="GiB for all of Treadle's stores; for each core 0.25, or 1.5 to sort")
+    parser.add_argument(
+        "--stores", type=float, help="GiB for all of Treadle's stores; for each core 0.25, or 1.5 to sort"
+    )
     parser.add_argument("--node-memory", type=float, help="GiB for the workers of each of Treadle's nodes")
+    parser.add_argument("--unordered", action="store_true", help="DuckDB uses its PARTITION_BY, which loses the order")
     parser.add_argument("--scratch", default="/tmp", help="where the engine keeps its own files")
     parser.add_argument("--set", type=json.loads, default={}, help="a peer's settings")
     args = parser.parse_args()

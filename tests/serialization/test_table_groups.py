@@ -234,7 +234,9 @@ def test_chunks_that_share_a_dictionary_store_it_once():
         words = [np.random.default_rng(it).bytes(20).hex() for it in range(5000)]
         shared = pa.array(words)
         chunks = [(pa.array([it, None], pa.int16()), shared if shares_memory else pa.array(words)) for it in range(20)]
-        return pa.table({"word": pa.chunked_array([pa.DictionaryArray.from_arrays(*it, ordered=True) for it in chunks])})
+        return pa.table(
+            {"word": pa.chunked_array([pa.DictionaryArray.from_arrays(*it, ordered=True) for it in chunks])}
+        )
 
     refs = [treadle.remote(made).remote(shares_memory) for shares_memory in (True, False)]
     assert_all_same(treadle.get(refs), [made(True)] * 2)

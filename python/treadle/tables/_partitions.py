@@ -220,7 +220,9 @@ def read_parquet(
     if isinstance(source, str | os.PathLike):
         places = [_reading.Place(*located(source, filesystem), "")]
     else:  # Members of a list may differ in their Hive folders. A URI's query has none.
-        places = [_reading.Place(*located(it, filesystem), re.sub(r"(://.*?)\?.*", r"\1", os.fspath(it))) for it in source]
+        places = [
+            _reading.Place(*located(it, filesystem), re.sub(r"(://.*?)\?.*", r"\1", os.fspath(it))) for it in source
+        ]
     wanted = None if columns is None else list(columns)
     return Partitions._of(*_reading.planned(places, wanted, schema, _budget(), is_marked=resume), "read_parquet")
 

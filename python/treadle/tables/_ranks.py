@@ -36,7 +36,9 @@ def ranks_of(column: Any, *, is_descending: bool, has_nulls_first: bool) -> Rank
         ranks = _values(array, "i").astype(np.int64, copy=False).view(np.uint64) ^ _SIGN
     elif pa.types.is_floating(kind):
         with np.errstate(invalid="ignore"):
-            bits = (_values(array, "f").astype(np.float64, copy=False) + 0.0).view(np.uint64)  # This drops a -0.0's sign.
+            bits = (_values(array, "f").astype(np.float64, copy=False) + 0.0).view(
+                np.uint64
+            )  # This drops a -0.0's sign.
         ranks = np.where(bits < _SIGN, bits | _SIGN, ~bits)
     elif str(kind) in OFFSET_BYTES:
         offsets = offsets_of(array)
@@ -46,7 +48,8 @@ def ranks_of(column: Any, *, is_descending: bool, has_nulls_first: bool) -> Rank
         ranks = _leading_bytes(array.buffers()[1], starts, kind.byte_width)
     else:
         return np.zeros(len(array), np.uint64)
-    ranks = ~ranks if is_descending else ranks
+    if is_descending:
+        np.invert(ranks, out=ranks)
     if is_missing is not None:
         ranks[is_missing.to_numpy(zero_copy_only=False)] = 0 if has_nulls_first else _LAST
     return ranks
