@@ -27,9 +27,10 @@ def tells_all(column: Any) -> bool:
 def ranks_of(column: Any, *, is_descending: bool, has_nulls_first: bool) -> Ranks:
     array, kind = column.combine_chunks(), column.type
     is_missing = array.is_null(nan_is_null=True) if array.null_count or pa.types.is_floating(kind) else None
+    ranks: Ranks = np.zeros(len(array), np.uint64)
     if not len(array):
-        return np.zeros(0, np.uint64)
-    ranks: Ranks
+        return ranks
+
     if pa.types.is_unsigned_integer(kind):
         ranks = _values(array, "u").astype(np.uint64)
     elif _is_whole(kind):
@@ -39,7 +40,7 @@ def ranks_of(column: Any, *, is_descending: bool, has_nulls_first: bool) -> Rank
             bits = (_values(array, "f").astype(np.float64, copy=False) + 0.0).view(
                 np.uint64
             )  # This drops a -0.0's sign.
-        ranks = np.where(bits < _SIGN, bits | _SIGN, ~bits)
+        ranks = np.where(bits < _SIGN, bits | _SIGN, ~bits).view(np.uint64)
     elif str(kind) in OFFSET_BYTES:
         offsets = offsets_of(array)
         ranks = _leading_bytes(array.buffers()[2], offsets[:-1], np.diff(offsets))
@@ -47,7 +48,7 @@ def ranks_of(column: Any, *, is_descending: bool, has_nulls_first: bool) -> Rank
         starts = np.arange(array.offset, array.offset + len(array)) * kind.byte_width
         ranks = _leading_bytes(array.buffers()[1], starts, kind.byte_width)
     else:
-        return np.zeros(len(array), np.uint64)
+        return ranks
     if is_descending:
         np.invert(ranks, out=ranks)
     if is_missing is not None:
@@ -64,18 +65,19 @@ def _is_whole(kind: Any) -> bool:
     return bool(pa.types.is_integer(kind) or (pa.types.is_temporal(kind) and not pa.types.is_interval(kind)))
 
 
-def _values(array: Any, letter: str) -> Any:
+def _values(array: Any, letter: str) -> NDArray[Any]:
     width = array.type.byte_width
     return np.frombuffer(array.buffers()[1], f"{letter}{width}", len(array), array.offset * width)
 
 
-def _leading_bytes(buffer: Any, starts: Any, lengths: Any) -> Any:
+def _leading_bytes(buffer: Any, starts: Any, lengths: Any) -> Ranks:
     first, last = int(starts[0]), int(starts[-1])
     text = np.zeros(last - first + 8, np.uint8)
     own = np.frombuffer(buffer or b"", np.uint8)[first : last + 8]
     text[: len(own)] = own
     words = np.ndarray(last - first + 1, "<u8", text, strides=(1,))
-    return words[starts - first].byteswap() & _LEADING[np.minimum(lengths, 8)]
+    leading: Ranks = words[starts - first].byteswap() & _LEADING[np.minimum(lengths, 8)]
+    return leading
 
 
 def rough_order(ranks: Ranks, *, are_exact: bool) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
