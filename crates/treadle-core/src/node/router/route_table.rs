@@ -133,7 +133,9 @@ impl RouteTable {
                 RelayState::Open
             }
         };
-        relays.into_iter().map(|relay| (relay, state_of(relay))).min_by_key(|&(_, state)| state as u8)
+        // An isolated node stays with the relay that it has tried, since the other seems open only for never having been asked.
+        let rank = |&(relay, state): &(NodeId, RelayState)| (detector.is_futile_to_try(relay.into()), state as u8);
+        relays.into_iter().map(|relay| (relay, state_of(relay))).min_by_key(rank)
     }
 
     /// Lists the relays that the grid offers for `node`. There are none if a direct link is preferred.
