@@ -226,9 +226,9 @@ def on_dask(args, scratch, stack):
     stack.enter_context(Client(n_workers=CORES, threads_per_worker=1, host="127.0.0.1", dashboard_address=None))
 
     def nightly(out, events, users):
-        left = dd.read_parquet(events).repartition(npartitions=min(4 * CORES, len(events)))
-        joined = left.merge(dd.read_parquet(users), on="user", how="left", broadcast=False)
+        joined = dd.read_parquet(events).merge(dd.read_parquet(users), on="user", how="left", broadcast=False)
         totals = joined.groupby(GROUPS, dropna=False).cents.sum(split_out=4 * CORES).rename("cents_sum").reset_index()
+        totals = totals.persist()  # The sort reads it twice.
         totals.sort_values("cents_sum", ascending=False).to_parquet(out, partition_on=["country"], write_index=False)
 
     def sort(out, records):

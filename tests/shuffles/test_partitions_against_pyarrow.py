@@ -308,6 +308,17 @@ def test_the_spread_of_large_values_is_not_lost_in_the_rounding_of_their_sums(mo
     assert found["at_stddev"].to_pylist() == [pytest.approx(near.std())] and found["same_variance"].to_pylist() == [0]
 
 
+def test_names_that_are_there_twice_split_no_group(monkeypatch):
+    give_each_task(monkeypatch, 1000)
+    left, right = skewed(300), pa.table({"a": np.arange(300) % 7, "b": np.arange(300), "n": np.arange(300)})
+    options = {"keys": ["key", "key"], "right_keys": ["b", "a"], "join_type": "full outer"}
+    found, expected = in_parts(left).join(in_parts(right), **options), left.join(right, **options)
+    count = [([], "count_all")]
+    assert_same_rows(found.group_by("key").aggregate(count).collect(), expected.group_by("key").aggregate(count))
+    twice = in_parts(left).join(in_parts(left), "n", coalesce_keys=False)
+    assert twice.group_by([]).aggregate(count).collect().to_pydict() == {"count_all": [300]}
+
+
 def test_a_long_chain_of_joins_does_not_grow_without_end():
     found, one = in_parts(skewed(100), 2), pa.table({"key": [0]})
     for _ in range(600):
@@ -323,5 +334,7 @@ def test_what_cannot_be_sent_or_named_is_refused():
         table.sort_by([(pc.field("key"), "ascending")])
     with pytest.raises(pa.ArrowInvalid, match="'kye', but 0 columns"):
         table.group_by("kye")
+    with pytest.raises(UnsupportedError, match="one quantile"):
+        table.group_by([]).aggregate([("n", "tdigest", pc.TDigestOptions([0.1, 0.9]))])
     with pytest.raises(TypeError, match=r"from_pandas"):
         table.map(lambda it: it.to_pandas()).sort_by("key")

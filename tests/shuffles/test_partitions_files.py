@@ -135,6 +135,8 @@ class TestReading:
     def test_a_list_of_paths_has_its_hive_folders_which_fill_a_blank_column(self, tmp_path):
         save(tmp_path / "k=1/a.parquet", {"k": pa.nulls(1, pa.int64()), "v": [1]})
         save(tmp_path / "k=2/a.parquet", {"v": [2]})
+        save(tmp_path / "k=3/a.parquet", {"k": [None] * 9000 + [3]}, row_group_size=3000)
+        assert tables.read_parquet([tmp_path / "k=3"]).collect()["k"].null_count == 9000
         found = tables.read_parquet([tmp_path / "k=1", f"file://{tmp_path}/k=2/a.parquet"])
         assert found.collect().to_pydict() == {"k": [1, 2], "v": [1, 2]}
 

@@ -243,14 +243,18 @@ class Grouping(NamedTuple):
         for name in (name for each in aggregations if each.function == "distinct" for name in each.columns):
             if pa.types.is_dictionary(kind := source.field(name).type) or pa.types.is_null(kind):
                 raise UnsupportedError(f"pyarrow can abort in the distinct of {name!r}, a {kind}. Cast it with map().")
+        if not keys and any(len(each.settings().get("q", [0])) != 1 for each in aggregations):
+            raise UnsupportedError(
+                "Without keys, pyarrow's tdigest makes no valid table. Ask for one quantile in each."
+            )
         schema = _aggregated(keys, aggregations, no_rows(source)).schema
         if keys:
             check_keys(source, keys)
         return Grouping(source, keys, aggregations, schema)
 
     def of(self, parts: Sequence[Part], budget: Budget, *, is_marked: bool) -> list[Part]:
-        needed = [*self.keys, *(name for each in self.aggregations for name in each.columns)]
-        needed = needed or self.source.names[:1]  # pyarrow does not always keep the rows of a table with no columns.
+        needed: list[Any] = [*self.keys, *(name for each in self.aggregations for name in each.columns)]
+        needed = needed or [0][: len(self.source)]  # pyarrow does not always keep the rows of a table with no columns.
         whole, mixed = list[Part](), list[Part]()
         for part in parts:
             has_whole_groups = part.whole_by is not None and part.whole_by.issubset(self.keys)

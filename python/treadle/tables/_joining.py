@@ -57,7 +57,9 @@ class Join(NamedTuple):
 
     def result_keys(self) -> frozenset[str] | None:
         """Returns the columns of the result that have each row's own key, if there are such."""
-        if self.kind == "full outer" and not self.options["coalesce_keys"]:
+        # A full join gives a right row's keys to the left columns, which it cannot if one stands for two.
+        is_coalesced = self.options["coalesce_keys"] and len(set(self.keys[_LEFT])) == len(self.keys[_LEFT])
+        if self.kind == "full outer" and not is_coalesced:
             return None
         # Suffixes may change the names, but all of this side's columns are the result's first or last.
         side, names = _RIGHT if self.kind.startswith("right") else _LEFT, self.schema().names

@@ -131,14 +131,14 @@ def packed(parts: Sequence[Part], most: float) -> list[Part]:
     return [concatenated(parts[run]) for run in runs_of((part.bytes for part in parts), most)]
 
 
-def selected(part: Part, schema: Any, columns: list[str]) -> Part:
-    """Keeps only these columns. A step that has a `narrowed` method then does not make the others."""
+def selected(part: Part, schema: Any, columns: list[Any]) -> Part:
+    """Keeps only the columns with these names or places. A step that has a `narrowed` method then does not make the others."""
     narrowed = getattr(part.step, "narrowed", None)
     fewer = part._replace(step=narrowed(columns)) if narrowed else part.then(partial(_select, columns))
     return fewer.sized(part.rows, part.bytes * max(len(columns), 1) / max(len(schema), 1))
 
 
-def _select(columns: list[str], table: Any) -> Any:
+def _select(columns: list[Any], table: Any) -> Any:
     return table.select(columns)
 
 

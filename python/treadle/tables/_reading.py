@@ -72,7 +72,7 @@ class _Read:
         tables = [self._read(file, groups) for file, groups in self.runs]
         return pa.concat_tables(tables) if tables else no_rows(self.schema)
 
-    def narrowed(self, columns: list[str]) -> _Read:
+    def narrowed(self, columns: list[str | int]) -> _Read:
         return _Read(pa.schema(map(self.schema.field, columns)), self.runs)
 
     def _read(self, file: _File, groups: list[int]) -> Any:
@@ -83,10 +83,7 @@ class _Read:
             leaves = [at for at, path in enumerate(reader.reader.column_paths) if path[0] in wanted]
             table = reader.reader.read_row_groups(groups, column_indices=leaves, use_threads=False)
         for name in wanted.intersection(file.values):
-            if name in table.column_names:
-                if table[name].null_count < len(table):
-                    continue
-                table = table.drop_columns([name])
+            table = table.drop_columns([name] if name in table.column_names else [])
             value = pa.table([pa.array([file.values[name]], pa.string())], [name])
             typed = conformed(pa.schema([self.schema.field(name)]), file.path, value)
             table = table.append_column(name, pa.repeat(typed[name][0], len(table)))
@@ -114,7 +111,7 @@ def planned(
         raise pa.ArrowInvalid(f"There is no column {missing[0]!r}. {advice}.")
     schema = schema if columns is None else pa.schema(map(schema.field, columns), schema.metadata)
 
-    files = [file._replace(digest=footer.digest) for file, footer in zip(files, footers, strict=True)]
+    files = [_as_read(file, footer) for file, footer in zip(files, footers, strict=True)]
     groups = [
         (number, group, rows, size + rows * sum(len(value or "") + 4 for value in files[number].values.values()))
         for number, footer in enumerate(footers)
@@ -129,6 +126,13 @@ def planned(
         read = _Read(schema, [(files[number], own) for number, own in by_file.items()])
         parts.append(Part(read, (), sum(rows for _, _, rows, _ in groups[run]), sum(sizes[run]), is_marked))
     return parts, schema
+
+
+def _as_read(file: _File, footer: _Footer) -> _File:
+    """A file's own column goes before its folder's value, unless it has only nulls."""
+    own = set(footer.source.schema.names) - footer.source.blank
+    values = {name: value for name, value in file.values.items() if name not in own}
+    return file._replace(digest=footer.digest, values=values)
 
 
 def _files_in(places: Sequence[Place]) -> list[_File]:
