@@ -143,6 +143,8 @@ COMBINED = {
 }
 FUNCTIONS = COMBINED | dict.fromkeys(["one", "list", "distinct", "approximate_median", "tdigest"], (None,))
 
+UNSOUND = {"distinct": ("null", "dictionary"), "variance": "decimal", "stddev": "decimal"}
+
 
 def is_close(found, expected, scale):
     if not (isinstance(found, float) and isinstance(expected, float) and math.isfinite(expected)):
@@ -159,8 +161,8 @@ def test_a_grouping_is_pyarrows(monkeypatch, data):
     aggregations = []
     for function in data.draw(st.lists(st.sampled_from(list(FUNCTIONS)), min_size=not keys, max_size=3)):
         column = [] if function == "count_all" else data.draw(st.sampled_from(["a", "b", "b", *keys]))
-        if function == "distinct" and str(whole[column].type).startswith(("null", "dictionary")):
-            with pytest.raises(UnsupportedError, match="can abort"):
+        if function in UNSOUND and str(whole[column].type).startswith(UNSOUND[function]):
+            with pytest.raises(UnsupportedError, match="Cast"):
                 spread(data, whole).group_by(list(keys)).aggregate([(column, function)])
             return
         aggregations.append((column, function, data.draw(st.sampled_from(FUNCTIONS[function]))))

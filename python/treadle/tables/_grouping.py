@@ -224,6 +224,20 @@ class _Combining(NamedTuple):
         return pa.Table.from_arrays(found[: len(self.keys)] + results, schema=self.result)
 
 
+def _refuse_if_unsound(aggregation: Aggregation, source: Any, has_keys: bool) -> None:
+    function = aggregation.function
+    if not has_keys and len(aggregation.settings().get("q", [0])) != 1:
+        raise UnsupportedError("Without keys, pyarrow's tdigest makes no valid table. Ask for one quantile in each.")
+    for name in aggregation.columns:
+        kind = source.field(name).type
+        if function == "distinct" and (pa.types.is_dictionary(kind) or pa.types.is_null(kind)):
+            raise UnsupportedError(f"pyarrow can abort in the distinct of {name!r}, a {kind}. Cast it with map().")
+        if function in ("variance", "stddev", "skew", "kurtosis") and pa.types.is_decimal(kind):
+            raise UnsupportedError(
+                f"pyarrow's {function} of decimals depends on how the rows are cut. Cast {name!r} to floats with map()."
+            )
+
+
 class Grouping(NamedTuple):
     source: Any
     keys: list[str]
@@ -240,13 +254,8 @@ class Grouping(NamedTuple):
             )
             for columns, function, *options in given
         ]
-        for name in (name for each in aggregations if each.function == "distinct" for name in each.columns):
-            if pa.types.is_dictionary(kind := source.field(name).type) or pa.types.is_null(kind):
-                raise UnsupportedError(f"pyarrow can abort in the distinct of {name!r}, a {kind}. Cast it with map().")
-        if not keys and any(len(each.settings().get("q", [0])) != 1 for each in aggregations):
-            raise UnsupportedError(
-                "Without keys, pyarrow's tdigest makes no valid table. Ask for one quantile in each."
-            )
+        for each in aggregations:
+            _refuse_if_unsound(each, source, bool(keys))
         schema = _aggregated(keys, aggregations, no_rows(source)).schema
         if keys:
             check_keys(source, keys)

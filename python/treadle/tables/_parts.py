@@ -132,7 +132,7 @@ def packed(parts: Sequence[Part], most: float) -> list[Part]:
 
 
 def selected(part: Part, schema: Any, columns: list[Any]) -> Part:
-    """Keeps only the columns with these names or places. A step that has a `narrowed` method then does not make the others."""
+    """Keeps the columns with these names or places. A step with a `narrowed` method then makes no others."""
     narrowed = getattr(part.step, "narrowed", None)
     fewer = part._replace(step=narrowed(columns)) if narrowed else part.then(partial(_select, columns))
     return fewer.sized(part.rows, part.bytes * max(len(columns), 1) / max(len(schema), 1))
