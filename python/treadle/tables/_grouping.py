@@ -224,6 +224,20 @@ class _Combining(NamedTuple):
         return pa.Table.from_arrays(found[: len(self.keys)] + results, schema=self.result)
 
 
+def _refuse_if_unsound(aggregation: Aggregation, source: Any, has_keys: bool) -> None:
+    function = aggregation.function
+    if not has_keys and len(aggregation.settings().get("q", [0])) != 1:
+        raise UnsupportedError("Without keys, pyarrow's tdigest makes no valid table. Ask for one quantile in each.")
+    for name in aggregation.columns:
+        kind = source.field(name).type
+        if function == "distinct" and (pa.types.is_dictionary(kind) or pa.types.is_null(kind)):
+            raise UnsupportedError(f"pyarrow can abort in the distinct of {name!r}, a {kind}. Cast it with map().")
+        if function in ("variance", "stddev", "skew", "kurtosis") and pa.types.is_decimal(kind):
+            raise UnsupportedError(
+                f"pyarrow's {function} of decimals depends on how the rows are cut. Cast {name!r} to floats with map()."
+            )
+
+
 class Grouping(NamedTuple):
     source: Any
     keys: list[str]
@@ -240,17 +254,16 @@ class Grouping(NamedTuple):
             )
             for columns, function, *options in given
         ]
-        for name in (name for each in aggregations if each.function == "distinct" for name in each.columns):
-            if pa.types.is_dictionary(kind := source.field(name).type) or pa.types.is_null(kind):
-                raise UnsupportedError(f"pyarrow can abort in the distinct of {name!r}, a {kind}. Cast it with map().")
+        for each in aggregations:
+            _refuse_if_unsound(each, source, bool(keys))
         schema = _aggregated(keys, aggregations, no_rows(source)).schema
         if keys:
             check_keys(source, keys)
         return Grouping(source, keys, aggregations, schema)
 
     def of(self, parts: Sequence[Part], budget: Budget, *, is_marked: bool) -> list[Part]:
-        needed = [*self.keys, *(name for each in self.aggregations for name in each.columns)]
-        needed = needed or self.source.names[:1]  # pyarrow does not always keep the rows of a table with no columns.
+        needed: list[Any] = [*self.keys, *(name for each in self.aggregations for name in each.columns)]
+        needed = needed or [0][: len(self.source)]  # pyarrow does not always keep the rows of a table with no columns.
         whole, mixed = list[Part](), list[Part]()
         for part in parts:
             has_whole_groups = part.whole_by is not None and part.whole_by.issubset(self.keys)
