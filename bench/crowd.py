@@ -19,7 +19,7 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 import treadle
 from faultkit import Fleet, Member
 
-PIECE_BYTES = 64 << 10
+PIECE_BYTES = 256 << 10
 HOLD_S = 10
 LIMIT_S = 60
 
@@ -61,7 +61,7 @@ def main() -> None:
         return round(time.monotonic() - lost_at, 1)
 
     with (
-        Fleet(networked=True, cpus=1, object_store_memory="256MiB") as fleet,
+        Fleet(networked=True, cpus=1, object_store_memory="512MiB") as fleet,
         treadle.init(address=fleet.start(nodes)[0].address),
     ):
         rows = [make.options(num_returns=size).remote(size) for _ in range(size)]
