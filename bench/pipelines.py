@@ -229,7 +229,8 @@ def on_dask(args, scratch, stack):
         joined = dd.read_parquet(events).merge(dd.read_parquet(users), on="user", how="left", broadcast=False)
         totals = joined.groupby(GROUPS, dropna=False).cents.sum(split_out=4 * CORES).rename("cents_sum").reset_index()
         totals = totals.persist()  # The sort reads it twice.
-        totals.sort_values("cents_sum", ascending=False).to_parquet(out, partition_on=["country"], write_index=False)
+        ordered = totals.sort_values("cents_sum", ascending=False).persist()
+        ordered.to_parquet(out, partition_on=["country"], write_index=False)
 
     def sort(out, records):
         frame = dd.read_parquet(records, dtype_backend="pyarrow")

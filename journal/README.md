@@ -189,9 +189,10 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [actor-call-order](actor-call-order.md) | Only a call that waits for an input may be overtaken. | An async actor deadlocked. |
 | [pickling](pickling.md) | Picklers are reused, and a script's class is pickled once. | A dataclass takes 14 to 15 µs to return, against 119 to 169 µs. |
 | [partitioned-tables](partitioned-tables.md) | `treadle.tables` hashes keys by value, and cuts and merges tables with no Python object for each piece. | A shuffle of TPC-H rows costs 1.0 to 1.2 times its floor on four cores. |
+| [partitions](partitions.md) | `Partitions` joins, groups and sorts by the real sizes of pieces, and leaves each last step to the next operation. | A skewed pipeline takes four lines, against 29. |
 | [tables](tables.md) | Tables are stored in a canonical columnar form. | The job with pandas takes 27.4 s, against 97 s. |
 | [tables-in-groups](tables-in-groups.md) | A task exports its small tables in groups. Importing them so was undone. | A worker spends 23 µs on an Arrow piece, against 30. |
-| [packed-tables](packed-tables.md) | A table under 1 MiB stores only the bytes that vary. | It halves TPC-H's rows, as LZ4 does, at no measurable cost. |
+| [packed-tables](packed-tables.md) | A table under 1 MiB stores only the bytes that vary, and codes its strings. | TPC-H's rows shrink 4.5 times, against 3.4 with zstd. |
 | [small-task-cost](small-task-cost.md) | A small task's path is trimmed, and its system calls are counted. | Ready gets are as quick as in 0.1.0, and tasks about a tenth slower. |
 | [slack-in-counts](slack-in-counts.md) | Alarms, memory samples and small spills make fewer system calls. | A piece costs 0.30 calls for 0.32, and 0.35 for 0.41 if it is spilled. |
 | [workers-allocator](workers-allocator.md) | Small C++ objects come from mimalloc. | An Arrow job's workers take a tenth less time. |

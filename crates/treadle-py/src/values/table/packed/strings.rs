@@ -15,6 +15,8 @@ const LZ4: u8 = 1;
 const CODED: u8 = 2;
 /// Fewer rows than this do not repay the search for repeats.
 const CODE_FROM_ROWS: usize = 128;
+/// Even of 256 different strings, one nearly always repeats within this many rows.
+const ROWS_WITHOUT_REPEAT: usize = 48;
 const SAMPLE_BYTES: usize = 4 << 10;
 /// A string up to this long is read and written as one number.
 pub const SHORT: usize = 16;
@@ -74,7 +76,7 @@ fn code<'a>(lengths: &[Length], mut text: &'a [u8]) -> Option<(Vec<&'a [u8]>, Ve
     let most = (lengths.len() / 4).min(256);
     let (mut slots, mut heads, mut entries) = ([EMPTY; SLOTS], Vec::<u128>::new(), Vec::<&[u8]>::new());
     let mut codes = vec![0; lengths.len()];
-    for (code, length) in codes.iter_mut().zip(lengths.iter().map(size)) {
+    for (row, (code, length)) in codes.iter_mut().zip(lengths.iter().map(size)).enumerate() {
         let (head, string) = (head_of(text, length), text.split_off(..length)?);
         let rest = if length > SHORT { twox_hash::XxHash3_64::oneshot(&string[SHORT..]) } else { length as u64 };
         let hash = (head as u64 ^ ((head >> 64) as u64 ^ rest).wrapping_mul(0xff51_afd7_ed55_8ccd))
@@ -82,7 +84,7 @@ fn code<'a>(lengths: &[Length], mut text: &'a [u8]) -> Option<(Vec<&'a [u8]>, Ve
         let mut slot = (hash >> (64 - SLOTS.ilog2())) as usize;
         *code = loop {
             if slots[slot] == EMPTY {
-                if entries.len() == most {
+                if entries.len() == most || (row, entries.len()) == (ROWS_WITHOUT_REPEAT, ROWS_WITHOUT_REPEAT) {
                     return None;
                 }
                 slots[slot] = entries.len() as u16;
