@@ -58,7 +58,7 @@ pub const HARMLESS_PAUSE: Duration = Duration::from_secs(10);
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 /// A node that has been silent for this long no longer counts against the observer's local health.
 pub const IGNORE_IN_LOCAL_HEALTH_AFTER: Duration = Duration::from_secs(60);
-/// A node that is listed as silent, and has not been heard for this long, is looked for only in its turn. Every waiter has its error by then.
+/// A node that is listed as silent, and has made no round trip for this long, is looked for only in its turn. Every waiter has its error by then.
 pub const VANISHED_AFTER: Duration = PROMISED_LIMIT;
 /// How long such a turn lasts, which is enough to find a fallback path and to probe over it.
 pub const LOOK_FOR_A_VANISHED_NODE_FOR: Duration = Duration::from_secs(2);

@@ -103,19 +103,24 @@ mod tests {
 
     #[test]
     fn vanished_machines_cost_little_however_many_they_are_and_are_soon_listed_again_if_they_return() {
-        let mut cluster = LockstepCluster::start(25);
+        let mut cluster = LockstepCluster::start(44);
         cluster.run_for(GIVE_UP_AFTER);
         let before = cluster.background_of(0, SEARCH_FOR_LOST_NODES_EVERY);
-        (0..15).for_each(|_| cluster.start_node());
-        cluster.run_for(SUSPECT_AFTER);
-        cluster.partition = Some(|one, _| one < 15);
+        // The replacements make the list of members long enough for a grid.
+        let waves: [fn(usize, usize) -> bool; 3] =
+            [|it, _| (1..10).contains(&it), |it, _| (1..19).contains(&it), |it, _| (1..28).contains(&it)];
+        for wave in waves {
+            cluster.partition = Some(wave);
+            (0..9).for_each(|_| cluster.start_node());
+            cluster.run_for(SUSPECT_AFTER);
+        }
         cluster.run_for(2 * VANISHED_AFTER);
-        let after = cluster.background_of(15, SEARCH_FOR_LOST_NODES_EVERY);
+        let after = cluster.background_of(28, SEARCH_FOR_LOST_NODES_EVERY);
         assert!(after < 1.3 * before, "{before} packets a second, and then {after}");
-        assert_eq!(cluster.listed_as(20, MemberStatus::Silent), 15);
+        assert_eq!(cluster.listed_as(0, MemberStatus::Silent), 27);
 
         cluster.partition = None;
         cluster.run_for(3 * SUSPECT_AFTER);
-        assert_eq!(cluster.listed_as(20, MemberStatus::Alive), 40);
+        assert_eq!(cluster.listed_as(0, MemberStatus::Alive), 71);
     }
 }

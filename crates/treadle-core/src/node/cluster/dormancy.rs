@@ -1,6 +1,6 @@
 //! Keeps the cost of vanished machines from growing with their number.
 //!
-//! A node has *vanished* once it is listed as silent and nothing has been heard from it here for [`VANISHED_AFTER`]. The vanished
+//! A node has *vanished* once it is listed as silent and it has made no round trip with this node for [`VANISHED_AFTER`]. The vanished
 //! take turns to be looked for. The others are *dormant*: they are sent no frames, and only those lost last are pinged. They stay
 //! given up on, so no deadline depends on this.
 //!
@@ -32,8 +32,9 @@ pub(super) struct Dormancy {
 impl Dormancy {
     /// Returns whether the nodes to ping may have changed.
     pub fn tick(&mut self, now: Time, detector: &FailureDetector, membership: &Membership, is_cut_off: bool) -> bool {
+        // Heartbeats do not count here, because a relay's stand in for those of a far node.
         let has_vanished = |&node: &NodeId| {
-            detector.silence(now, node.into()) >= VANISHED_AFTER && !membership.status(node).is_running()
+            now - detector.last_known_good(now, node.into()) >= VANISHED_AFTER && !membership.status(node).is_running()
         };
         let may_rest = !is_cut_off && now >= self.awake_until;
         let vanished: Set<NodeId> = detector.watched_nodes().filter(|node| may_rest && has_vanished(node)).collect();

@@ -178,7 +178,10 @@ impl Gossip {
             let excluded = self.introduced_by.filter(|_| self.chosen.is_empty() && peers.membership.len() > 2);
             let others =
                 peers.membership.others().filter(|&node| !self.chosen.contains(&node) && Some(node) != excluded);
-            let candidates: Vec<NodeId> = others.filter(is_answering).collect();
+            let mut candidates: Vec<NodeId> = others.filter(is_answering).collect();
+            if candidates.iter().any(|&node| peers.status(node).is_running()) {
+                candidates.retain(|&node| peers.status(node).is_running());
+            }
             for node in ctx.rng.choose_multiple(candidates, NEIGHBOURS - working.len()) {
                 self.choose(ctx, node, NodeToNode::AddNeighbourUnlessCrowded);
             }

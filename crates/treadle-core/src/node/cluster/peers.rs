@@ -253,7 +253,10 @@ impl Peers {
     /// is isolated sooner than trying the others one by one would, and it finds the nodes that can still be reached.
     pub fn probe_for_isolation(&mut self, ctx: &mut Context) {
         if self.local_health() >= LocalHealth::Degraded {
-            let remote = self.membership.others().filter(|&node| !ctx.is_on_this_machine(node)).collect();
+            // The silence of a node that others have given up on would say nothing about this one.
+            let is_telling = |&node: &NodeId| self.status(node).is_running() || !self.is_healthy(ctx, node);
+            let remote =
+                self.membership.others().filter(|&node| !ctx.is_on_this_machine(node)).filter(is_telling).collect();
             self.in_order_of_probing(ctx, remote).take(ISOLATION_SAMPLE).for_each(|node| self.watch(ctx, node));
         }
     }

@@ -52,13 +52,14 @@ impl RelayMonitor {
     ) -> Vec<(NodeId, Frame)> {
         let (now, mut frames) = (ctx.now(), Vec::new());
         self.destinations.retain(|&node, destination| {
-            let is_addressable = peers.is_addressable(ctx, node);
-            if is_addressable {
+            // Otherwise each node that is looked for long after it has vanished would gain a watcher in each relay.
+            let may_answer = peers.is_addressable(ctx, node) && (peers.status(node).is_running() || has_heard(node));
+            if may_answer {
                 routes.keep_direct(now, node);
                 watch_link(ctx, peers, node, has_heard(node));
             }
             let is_blocked =
-                !is_addressable || peers.detector().is_late(now, node) || peers.detector().is_on_fallback_path(node);
+                !may_answer || peers.detector().is_late(now, node) || peers.detector().is_on_fallback_path(node);
             let has_changed = mem::replace(&mut destination.is_blocked, is_blocked) != is_blocked;
             let affects_many = destination.senders.len() >= MANY_SENDERS;
             let status = if is_blocked { RelayStatus::Blocked { affects_many } } else { RelayStatus::Open };
