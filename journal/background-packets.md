@@ -22,6 +22,16 @@ This is the mean node of the quarter night on 100 modelled machines, where each 
 Each row has its own cause, so the rows are each change's own gain. The model ignores that a ping can stand for an answer, so it overstates the first row's 254 by up to a third.
 The acknowledgements that remain are those of transfers that take over half a second, so they grow with the transfers in flight and not with the peers.
 
+| 80 real nodes on one machine that hold each other's stripes, one run each | At d9997d36 | Now |
+|---|---|---|
+| The kernel's packets a second from the median node, with no task running | 322 | 37 |
+| Seconds until most suspect a machine that has vanished | 2.3 | 4.1 |
+
+**On real machines** this ran only together with outboxes and paced reads. The quarter night on 100 had no false suspicion. The heavy night on 400 sent about 25 datagrams a second
+and gave up on nobody, but **it had 567 and 1,890 suspicions in two runs, where the aim was 20.** A few machines each suspected up to 250 peers, and most others suspected one to five.
+We infer that those machines' networks stalled. That version still had such a machine look at all its co-holders. With every stage on all 400 machines there were 11,600.
+Those machines' tunnel also sends a packet a second to each peer that was contacted lately, which no change here can remove.
+
 ## The options
 
 These were weighed on paper. Only the choice was built.

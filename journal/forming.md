@@ -69,9 +69,12 @@ asks each node for two counts where it fetched the membership. **The aim of 4 s 
 A silent node stayed watched for the hour until it expired. Each watcher probed it twice a second, dialled it, searched for a path
 to it, and ticked at the busy rate. Every replacement watched all the silent nodes too, in order to catch up.
 
-A node that is listed as silent, and has not been heard for 30 s, has now *vanished* (`node/cluster/dormancy.rs`). Every 10 s a watcher looks for one of those for 2 s, with
+A node that is listed as silent, and has made no round trip for 30 s, has now *vanished* (`node/cluster/dormancy.rs`). Every 10 s a watcher looks for one of those for 2 s, with
 probes and a search for a relay. The others are *dormant*: the router drops their frames, and they keep no timer punctual. The two that were lost last are still pinged.
-In the simulator, 25 idle nodes sent 28.5 packets a second each, and 26.4 after 15 machines had been replaced.
+
+That alone passed a simulation of 25 nodes, and then **100 real ones still used 4.4 times the CPU** after 60 replacements. With a grid, the search revived itself. A relay's
+heartbeats counted as the vanished node's own, each relay began to watch whomever it was asked about, and the sample that tests for isolation then drew more of the
+vanished. Now only a round trip counts, and relays, samples and new neighbours pass over nodes that are listed as silent.
 
 No deadline depends on this, since a dormant node has been given up on and stays so. The price is in the return. A ping that is
 answered, or any frame, wakes all of a watcher's dormant nodes, so a healed partition is noticed as soon as before. But a proof

@@ -12,7 +12,7 @@
 //!   messages and new connections are not enough.
 //! - A peer that is completely silent is left to the failure detector, so this monitor does not delay its recovery.
 //! - Test transfers are bounded. Only an idle or recovered link is sent padding, and the whole node has one budget of
-//!   tests.
+//!   tests. It grows only with tests that pass, so that links which failed together are soon cleared, however many they are.
 //!
 //! A failing link does not show which end is at fault. So the node also tests a few other peers at random, the control
 //! group, and considers itself degraded if most of those fail too. Sending the tests is left to the caller.
@@ -35,6 +35,8 @@ use crate::{Map, Set};
 /// The size of a spot check, which is more than one jumbo frame.
 const SPOT_CHECK_BYTES: usize = 16 << 10;
 const TESTS_PER_TICK: usize = 8;
+/// The tests that a failing link adds to this tick's budget by passing one, which doubles their rate as TCP's slow start does.
+const TESTS_EARNED: usize = 2;
 const CONTROL_GROUP_SIZE: usize = 5;
 
 #[derive(Debug, Default)]
@@ -187,6 +189,10 @@ impl Peer {
 
 impl TransferMonitor {
     pub fn on_sample(&mut self, now: Time, node: NodeId, lane: Lane, sample: &LinkSample) {
+        if sample.is_good() && self.peers.get(&node).and_then(|it| it.links.get(&lane)).is_some_and(|it| it.is_failing)
+        {
+            self.tests_left += TESTS_EARNED;
+        }
         if sample.is_bad() {
             let peer = self.peers.entry(node).or_insert_with(Peer::new);
             if now < peer.grace_until && sample.delivered_bytes == 0 {
@@ -569,6 +575,24 @@ mod tests {
         fixture.stall(&neighbours, STALLED_AFTER);
         fixture.monitor.add_controls(neighbours.into_iter().chain([node(2)]));
         assert!(!fixture.monitor.is_degraded());
+    }
+
+    #[test]
+    fn hundreds_of_links_that_failed_together_are_cleared_within_seconds() {
+        let (mut fixture, peers) = (Fixture::default(), (0..400).map(node).collect::<Vec<_>>());
+        fixture.stall(&peers, GIVE_UP_AFTER);
+        let Fixture { mut monitor, now: healed_at, .. } = fixture;
+        let (mut now, mut under_way) = (healed_at, Vec::new());
+        while monitor.unhealthy().next().is_some() {
+            now = now + PERIOD;
+            assert!(now - healed_at < Duration::from_secs(4));
+            monitor.tick(now, |_| true);
+            let ended: Vec<LinkTest> = mem::replace(&mut under_way, monitor.take_tests(now));
+            for test in ended {
+                monitor.on_sample(now, test.node, test.lane, &LinkSample::clean(PERIOD, 1 + test.padding_bytes as u64));
+                under_way.extend(monitor.take_tests(now));
+            }
+        }
     }
 
     #[test]
