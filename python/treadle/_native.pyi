@@ -275,6 +275,7 @@ class Failure:
         "actor_died",  # actor_id, reason, and payload if the constructor raised
         "actor_unavailable",  # actor_id, reason
         "no_room",  # node_id
+        "room_refused",  # reason
         "stream_diverged",
         "resume_diverged",  # reason is the function's name
         "end_of_stream",

@@ -71,6 +71,7 @@ class ExplanationStep(TypedDict):
         "group_busy",
         "group_infeasible",
         "kept",  # A process of the job `job_id` keeps some of the resources during a silence.
+        "room",  # The task is held back until its result will fit, and `room` says what it waits for.
         "fetching",
         "worker_starting",
         "quarantined",
@@ -84,5 +85,6 @@ class ExplanationStep(TypedDict):
     name: NotRequired[str | None]
     seconds: NotRequired[float | None]
     job_id: NotRequired[str]
+    room: NotRequired[str]
     label_selector: NotRequired[str]  # The selector of an infeasible task, as text. Most tasks have an empty one.
     resources: NotRequired[dict[str, float] | None]

@@ -246,6 +246,8 @@ fn waiting_for(per_node: &[&JobStats], tasks: TaskCounts) -> Vec<String> {
     for (what, count) in per_node.iter().flat_map(|stats| &stats.waiting_for) {
         *counts.entry(what).or_default() += count;
     }
+    let room = per_node.iter().find_map(|stats| stats.waiting_for_room.as_deref());
+    counts.extend(room.map(|room| (room, usize::MAX)));
     // Only its owner knows why a task has not been sent to any node.
     if counts.is_empty() && tasks.ended() < tasks.submitted && per_node.iter().all(|it| it.tasks_running == 0) {
         return vec!["inputs or a suitable node".to_owned()];

@@ -111,6 +111,8 @@ def _predicate(step: ExplanationStep, nodes: Mapping[str, MemberState]) -> str:
                 f"{waits} on {node} for {_amounts(resources)}, but a process of job {step.get('job_id')} keeps some of "
                 "that. The process, its owner or its users are silent, and it may not be restarted for that"
             )
+        case "room":
+            return f"{waits} for {step.get('room')}"
         case "fetching":
             return f"{waits} on {node} while its inputs are fetched"
         case "worker_starting":

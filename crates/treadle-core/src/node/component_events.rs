@@ -127,10 +127,12 @@ impl Node {
             ClusterEvent::Joined => replicator.on_joined(ctx, cluster.peers()),
             ClusterEvent::MemberChanged { has_same_address } => replicator.on_member_changed(ctx, has_same_address),
             ClusterEvent::DemandChanged { demand, had_demand } => sharing.on_demand_changed(ctx, &demand, had_demand),
+            ClusterEvent::RoomChanged => self.room.review_soon(ctx),
             ClusterEvent::ProcessAttached(owner) => {
                 router.on_process_attached(owner);
                 if owner.is_driver() {
                     reader.on_driver_moved(ctx, owner);
+                    self.room.on_driver_attached(ctx, owner);
                 }
                 executor.on_worker_attached(ctx, owner);
             }
@@ -169,6 +171,7 @@ impl Node {
         subscriptions.remove_owner(owner);
         executor.on_process_died(ctx, owner);
         sharing.withdraw_demand(ctx, cluster, owner);
+        self.room.on_process_died(ctx, owner);
         replicator.forget_dead_owners(ctx);
         if owner.is_driver() {
             let job = JobId { driver: owner };

@@ -75,6 +75,10 @@ pub enum Event {
     IoDone { id: IoJobId, results: Vec<IoResult> },
     /// The spill files together may take this many bytes. The shell says so after writes, and now and then after reads.
     DiskMeasured(u64),
+    /// The same, for the cluster's admission of jobs. The shell says so at the start, and whenever the size has changed.
+    DiskSurveyed(crate::protocol::room::DiskSize),
+    /// A scaler has asked for this node's load.
+    ScalerSeen,
     /// The shell has failed to read these spill files. It looks for such files if the node has several disks.
     FilesFailing(Set<FileId>),
     /// The machine is short of memory, so the node should retire idle workers and shrink its cache.

@@ -57,6 +57,8 @@ impl Node {
                 reader.shrink_cache(ctx.now(), TICK);
             }
             Event::DiskMeasured(bytes) => store.on_disk_measured(ctx, bytes),
+            Event::DiskSurveyed(size) => self.room.on_disk_surveyed(ctx, size, store.parts().spilled_bytes()),
+            Event::ScalerSeen => self.room.on_scaler_seen(ctx),
             Event::FilesFailing(files) => store.doubt_files(ctx, &files),
             Event::MemorySampled(sample) => self.on_memory_sampled(&sample),
             Event::KilledForMemory(worker) => executor.on_killed_by_kernel(worker),
@@ -336,6 +338,7 @@ impl Node {
                     ctx.send_to_owner(owner, NodeToOwner::BarrierParticipants { id, endpoints });
                 }
             }
+            OwnerToNode::NeedRoom(need) => self.room.on_need(ctx, cluster.peers(), owner, need.map(|it| *it)),
             OwnerToNode::Demand(demand) => sharing.declare_demand(ctx, cluster, demand),
             OwnerToNode::Echoed(sent_at) => cluster.on_echoed(ctx, owner, sent_at),
             OwnerToNode::RecallMember(member) => cluster.on_member_recalled(ctx, member),

@@ -9,6 +9,7 @@
 //! - `cluster`: which nodes are members, and which endpoints are answering.
 //! - `router`: which link each frame leaves on and when, and how it gets round a partition.
 //! - `subscriptions`, `borrow_barrier` and `sharing`: three small services for owners.
+//! - `room`: which jobs may go on when the stores and the disks cannot hold them all.
 //! - `credit`: the bound on the memory that loading from disk may use.
 //! - `left_stops`: delivers the kills and cancellations of workers that have gone.
 //! - `store`: the replicas that this node holds, in memory and on disk.
@@ -40,6 +41,7 @@ mod memory_gauge;
 mod quarantine;
 mod reader;
 mod replicator;
+mod room;
 mod router;
 mod run_layout;
 mod runs;
@@ -67,6 +69,7 @@ use self::load_meter::LoadMeter;
 use self::quarantine::Ward;
 use self::reader::Reader;
 use self::replicator::Replicator;
+use self::room::Room;
 use self::router::Router;
 pub use self::run_layout::{KeptRow, Placed, RunLayout, RunRow};
 use self::runs::Runs;
@@ -90,6 +93,7 @@ pub struct Node {
     router: Router,
     subscriptions: Subscriptions,
     sharing: Sharing,
+    room: Room,
     invitations: Invitations,
     store: Store,
     reader: Reader,
@@ -112,6 +116,7 @@ impl Node {
             router: Router::new(&member),
             subscriptions: Subscriptions::default(),
             sharing: Sharing::default(),
+            room: Room::default(),
             invitations: Invitations::default(),
             store: Store::default(),
             reader: Reader::new(&member),
@@ -244,7 +249,11 @@ impl Node {
     pub fn job_stats(&self) -> Vec<JobStats> {
         // A job whose driver has lost its node may have nothing left but its objects.
         let silent = self.store.jobs().filter(|&job| self.cluster.is_driver_silent(job));
-        self.executor.job_stats(&self.ctx, self.cluster.peers(), silent.collect())
+        let mut stats = self.executor.job_stats(&self.ctx, self.cluster.peers(), silent.collect());
+        for (job, verdict) in self.room.waits() {
+            stats.iter_mut().filter(|it| it.job == job).for_each(|it| it.waiting_for_room = Some(verdict.to_string()));
+        }
+        stats
     }
 
     /// Returns the submitted command that started the job's driver, if one did.

@@ -42,6 +42,7 @@ steps! {
         FeedActors,
         Backpressure,
         NodeSets,
+        Room,
         Gossip,
         Subscriptions,
         /// This comes before `Pulls`, which spends the credit that readers have returned.
@@ -76,6 +77,7 @@ steps! {
         Store,
         Workers,
         Demands,
+        Room,
         Leases,
         Actors,
         /// This comes before `Drain`, which needs a fresh count of the bytes that must still be moved.
@@ -161,6 +163,7 @@ impl Node {
             Work::Pipeline => executor.pipeline_tasks(ctx),
             Work::FeedActors => executor.feed_actors(ctx),
             Work::Backpressure => executor.signal_backpressure(ctx),
+            Work::Room => self.room.review(ctx, cluster),
             Work::NodeSets => sharing.send_node_sets(ctx, cluster.peers()),
             Work::Gossip => {
                 cluster.publish_catching_up(ctx, replicator.is_catching_up());
@@ -196,6 +199,7 @@ impl Node {
             Work::Pipeline => now_if(self.executor.may_have_tasks_to_pipeline()),
             Work::FeedActors => now_if(self.executor.has_actors_to_feed(&self.ctx)),
             Work::Backpressure => self.executor.backpressure_due_at(),
+            Work::Room => self.room.review_due_at(),
             Work::NodeSets => self.sharing.node_sets_due_at(),
             Work::Gossip => self.cluster.gossip_due_at(self.ctx.now()),
             Work::Subscriptions => now_if(self.subscriptions.has_unsent()),
@@ -261,6 +265,7 @@ impl Node {
                     executor.hand_back_tasks_behind_commits(ctx);
                 }
             }
+            Periodic::Room => self.room.tick(ctx),
             Periodic::Demands => sharing.tick(ctx, cluster),
             Periodic::Leases => executor.renew_leases(ctx),
             Periodic::Actors => executor.review_actors(ctx),
@@ -311,6 +316,7 @@ impl Node {
             | Periodic::Routes
             | Periodic::Neighbours
             | Periodic::Runs
+            | Periodic::Room
             | Periodic::Outliers
             | Periodic::Pulls
             | Periodic::Credit

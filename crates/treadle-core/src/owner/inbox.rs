@@ -99,6 +99,7 @@ impl Owner {
         session.on_reattached(ctx, node);
         progress_reporter.on_reattached();
         placement.declare_again(ctx, objects);
+        self.tasks.claim_room_again(ctx);
         reads.on_reattached(ctx, objects);
         objects.on_reattached(ctx);
         // `on_death` had to put this off, and the new node may never have heard of the old one.
@@ -176,8 +177,9 @@ impl Owner {
             Echo(sent_at) => ctx.send_to_node(node, OwnerToNode::Echoed(sent_at)),
             PreferLocalNode => placement.prefer_own_node(),
             // Only the node that a driver is attached to now speaks for the cluster.
-            NodeSet(_) | PartitionedNodes(_) if node != ctx.node().id => {}
+            NodeSet(_) | RoomVerdict(_) | PartitionedNodes(_) if node != ctx.node().id => {}
             NodeSet(set) => placement.on_node_set(ctx, set),
+            RoomVerdict(verdict) => tasks.on_room_verdict(ctx, objects, *verdict),
             Room(bytes) => placement.on_room(node, bytes),
             StageResult { shape, late } => placement.on_result_shape(ctx, objects, &shape, &late),
             PartitionedNodes(nodes) => session.set_partitioned(ctx, nodes),

@@ -13,6 +13,7 @@
 //! - `reads`: `get`, `wait` and completion queues.
 //! - `inheritance`: how a saved object outlives the worker that created it.
 //! - `placement`: which node each ready task goes to.
+//! - `room`: which ready tasks wait because their results would not fit.
 //! - `tasks`: the tasks and calls that this process has submitted, with their attempts and retries.
 //! - `worker`: the tasks that this process runs.
 //! - `recovery`: what happens when no replica of a saved record can be reached.
@@ -41,6 +42,7 @@ mod placement;
 mod reads;
 mod recovery;
 mod resumption;
+mod room;
 #[cfg(test)]
 mod samples;
 mod schedule;

@@ -58,6 +58,7 @@ steps! {
         LookAhead,
 Ledger,
 Groups,
+        Room,
         Placement,
         Calls,
         NestedRefs,
@@ -115,6 +116,7 @@ steps! {
         ReplicaDeletions,
         SchedulingClasses,
         Demand,
+        Room,
         Functions,
         Lineage,
 Resumption,
@@ -279,6 +281,8 @@ impl Owner {
             Flush::Ledger => _ = self.if_resumable(|it, below| it.send_page_if_due(below.ctx)),
             Flush::Groups if self.groups.has_groups_to_place() => self.groups.place(ctx, placement),
             Flush::Groups => {}
+            Flush::Room if tasks.room().has_news() => tasks.review_room(ctx, objects, placement, false),
+            Flush::Room => {}
             Flush::Placement => tasks.launch_queued_tasks(ctx, objects, placement),
             Flush::Calls => tasks.send_calls(ctx, objects, placement),
             Flush::NestedRefs => objects.count_more_nested_refs(ctx),
@@ -342,6 +346,7 @@ impl Owner {
             Flush::LookAhead => now_if(reads.has_chunks_to_scan()),
             Flush::Ledger => self.resumption.as_ref()?.page_due_at(),
             Flush::Groups => now_if(self.groups.has_groups_to_place()),
+            Flush::Room => now_if(tasks.room().has_news()),
             Flush::Placement => now_if(placement.has_tasks_to_place() || tasks.has_readers_to_release()),
             Flush::Calls => now_if(tasks.calls().has_dirty_queues()),
             Flush::ArgumentCopies => None,
@@ -379,7 +384,7 @@ impl Owner {
             Periodic::Progress => {
                 self.progress_reporter.profiler.tick(ctx, objects);
                 self.progress_reporter.tick(ctx, tasks.counter(), self.printing.tail());
-                let backlog = placement.backlog().chain(self.groups.backlog()).chain(tasks.ties());
+                let backlog = placement.backlog().chain(self.groups.backlog()).chain(tasks.ties()).chain(tasks.room().backlog());
                 self.progress_reporter.report_backlog(ctx, backlog.collect());
             }
             Periodic::BorrowBarrier => objects.tick_barrier(ctx, inheritance.grace_period_starts()),
@@ -445,6 +450,7 @@ impl Owner {
             Periodic::ReplicaDeletions => objects.make_deletions_due(),
             Periodic::SchedulingClasses => placement.tick_classes(ctx),
             Periodic::Demand => placement.tick_sharing(ctx, objects, tasks.unfinished_count()),
+            Periodic::Room => tasks.review_room(ctx, objects, placement, true),
             Periodic::Functions => tasks.forget_unused_functions(ctx),
             Periodic::Lineage => {
                 tasks.review_stand_ins(ctx, objects, placement);
@@ -503,6 +509,7 @@ impl Owner {
             Periodic::InTransitPins => !objects.in_transit().is_empty(),
             Periodic::ReplicaDeletions => objects.has_deletions_for_next_tick(),
             Periodic::Demand => placement.has_demand_or_stages(),
+            Periodic::Room => tasks.room().needs_ticks(),
             Periodic::UnreadErrors => !objects.unread_errors().is_empty(),
             Periodic::Endings => self.actors.endings().needs_ticks() || worker.last_calls().is_in_its_turn(),
             Periodic::Printing => self.printing.needs_ticks(),

@@ -56,6 +56,8 @@ pub enum Failure {
     ActorUnavailable { actor: RecordId, reason: String },
     /// Too few nodes have room, in their stores or on their disks, for the replicas of the result that `node` made.
     NoRoom { node: NodeId },
+    /// The job needs more room than it can get. `reason` says how much, and who has it.
+    RoomRefused { reason: String },
     /// As `NoRoom`, but what is lacking is the memory to keep track of the result. Users see it as `OutOfMemory`.
     TooManyObjects { reason: String },
     /// The generator had to be run again, and did not repeat the items that its reader had been given.
@@ -112,6 +114,7 @@ impl Failure {
             }
             Self::ActorUnavailable { reason, .. } => format!("ActorUnavailableError: {reason}"),
             Self::NoRoom { node } => format!("OutOfDiskError: node {node} found no room for the result"),
+            Self::RoomRefused { reason } => format!("OutOfDiskError: {reason}"),
             Self::StreamDiverged => "GeneratorDivergedError: the generator was retried, and yielded other items".into(),
             Self::ResumeDiverged { function } => format!("ResumeError: {function}() did not repeat its earlier result"),
             Self::EndOfStream => "ObjectRefStreamEndOfStreamError: the generator ended before this item".into(),

@@ -125,4 +125,6 @@ pub struct JobStats {
     pub tasks_running: usize,
     /// How many of the job's tasks on this node are waiting for each thing, which is named for people.
     pub waiting_for: BTreeMap<String, usize>,
+    /// If a process of the job on this node waits for room: how much the job needs, and who has it.
+    pub waiting_for_room: Option<String>,
 }

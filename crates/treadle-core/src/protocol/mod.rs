@@ -24,6 +24,7 @@ pub mod report;
 pub mod resources;
 pub mod resume;
 pub mod ring;
+pub mod room;
 pub mod scale;
 pub mod segment;
 pub mod share;

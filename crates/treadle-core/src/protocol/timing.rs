@@ -457,6 +457,26 @@ const _: () = assert!(fit_within(&[GIVE_UP_AFTER, HEARTBEAT_INTERVAL, TICK, SILE
 
 // Sharing the cluster between jobs. Nothing but speed depends on these.
 
+/// A node works out which jobs have room at most this often.
+pub const RULE_ON_ROOM_AT_MOST_EVERY: Duration = Duration::from_millis(10);
+/// How often a node asks how much its disks have free, whether it spills or not.
+pub const SURVEY_DISK_EVERY: Duration = Duration::from_secs(15);
+/// For this long after a scaler has looked at a node, the cluster is expected to grow if it must.
+pub const SCALER_COUNTS_FOR: Duration = Duration::from_secs(60);
+/// A job is idle once it has run no task and freed nothing for this long. Other jobs then stop counting on its room.
+pub const JOB_IS_IDLE_AFTER: Duration = Duration::from_secs(15);
+/// So is a job whose tasks are running, if none has ended for this long.
+pub const HUNG_JOB_IS_IDLE_AFTER: Duration = Duration::from_secs(3600);
+/// How long a job waits for room that idle jobs hold, or that only silent or further nodes could give.
+pub const WAIT_FOR_IDLE_JOBS: Duration = Duration::from_secs(180);
+/// How long jobs wait for each other's room before the newest gives way. Any stale claim has been corrected by then.
+pub const WAIT_IN_DEADLOCK: Duration = Duration::from_secs(20);
+/// A job fails once it has been known for this long to be larger than the cluster.
+pub const TOO_LARGE_AFTER: Duration = Duration::from_secs(2);
+/// When the user is first told that a job waits for room, and how often after that.
+pub const MENTION_WAIT_AFTER: Duration = Duration::from_secs(2);
+pub const MENTION_WAIT_EVERY: Duration = Duration::from_secs(60);
+
 /// How often an owner repeats its demand, and how long a demand counts if it is not repeated.
 pub const RENEW_DEMAND_EVERY: Duration = Duration::from_secs(3);
 pub const DEMAND_LASTS: Duration = Duration::from_secs(8);

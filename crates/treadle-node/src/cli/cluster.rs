@@ -175,6 +175,11 @@ impl Admin {
         Ok(*node_status)
     }
 
+    pub fn status_for_scaler(&mut self) -> Result<NodeStatus, Error> {
+        let Reply::NodeStatus(node_status) = self.ask(Request::Load)? else { return Err(self.wrong_reply()) };
+        Ok(*node_status)
+    }
+
     pub fn log(&mut self, log: Log, after: Option<LogCursor>) -> Result<Tail, Error> {
         let Reply::Log(tail) = self.ask(Request::Log(log, after))? else { return Err(self.wrong_reply()) };
         tail.map_err(|cause| Error::Log { address: self.member().address(), cause })

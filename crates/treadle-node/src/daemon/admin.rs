@@ -31,6 +31,8 @@ const LONGEST_WAIT_FOR_JOIN: Duration = Duration::from_secs(8);
 pub enum Request {
     Membership,
     NodeStatus,
+    /// As `NodeStatus`, from a scaler. The node then expects the cluster to grow if jobs lack room.
+    Load,
     /// Asks for the end of a log, or for the lines that follow the cursor.
     Log(Log, Option<LogCursor>),
     /// Stops a job on every node. The node that receives this request tells the others.

@@ -235,6 +235,7 @@ impl CoreLoop {
                 (Reply::Listed(Listed { alive, caught_up: states().filter(|it| !it.is_catching_up).count() }), None)
             }
             Request::NodeStatus | Request::AwaitDeparture => (Reply::NodeStatus(Box::new(self.node_status(now))), None),
+            Request::Load => (Reply::NodeStatus(Box::new(self.node_status(now))), Some(Event::ScalerSeen)),
             Request::Log(log, after) => {
                 let folder = self.logs.clone();
                 let read = move || Tail::read(log, &folder, after).map_err(|error| error.to_string());

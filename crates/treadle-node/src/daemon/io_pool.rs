@@ -13,7 +13,7 @@ use treadle_core::protocol::timing::HEARTBEAT_INTERVAL;
 
 use super::disk::Disk;
 use super::inbox::Inbox;
-use super::{Error, disk_watch};
+use super::{Error, disk_survey, disk_watch};
 
 const MOST_DELETES_AT_ONCE: usize = 16;
 const EXPIRE_BANDS_EVERY: Duration = Duration::from_secs(1);
@@ -34,6 +34,7 @@ impl IoPool {
                 sleep(EXPIRE_BANDS_EVERY).await;
             }
         });
+        tokio::spawn(disk_survey::survey(Arc::downgrade(&disk), inbox.clone()));
         for folder in 0..folders.len() {
             tokio::spawn(disk_watch::watch(Arc::downgrade(&disk), folder, inbox.clone()));
         }

@@ -12,6 +12,7 @@ mod core_loop;
 mod descendants;
 mod direct_io;
 mod disk;
+mod disk_survey;
 mod disk_watch;
 mod heartbeat_targets;
 mod housekeeping;

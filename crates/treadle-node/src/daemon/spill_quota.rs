@@ -12,6 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use treadle_core::node::{FileId, IoError};
+use treadle_core::protocol::room::DiskSize;
 use treadle_core::{Map, Set};
 use treadle_net::memory_limits;
 
@@ -145,6 +146,11 @@ impl SpillQuota {
         let room_of = |disk: &SpillDisk| self.space_on(disk).ok()?.map(|space| (space.device, disk.room(&space)));
         let room = Map::from_iter(self.disks.iter().filter_map(room_of)).into_values().reduce(u64::saturating_add);
         room.map(|room| written + room).into_iter().chain(self.limit).min()
+    }
+
+    pub fn survey(&self) -> Option<DiskSize> {
+        let bytes = self.measure(true)?;
+        Some(DiskSize { bytes, device: self.disks[0].device.filter(|_| self.limit != Some(bytes)) })
     }
 
     /// A mount whose server has gone does not even give its size. One of several is therefore asked on another thread, so that

@@ -52,6 +52,7 @@ impl Failure {
                 Self { actor_id: Some(actor.to_string()), reason: Some(reason), ..of("actor_unavailable") }
             }
             NoRoom { node } => Self { node_id: Some(node.to_string()), ..of("no_room") },
+            RoomRefused { reason } => Self { reason: Some(reason), ..of("room_refused") },
             StreamDiverged => of("stream_diverged"),
             ResumeDiverged { function } => Self { reason: Some(function), ..of("resume_diverged") },
             EndOfStream => of("end_of_stream"),

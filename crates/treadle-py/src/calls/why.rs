@@ -131,6 +131,7 @@ fn describe_explanation<'py>(
         PendingReason::WaitingForResources(resources) => ("busy", Some(resources)),
         PendingReason::KeptDuringSilence(resources, _) => ("kept", Some(resources)),
         PendingReason::WaitingForGroup => ("group", None),
+        PendingReason::WaitingForRoom(_) => ("room", None),
         PendingReason::GroupPending { missing, is_feasible: true } => ("group_busy", Some(missing)),
         PendingReason::GroupPending { missing, is_feasible: false } => ("group_infeasible", Some(missing)),
         PendingReason::SentOnward => ("handed_on", None),
@@ -147,6 +148,9 @@ fn describe_explanation<'py>(
     step.set_item("seconds", explanation.lasted.map(|lasted| lasted.as_secs_f64()))?;
     if let PendingReason::Infeasible(_, selector) = &explanation.cause {
         step.set_item("label_selector", selector.to_string())?;
+    }
+    if let PendingReason::WaitingForRoom(what) = &explanation.cause {
+        step.set_item("room", what)?;
     }
     if let PendingReason::KeptDuringSilence(_, job) = &explanation.cause {
         step.set_item("job_id", job.to_string())?;

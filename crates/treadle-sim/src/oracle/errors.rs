@@ -143,6 +143,7 @@ impl Oracle {
             }
             // The simulator takes no samples of memory, so no worker can run out of it.
             Failure::OutOfMemory { .. } | Failure::TooManyObjects { .. } => None,
+            Failure::RoomRefused { .. } => None,
             Failure::NoRoom { .. } => {
                 ancestry.iter().any(|&it| self.found_no_room(it)).then_some(Allowed(AllowedError::NoRoom))
             }

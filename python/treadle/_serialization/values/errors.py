@@ -290,6 +290,8 @@ def failure_error(failure: Failure, timeout: float | None = None) -> RayError:
                 "and disks are full, or this job has used up its share of them. Drop refs that are no longer needed, "
                 "give the nodes more space or a higher --spill-limit, or replace a disk that has failed."
             )
+        case "room_refused":
+            return exceptions.OutOfDiskError(failure.reason)
         case "stream_diverged":
             return exceptions.GeneratorDivergedError(
                 f"The generator for object {failure.object_id} was run again after a fault, and did not repeat the "

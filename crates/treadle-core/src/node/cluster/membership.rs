@@ -1,5 +1,5 @@
 //! The table that gossip spreads. It lists the nodes, the drivers that have moved, are silent or depend on other
-//! nodes than their own, and the demands of busy owners.
+//! nodes than their own, the demands of busy owners, their claims to room, and the sizes of disks.
 //!
 //! The result of merging updates does not depend on their order, so every node ends with the same table.
 
@@ -10,6 +10,7 @@ use crate::Map;
 use crate::protocol::ids::{NodeId, OwnerId};
 use crate::protocol::member::{Member, MemberState, MemberStatus};
 use crate::protocol::message::{Demand, DriverState, DriverStatus, GossipUpdate};
+use crate::protocol::room::{DiskNotice, RoomClaim};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{DEMAND_LASTS, FORGET_AFTER};
 
@@ -34,6 +35,8 @@ enum Subject {
     Node(NodeId),
     Driver(OwnerId),
     Demand(OwnerId),
+    Room(OwnerId),
+    Disk(NodeId),
     ReplicasExist,
 }
 
@@ -70,6 +73,8 @@ impl Membership {
             GossipUpdate::Node(member_state) => Subject::Node(member_state.member.id),
             GossipUpdate::Driver(state) => Subject::Driver(state.owner),
             GossipUpdate::Demand(demand) => Subject::Demand(demand.owner),
+            GossipUpdate::Room(claim) => Subject::Room(claim.owner),
+            GossipUpdate::Disk(notice) => Subject::Disk(notice.node),
             GossipUpdate::ReplicasExist => Subject::ReplicasExist,
         };
         if let Some(known) = self.entries.get(&subject) {
@@ -77,6 +82,8 @@ impl Membership {
                 (GossipUpdate::Node(new), GossipUpdate::Node(old)) if new.supersedes(old) => {}
                 (GossipUpdate::Driver(new), GossipUpdate::Driver(old)) if new.supersedes(old) => {}
                 (GossipUpdate::Demand(new), GossipUpdate::Demand(old)) if new.sequence > old.sequence => {}
+                (GossipUpdate::Room(new), GossipUpdate::Room(old)) if new.sequence > old.sequence => {}
+                (GossipUpdate::Disk(new), GossipUpdate::Disk(old)) if new.sequence > old.sequence => {}
                 _ => return false,
             }
             self.changes.remove(&known.change);
@@ -200,6 +207,18 @@ impl Membership {
         self.entries.values().filter(move |entry| entry.heard_at >= time).filter_map(|entry| entry.update.demand())
     }
 
+    pub fn room_claim_of(&self, owner: OwnerId) -> Option<&RoomClaim> {
+        self.entries.get(&Subject::Room(owner))?.update.room_claim()
+    }
+
+    pub fn room_claims(&self) -> impl Iterator<Item = &RoomClaim> {
+        self.entries.values().filter_map(|entry| entry.update.room_claim())
+    }
+
+    pub fn disk_of(&self, node: NodeId) -> Option<&DiskNotice> {
+        if let GossipUpdate::Disk(notice) = &self.entries.get(&Subject::Disk(node))?.update { Some(notice) } else { None }
+    }
+
     /// Returns whether a node that joins now must catch up.
     pub fn may_have_lost_replicas(&self) -> bool {
         self.entries.contains_key(&Subject::ReplicasExist) || self.member_states().any(|it| !it.status.is_running())
@@ -235,6 +254,12 @@ impl Membership {
     /// Removes the entries for dead or expired nodes, ended jobs and lapsed demands, once every node has had time to
     /// hear of them. Returns the expired nodes that it removed.
     pub fn prune(&mut self, now: Time) -> Vec<Arc<Member>> {
+        let is_orphaned = |subject: &&Subject| match **subject {
+            Subject::Room(owner) => self.member_state(self.node_of(owner)).is_none(),
+            Subject::Disk(node) => self.member_state(node).is_none(),
+            _ => false,
+        };
+        let orphans = crate::Set::from_iter(self.entries.keys().filter(is_orphaned).copied());
         let is_prunable = |subject: &Subject, entry: &mut Entry| {
             let is_over = match &entry.update {
                 GossipUpdate::Node(member_state) => {
@@ -242,6 +267,8 @@ impl Membership {
                 }
                 GossipUpdate::Driver(state) => state.node().is_none(),
                 GossipUpdate::Demand(_) => return now - entry.heard_at > DEMAND_LASTS,
+                GossipUpdate::Room(claim) if claim.need.is_none() => return now - entry.heard_at > DEMAND_LASTS,
+                GossipUpdate::Room(_) | GossipUpdate::Disk(_) => orphans.contains(subject),
                 GossipUpdate::ReplicasExist => false,
             };
             is_over && now - entry.heard_at > FORGET_AFTER

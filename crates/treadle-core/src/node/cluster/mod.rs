@@ -45,6 +45,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(super) use self::membership::Membership;
 use self::cluster_merge::ClusterMerge;
 use self::expiry::{Expiry, ExpiryResult};
 pub(super) use self::failure_detector::RelayRoute;
@@ -109,6 +110,8 @@ pub(crate) enum ClusterEvent {
         demand: Demand,
         had_demand: bool,
     },
+    /// A claim to room, or the size of a disk, has changed.
+    RoomChanged,
     ProcessAttached(OwnerId),
     /// A driver that was last attached to this node has attached to another.
     DriverMovedAway(OwnerId),
@@ -324,6 +327,7 @@ impl Cluster {
             }
             _ if !membership.merge(ctx.now(), update.clone(), from) => {}
             GossipUpdate::ReplicasExist => {}
+            GossipUpdate::Room(_) | GossipUpdate::Disk(_) => self.events.push_back(ClusterEvent::RoomChanged),
             GossipUpdate::Node(state) => {
                 // The node itself says that it is leaving, and has not finished a drain.
                 if state.status == MemberStatus::Dead && from == Some(state.member.id) && !state.has_drained() {

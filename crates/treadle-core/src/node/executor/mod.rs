@@ -552,6 +552,7 @@ impl Executor {
                     memory_bytes: 0,
                     tasks_running: 0,
                     waiting_for: Default::default(),
+                    waiting_for_room: None,
                 },
             );
         }

@@ -98,6 +98,9 @@ fn explain_task(
     if let Some(group) = placement.groups().awaited_by(&task.template.resources) {
         return waits_for(PendingReason::WaitingForGroup, group);
     }
+    if let Some((what, since)) = tasks.room().wait_of(&task.template, id.serial) {
+        return Explanation::of(PendingReason::WaitingForRoom(what)).lasting(since.map(|since| ctx.now() - since));
+    }
     let resources = task.template.resources.clone();
     match placement.infeasible_for(ctx.now(), &task.template) {
         Some(waited) => {

@@ -120,7 +120,7 @@ impl ClusterHealth {
     }
 
     /// The most that the members' stores have added up to. It does not fall when nodes die, which is when lineage is needed.
-    pub(super) fn most_store_bytes(&self) -> u64 {
+    pub fn most_store_bytes(&self) -> u64 {
         self.most_store_bytes
     }
 

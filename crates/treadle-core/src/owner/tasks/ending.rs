@@ -191,6 +191,7 @@ impl Tasks {
             self.abandon(ctx, objects, placement, attempt_id);
         }
         placement.on_finished(ctx, id.serial, &self.table[id].template);
+        self.stop_counting_for_room(objects, id);
         if let Some(locations) = objects[id].locations() {
             self.table[id].result_kib = locations.bytes.div_ceil(1 << 10).try_into().unwrap_or(u32::MAX);
         }

@@ -79,6 +79,7 @@ impl Tasks {
     /// Hands a function or a constructor whose inputs are ready to `placement`.
     pub(super) fn enqueue(&mut self, ctx: &mut Context, objects: &Objects, placement: &mut Placement, id: RecordId) {
         self.note_if_tied_rerun(ctx, objects, id);
+        self.count_for_room(objects, id);
         let task = &self.table[id];
         if task.dependencies().is_some() && self.pending_part(ctx, objects, id, usize::MAX) > Some(0) {
             self.early_readers.note_queued(id.serial);
@@ -98,7 +99,7 @@ impl Tasks {
         let Some(mut round) = placement.begin_round(ctx, objects, self.unfinished_count()) else { return };
         while let Some((serial, node)) = placement.next_offer(ctx, &mut round) {
             let id = ctx.own_record(serial);
-            if !self.prepare_to_launch(ctx, objects, id) {
+            if !self.prepare_to_launch(ctx, objects, id) || !self.has_room_for(ctx, id) {
                 continue;
             }
             if let Some(failure) = refusal_of_function(ctx, &self.table[id], node) {

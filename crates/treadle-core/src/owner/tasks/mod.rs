@@ -23,6 +23,7 @@
 //! - `delays`: what borrowers are told of a task that waits for an input which is out of reach.
 //! - `launching` and `calls`: sending an attempt to the node that `placement` chose, or to an actor's node.
 //! - `list_readers`: how many tasks are sent while the long lists of refs that they were given are pending.
+//! - `room_waits`: which tasks `room` may hold back, and what follows when it lets them go.
 //! - `results` and `streaming`: what an attempt's report means.
 //! - `rerun_notes`: what an accepted result adds to its task's arguments.
 //! - `retries`, `missed_inputs` and `speculation`: what follows an attempt that gave no result, or has fallen silent.
@@ -64,6 +65,7 @@ mod rerun_notes;
 mod rerun_pacing;
 mod results;
 mod retries;
+mod room_waits;
 mod silent_groups;
 mod silent_sources;
 mod speculation;
@@ -110,6 +112,7 @@ pub use self::state::table::{LONG_ARGUMENT_BYTES, Task, TaskState};
 use self::state::unwanted::UnwantedReruns;
 use super::objects::{Objects, RecordScan};
 use super::placement::Placement;
+use super::room::RoomGate;
 use super::session::Context;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{AttemptId, NodeId, ObjectId, OperationId, OwnerId, RecordId};
@@ -158,6 +161,7 @@ pub struct Tasks {
     tied: Vec<RecordId>,
     early_readers: EarlyReaders,
     readers_to_release: VecDeque<u64>,
+    room: RoomGate,
     streams: Streams,
     /// The generators' attempts that have been given up on, and that stay in flight because nothing has matched them.
     silent_sources: Map<AttemptId, Silence>,
@@ -207,6 +211,7 @@ impl Tasks {
             tied: Default::default(),
             early_readers: Default::default(),
             readers_to_release: VecDeque::new(),
+            room: Default::default(),
             streams: Default::default(),
             silent_sources: Default::default(),
             blocked_on_silent_nodes: Default::default(),
@@ -295,6 +300,7 @@ impl Tasks {
         self.parked.check_invariants(ctx, &self.table);
         self.early_readers
             .check_invariants(|it| self.is_unfinished(ctx.own_record(it)), |it| self.in_flight.has_any(it));
+        self.room.check_invariants(ctx, self.table.iter().filter(|(_, task)| task.counts_for_room).count());
         self.streams.check_invariants(ctx, objects, &self.table);
         assert!(self.silent_sources.keys().all(|&it| self.in_flight.contains(it)), "a silent source has left flight");
         let occupying = self.in_flight.iter().filter(|(_, attempt)| attempt.room.is_some()).count();

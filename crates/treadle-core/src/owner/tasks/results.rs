@@ -157,6 +157,7 @@ impl Tasks {
             (AttemptResult::Failed { failure, .. }, _) if failure.is_lack_of_room() => {
                 self.prefer_other_nodes(ctx, placement, id, node);
                 if !self.may_other_attempt_succeed(ctx, id) {
+                    let failure = if self.table[id].counts_for_room { self.room.explain(failure) } else { failure };
                     self.retry_or_fail(ctx, objects, placement, id, failure, false);
                 }
             }

@@ -341,6 +341,8 @@ pub enum GossipUpdate {
     Node(MemberState),
     Driver(DriverState),
     Demand(super::Demand),
+    Room(Box<crate::protocol::room::RoomClaim>),
+    Disk(crate::protocol::room::DiskNotice),
     /// Some node has stored a replica. From then on, every node that joins catches up before it is called ready.
     ReplicasExist,
 }
@@ -351,6 +353,10 @@ impl GossipUpdate {
             Self::Node(member_state) => Some(member_state),
             _ => None,
         }
+    }
+
+    pub(crate) fn room_claim(&self) -> Option<&crate::protocol::room::RoomClaim> {
+        if let Self::Room(claim) = self { Some(claim) } else { None }
     }
 
     pub(crate) fn demand(&self) -> Option<&super::Demand> {

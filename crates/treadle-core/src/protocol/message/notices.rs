@@ -152,6 +152,8 @@ pub enum NodeToOwner {
     Membership(Vec<MemberState>),
     /// Answers `Demand`, with the nodes that the process's job is to work on.
     NodeSet(super::NodeSet),
+    /// Answers `NeedRoom`, and follows whenever the answer changes. Any driver is told when jobs begin or cease to wait.
+    RoomVerdict(Box<crate::protocol::room::RoomVerdict>),
     /// Answers `AskForRoom`, with the bytes that the store and its disk could still take.
     Room(u64),
     /// To the owner of a stage that has a plan, for each result of that stage.

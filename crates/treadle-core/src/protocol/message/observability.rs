@@ -60,6 +60,8 @@ pub enum PendingReason {
     KeptDuringSilence(Resources, JobId),
     /// The task waits for a bundle of its placement group, which is `next`, to be reserved.
     WaitingForGroup,
+    /// The task is held back until its result will fit. The text completes "It waits for ...".
+    WaitingForRoom(String),
     /// This is a placement group whose missing bundles need this much in all. `is_feasible` if an idle cluster could take them.
     GroupPending {
         missing: Resources,

@@ -44,6 +44,8 @@ pub enum OwnerToNode {
     PlanStage { pieces: u32, plan: crate::protocol::striping::StagePlan },
     /// To a node that takes a large stage's stripes. Answered by `Room`, if the node has measured its disk.
     AskForRoom,
+    /// Tells its own node what room the sender needs, or that it no longer needs any to speak of. Answered by `RoomVerdict`.
+    NeedRoom(Option<Box<crate::protocol::room::RoomNeed>>),
     /// Tells its own node what the sender has queued and has not placed. Each list replaces the last.
     Backlog(Vec<Waiting>),
     /// To the node on which the owner has placed these tasks. Each task is answered by `AttemptEnded`.

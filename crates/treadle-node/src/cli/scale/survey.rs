@@ -69,7 +69,7 @@ impl Survey {
         let running = Vec::from_iter(members.values().filter(|it| it.status.is_running()).map(|it| &it.member));
         let links = self.links.get_mut().expect("asking a node does not panic");
         links.retain(|&id, _| running.iter().any(|member| member.id == id));
-        let statuses = in_parallel(&running, |member| self.ask(member, Admin::node_status));
+        let statuses = in_parallel(&running, |member| self.ask(member, Admin::status_for_scaler));
 
         let (mut look, mut contacts) = (Look { is_partial, ..Look::default() }, Vec::new());
         for state @ MemberState { member, status, .. } in members.values() {

@@ -122,6 +122,12 @@ impl InputLists {
         &self.all[&id].records
     }
 
+    /// The records of the longest list that unfinished tasks use, and the number of its users.
+    pub fn longest_in_use(&self) -> Option<(&[RecordId], usize)> {
+        let in_use = self.all.values().filter(|list| list.users > 0);
+        in_use.max_by_key(|list| list.records.len()).map(|list| (&list.records[..], list.users))
+    }
+
     /// The part of a list's memory that is due to each task that names it.
     pub fn share_of_bytes(&self, id: InputListId) -> usize {
         bytes_of(self.records(id)) / self.count_of(id)

@@ -47,6 +47,8 @@ pub struct Task {
     pub runs_on: bool,
     /// The task must not start, since it may yet be adopted from an earlier life.
     pub is_held: bool,
+    /// The task has been ready and has not ended, and `room` expects its result.
+    pub counts_for_room: bool,
     was_cut_short: bool,
     /// How often a node has handed the task back without starting it.
     pub spillbacks: u8,
@@ -126,6 +128,7 @@ impl Task {
             is_cancelled: false,
             runs_on: false,
             is_held: false,
+            counts_for_room: false,
             rests_on_effects: false,
             prospect: Prospect::Good,
             was_cut_short: false,

@@ -1,0 +1,133 @@
+//! The ready tasks of one function, and what their results will take.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
+
+use crate::Set;
+use crate::protocol::striping::STRIPE_FROM_PIECES;
+use crate::protocol::task::Template;
+
+/// While jobs wait for room, a shuffle runs only this many tasks until the first has shown the size of a result.
+const SCOUTS: usize = 2;
+/// Before a stage is refused, this many of its tasks are run, from all over it. Its first results may be its largest.
+const SAMPLE: usize = 8;
+
+#[derive(Debug)]
+pub(super) struct Stage {
+    pub template: Arc<Template>,
+    /// The tasks that have been ready, and have not ended.
+    ready: u64,
+    /// What all of the stage's results have taken, and the least that one has.
+    made: u64,
+    smallest: Option<u64>,
+    /// The number and the total size of the results by which the others are estimated.
+    measured: (u64, u64),
+    held: BTreeSet<u64>,
+    /// The scouts, or the tasks of the sample, that have yet to end. They are never held.
+    passes: Set<u64>,
+    has_begun_sample: bool,
+}
+
+impl Stage {
+    pub fn new(template: Arc<Template>) -> Self {
+        let (ready, made, smallest, measured, held, passes, has_begun_sample) = Default::default();
+        Self { template, ready, made, smallest, measured, held, passes, has_begun_sample }
+    }
+
+    pub fn add_task(&mut self) {
+        self.ready += 1;
+    }
+
+    /// `bytes` is `None` for a task that has failed. Returns whether any task is left.
+    pub fn remove_task(&mut self, serial: u64, bytes: Option<u64>) -> bool {
+        self.ready -= 1;
+        let was_in_sample = !self.passes.is_empty() && self.passes.remove(&serial);
+        if !self.held.is_empty() {
+            self.held.remove(&serial);
+        }
+        if let Some(bytes) = bytes {
+            (self.made, self.smallest) = (self.made + bytes, Some(self.smallest.map_or(bytes, |it| it.min(bytes))));
+            if was_in_sample || !self.is_being_sampled() {
+                self.measured = (self.measured.0 + 1, self.measured.1 + bytes);
+            }
+        }
+        self.ready > 0
+    }
+
+    pub fn smallest_result(&self) -> u64 {
+        self.smallest.unwrap_or(0)
+    }
+
+    fn expected_bytes(&self) -> u64 {
+        let (results, bytes) = self.measured;
+        let mean = bytes.checked_div(results).unwrap_or(self.smallest_result());
+        mean.saturating_mul(self.ready)
+    }
+
+    /// What the remaining tasks will add to an owner that holds this much. If most of the stage's results have been dropped
+    /// already, the stage is part of a pipeline, and the rest will not pile up either.
+    pub fn bytes_to_come(&self, held: u64) -> u64 {
+        if held < self.made / 2 { self.expected_bytes().min(held) } else { self.expected_bytes() }
+    }
+
+    pub fn is_larger_than(&self, bytes: u64) -> bool {
+        self.made.saturating_add(self.expected_bytes()) > bytes
+    }
+
+    /// Whether this may be a large shuffle, of which nothing is known yet.
+    pub fn is_blind(&self) -> bool {
+        self.smallest.is_none() && self.template.returns.pieces() >= STRIPE_FROM_PIECES
+    }
+
+    pub fn has_room_for_scout(&self) -> bool {
+        self.is_blind() && self.passes.len() < SCOUTS
+    }
+
+    /// Holds the task, unless it has a pass or can be a scout. Returns whether it may be sent.
+    pub fn pass_or_hold(&mut self, serial: u64) -> bool {
+        if self.has_room_for_scout() {
+            self.passes.insert(serial);
+        }
+        let has_pass = self.passes.contains(&serial);
+        if !has_pass {
+            self.held.insert(serial);
+        }
+        has_pass
+    }
+
+    pub fn held_tasks(&self) -> usize {
+        self.held.len()
+    }
+
+    pub fn holds(&self, serial: u64) -> bool {
+        self.held.contains(&serial)
+    }
+
+    pub fn release_all(&mut self) -> BTreeSet<u64> {
+        mem::take(&mut self.held)
+    }
+
+    /// Releases tasks from all over the stage, unless that has been done. The estimate then rests on them and on later ones.
+    pub fn release_sample(&mut self) -> Vec<u64> {
+        if self.held.is_empty() || self.is_blind() || mem::replace(&mut self.has_begun_sample, true) {
+            return Vec::new();
+        }
+        let sample = Vec::from_iter(self.held.iter().rev().step_by(self.held.len().div_ceil(SAMPLE)).copied());
+        sample.iter().for_each(|serial| _ = self.held.remove(serial));
+        (self.passes, self.measured) = (sample.iter().copied().collect(), (0, 0));
+        sample
+    }
+
+    fn is_being_sampled(&self) -> bool {
+        self.has_begun_sample && !self.passes.is_empty()
+    }
+
+    pub fn has_been_sampled(&self) -> bool {
+        self.has_begun_sample && self.passes.is_empty()
+    }
+
+    pub fn ready_tasks(&self) -> u64 {
+        self.ready
+    }
+}
