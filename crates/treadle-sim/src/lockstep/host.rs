@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::node::{Effect, Event, IoJob, Node};
+use treadle_core::node::{Effect, Event, IoError, IoJob, Node};
 use treadle_core::owner::{self, Assignment, Ending, Owner};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
@@ -33,6 +33,9 @@ pub struct Host {
     pub heartbeats: usize,
     /// Tasks take from one to four times this long, so that some nodes are idle while others still have a queue.
     pub task_takes: Duration,
+    pub perform: fn(&Assignment) -> Ending,
+    /// Whether the store may try to spill, which then fails.
+    pub has_full_disk: bool,
     /// What the job of this host's driver is started with.
     pub origin: JobOrigin,
     member: Arc<Member>,
@@ -62,6 +65,8 @@ impl Host {
             bytes,
             heartbeats,
             task_takes: TASK_TAKES,
+            perform: shuffle::perform,
+            has_full_disk: false,
             origin: JobOrigin::default(),
             member,
             wake_at,
@@ -112,7 +117,7 @@ impl Host {
 
     pub fn turn(&mut self, now: Time, count_bytes: bool) {
         for (&id, process) in &mut self.processes {
-            self.inbox.extend(process.turn(now, self.task_takes).map(|frame| Event::Frame { link: id.into(), frame }));
+            self.inbox.extend(process.turn(now, self.task_takes, self.perform).map(|frame| Event::Frame { link: id.into(), frame }));
         }
         if self.inbox.is_empty() && now < self.wake_at {
             return;
@@ -141,6 +146,9 @@ impl Host {
             Effect::Io { id, job: IoJob::Verify(replicas) } => {
                 self.inbox.push(Event::IoDone { id, results: vec![Ok(Default::default()); replicas.len()] });
             }
+            Effect::Io { id, job } if self.has_full_disk && job.is_write() => {
+                self.inbox.push(Event::IoDone { id, results: vec![Err(IoError::Full)] });
+            }
             Effect::Job { .. } | Effect::EndSubmittedJobs | Effect::ConfirmJobRecords | Effect::JobHistory { .. } => {}
             Effect::Joined => self.has_joined = true,
             Effect::Forget(node) => _ = self.linked.remove(&node),
@@ -150,12 +158,12 @@ impl Host {
 }
 
 impl Process {
-    fn turn(&mut self, now: Time, task_takes: Duration) -> impl Iterator<Item = Frame> + use<> {
+    fn turn(&mut self, now: Time, task_takes: Duration, perform: fn(&Assignment) -> Ending) -> impl Iterator<Item = Frame> + use<> {
         let takes = |task: &Assignment| task_takes * (1 + (task.task.serial * task.task.serial % 7 % 4) as u32);
         loop {
             self.running = self.running.take().or_else(|| self.owner.next_task(now).map(|it| (now + takes(&it), it)));
             let Some((_, task)) = self.running.take_if(|(ends, _)| *ends <= now) else { break };
-            self.owner.finish(now, task.task, shuffle::perform(&task), takes(&task));
+            self.owner.finish(now, task.task, perform(&task), takes(&task));
         }
         let mut effects = Vec::new();
         while self.owner.poll(now, &mut effects).is_some_and(|again| again <= now) {}

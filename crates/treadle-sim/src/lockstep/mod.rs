@@ -20,6 +20,8 @@ mod machine;
 mod night;
 mod night_job;
 #[cfg(test)]
+mod overfull;
+#[cfg(test)]
 mod partial_partitions;
 mod shuffle;
 

@@ -10,6 +10,7 @@ use treadle_core::protocol::ids::{Endpoint, NodeId, OwnerId, Zone};
 use treadle_core::protocol::link_quality::StallNotice;
 use treadle_core::protocol::member::Member;
 use treadle_core::protocol::resources::{CPU, GPU, Resources};
+use treadle_core::protocol::room::DiskSize;
 use treadle_core::protocol::speed::Speed;
 use treadle_core::protocol::time::Time;
 use treadle_core::protocol::timing::{HEARTBEAT_INTERVAL, SPEED_TEST_LASTS, TICK};
@@ -21,6 +22,8 @@ use crate::oracle::End;
 use crate::python::ACTOR_RESOURCE;
 
 const JOIN_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// Jobs gossip their claims to so little room, but all fit in it. `lockstep/overfull.rs` has the nights on which they do not.
+const SURVEYED_DISK_BYTES: u64 = 16 << 20;
 /// A slow node runs only in the first tenth of each period of this length.
 const THROTTLE_PERIOD_MICROS: u64 = 100_000;
 
@@ -108,6 +111,7 @@ impl World {
         self.daemons.insert(id, daemon);
         self.topology.set_listener(site, id);
         self.oracle.born(id.into(), site);
+        self.tell(id, Event::DiskSurveyed(DiskSize { bytes: SURVEYED_DISK_BYTES, device: None }));
         self.wake_node(id, now);
         self.event_queue.after(self.rng.millis(1..500), SimEvent::Heartbeat(id));
         if let Some(through) = through {

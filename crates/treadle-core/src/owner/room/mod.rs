@@ -238,8 +238,7 @@ impl RoomGate {
             }
             _ => return None,
         };
-        let sampled = self.stages.values_mut().filter(|stage| stage.has_been_sampled());
-        Some((sampled.flat_map(Stage::release_all).collect(), Failure::RoomRefused { reason }))
+        Some((self.stages.values_mut().flat_map(Stage::refuse).collect(), Failure::RoomRefused { reason }))
     }
 
     fn too_large_by(&self, at_least: u64) -> String {

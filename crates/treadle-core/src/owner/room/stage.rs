@@ -26,13 +26,14 @@ pub(super) struct Stage {
     held: BTreeSet<u64>,
     /// The scouts, or the tasks of the sample, that have yet to end. They are never held.
     passes: Set<u64>,
-    has_begun_sample: bool,
+    /// The number and the total size of the sample's results so far. It is forgotten when the stage goes on.
+    sample: Option<(u64, u64)>,
 }
 
 impl Stage {
     pub fn new(template: Arc<Template>) -> Self {
-        let (ready, made, smallest, measured, held, passes, has_begun_sample) = Default::default();
-        Self { template, ready, made, smallest, measured, held, passes, has_begun_sample }
+        let (ready, made, smallest, measured, held, passes, sample) = Default::default();
+        Self { template, ready, made, smallest, measured, held, passes, sample }
     }
 
     pub fn add_task(&mut self) {
@@ -42,15 +43,17 @@ impl Stage {
     /// `bytes` is `None` for a task that has failed. Returns whether any task is left.
     pub fn remove_task(&mut self, serial: u64, bytes: Option<u64>) -> bool {
         self.ready -= 1;
-        let was_in_sample = !self.passes.is_empty() && self.passes.remove(&serial);
+        let had_pass = !self.passes.is_empty() && self.passes.remove(&serial);
         if !self.held.is_empty() {
             self.held.remove(&serial);
         }
         if let Some(bytes) = bytes {
             (self.made, self.smallest) = (self.made + bytes, Some(self.smallest.map_or(bytes, |it| it.min(bytes))));
-            if was_in_sample || !self.is_being_sampled() {
-                self.measured = (self.measured.0 + 1, self.measured.1 + bytes);
-            }
+            let tally = self.sample.as_mut().filter(|_| had_pass).unwrap_or(&mut self.measured);
+            *tally = (tally.0 + 1, tally.1 + bytes);
+        }
+        if had_pass && self.has_been_sampled() {
+            self.measured = self.sample.unwrap_or(self.measured);
         }
         self.ready > 0
     }
@@ -105,26 +108,28 @@ impl Stage {
     }
 
     pub fn release_all(&mut self) -> BTreeSet<u64> {
+        self.sample = None;
         mem::take(&mut self.held)
+    }
+
+    /// Takes the held tasks, if the sample has been run. Any that are held later follow them with no further sample.
+    pub fn refuse(&mut self) -> BTreeSet<u64> {
+        if self.has_been_sampled() { mem::take(&mut self.held) } else { BTreeSet::new() }
     }
 
     /// Releases tasks from all over the stage, unless that has been done. The estimate then rests on them and on later ones.
     pub fn release_sample(&mut self) -> Vec<u64> {
-        if self.held.is_empty() || self.is_blind() || mem::replace(&mut self.has_begun_sample, true) {
+        if self.held.is_empty() || self.is_blind() || self.sample.is_some() {
             return Vec::new();
         }
         let sample = Vec::from_iter(self.held.iter().rev().step_by(self.held.len().div_ceil(SAMPLE)).copied());
         sample.iter().for_each(|serial| _ = self.held.remove(serial));
-        (self.passes, self.measured) = (sample.iter().copied().collect(), (0, 0));
+        (self.passes, self.sample) = (sample.iter().copied().collect(), Some((0, 0)));
         sample
     }
 
-    fn is_being_sampled(&self) -> bool {
-        self.has_begun_sample && !self.passes.is_empty()
-    }
-
-    pub fn has_been_sampled(&self) -> bool {
-        self.has_begun_sample && self.passes.is_empty()
+    fn has_been_sampled(&self) -> bool {
+        self.sample.is_some() && self.passes.is_empty()
     }
 
     pub fn ready_tasks(&self) -> u64 {
