@@ -97,6 +97,8 @@ pub struct JobRow {
     pub fair_share: Option<f64>,
     /// What the job's tasks are waiting for, starting with what holds up the most.
     pub waiting_for: Vec<String>,
+    /// If that includes `room`: how much the job needs, and who has it.
+    pub waiting_for_room: Option<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -213,6 +215,7 @@ fn jobs(node_statuses: &Map<NodeId, NodeStatus>, submissions: &Map<JobId, JobId>
             driver_is_silent: per_node.iter().any(|stats| stats.driver_is_silent),
             fair_share: fair_shares.get(&id).copied(),
             waiting_for: waiting_for(&per_node, progress.total()),
+            waiting_for_room: per_node.iter().find_map(|stats| stats.waiting_for_room.clone()),
             tasks: progress.total(),
             progress,
             tasks_running: per_node.iter().map(|stats| stats.tasks_running).sum(),
@@ -246,8 +249,9 @@ fn waiting_for(per_node: &[&JobStats], tasks: TaskCounts) -> Vec<String> {
     for (what, count) in per_node.iter().flat_map(|stats| &stats.waiting_for) {
         *counts.entry(what).or_default() += count;
     }
-    let room = per_node.iter().find_map(|stats| stats.waiting_for_room.as_deref());
-    counts.extend(room.map(|room| (room, usize::MAX)));
+    if per_node.iter().any(|stats| stats.waiting_for_room.is_some()) {
+        counts.insert("room", usize::MAX);
+    }
     // Only its owner knows why a task has not been sent to any node.
     if counts.is_empty() && tasks.ended() < tasks.submitted && per_node.iter().all(|it| it.tasks_running == 0) {
         return vec!["inputs or a suitable node".to_owned()];

@@ -9,9 +9,11 @@ use std::sync::Arc;
 use bytesize::ByteSize;
 use serde::Serialize;
 use treadle_core::job_history::JobRecord;
-use treadle_core::protocol::profile::{FunctionProfile, NotableRun, Profile};
+use treadle_core::protocol::profile::{DriverTime, FunctionProfile, NotableRun, Profile};
 
 const LEAST_SHARE_OF_JOB: f64 = 0.05;
+/// Every job spends some time in its driver, so that is named only from this share of the whole.
+const LEAST_SHARE_OF_DRIVER: f64 = 0.25;
 /// A task that has this many times the median input, and takes this many times the median time, has a hot key.
 const HOT_INPUT_RATIO: u64 = 3;
 const HOT_TIME_RATIO: u64 = 2;
@@ -30,6 +32,9 @@ pub struct ProfileView {
     /// The functions in the order in which they began. One that several of a job's drivers ran is listed for each.
     pub functions: Vec<FunctionView>,
     pub spilled_bytes: u64,
+    /// The lives of all the job's drivers together, and the same in a sentence. That is empty if they are not known.
+    pub time: DriverTime,
+    pub account: String,
 }
 
 #[derive(Debug, Serialize)]
@@ -59,6 +64,9 @@ pub enum CauseKind {
     Straggler,
     Spill,
     OutOfMemory,
+    Driver,
+    Room,
+    Unplaced,
 }
 
 impl ProfileView {
@@ -67,6 +75,10 @@ impl ProfileView {
         let mut view = Self::default();
         for JobRecord { profile, progress, started_at, .. } in parts {
             view.spilled_bytes += profile.spilled_bytes;
+            view.time.tasks_us += profile.time.tasks_us;
+            view.time.driver_us += profile.time.driver_us;
+            view.time.room_us += profile.time.room_us;
+            view.time.unplaced_us += profile.time.unplaced_us;
             view.causes.extend(causes_in(profile));
             view.functions.extend(profile.functions.iter().filter(|it| it.attempts > 0).map(|function| {
                 let counts = progress.functions.iter().find(|it| it.name == function.name);
@@ -78,11 +90,42 @@ impl ProfileView {
             }));
         }
         view.functions.sort_by_key(|function| function.driver_start_us + function.profile.first_start_us);
+        // A job that has run no task has no profile, however long its driver has lived.
+        let has_tasks = view.time.driver_us < view.time.total_us();
+        view.causes.extend(time_without_tasks(view.time).filter(|_| has_tasks));
+        view.account = account_of(view.time);
         view.causes.sort_by_key(|cause| Reverse(cause.cost_us));
         let none = "No hot key, slow machine, straggler or spilling stands out.";
         view.verdict = view.causes.first().map_or(none, |cause| &cause.sentence).to_owned();
         (!view.functions.is_empty() || view.spilled_bytes > 0 || !view.causes.is_empty()).then_some(view)
     }
+}
+
+fn account_of(time: DriverTime) -> String {
+    let parts = [
+        (time.tasks_us, "with tasks on the nodes"),
+        (time.driver_us, "in the driver's own code"),
+        (time.room_us, "waiting for room"),
+        (time.unplaced_us, "with tasks that no node could be given"),
+    ];
+    let parts = parts.iter().filter(|(micros, _)| *micros > 0).map(|(micros, what)| format!("{} {what}", brief_time(*micros)));
+    match time.total_us() {
+        0 => String::new(),
+        total_us => format!("The job's {}: {}.", brief_time(total_us), Vec::from_iter(parts).join(", ")),
+    }
+}
+
+fn time_without_tasks(time: DriverTime) -> impl Iterator<Item = Cause> {
+    let causes = [
+        (CauseKind::Driver, time.driver_us, LEAST_SHARE_OF_DRIVER, "The driver", "in its own code, with no task unfinished"),
+        (CauseKind::Room, time.room_us, LEAST_SHARE_OF_JOB, "A full cluster", "waiting for room that other jobs held"),
+        (CauseKind::Unplaced, time.unplaced_us, LEAST_SHARE_OF_JOB, "No suitable node", "with tasks that no node could be given"),
+    ];
+    causes.into_iter().filter_map(move |(kind, cost_us, least_share, title, how)| {
+        let sentence = format!("{title}: the job spent {} of its {} {how}.", brief_time(cost_us), brief_time(time.total_us()));
+        let cause = Cause { kind, function: None, node: None, cost_us, sentence };
+        (cost_us >= LEAST_UNEXPLAINED_US.max((least_share * time.total_us() as f64) as u64)).then_some(cause)
+    })
 }
 
 fn causes_in(profile: &Profile) -> Vec<Cause> {

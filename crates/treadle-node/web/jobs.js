@@ -28,7 +28,7 @@ function nameCell(name, id) {
 }
 
 export function drawJobs(jobs) {
-  show(byId("jobs"), jobs.length ? jobs.map(jobRow) : [emptyRow(10, "No job is running.")]);
+  show(byId("jobs"), jobs.length ? jobs.flatMap((job) => [jobRow(job), ...roomRows(job)]) : [emptyRow(10, "No job is running.")]);
 }
 
 export function drawPastJobs({ jobs, has_unread_disk }) {
@@ -49,6 +49,13 @@ function pastJobRow(job) {
     cell("", outcome(job)),
     cell("exception", job.exception ?? (job.exit_status ? `exit status ${job.exit_status}` : "")),
   );
+}
+
+function roomRows({ waiting_for_room }) {
+  if (!waiting_for_room) return [];
+  const row = emptyRow(10, `It waits for ${waiting_for_room}.`);
+  row.className = "note";
+  return [row];
 }
 
 function jobRow({ job_id, driver, driver_is_silent, age_s, tasks, tasks_running, memory_bytes, share }) {

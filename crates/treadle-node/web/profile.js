@@ -8,7 +8,8 @@ export function drawProfile(profile) {
   document.querySelectorAll(".profile").forEach((section) => (section.hidden = !profile));
   if (!profile) return;
   const causes = profile.causes.map(({ sentence }) => element("li", "cause", sentence));
-  show(byId("causes"), causes.length ? causes : [element("li", "", profile.verdict)]);
+  const account = profile.account ? [element("li", "quiet", profile.account)] : [];
+  show(byId("causes"), [...(causes.length ? causes : [element("li", "", profile.verdict)]), ...account]);
   drawStages(profile.functions);
   show(byId("figures"), profile.functions.map(figures));
 }

@@ -76,6 +76,7 @@ Groups,
         HandBack,
         Warnings,
         Metrics,
+        Phase,
         /// This comes after every step that can make or free a record.
         Estate,
         /// This comes last, because it uses whatever credit the other steps have left.
@@ -319,6 +320,8 @@ impl Owner {
             Flush::Dependents => {}
             Flush::HandBack => worker.hand_back_if_overdue(ctx),
             Flush::Metrics => self.metrics.send_some(ctx),
+            Flush::Phase if ctx.is_driver() => self.progress_reporter.profiler.note_phase(ctx, tasks),
+            Flush::Phase => {}
             Flush::Warnings => {
                 while let Some(warning) = session.next_warning(ctx) {
                     printing.print_warning(ctx, warning);
@@ -363,7 +366,7 @@ impl Owner {
             Flush::Notifications => now_if(objects.can_send_notifications(ctx)),
             Flush::Metrics => now_if(self.metrics.can_send(ctx)),
             // No later step of a poll gives these steps more to do.
-            Flush::UnreadErrors | Flush::LastCalls | Flush::Exit | Flush::Warnings | Flush::Estate => None,
+            Flush::UnreadErrors | Flush::LastCalls | Flush::Exit | Flush::Warnings | Flush::Phase | Flush::Estate => None,
         }
     }
 

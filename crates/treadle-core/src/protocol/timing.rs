@@ -457,6 +457,9 @@ const _: () = assert!(fit_within(&[GIVE_UP_AFTER, HEARTBEAT_INTERVAL, TICK, SILE
 
 // Sharing the cluster between jobs. Nothing but speed depends on these.
 
+/// An actor that has had no call for this long may have its CPUs lent to other users.
+pub const ACTOR_IS_IDLE_AFTER: Duration = Duration::from_millis(500);
+
 /// A node works out which jobs have room at most this often.
 pub const RULE_ON_ROOM_AT_MOST_EVERY: Duration = Duration::from_millis(10);
 /// How often a node asks how much its disks have free, whether it spills or not.

@@ -97,6 +97,9 @@ impl Jobs {
             [] => say("No job is running.")?,
             jobs => say(text::table(HEADINGS, jobs.iter().map(cells)))?,
         }
+        for (job, room) in overview.jobs.iter().filter_map(|job| Some((job, job.waiting_for_room.as_ref()?))) {
+            say(format_args!("\nJob {} waits for {}.", job.job_id, text::escape_controls(room)))?;
+        }
         runs::list(&overview.runs)
     }
 }

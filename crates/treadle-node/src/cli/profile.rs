@@ -17,6 +17,9 @@ pub fn describe(profile: Option<&ProfileView>) -> Result<(), Error> {
     };
     say(text::escape_controls(&profile.verdict))?;
     profile.causes.iter().skip(1).try_for_each(|cause| say(text::escape_controls(&cause.sentence)))?;
+    if !profile.account.is_empty() {
+        say(format_args!("\n{}", profile.account))?;
+    }
     say(format_args!("\n{}", text::table(HEADINGS, profile.functions.iter().map(cells))))?;
     let spilled = ByteSize(profile.spilled_bytes);
     say(format_args!(

@@ -22,6 +22,7 @@ use crate::protocol::resources::Resources;
 use crate::protocol::segment::Segment;
 use crate::protocol::task::{Constraint, Job};
 use crate::protocol::time::Time;
+use crate::protocol::timing::ACTOR_IS_IDLE_AFTER;
 use crate::protocol::timing::SUSPECT_AFTER;
 
 /// These methods handle the start and the end of jobs, and of the processes that send tasks here.
@@ -320,6 +321,10 @@ impl Executor {
             self.hand_back_tasks_of(ctx, &silent);
         }
         self.review_loans();
+        let is_idle = |&id: &OwnerId| {
+            self.workers.get(id).is_some_and(|worker| worker.has_had_no_task_for(ctx.now(), ACTOR_IS_IDLE_AFTER))
+        };
+        self.scheduler.lend_cpus_of(&self.actors.workers(&self.leases).map(|(it, _)| it).filter(is_idle).collect());
         self.has_offered_evictions = false;
         if self.evict_for_waiting_work(ctx) {
             self.offer_evictions(ctx);

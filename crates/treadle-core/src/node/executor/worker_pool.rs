@@ -83,6 +83,7 @@ pub(super) struct Worker {
     /// The worker's finished tasks have left threads or processes at work.
     pub has_left_work: bool,
     pub idle_since: Time,
+    last_task_left_at: Time,
     /// When the removal of a group ended the worker's actor.
     group_removed_at: Option<Time>,
     /// The worker may still hold memory that an earlier task leaked.
@@ -186,6 +187,7 @@ impl Worker {
             killed_to_stop: None,
             has_left_work: false,
             idle_since: now,
+            last_task_left_at: now,
             group_removed_at: None,
             has_ended_a_task: false,
             is_killed_by_kernel: false,
@@ -268,6 +270,10 @@ impl Worker {
 
     pub fn has_work(&self) -> bool {
         self.actor().is_some() || !self.sent.is_empty() || !self.unsent.is_empty() || self.is_installing()
+    }
+
+    pub fn has_had_no_task_for(&self, now: Time, time: Duration) -> bool {
+        self.sent.is_empty() && self.unsent.is_empty() && now - self.last_task_left_at >= time
     }
 
     pub fn may_own_earlier_tasks_records(&self) -> bool {
@@ -514,6 +520,7 @@ impl WorkerPool {
     /// Takes a task away from a worker, and returns whether that has left the worker with no work.
     pub fn release_task(&mut self, now: Time, id: OwnerId, attempt_id: AttemptId, release: Release) -> bool {
         let Some(worker) = self.workers.get_mut(&id) else { return false };
+        worker.last_task_left_at = now;
         if worker.sent.remove(&attempt_id) {
             worker.has_ended_a_task |= release == Release::Ended;
         } else {

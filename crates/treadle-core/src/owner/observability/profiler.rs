@@ -10,7 +10,7 @@ use crate::owner::session::Context;
 use crate::owner::tasks::Tasks;
 use crate::protocol::ids::{NodeId, RecordId};
 use crate::protocol::message::{AttemptReport, AttemptResult, OutputBody, OwnerToOwner, TaskOutput};
-use crate::protocol::profile::{Measurements, Profile, Run};
+use crate::protocol::profile::{DriverTime, Measurements, Profile, Run};
 use crate::protocol::task::Kind;
 use crate::protocol::time::Time;
 
@@ -19,6 +19,15 @@ const SEND_EVERY: Duration = Duration::from_secs(2);
 /// The job may end with a worker's task. So the worker sends at once then, if its subtasks have run for so long that a message
 /// costs nothing beside them.
 const SEND_WITH_RESULT_FROM: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Driver,
+    Tasks,
+    Room,
+    Unplaced,
+}
 
 #[derive(Debug, Default)]
 pub struct Profiler {
@@ -32,6 +41,9 @@ pub struct Profiler {
     prune_makers_at: usize,
     sent_at: Time,
     unsent_run_time: Duration,
+    /// The present phase and when it began, and the time of those before it.
+    phase: (Phase, u64),
+    time: DriverTime,
 }
 
 impl Profiler {
@@ -45,7 +57,37 @@ impl Profiler {
 
     pub fn profile(&self, ctx: &Context) -> Profile {
         let address_of = |node| Some(ctx.cluster().member_state(node)?.member.address());
-        self.measurements.profile(|node| address_of(node).unwrap_or_else(|| node.to_string()))
+        let profile = self.measurements.profile(|node| address_of(node).unwrap_or_else(|| node.to_string()));
+        Profile { time: self.time_until(ctx.real_now()), ..profile }
+    }
+
+    fn time_until(&self, now: Time) -> DriverTime {
+        let mut time = self.time;
+        *match self.phase.0 {
+            Phase::Driver => &mut time.driver_us,
+            Phase::Tasks => &mut time.tasks_us,
+            Phase::Room => &mut time.room_us,
+            Phase::Unplaced => &mut time.unplaced_us,
+        } += self.since_start(now).saturating_sub(self.phase.1);
+        time
+    }
+
+    /// Call this at the end of each of a driver's polls.
+    #[inline]
+    pub fn note_phase(&mut self, ctx: &Context, tasks: &Tasks) {
+        let phase = match tasks.counter() {
+            _ if tasks.in_flight().nodes().next().is_some() => Phase::Tasks,
+            _ if tasks.room().has_held_tasks() => Phase::Room,
+            counter if counter.has_unended_tasks() => Phase::Unplaced,
+            _ => Phase::Driver,
+        };
+        let now_us = self.since_start(ctx.real_now());
+        // Nothing else changes while a job waits, and that is when people look.
+        let is_wait_overdue = phase == Phase::Room && now_us - self.phase.1 >= SEND_EVERY.as_micros() as u64;
+        if phase != self.phase.0 || is_wait_overdue {
+            (self.time, self.phase) = (self.time_until(ctx.real_now()), (phase, now_us));
+            self.changes += u64::from(is_wait_overdue);
+        }
     }
 
     fn since_start(&self, time: Time) -> u64 {

@@ -64,6 +64,9 @@ pub struct RoomGate {
     last_held: (u64, Time),
     /// Since when the node has ruled the job stuck, while it has freed nothing.
     stuck_since: Option<Time>,
+    /// The job has been stuck, so it counts on the room that its stages free as they read their inputs. That comes in steps
+    /// and a little late, so a job that has the choice waits for all of its room instead.
+    counts_on_inputs: bool,
     /// The least that one task needs at once, if that is more than the cluster holds, and since when it is.
     too_large: Option<(u64, Time)>,
     /// Since when tasks are held, and when the user is next told of that.
@@ -107,7 +110,7 @@ impl RoomGate {
         self.verdict.ruling != Ruling::Go || self.too_large.is_some()
     }
 
-    fn has_held_tasks(&self) -> bool {
+    pub fn has_held_tasks(&self) -> bool {
         self.stages.values().any(|stage| stage.held_tasks() > 0)
     }
 
@@ -157,7 +160,10 @@ impl RoomGate {
             self.holdings.tick(objects, self.verdict.is_crowded || (is_large && self.verdict.capacity > 0));
         }
         let held = self.holdings.bytes(objects).saturating_sub(workload.yielding_bytes);
-        let need = self.stages.values().map(|stage| stage.bytes_to_come(held)).fold(held, u64::saturating_add);
+        let to_come = self.stages.values().map(|stage| stage.bytes_to_come(held)).fold(0, u64::saturating_add);
+        self.counts_on_inputs = to_come > 0 && (self.counts_on_inputs || self.stuck_since.is_some());
+        let to_go = if self.counts_on_inputs { self.holdings.bytes_being_read().min(to_come) / 4 * 3 } else { 0 };
+        let need = held.saturating_add(to_come - to_go);
         let activity = self.activity(ctx.now(), workload, held);
         let is_worth_telling = need > negligible_bytes(ctx) || (self.verdict.is_crowded && ctx.is_driver());
         let has_changed = match &self.reported {

@@ -92,7 +92,8 @@ impl Measurements {
 
     pub fn profile(&self, name_of: impl Fn(NodeId) -> String) -> Profile {
         let functions = self.functions.iter().map(|function| function.profile(&name_of)).collect();
-        Profile { functions, spilled_bytes: self.spilled_bytes, overflowed_bytes: self.overflowed_bytes }
+        let (spilled_bytes, overflowed_bytes) = (self.spilled_bytes, self.overflowed_bytes);
+        Profile { functions, spilled_bytes, overflowed_bytes, ..Profile::default() }
     }
 }
 

@@ -65,6 +65,27 @@ pub struct Profile {
     pub spilled_bytes: u64,
     /// The part of that which was written because a store was full or memory was short. Nothing waits for the rest.
     pub overflowed_bytes: u64,
+    #[serde(default)]
+    pub time: DriverTime,
+}
+
+/// The driver's whole life, by what its job was doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriverTime {
+    /// Some task or call was on a node.
+    pub tasks_us: u64,
+    /// None was unfinished, so the job was in the driver's own code.
+    pub driver_us: u64,
+    /// The ready tasks were held back for lack of room.
+    pub room_us: u64,
+    /// The unfinished ones waited for a suitable node, a group, or another process's objects.
+    pub unplaced_us: u64,
+}
+
+impl DriverTime {
+    pub fn total_us(self) -> u64 {
+        self.tasks_us + self.driver_us + self.room_us + self.unplaced_us
+    }
 }
 
 /// Covers the attempts whose workers have reported their end. Times of day count from the driver's start.

@@ -9,6 +9,7 @@
 //! - `slots` counts the node's resources, and `extra_slots` grants a few slots beyond the node's CPUs.
 //! - `reservation` holds resources back for a large task, and `admission` limits tasks by the size of their inputs.
 //! - `bundles` holds what placement groups have reserved, and `claims` decides when a group is given more.
+//! - `idle_actors` lends the CPUs of idle actors to other users.
 //! - `victims` chooses the processes that must exit for other work to fit.
 //! - `solo_retries` makes room for a task that was killed for lack of memory.
 //! - `waiting_tasks` limits the workers that a job starts while its earlier tasks wait.
@@ -22,6 +23,7 @@ mod admission;
 mod bundles;
 mod claims;
 mod extra_slots;
+mod idle_actors;
 mod queues;
 mod reservation;
 mod shares;
@@ -47,7 +49,7 @@ use super::worker_pool::WorkerPool;
 use crate::node::context::Context;
 use crate::protocol::ids::{AttemptId, JobId, OwnerId};
 use crate::protocol::resources::{MEMORY, Resources, UNIT};
-use crate::protocol::share::Claim;
+use crate::protocol::share::{Claim, UserId};
 use crate::protocol::task::{Constraint, Kind};
 use crate::protocol::time::Time;
 use crate::protocol::timing::EXTRA_SLOT_DELAY;
@@ -84,6 +86,8 @@ pub(super) struct Scheduler {
     expendable: Vec<OwnerId>,
     /// The slot that each worker holds, with the worker's job.
     grants: Map<OwnerId, (JobId, SlotGrant)>,
+    /// The CPUs that each user's idle actors have lent, as of the last tick.
+    lent_by_users: Map<UserId, u64>,
     admission: Admission,
     solo_retries: SoloRetries,
     /// Something has changed since the last round that may let a task start.
@@ -121,6 +125,7 @@ impl Scheduler {
             slots: Slots::new(resources.clone()),
             extra_slots: ExtraSlots::new((resources.cpu / UNIT) as usize),
             grants: Map::default(),
+            lent_by_users: Map::default(),
             bundles: Bundles::default(),
             claims: Claims::default(),
             expendable: Vec::new(),
@@ -377,7 +382,7 @@ impl Scheduler {
         // The job's extra slots count too, so a free regular slot does not show that the job is within the node's CPUs.
         let is_full = task.resources().cpu > 0 && job.cpu_used() + task.resources().cpu > ctx.member().resources.cpu;
         let bundle = self.bundles.best_for(task.resources()).map(|(_, bundle)| bundle);
-        let fits = bundle.map_or(&self.slots, |it| &it.slots).fits(task.resources());
+        let fits = self.fits_for(task.job, task.resources());
         let may_have_extra_slot = || {
             self.extra_slots.has_room_for(
                 &task.batch.template,
@@ -471,10 +476,8 @@ impl Scheduler {
     /// Returns whether a new task of the job would find a free slot and no queue. That is also true if the job has
     /// ended.
     pub fn could_start_at_once(&self, ctx: &Context, job: JobId, resources: &Resources) -> bool {
-        self.jobs.get(&job).is_none_or(|job| {
-            self.slots_for(resources).fits(resources)
-                && job.queue(resources).is_none()
-                && !has_too_much_uncommitted(ctx, job)
+        self.jobs.get(&job).is_none_or(|queues| {
+            self.fits_for(job, resources) && queues.queue(resources).is_none() && !has_too_much_uncommitted(ctx, queues)
         })
     }
 
@@ -549,9 +552,9 @@ impl Scheduler {
             self.grants.insert(worker, (task.job, slots.take_for(now, task.resources(), Purpose::WorkerIn(id))));
             return batch;
         }
+        let is_extra = !self.fits_for(task.job, task.resources());
         let job = self.jobs.get_mut(&task.job).expect("a job with a queued task has not ended");
         job.count_cpus(task.resources().cpu as i64);
-        let is_extra = !self.slots.fits(task.resources());
         self.shares.note_grant(task.job, !is_extra && task.resources().cpu > 0);
         if is_extra {
             let length = job.expected_run_time(&task.batch);

@@ -233,6 +233,18 @@ impl Shares {
         self.users.0.iter().enumerate().find_map(|(nth, user)| Some((nth, position(user)?))).expect("the job is known")
     }
 
+    pub fn user_of(&self, id: JobId) -> UserId {
+        self.users.0[self.find(id).0].of.id
+    }
+
+    /// Lists the users who hold more than an equal share, among those who hold any CPUs or want some. One who is alone is not.
+    pub fn users_over_their_share(&self, cpu_of: impl Fn(JobId) -> u64) -> Vec<UserId> {
+        let held = self.users.0.iter().map(|user| (user, user.of.jobs.0.iter().map(|job| cpu_of(job.of.id)).sum()));
+        let present: Vec<(_, u64)> = held.filter(|&(user, cpu)| cpu > 0 || user.is_competing).collect();
+        let is_over = |cpu: u64| present.len() > 1 && cpu * present.len() as u64 > self.node_cpu;
+        present.iter().filter(|&&(_, cpu)| is_over(cpu)).map(|(user, _)| user.of.id).collect()
+    }
+
     pub fn note_grant(&mut self, id: JobId, takes_regular_cpus: bool) {
         let (user, job) = self.find(id);
         self.grants += 1;

@@ -28,6 +28,8 @@ pub(super) struct SlotGrant {
     is_lent: bool,
     /// The job's driver has fallen silent, so other jobs may use these CPUs until the driver is back.
     is_surrendered: bool,
+    /// The worker is an idle actor, and other users may use these CPUs until it is called.
+    is_idle: bool,
     /// The grant is for one of the extra slots, which are counted apart from the node's CPUs.
     is_extra: bool,
     purpose: Purpose,
@@ -78,7 +80,7 @@ impl SlotGrant {
     }
 
     fn cpu_of_node(&self) -> u64 {
-        if self.is_extra || self.is_surrendered || self.is_lent { 0 } else { self.resources.cpu }
+        if self.is_extra || self.is_surrendered() || self.is_lent { 0 } else { self.resources.cpu }
     }
 
     /// Returns the CPUs that count against the grant's job just now, even if the slot is extra or is surrendered.
@@ -87,8 +89,9 @@ impl SlotGrant {
         if self.is_lent || self.bundle().is_some() { 0 } else { self.resources.cpu }
     }
 
+    /// Whether others may use the CPUs, although they count against the grant's job.
     pub fn is_surrendered(&self) -> bool {
-        self.is_surrendered
+        self.is_surrendered || self.is_idle
     }
 }
 
@@ -164,6 +167,7 @@ impl Slots {
             gpus,
             is_lent: false,
             is_surrendered: false,
+            is_idle: false,
             is_extra,
             purpose: Purpose::Worker,
             since: now,
@@ -230,6 +234,13 @@ impl Slots {
     /// Notes whether the job's driver is silent.
     pub fn set_surrendered(&mut self, grant: &mut SlotGrant, is_surrendered: bool) {
         self.change(grant, |grant| grant.is_surrendered = is_surrendered);
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_idle(&mut self, grant: &mut SlotGrant, is_idle: bool) -> bool {
+        let was_idle = grant.is_idle;
+        self.change(grant, |grant| grant.is_idle = is_idle);
+        was_idle != is_idle
     }
 
     fn change(&mut self, grant: &mut SlotGrant, change: impl FnOnce(&mut SlotGrant)) -> i64 {

@@ -22,6 +22,10 @@ impl TaskCounter {
         &self.progress
     }
 
+    pub fn has_unended_tasks(&self) -> bool {
+        self.progress.functions.iter().any(|it| it.tasks.ended() < it.tasks.submitted)
+    }
+
     /// Returns a number that rises whenever the progress changes.
     pub fn changes(&self) -> u64 {
         self.changes

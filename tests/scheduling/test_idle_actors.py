@@ -1,0 +1,61 @@
+"""The idle actors of a user who has more than their share lend their CPUs to other users, and to nobody else."""
+
+import contextlib
+import os
+
+import pytest
+
+import treadle
+from support.processes import driver
+
+pytestmark = pytest.mark.treadle_only("Ray has no shares by user")
+
+CPUS = 8
+POOL = """
+import os
+treadle.init()
+Member = treadle.remote(num_cpus=1)(type("Member", (), dict(pid=lambda self: os.getpid())))
+pool = [Member.remote() for _ in range({size})]
+while True:
+    say(sorted(treadle.get([member.pid.remote() for member in pool], timeout=25)))
+    input()
+"""
+
+
+@treadle.remote(num_cpus=1)
+class Member:
+    def pid(self):
+        return os.getpid()
+
+
+def pool_of(user, size):
+    return driver(POOL.format(size=size), os.environ | {"TREADLE_USER": user})
+
+
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_three_users_pools_all_start_and_all_still_answer(cluster, nodes):
+    for _ in range(nodes):
+        cluster.add_node(num_cpus=CPUS // nodes)
+    with contextlib.ExitStack() as stack:
+        pools = []
+        for user, size in [("ann", CPUS), ("bob", CPUS), ("cy", CPUS // 2)]:
+            pool = stack.enter_context(pool_of(user, size))
+            pools.append((pool, pool.hear()))
+        for pool, pids in pools:
+            pool.resume()
+            assert pool.hear() == pids
+
+
+def test_a_user_cannot_use_the_cpus_that_their_own_actors_have_lent(cluster, monkeypatch):
+    cluster.add_node(num_cpus=2)
+    monkeypatch.setenv("TREADLE_USER", "ann")
+    with pool_of("ann", 2) as first:
+        first.hear()
+        with pool_of("bob", 1) as borrower, treadle.init():
+            borrower.hear()
+            # An actor of two CPUs can have no extra slot.
+            large = Member.options(num_cpus=2).remote()
+            assert not treadle.wait([call := large.pid.remote()], timeout=2)[0]
+            first.process.kill()
+            borrower.process.kill()
+            assert treadle.get(call)

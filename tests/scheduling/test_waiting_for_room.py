@@ -1,0 +1,76 @@
+"""A job whose results would not fit waits for the jobs that hold the room, and says so."""
+
+import os
+import time
+
+import pytest
+
+import treadle
+from support import MIB, ON_RAY, eventually
+from support.command import ask, run
+from support.processes import driver
+from treadle.exceptions import OutOfDiskError
+
+if ON_RAY:
+    pytest.skip("treadle_only: Ray admits every job", allow_module_level=True)
+
+from support.fleets import connected_fleet
+
+#: Two nodes hold 200 MiB in all, and each result takes 2 MiB with its copy.
+SMALL_NODES = {"cpus": 1, "object_store_memory": "20MiB", "spill_limit": "80MiB"}
+
+HOLDER = """
+treadle.init({address!r})
+refs = [treadle.remote(lambda: bytes(2**20)).remote() for _ in range(60)]
+treadle.wait(refs, num_returns=len(refs), fetch_local=False)
+say(treadle.get_runtime_context().get_job_id())
+input()
+"""
+
+
+@treadle.remote(max_retries=0)
+def make(number, log=None):
+    log and log.add(str(number))
+    return bytes([number % 256]) * MIB
+
+
+@treadle.remote
+def total(*parts):
+    return sum(part[0] for part in parts)
+
+
+def test_a_job_waits_for_room_says_who_has_it_and_goes_on_when_that_ends(capfd, log):
+    with connected_fleet(2, **SMALL_NODES) as fleet:
+        address = fleet.nodes[0].address
+        with driver(HOLDER.format(address=address), os.environ | {"TREADLE_USER": "ann"}) as holder:
+            named = f"job {holder.hear()} has 120."
+            refs = [make.remote(number, log) for number in range(60)]
+            answer = total.remote(*refs)
+            eventually(lambda: named in treadle.why(refs[-1]))
+            assert "it needs 120." in treadle.why(answer) and "ann's" in treadle.why(answer)
+            assert named in run("jobs", "--address", address)
+            eventually(lambda: "This job waits for room" in capfd.readouterr().err)
+            small = "treadle.init({!r}); say(len(treadle.get(treadle.remote(lambda: bytes(2**20)).remote())))"
+            with driver(small.format(address)) as small_job:
+                assert small_job.hear() == str(MIB)
+            assert len(log.lines()) < 15
+            holder.resume()
+            assert treadle.get(answer) == sum(range(60))
+        assert sorted(map(int, log.lines())) == list(range(60))
+        job = treadle.get_runtime_context().get_job_id()
+        profile = lambda: ask("jobs", job, "--profile", "--address", address) or {"causes": []}  # noqa: E731
+        eventually(lambda: "room" in [cause["kind"] for cause in profile()["causes"]])
+
+
+def test_a_job_that_is_larger_than_the_cluster_fails_early_and_says_what_it_needs(log):
+    with connected_fleet(2, **SMALL_NODES):
+        slow = treadle.remote(lambda number: log.add("ran") and time.sleep(0.05) or bytes(MIB))
+        with pytest.raises(OutOfDiskError, match=r"needs about 800\.\d MiB .* hold only 200\.0 MiB"):
+            treadle.get(total.remote(*[slow.remote(number) for number in range(400)]))
+        assert len(log.lines()) < 90
+
+
+def test_a_pipeline_that_is_larger_than_the_cluster_runs_beside_another_job():
+    with connected_fleet(2, **SMALL_NODES) as fleet, driver(HOLDER.format(address=fleet.nodes[0].address)) as holder:
+        holder.hear()
+        assert treadle.get([total.remote(make.remote(number)) for number in range(200)]) == list(range(200))
