@@ -72,8 +72,9 @@ def night(args: argparse.Namespace, holds_jobs: float, seeds: list[int]) -> tupl
     disk = int(holds_jobs * job_bytes / args.nodes) - store
     with local.cluster(args.nodes, f"--object-store-memory={store}", f"--spill-limit={disk}") as address:
         options = (f"--address={address}", "--defer-check")
+        form = f"--form={args.form}"
         chain = [sys.executable, __file__, "--chains", f"--size={args.size}", f"--mean-bytes={args.mean_bytes}"]
-        commands = [[*chain, f"--as-chain={it}"] if args.chains else script(*shuffles_of(args, it), *options) for it in seeds]
+        commands = [[*chain, f"--as-chain={it}"] if args.chains else script(*shuffles_of(args, it), form, *options) for it in seeds]
         alone = [run(script(SMALL_JOB, *options), "eve") for _ in range(5)]
         beside, started = [], time.monotonic()
         with ThreadPoolExecutor(JOBS + 1) as pool:
@@ -101,6 +102,7 @@ def main() -> int:
     parser.add_argument("--nodes", type=int, default=10)
     parser.add_argument("--size", type=int, default=400, help="the number of maps, and of reduces")
     parser.add_argument("--mean-bytes", type=int, default=4096)
+    parser.add_argument("--form", choices=shuffle.FORMS, default="returns")
     parser.add_argument("--chains", action="store_true")
     parser.add_argument("--lose", type=int, default=0, metavar="NODES")
     parser.add_argument("--small-every", type=float, default=0.3, metavar="SECONDS")

@@ -113,6 +113,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [warm-worker-affinity](warm-worker-affinity.md) | Occasional short tasks stay on their driver's node. Partly replaced. | Their p99 beside one job was 88 ms, against 287 to 375 ms on earlier machines. |
 | [fair-shares](fair-shares.md) | The job that uses the fewest CPUs on a node goes first. | No rival was built. A job beside a flood is 2.05 times slower than alone. |
 | [user-shares](user-shares.md) | Users go first, then jobs by priority, and ties by CPU time. | A small graph beside twenty shuffles takes 1.05 s, against 8.5. |
+| [idle-actors](idle-actors.md) | The idle actors of a user who is over their share lend their CPUs. | No rival was built. Two more users' pools start beside a full one. |
 | [out-of-memory](out-of-memory.md) | A node kills one task before the kernel does, and retries it alone. | No rival was built. A leaking task is killed once and not four times. |
 | [memory-brake](memory-brake.md) | A thread pauses growing workers when memory is nearly gone. | In the same rounds the kernel killed 1 worker, where it had killed 66. |
 | [extra-slots](extra-slots.md) | A node has a fixed pool of slots beyond its CPUs. | Forty jobs run 10 long tasks on 8 CPUs, against 26. |
@@ -138,6 +139,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [spills-without-copies](spills-without-copies.md) | Backups go to the disk as they lie, and readers get slices of their bands. | The I/O threads use 43% less CPU. |
 | [trimmed-runs](trimmed-runs.md) | Freed pieces become holes in their runs, as a stage's readers finish. | A chain of shuffles takes 2.1 times one stage on the disks, against 3.9. |
 | [disk-shares](disk-shares.md) | A job may hold fifteen times the room that it leaves on a node. | No rival was built. A second job finds room beside one that has been refused. |
+| [admission-by-room](admission-by-room.md) | A stage starts only when its bytes will fit, and all jobs but the largest keep to half of the room. | Eight jobs on a cluster that holds three all finish, and no later than with room for all. |
 | [metadata](metadata.md) | Metadata is kept in compact trees, and shares a budget with the replicas in memory. | A small result costs a node 150 bytes and not 700. |
 | [streamed-inputs](streamed-inputs.md) | The node hands a task its streamed inputs in batches. | A worker of 101 MiB reads 6 GiB, at no more for each byte than plain arguments. |
 | [list-readers](list-readers.md) | Tasks with long lists of pending refs wait at their owner, and a list is read ahead. | 14 s with 2 workers a CPU, against over 100 s with 70. |

@@ -26,6 +26,7 @@ We first counted the store's memory in the limited amount. A cluster with 96 MiB
 ## The price
 
 A job that is alone loses a sixteenth of the disk. The rule counts jobs and not people, so many jobs of one person can still fill a node.
+Whole stages are now [admitted by user](admission-by-room.md) before they reach this rule, which remains for puts and for single nodes that fill.
 
 ## Measuring it again
 

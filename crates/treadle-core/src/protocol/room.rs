@@ -27,6 +27,8 @@ pub struct RoomNeed {
     pub user: Arc<str>,
     /// What the owner's objects take, but for those that would give way.
     pub held: u64,
+    /// The part of that which a driver's workers own and have returned to it. Their own claims may count it too.
+    pub held_in_workers: u64,
     /// What they will take once its ready tasks have run. It is at least `held`.
     pub need: u64,
     pub activity: Activity,

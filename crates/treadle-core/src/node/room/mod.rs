@@ -175,20 +175,24 @@ impl Room {
     }
 
     fn docket(&self, ctx: &Context, peers: &Peers) -> Docket {
-        let local = self.local.iter().map(|(&owner, it)| (&it.need, it.place, activity_here(ctx, peers, owner, it)));
+        let local = self.local.iter().map(|(&owner, it)| (owner, &it.need, it.place, activity_here(ctx, peers, owner, it)));
         let others = peers.membership().room_claims().filter(|claim| !self.local.contains_key(&claim.owner));
-        let others = others.filter_map(|it| Some((it.need.as_ref()?, it.place, activity_elsewhere(ctx, peers, it)?)));
-        let claims = Vec::from_iter(local.chain(others));
-        let stamp = 1 + claims.iter().filter_map(|(_, place, _)| Some(place.as_ref()?.turn)).max().unwrap_or(0);
+        let others = others.filter_map(|it| Some((it.owner, it.need.as_ref()?, it.place, activity_elsewhere(ctx, peers, it)?)));
+        let mut claims = Vec::from_iter(local.chain(others));
+        claims.sort_by_key(|(owner, ..)| !owner.is_driver());
+        let stamp = 1 + claims.iter().filter_map(|(_, _, place, _)| Some(place.as_ref()?.turn)).max().unwrap_or(0);
         let last = Place { arrival: stamp, turn: stamp, is_admitted: false };
         let mut jobs = BTreeMap::new();
-        for (RoomNeed { job, user, held, need, .. }, place, activity) in claims {
+        for (_, RoomNeed { job, user, held, held_in_workers, need, .. }, place, activity) in claims {
             let new = Applicant { job: *job, held: 0, need: 0, activity, place: last };
-            let (sum, _) = jobs.entry(*job).or_insert_with(|| (new, user.clone()));
-            (sum.held, sum.need, sum.activity) = (sum.held + held, sum.need + need.max(held), sum.activity.min(activity));
+            let (sum, _, counted_by_driver) = jobs.entry(*job).or_insert_with(|| (new, user.clone(), 0));
+            let twice = *held.min(counted_by_driver);
+            *counted_by_driver = *counted_by_driver - twice + held_in_workers;
+            (sum.held, sum.need) = (sum.held + held - twice, sum.need + need.max(held) - twice);
+            sum.activity = sum.activity.min(activity);
             sum.place = place.into_iter().chain([sum.place]).min_by_key(|it| (it.arrival, !it.is_admitted)).unwrap_or(last);
         }
-        let (jobs, users) = jobs.into_values().unzip();
+        let (jobs, users) = jobs.into_values().map(|(job, user, _)| (job, user)).unzip();
         Docket { jobs, users, stamp }
     }
 

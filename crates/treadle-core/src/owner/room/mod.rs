@@ -13,6 +13,7 @@
 mod holdings;
 mod stage;
 
+use std::mem;
 use std::sync::Arc;
 
 use self::holdings::Holdings;
@@ -55,6 +56,9 @@ pub struct Workload {
 pub struct RoomGate {
     stages: Map<(FunctionId, u32), Stage>,
     holdings: Holdings,
+    /// The stage that last returned refs, and how many bytes of such objects have been counted for any stage.
+    returner: Option<(FunctionId, u32)>,
+    returned_bytes: u64,
     verdict: RoomVerdict,
     reported: Option<RoomNeed>,
     /// Whether a result or a verdict has come that must not wait for the tick.
@@ -94,6 +98,10 @@ impl RoomGate {
         if !stage.remove_task(serial, bytes) {
             self.stages.remove(&key_of(template));
         }
+    }
+
+    pub fn on_refs_returned(&mut self, template: &Template) {
+        (self.returner, self.has_news) = (Some(key_of(template)), true);
     }
 
     /// If this returns false, the task is held until [`Self::take_released`] or [`Self::take_refused`] returns it.
@@ -159,7 +167,13 @@ impl RoomGate {
             let is_large = self.reported.as_ref().is_some_and(|it| it.need > self.verdict.capacity / 2);
             self.holdings.tick(objects, self.verdict.is_crowded || (is_large && self.verdict.capacity > 0));
         }
-        let held = self.holdings.bytes(objects).saturating_sub(workload.yielding_bytes);
+        let returned = objects.standby().stored_bytes_ever();
+        let newly_returned = returned - mem::replace(&mut self.returned_bytes, returned);
+        if let Some(stage) = self.returner.and_then(|key| self.stages.get_mut(&key)).filter(|_| ctx.is_driver()) {
+            stage.add_returned_objects(newly_returned);
+        }
+        let held_in_workers = if ctx.is_driver() { objects.standby().stored_bytes() } else { 0 };
+        let held = (self.holdings.bytes(objects) + held_in_workers).saturating_sub(workload.yielding_bytes);
         let to_come = self.stages.values().map(|stage| stage.bytes_to_come(held)).fold(0, u64::saturating_add);
         self.counts_on_inputs = to_come > 0 && (self.counts_on_inputs || self.stuck_since.is_some());
         let to_go = if self.counts_on_inputs { self.holdings.bytes_being_read().min(to_come) / 4 * 3 } else { 0 };
@@ -175,7 +189,8 @@ impl RoomGate {
             return;
         }
         let user = || JobOrigin::truncate_name(ctx.job().map_or("", |job| &job.origin.user)).into();
-        self.reported = is_worth_telling.then(|| RoomNeed { job: ctx.job_id(), user: user(), held, need, activity });
+        let job = ctx.job_id();
+        self.reported = is_worth_telling.then(|| RoomNeed { job, user: user(), held, held_in_workers, need, activity });
         ctx.send_to_own_node(OwnerToNode::NeedRoom(self.reported.clone().map(Box::new)));
         if self.reported.is_none() {
             (self.verdict, self.stuck_since) = (RoomVerdict::default(), None);

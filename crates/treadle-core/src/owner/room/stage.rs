@@ -58,6 +58,11 @@ impl Stage {
         self.ready > 0
     }
 
+    /// Counts objects that the tasks have put, and have returned refs to. Those are heard of a little after the results.
+    pub fn add_returned_objects(&mut self, bytes: u64) {
+        (self.made, self.measured.1) = (self.made + bytes, self.measured.1 + bytes);
+    }
+
     pub fn smallest_result(&self) -> u64 {
         self.smallest.unwrap_or(0)
     }

@@ -46,6 +46,9 @@ impl Tasks {
                 RecordState::Failed(_) => None,
                 _ => Some(0),
             };
+            if objects[id].has_refs_inside() {
+                self.room.on_refs_returned(&task.template);
+            }
             self.room.on_ended(&task.template, id.serial, bytes);
         }
     }

@@ -142,6 +142,11 @@ impl SavedRecord {
         if let Outcome::Stored(locations) = &self.outcome { Some(locations.attempt) } else { None }
     }
 
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        let copies = if self.one_copy { 1 } else { 2 };
+        if let Outcome::Stored(locations) = &self.outcome { copies * locations.bytes } else { 0 }
+    }
+
     pub(crate) fn value_bytes(&self) -> usize {
         self.outcome.value_bytes()
     }

@@ -18,6 +18,9 @@ pub struct StandbyRecords {
     by_creator: Map<OwnerId, OfCreator>,
     /// The bytes of the values in the standby records.
     value_bytes: usize,
+    /// What their replicas take, and what those of all the records that were ever here have taken.
+    stored_bytes: u64,
+    stored_bytes_ever: u64,
     unsent: Map<OwnerId, UnsentToCreator>,
 }
 
@@ -50,6 +53,14 @@ impl StandbyRecords {
         self.value_bytes
     }
 
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored_bytes
+    }
+
+    pub fn stored_bytes_ever(&self) -> u64 {
+        self.stored_bytes_ever
+    }
+
     pub fn get(&self, id: RecordId) -> Option<&SavedRecord> {
         self.by_creator.get(&id.owner)?.records.get(&id)
     }
@@ -80,7 +91,11 @@ impl StandbyRecords {
         let of_creator = self.by_creator.entry(id.owner).or_default();
         of_creator.requested.remove(&id);
         self.value_bytes += record.value_bytes();
+        let stored_bytes = record.stored_bytes();
         let replaced = of_creator.records.insert(id, record);
+        let stored_before = replaced.as_ref().map_or(0, SavedRecord::stored_bytes);
+        self.stored_bytes = self.stored_bytes + stored_bytes - stored_before;
+        self.stored_bytes_ever += stored_bytes.saturating_sub(stored_before);
         match &replaced {
             Some(replaced) => self.value_bytes -= replaced.value_bytes(),
             None => self.unsent.entry(id.owner).or_default().accepted.push(id),
@@ -123,12 +138,14 @@ impl StandbyRecords {
     pub fn remove(&mut self, id: RecordId) -> Option<SavedRecord> {
         let record = self.change(id.owner, |of| of.records.remove(&id)).flatten()?;
         self.value_bytes -= record.value_bytes();
+        self.stored_bytes -= record.stored_bytes();
         Some(record)
     }
 
     pub fn take_records_of(&mut self, creator: OwnerId) -> Vec<SavedRecord> {
         let records = self.change(creator, |of| mem::take(&mut of.records)).unwrap_or_default();
         self.value_bytes -= records.values().map(SavedRecord::value_bytes).sum::<usize>();
+        self.stored_bytes -= records.values().map(SavedRecord::stored_bytes).sum::<u64>();
         records.into_values().collect()
     }
 
@@ -143,6 +160,7 @@ impl StandbyRecords {
 
     pub fn check_invariants(&self) {
         let records = self.by_creator.values().flat_map(|of| of.records.values());
+        assert_eq!(self.stored_bytes, records.clone().map(SavedRecord::stored_bytes).sum(), "replicas are miscounted");
         assert_eq!(self.value_bytes, records.map(SavedRecord::value_bytes).sum(), "standby values are miscounted");
         for OfCreator { records, requested } in self.by_creator.values() {
             assert!(records.len() + requested.len() > 0, "a creator with no standby records is still listed");
