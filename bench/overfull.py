@@ -55,14 +55,15 @@ def script(job: shuffle.Job, *options: str) -> list[str]:
 def run(command: list[str], user: str) -> dict[str, Any]:
     done = subprocess.run(command, env=os.environ | {"TREADLE_USER": user}, capture_output=True, text=True)
     if done.returncode != 0:
-        print(done.stderr[-1000:], file=sys.stderr)
+        print(done.stderr[-400:], file=sys.stderr)
     report = json.loads(done.stdout.splitlines()[-1]) if done.returncode == 0 else {"digest": None}
     return report | {"ended": time.monotonic(), "waited": "waits for room" in done.stderr}
 
 
-def lose_nodes(count: int, time_s: float) -> None:
-    time.sleep(time_s)
-    for node in json.loads("".join(output_of(TREADLE, "status", "--json")))["nodes"][::-1][:count]:
+def lose_nodes(count: int, spared_address: str | None) -> None:
+    time.sleep(LOSS_AFTER_S)
+    nodes = json.loads("".join(output_of(TREADLE, "status", "--json")))["nodes"]
+    for node in random.sample([node for node in nodes if node["address"] != spared_address], count):
         os.kill(node["pid"], signal.SIGKILL)
 
 
@@ -79,7 +80,7 @@ def night(args: argparse.Namespace, holds_jobs: float, seeds: list[int]) -> tupl
         beside, started = [], time.monotonic()
         with ThreadPoolExecutor(JOBS + 1) as pool:
             jobs = [pool.submit(run, command, USERS[nth % len(USERS)]) for nth, command in enumerate(commands)]
-            pool.submit(lose_nodes, args.lose, LOSS_AFTER_S)
+            pool.submit(lose_nodes, args.lose, address)
             while not all(job.done() for job in jobs):
                 beside.append(run(script(SMALL_JOB, *options), "eve"))
                 time.sleep(args.small_every)

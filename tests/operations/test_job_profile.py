@@ -92,7 +92,8 @@ def test_subtasks_memory_and_repeats_are_measured_and_equal_tasks_are_not_blamed
     rows, causes = end_job()
     assert 200 * MIB < rows["child\x1b[2J"]["memory_bytes"]["max"] < 400 * MIB
     assert (rows["flaky"]["attempts"], rows["flaky"]["repeated"]) == (2, 1)
-    assert [cause for cause in causes.values() if cause["function"] != "flaky"] == []
+    # The test's own questions are time in the driver.
+    assert [cause for cause in causes.values() if cause["function"] != "flaky" and cause["kind"] != "driver"] == []
     assert "\x1b" not in run("jobs", "nightly", "--profile")
     assert "<JOB>" in refusal("jobs", "--profile")
 
@@ -117,3 +118,15 @@ def test_a_kill_for_memory_is_named():
         treadle.get(named("grow", grow).remote())
     _, causes = end_job()
     assert causes["out_of_memory"]["function"] == "grow" and "once" in causes["out_of_memory"]["sentence"]
+
+
+def test_time_in_the_driver_is_named_and_all_of_the_jobs_time_is_accounted_for():
+    treadle.init(up())
+    began = time.monotonic()
+    treadle.get(named("brief", lambda: time.sleep(0.2)).remote())
+    time.sleep(max(1.5, time.monotonic() - began))
+    lived_us = (time.monotonic() - began) * 1e6
+    _, causes = end_job()
+    spent = ask("jobs", "nightly", "--profile")["time"]
+    assert causes["driver"]["cost_us"] == spent["driver_us"] >= 1_500_000 and spent["tasks_us"] >= 200_000
+    assert sum(spent.values()) >= lived_us and "in the driver's own code" in run("jobs", "nightly", "--profile")

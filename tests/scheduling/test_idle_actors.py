@@ -6,6 +6,7 @@ import os
 import pytest
 
 import treadle
+from support import eventually
 from support.processes import driver
 
 pytestmark = pytest.mark.treadle_only("Ray has no shares by user")
@@ -20,12 +21,6 @@ while True:
     say(sorted(treadle.get([member.pid.remote() for member in pool], timeout=25)))
     input()
 """
-
-
-@treadle.remote(num_cpus=1)
-class Member:
-    def pid(self):
-        return os.getpid()
 
 
 def pool_of(user, size):
@@ -46,16 +41,16 @@ def test_three_users_pools_all_start_and_all_still_answer(cluster, nodes):
             assert pool.hear() == pids
 
 
-def test_a_user_cannot_use_the_cpus_that_their_own_actors_have_lent(cluster, monkeypatch):
-    cluster.add_node(num_cpus=2)
+def test_a_user_cannot_use_the_cpus_that_their_own_actors_have_lent(cluster, monkeypatch, log, gate):
+    cluster.add_node(num_cpus=CPUS)
     monkeypatch.setenv("TREADLE_USER", "ann")
-    with pool_of("ann", 2) as first:
+    with pool_of("ann", CPUS) as first:
         first.hear()
         with pool_of("bob", 1) as borrower, treadle.init():
             borrower.hear()
-            # An actor of two CPUs can have no extra slot.
-            large = Member.options(num_cpus=2).remote()
-            assert not treadle.wait([call := large.pid.remote()], timeout=2)[0]
+            eventually(lambda: treadle.available_resources().get("CPU", 0) >= CPUS - 1)
+            refs = [treadle.remote(lambda: log.add("began") and gate.wait()).remote() for _ in range(CPUS)]
+            # A few may have extra slots.
+            assert not treadle.wait(refs, timeout=2)[0] and len(log.lines()) <= CPUS // 2
             first.process.kill()
-            borrower.process.kill()
-            assert treadle.get(call)
+            eventually(lambda: len(log.lines()) >= CPUS - 1)

@@ -41,7 +41,7 @@ def total(*parts):
 
 def test_a_job_waits_for_room_says_who_has_it_and_goes_on_when_that_ends(capfd, log):
     with connected_fleet(2, **SMALL_NODES) as fleet:
-        address = fleet.nodes[0].address
+        address = fleet.members[0].address
         with driver(HOLDER.format(address=address), os.environ | {"TREADLE_USER": "ann"}) as holder:
             named = f"job {holder.hear()} has 120."
             refs = [make.remote(number, log) for number in range(60)]
@@ -71,6 +71,6 @@ def test_a_job_that_is_larger_than_the_cluster_fails_early_and_says_what_it_need
 
 
 def test_a_pipeline_that_is_larger_than_the_cluster_runs_beside_another_job():
-    with connected_fleet(2, **SMALL_NODES) as fleet, driver(HOLDER.format(address=fleet.nodes[0].address)) as holder:
+    with connected_fleet(2, **SMALL_NODES) as fleet, driver(HOLDER.format(address=fleet.members[0].address)) as holder:
         holder.hear()
         assert treadle.get([total.remote(make.remote(number)) for number in range(200)]) == list(range(200))

@@ -66,7 +66,6 @@ pub enum CauseKind {
     OutOfMemory,
     Driver,
     Room,
-    Unplaced,
 }
 
 impl ProfileView {
@@ -106,7 +105,7 @@ fn account_of(time: DriverTime) -> String {
         (time.tasks_us, "with tasks on the nodes"),
         (time.driver_us, "in the driver's own code"),
         (time.room_us, "waiting for room"),
-        (time.unplaced_us, "with tasks that no node could be given"),
+        (time.unplaced_us, "with tasks that waited for a suitable node, a retry or an input"),
     ];
     let parts = parts.iter().filter(|(micros, _)| *micros > 0).map(|(micros, what)| format!("{} {what}", brief_time(*micros)));
     match time.total_us() {
@@ -119,7 +118,6 @@ fn time_without_tasks(time: DriverTime) -> impl Iterator<Item = Cause> {
     let causes = [
         (CauseKind::Driver, time.driver_us, LEAST_SHARE_OF_DRIVER, "The driver", "in its own code, with no task unfinished"),
         (CauseKind::Room, time.room_us, LEAST_SHARE_OF_JOB, "A full cluster", "waiting for room that other jobs held"),
-        (CauseKind::Unplaced, time.unplaced_us, LEAST_SHARE_OF_JOB, "No suitable node", "with tasks that no node could be given"),
     ];
     causes.into_iter().filter_map(move |(kind, cost_us, least_share, title, how)| {
         let sentence = format!("{title}: the job spent {} of its {} {how}.", brief_time(cost_us), brief_time(time.total_us()));

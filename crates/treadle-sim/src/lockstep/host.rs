@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use treadle_core::node::{Effect, Event, IoError, IoJob, Node};
+use treadle_core::node::{Effect, Event, Extent, IoError, IoJob, Node};
 use treadle_core::owner::{self, Assignment, Ending, Owner};
 use treadle_core::protocol::frame::Frame;
 use treadle_core::protocol::ids::{Endpoint, JobId, NodeId, OwnerId};
@@ -145,6 +145,10 @@ impl Host {
             }
             Effect::Io { id, job: IoJob::Verify(replicas) } => {
                 self.inbox.push(Event::IoDone { id, results: vec![Ok(Default::default()); replicas.len()] });
+            }
+            Effect::Io { id, job: IoJob::Pack(extents) } if self.has_full_disk => {
+                let bytes = extents.iter().map(|it| if let Extent::Memory(bytes) = it { &bytes[..] } else { &[] });
+                self.inbox.push(Event::IoDone { id, results: vec![Ok(Vec::from_iter(bytes).concat().into())] });
             }
             Effect::Io { id, job } if self.has_full_disk && job.is_write() => {
                 self.inbox.push(Event::IoDone { id, results: vec![Err(IoError::Full)] });

@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rayon::prelude::*;
 use treadle_core::node::Event;
 use treadle_core::owner::{Assignment, Ending, Output, Owner, Status};
 use treadle_core::protocol::failure::Failure;
@@ -162,7 +163,7 @@ fn jobs_that_grow_unannounced_all_finish_even_if_a_tenth_of_the_machines_are_los
 #[test]
 #[ignore = "a search of a few minutes, for after a change to node/room or owner/room"]
 fn many_more_such_nights() {
-    (6..300).for_each(random_night);
+    (6..300).into_par_iter().for_each(random_night);
 }
 
 #[test]

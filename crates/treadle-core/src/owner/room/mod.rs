@@ -188,9 +188,9 @@ impl RoomGate {
         if !has_changed || !ctx.has_credit(ctx.node().id) {
             return;
         }
-        let user = || JobOrigin::truncate_name(ctx.job().map_or("", |job| &job.origin.user)).into();
-        let job = ctx.job_id();
-        self.reported = is_worth_telling.then(|| RoomNeed { job, user: user(), held, held_in_workers, need, activity });
+        let Some(job) = ctx.job() else { return };
+        let (job, user) = (job.id, JobOrigin::truncate_name(&job.origin.user).into());
+        self.reported = is_worth_telling.then_some(RoomNeed { job, user, held, held_in_workers, need, activity });
         ctx.send_to_own_node(OwnerToNode::NeedRoom(self.reported.clone().map(Box::new)));
         if self.reported.is_none() {
             (self.verdict, self.stuck_since) = (RoomVerdict::default(), None);

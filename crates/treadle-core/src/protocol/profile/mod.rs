@@ -78,7 +78,7 @@ pub struct DriverTime {
     pub driver_us: u64,
     /// The ready tasks were held back for lack of room.
     pub room_us: u64,
-    /// The unfinished ones waited for a suitable node, a group, or another process's objects.
+    /// The unfinished ones waited for a suitable node, a group, a retry, or another process's objects.
     pub unplaced_us: u64,
 }
 
