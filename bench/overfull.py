@@ -75,7 +75,10 @@ def night(args: argparse.Namespace, holds_jobs: float, seeds: list[int]) -> tupl
         options = (f"--address={address}", "--defer-check")
         form = f"--form={args.form}"
         chain = [sys.executable, __file__, "--chains", f"--size={args.size}", f"--mean-bytes={args.mean_bytes}"]
-        commands = [[*chain, f"--as-chain={it}"] if args.chains else script(*shuffles_of(args, it), form, *options) for it in seeds]
+        commands = [
+            [*chain, f"--as-chain={it}"] if args.chains else script(*shuffles_of(args, it), form, *options)
+            for it in seeds
+        ]
         alone = [run(script(SMALL_JOB, *options), "eve") for _ in range(5)]
         beside, started = [], time.monotonic()
         with ThreadPoolExecutor(JOBS + 1) as pool:

@@ -41,7 +41,7 @@ def test_three_users_pools_all_start_and_all_still_answer(cluster, nodes):
             assert pool.hear() == pids
 
 
-def test_a_user_cannot_use_the_cpus_that_their_own_actors_have_lent(cluster, monkeypatch, log, gate):
+def test_a_user_cannot_use_the_cpus_that_their_own_actors_have_lent(cluster, monkeypatch, gate):
     cluster.add_node(num_cpus=CPUS)
     monkeypatch.setenv("TREADLE_USER", "ann")
     with pool_of("ann", CPUS) as first:
@@ -49,8 +49,8 @@ def test_a_user_cannot_use_the_cpus_that_their_own_actors_have_lent(cluster, mon
         with pool_of("bob", 1) as borrower, treadle.init():
             borrower.hear()
             eventually(lambda: treadle.available_resources().get("CPU", 0) >= CPUS - 1)
-            refs = [treadle.remote(lambda: log.add("began") and gate.wait()).remote() for _ in range(CPUS)]
+            refs = [treadle.remote(lambda: gate.hold()).remote() for _ in range(CPUS)]
             # A few may have extra slots.
-            assert not treadle.wait(refs, timeout=2)[0] and len(log.lines()) <= CPUS // 2
+            assert not treadle.wait(refs, timeout=2)[0] and len(gate.arrivals()) <= CPUS // 2
             first.process.kill()
-            eventually(lambda: len(log.lines()) >= CPUS - 1)
+            eventually(lambda: len(gate.arrivals()) >= CPUS - 1)

@@ -64,7 +64,7 @@ def test_a_job_waits_for_room_says_who_has_it_and_goes_on_when_that_ends(capfd, 
 
 def test_a_job_that_is_larger_than_the_cluster_fails_early_and_says_what_it_needs(log):
     with connected_fleet(2, **SMALL_NODES):
-        slow = treadle.remote(lambda number: log.add("ran") and time.sleep(0.05) or bytes(MIB))
+        slow = treadle.remote(lambda number: (log.add("ran") and time.sleep(0.05)) or bytes(MIB))
         with pytest.raises(OutOfDiskError, match=r"needs about 800\.\d MiB .* hold only 200\.0 MiB"):
             treadle.get(total.remote(*[slow.remote(number) for number in range(400)]))
         assert len(log.lines()) < 90

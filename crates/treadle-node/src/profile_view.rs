@@ -107,7 +107,8 @@ fn account_of(time: DriverTime) -> String {
         (time.room_us, "waiting for room"),
         (time.unplaced_us, "with tasks that waited for a suitable node, a retry or an input"),
     ];
-    let parts = parts.iter().filter(|(micros, _)| *micros > 0).map(|(micros, what)| format!("{} {what}", brief_time(*micros)));
+    let parts =
+        parts.iter().filter(|(micros, _)| *micros > 0).map(|(micros, what)| format!("{} {what}", brief_time(*micros)));
     match time.total_us() {
         0 => String::new(),
         total_us => format!("The job's {}: {}.", brief_time(total_us), Vec::from_iter(parts).join(", ")),
@@ -116,11 +117,18 @@ fn account_of(time: DriverTime) -> String {
 
 fn time_without_tasks(time: DriverTime) -> impl Iterator<Item = Cause> {
     let causes = [
-        (CauseKind::Driver, time.driver_us, LEAST_SHARE_OF_DRIVER, "The driver", "in its own code, with no task unfinished"),
+        (
+            CauseKind::Driver,
+            time.driver_us,
+            LEAST_SHARE_OF_DRIVER,
+            "The driver",
+            "in its own code, with no task unfinished",
+        ),
         (CauseKind::Room, time.room_us, LEAST_SHARE_OF_JOB, "A full cluster", "waiting for room that other jobs held"),
     ];
     causes.into_iter().filter_map(move |(kind, cost_us, least_share, title, how)| {
-        let sentence = format!("{title}: the job spent {} of its {} {how}.", brief_time(cost_us), brief_time(time.total_us()));
+        let sentence =
+            format!("{title}: the job spent {} of its {} {how}.", brief_time(cost_us), brief_time(time.total_us()));
         let cause = Cause { kind, function: None, node: None, cost_us, sentence };
         (cost_us >= LEAST_UNEXPLAINED_US.max((least_share * time.total_us() as f64) as u64)).then_some(cause)
     })

@@ -366,7 +366,9 @@ impl Owner {
             Flush::Notifications => now_if(objects.can_send_notifications(ctx)),
             Flush::Metrics => now_if(self.metrics.can_send(ctx)),
             // No later step of a poll gives these steps more to do.
-            Flush::UnreadErrors | Flush::LastCalls | Flush::Exit | Flush::Warnings | Flush::Phase | Flush::Estate => None,
+            Flush::UnreadErrors | Flush::LastCalls | Flush::Exit | Flush::Warnings | Flush::Phase | Flush::Estate => {
+                None
+            }
         }
     }
 
@@ -387,7 +389,8 @@ impl Owner {
             Periodic::Progress => {
                 self.progress_reporter.profiler.tick(ctx, objects);
                 self.progress_reporter.tick(ctx, tasks.counter(), self.printing.tail());
-                let backlog = placement.backlog().chain(self.groups.backlog()).chain(tasks.ties()).chain(tasks.room().backlog());
+                let backlog =
+                    placement.backlog().chain(self.groups.backlog()).chain(tasks.ties()).chain(tasks.room().backlog());
                 self.progress_reporter.report_backlog(ctx, backlog.collect());
             }
             Periodic::BorrowBarrier => objects.tick_barrier(ctx, inheritance.grace_period_starts()),

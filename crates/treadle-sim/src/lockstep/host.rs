@@ -117,7 +117,9 @@ impl Host {
 
     pub fn turn(&mut self, now: Time, count_bytes: bool) {
         for (&id, process) in &mut self.processes {
-            self.inbox.extend(process.turn(now, self.task_takes, self.perform).map(|frame| Event::Frame { link: id.into(), frame }));
+            self.inbox.extend(
+                process.turn(now, self.task_takes, self.perform).map(|frame| Event::Frame { link: id.into(), frame }),
+            );
         }
         if self.inbox.is_empty() && now < self.wake_at {
             return;
@@ -162,7 +164,12 @@ impl Host {
 }
 
 impl Process {
-    fn turn(&mut self, now: Time, task_takes: Duration, perform: fn(&Assignment) -> Ending) -> impl Iterator<Item = Frame> + use<> {
+    fn turn(
+        &mut self,
+        now: Time,
+        task_takes: Duration,
+        perform: fn(&Assignment) -> Ending,
+    ) -> impl Iterator<Item = Frame> + use<> {
         let takes = |task: &Assignment| task_takes * (1 + (task.task.serial * task.task.serial % 7 % 4) as u32);
         loop {
             self.running = self.running.take().or_else(|| self.owner.next_task(now).map(|it| (now + takes(&it), it)));

@@ -67,7 +67,9 @@ impl Job {
             Some((_, Status::Pending)) => return,
             Some((_, Status::Failed(failure))) if failure.is_transient() => return,
             Some((_, Status::Failed(failure))) => Some(failure),
-            Some((reducer, Status::Saved)) => return driver.release(self.reducers.pop().unwrap_or(reducer).object(0).span()),
+            Some((reducer, Status::Saved)) => {
+                return driver.release(self.reducers.pop().unwrap_or(reducer).object(0).span());
+            }
             None => None,
         };
         if let Some(&thousandths) = self.stages.get(self.maps.len() / TASKS as usize).filter(|_| failure.is_none()) {
@@ -132,7 +134,9 @@ fn night(mut jobs: Vec<Job>, longest_standstill: Duration, loss_at: Option<Durat
         if unfinished != progress.0 || unfinished == 0 {
             progress = (unfinished, now);
         }
-        let waits = || Vec::from_iter(cluster.hosts.iter().flat_map(|it| it.node.job_stats()).filter_map(|it| it.waiting_for_room));
+        let waits = || {
+            Vec::from_iter(cluster.hosts.iter().flat_map(|it| it.node.job_stats()).filter_map(|it| it.waiting_for_room))
+        };
         assert!(now - progress.1 < longest_standstill, "deadlock after {:?}: {:#?}", progress.1 - started, waits());
         cluster.step();
     }
@@ -177,7 +181,8 @@ fn users_take_turns_and_a_small_job_waits_for_nobody() {
 
 #[test]
 fn a_job_that_is_larger_than_the_cluster_fails_at_once_and_harms_no_other() {
-    let jobs = night(vec![job("ann", 0, &[300]), job("bob", 0, &[1500]), job("cy", 100, &[300])], LONGEST_STANDSTILL, None);
+    let jobs =
+        night(vec![job("ann", 0, &[300]), job("bob", 0, &[1500]), job("cy", 100, &[300])], LONGEST_STANDSTILL, None);
     let (after, reason) = jobs[1].refusal();
     assert!(after < Duration::from_secs(5) && reason.contains("needs about 3.7 GiB"), "{after:?}: {reason}");
     _ = (jobs[0].took(), jobs[2].took());
@@ -193,7 +198,8 @@ fn a_job_whose_first_results_are_its_largest_is_not_refused_for_them() {
 
 #[test]
 fn a_job_whose_room_an_idle_one_holds_fails_after_the_stated_time_and_names_it() {
-    let jobs = vec![Job { never_ends: true, ..job("ann", 0, &[600]) }, job("bob", 3000, &[500]), job("cy", 4000, &[150])];
+    let jobs =
+        vec![Job { never_ends: true, ..job("ann", 0, &[600]) }, job("bob", 3000, &[500]), job("cy", 4000, &[150])];
     let jobs = night(jobs, WAIT_FOR_IDLE_JOBS + LONGEST_STANDSTILL, None);
     let (after, reason) = jobs[1].refusal();
     assert!(after > WAIT_FOR_IDLE_JOBS && reason.contains("ann's idle job"), "{after:?}: {reason}");

@@ -216,7 +216,11 @@ impl Membership {
     }
 
     pub fn disk_of(&self, node: NodeId) -> Option<&DiskNotice> {
-        if let GossipUpdate::Disk(notice) = &self.entries.get(&Subject::Disk(node))?.update { Some(notice) } else { None }
+        if let GossipUpdate::Disk(notice) = &self.entries.get(&Subject::Disk(node))?.update {
+            Some(notice)
+        } else {
+            None
+        }
     }
 
     /// Returns whether a node that joins now must catch up.

@@ -45,7 +45,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(super) use self::membership::Membership;
 use self::cluster_merge::ClusterMerge;
 use self::expiry::{Expiry, ExpiryResult};
 pub(super) use self::failure_detector::RelayRoute;
@@ -55,6 +54,7 @@ use self::link_tester::LinkTester;
 use self::local_health::ISOLATION_SAMPLE;
 pub(super) use self::local_health::LocalHealth;
 use self::lost_neighbours::LostNeighbours;
+pub(super) use self::membership::Membership;
 pub(super) use self::outliers::Transfer;
 use self::partition_notifier::PartitionNotifier;
 pub(super) use self::peers::Peers;

@@ -175,9 +175,11 @@ impl Room {
     }
 
     fn docket(&self, ctx: &Context, peers: &Peers) -> Docket {
-        let local = self.local.iter().map(|(&owner, it)| (owner, &it.need, it.place, activity_here(ctx, peers, owner, it)));
+        let local =
+            self.local.iter().map(|(&owner, it)| (owner, &it.need, it.place, activity_here(ctx, peers, owner, it)));
         let others = peers.membership().room_claims().filter(|claim| !self.local.contains_key(&claim.owner));
-        let others = others.filter_map(|it| Some((it.owner, it.need.as_ref()?, it.place, activity_elsewhere(ctx, peers, it)?)));
+        let others =
+            others.filter_map(|it| Some((it.owner, it.need.as_ref()?, it.place, activity_elsewhere(ctx, peers, it)?)));
         let mut claims = Vec::from_iter(local.chain(others));
         claims.sort_by_key(|(owner, ..)| !owner.is_driver());
         let stamp = 1 + claims.iter().filter_map(|(_, _, place, _)| Some(place.as_ref()?.turn)).max().unwrap_or(0);
@@ -190,7 +192,8 @@ impl Room {
             *counted_by_driver = *counted_by_driver - twice + held_in_workers;
             (sum.held, sum.need) = (sum.held + held - twice, sum.need + need.max(held) - twice);
             sum.activity = sum.activity.min(activity);
-            sum.place = place.into_iter().chain([sum.place]).min_by_key(|it| (it.arrival, !it.is_admitted)).unwrap_or(last);
+            sum.place =
+                place.into_iter().chain([sum.place]).min_by_key(|it| (it.arrival, !it.is_admitted)).unwrap_or(last);
         }
         let (jobs, users) = jobs.into_values().map(|(job, user, _)| (job, user)).unzip();
         Docket { jobs, users, stamp }
@@ -270,7 +273,8 @@ impl Docket {
             Holder { job, user: self.users[other].clone(), bytes, is_idle: standing == Standing::Idle }
         };
         let others = (0..self.jobs.len()).filter(|&other| other != nth && standings[other] != Standing::Small);
-        let mut holders = Vec::from_iter(others.map(holder).filter(|it| it.bytes > capacity.bytes / GOSSIP_FROM_ONE_IN));
+        let mut holders =
+            Vec::from_iter(others.map(holder).filter(|it| it.bytes > capacity.bytes / GOSSIP_FROM_ONE_IN));
         holders.sort_by_key(|holder| Reverse(holder.bytes));
         let further_holders = holders.drain(holders.len().min(HOLDERS_NAMED)..).len() as u32;
         RoomVerdict { need: self.jobs[nth].need, holders, further_holders, ..verdict }

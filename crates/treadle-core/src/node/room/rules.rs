@@ -101,7 +101,8 @@ impl Court<'_> {
             let is_safe = new_total <= most && new_total - new_largest <= most_for_rest.max(total - largest);
             // A newcomer may pass a job that waits only if that could still start once the jobs before it have ended.
             let delays = |first: &Applicant| {
-                let has_passed = |&&it: &&usize| self.standings[it] == GO && self.jobs[it].place.turn > first.place.turn;
+                let has_passed =
+                    |&&it: &&usize| self.standings[it] == GO && self.jobs[it].place.turn > first.place.turn;
                 let passing = job.need + line.iter().filter(has_passed).map(|&it| self.jobs[it].need).sum::<u64>();
                 passing + first.need > most || passing > most_for_rest
             };

@@ -306,7 +306,8 @@ impl RoomGate {
 
     /// Lists the held tasks that a further node could take. That node would bring room too.
     pub fn backlog(&self) -> impl Iterator<Item = Waiting> {
-        let is_movable = |it: &Template| it.resources.bundle.is_none() && !matches!(it.strategy, Strategy::OnNode { .. });
+        let is_movable =
+            |it: &Template| it.resources.bundle.is_none() && !matches!(it.strategy, Strategy::OnNode { .. });
         self.stages.values().filter(move |it| it.held_tasks() > 0 && is_movable(&it.template)).map(|stage| Waiting {
             resources: stage.template.resources.clone(),
             label_selector: stage.template.label_selector.clone(),
