@@ -1,10 +1,10 @@
 """The overfull night: eight jobs of four users, on a cluster whose stores and disks hold only three of them at once.
 
     python bench/overfull.py                    the frozen shuffle, and the same night with room for all
-    python bench/overfull.py --chains           chains of three shuffles, each submitted when the one before has been read
+    python bench/overfull.py --chains           chains of three shuffles, each submitted when the last has been read
     python bench/overfull.py --lose 1           one node is killed a few seconds into the night
 
-A small job runs again and again beside each night. Every answer is checked afterwards. Each night prints a line of JSON.
+A small job runs again and again beside each night. Every answer is checked. Each night prints a line of JSON.
 """
 
 import argparse

@@ -181,7 +181,10 @@ impl Owner {
             NodeSet(set) => placement.on_node_set(ctx, set),
             RoomVerdict(verdict) => tasks.on_room_verdict(ctx, objects, *verdict),
             Room(bytes) => placement.on_room(node, bytes),
-            StageResult { shape, late } => placement.on_result_shape(ctx, objects, &shape, &late),
+            StageResult { shape, late } => {
+                tasks.on_result_shape(&shape);
+                placement.on_result_shape(ctx, objects, &shape, &late);
+            }
             PartitionedNodes(nodes) => session.set_partitioned(ctx, nodes),
             Membership(states) => self.on_membership(node, states),
 

@@ -28,6 +28,7 @@ use crate::protocol::ids::FunctionId;
 use crate::protocol::job::JobOrigin;
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::room::{Activity, Impasse, RoomNeed, RoomVerdict, Ruling};
+use crate::protocol::striping::ResultShape;
 use crate::protocol::task::{Strategy, Template};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
@@ -97,6 +98,13 @@ impl RoomGate {
         self.has_news |= bytes > Some(0) || stage.held_tasks() > 0;
         if !stage.remove_task(serial, bytes) {
             self.stages.remove(&key_of(template));
+        }
+    }
+
+    /// A shuffle's nodes tell the shape of its first results at once. Saving them may take seconds, in which many more are made.
+    pub fn on_result_shape(&mut self, shape: &ResultShape) {
+        for (_, stage) in self.stages.iter_mut().filter(|((_, pieces), _)| *pieces == shape.pieces) {
+            self.has_news |= stage.foretell(shape.bytes);
         }
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Stage {
     smallest: Option<u64>,
     /// The number and the total size of the results by which the others are estimated.
     measured: (u64, u64),
+    /// The size of a result that was heard of before any had been saved.
+    foretold: Option<u64>,
     held: BTreeSet<u64>,
     /// The scouts, or the tasks of the sample, that have yet to end. They are never held.
     passes: Set<u64>,
@@ -32,8 +34,8 @@ pub(super) struct Stage {
 
 impl Stage {
     pub fn new(template: Arc<Template>) -> Self {
-        let (ready, made, smallest, measured, held, passes, sample) = Default::default();
-        Self { template, ready, made, smallest, measured, held, passes, sample }
+        let (ready, made, smallest, measured, foretold, held, passes, sample) = Default::default();
+        Self { template, ready, made, smallest, measured, foretold, held, passes, sample }
     }
 
     pub fn add_task(&mut self) {
@@ -63,13 +65,22 @@ impl Stage {
         (self.made, self.measured.1) = (self.made + bytes, self.measured.1 + bytes);
     }
 
+    /// Returns whether that is news.
+    pub fn foretell(&mut self, result_bytes: u64) -> bool {
+        let is_news = self.is_blind();
+        if is_news {
+            self.foretold = Some(if self.template.second_copy { 2 * result_bytes } else { result_bytes });
+        }
+        is_news
+    }
+
     pub fn smallest_result(&self) -> u64 {
         self.smallest.unwrap_or(0)
     }
 
     fn expected_bytes(&self) -> u64 {
         let (results, bytes) = self.measured;
-        let mean = bytes.checked_div(results).unwrap_or(self.smallest_result());
+        let mean = bytes.checked_div(results).or(self.foretold).unwrap_or(self.smallest_result());
         mean.saturating_mul(self.ready)
     }
 
@@ -85,7 +96,7 @@ impl Stage {
 
     /// Whether this may be a large shuffle, of which nothing is known yet.
     pub fn is_blind(&self) -> bool {
-        self.smallest.is_none() && self.template.returns.pieces() >= STRIPE_FROM_PIECES
+        self.smallest.is_none() && self.foretold.is_none() && self.template.returns.pieces() >= STRIPE_FROM_PIECES
     }
 
     pub fn has_room_for_scout(&self) -> bool {

@@ -12,6 +12,7 @@ use crate::owner::session::Context;
 use crate::protocol::ids::RecordId;
 use crate::protocol::message::OwnerToNode;
 use crate::protocol::room::RoomVerdict;
+use crate::protocol::striping::ResultShape;
 use crate::protocol::task::{Constraint, Kind};
 
 /// Whatever repairs a loss is never held back. A generator is not either, since its reader paces it.
@@ -77,6 +78,10 @@ impl Tasks {
                 ctx.send_to_node(node, OwnerToNode::RecallQueuedTasks { resources, constraint, most: u32::MAX });
             }
         }
+    }
+
+    pub fn on_result_shape(&mut self, shape: &ResultShape) {
+        self.room.on_result_shape(shape);
     }
 
     pub fn claim_room_again(&mut self, ctx: &mut Context) {

@@ -1,0 +1,66 @@
+# A stage starts only when its bytes will fit
+
+## The problem
+
+Jobs that would each have fitted alone filled the disks together, and failed. Of six main jobs on a cluster with room for two,
+three failed, and the run took 3.7 times as long. [Disk shares](disk-shares.md) only choose which job is refused first.
+
+Three things make admission hard. No process knows all the jobs. A stage's size is known only after its first tasks have run. And a job that
+has finished one stage may hold it, and add any number of others, so nobody knows what it will need in the end.
+
+## The options
+
+These were compared on paper, against two nights on one cluster. One has eight shuffles of which three fit. The other has eight chains of three
+shuffles, of which three whole chains fit. While their first stages run, nothing tells the two nights apart but the stages' sizes.
+
+| Rule | Why it lost |
+|---|---|
+| Admit any stage that fits | It admits the first stages of all eight chains, which take 8 of 9 parts. One second stage follows, and then nobody can finish. |
+| Take the room back, and compute the results again | What a live ref reaches must keep its two copies. |
+| The banker's algorithm, with three times the first stage as each job's limit | The plain shuffles run one at a time. A chain that begins with a small stage is not protected at all. |
+| Count the tasks that wait for inputs too | A loop of a hundred shuffles that frees each would claim a hundred, and wait beside empty disks. |
+| A lease on room from each node | Messages grow with jobs times nodes, and depend on how stripes are laid out. |
+| **The banker's algorithm, with the same limit for every job** | It comes down to one sentence: all jobs but the largest keep to half of the room. |
+
+| Order of the line | Why it lost |
+|---|---|
+| By arrival | One user's twenty jobs go before another's first. |
+| By the bytes that the user holds | A user with one lasting job is passed for ever. |
+| Virtual finishing times | Jobs that arrive together all get the same start, and must then be numbered again. |
+| **By arrival, and a user's later jobs go to the back whenever one is admitted** | |
+
+## The choice
+
+`node/room/rules.rs` has the rule, and `owner/room` the estimates. [The manual](../docs/sharing.md#a-full-cluster) has what users may rely on.
+
+- **Admission is not a grant that is kept.** Every node derives it from the claims, so two nodes that have admitted too much correct that in the same way.
+  Stopping a job is always safe, since it then counts only for what it holds.
+- **Owners send tasks until they are told to stop,** so no stage waits for an answer. One that is stopped recalls its unstarted tasks.
+- **A claim is never renewed.** It is gossiped when its need changes by a sixteenth, and only from a thousandth of the cluster's room. It travels in the
+  membership's packets. Disks are gossiped once, when the claims pass a quarter of the stores.
+- **The gate is in `tasks`, and not in the node sets.** Those exist only on four nodes or more, and know only of shuffles.
+- **An estimate alone fails no job that has the cluster to itself.** It may be a pipeline that drops its results, so it fails early only if one task needs them all at once.
+
+## The figures
+
+FIGURES
+
+## The price
+
+- Jobs of equal size wait once they fill half of the room and one job more, although the rest is free. The cluster is busy with the others meanwhile.
+- A job that needs over a third of the room may still meet a deadlock, and fail as the newest.
+- Puts, generators and actors' results count only once they are stored.
+
+## Wrong guesses
+
+- We first drew one sample from a stuck stage, and then trusted the running mean again. A stage whose first third was large got stuck a second time, on the same
+  mistake, and would have been refused. It is now sampled each time.
+- We expected the overfull night to be slower than the one with room for all. Fewer jobs at once spill less.
+
+## Measuring it again
+
+```sh
+python bench/overfull.py
+python bench/overfull.py --chains --lose 1
+cargo test --profile checked -p treadle-sim overfull -- --include-ignored
+```
