@@ -107,7 +107,10 @@ impl Ward {
     }
 
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers, replicator: &mut Replicator, executor: &mut Executor) {
-        self.warned_by.retain(|&sibling, _| peers.health(ctx, sibling) < Health::GivenUp);
+        // A sibling that has been given up on here may still hear this node, and then waits for the answer to its warning.
+        self.warned_by.retain(|&sibling, unanswered| {
+            peers.health(ctx, sibling) < if unanswered.is_some() { Health::Dead } else { Health::GivenUp }
+        });
         self.warned_by.keys().for_each(|&sibling| peers.watch(ctx, sibling));
         if self.has_running_work {
             self.actors.retain(|&constructor, (probation, since)| {
