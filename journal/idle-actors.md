@@ -24,7 +24,13 @@ since a third user must wait for the second's new actors to count as idle too.
 
 The lent CPUs still count against their user, so that user's other jobs cannot take them.
 
-FIGURES
+Beside a first user's eight idle actors on eight CPUs, a second user's eight and a third's four were started together. These are the seconds until all had answered, in two runs each on a busy machine.
+
+| Nodes | The eight | The four |
+|---|---|---|
+| One of eight CPUs | 0.9, 1.0 | 0.2, 0.2 |
+| Four of two | 1.5, 1.5 | 0.7, 0.7 |
+| Eight of one | 0.1, 0.7 | 0.1, 0.1 |
 
 **The price.** When all the pools are called at once, the node runs more actors than it has CPUs, and the kernel divides them. An actor that computes in a thread of its own looks idle.
 

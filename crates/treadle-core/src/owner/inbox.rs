@@ -179,7 +179,7 @@ impl Owner {
             // Only the node that a driver is attached to now speaks for the cluster.
             NodeSet(_) | RoomVerdict(_) | PartitionedNodes(_) if node != ctx.node().id => {}
             NodeSet(set) => placement.on_node_set(ctx, set),
-            RoomVerdict(verdict) => tasks.on_room_verdict(ctx, objects, *verdict),
+            RoomVerdict(verdict) => tasks.on_room_verdict(ctx, *verdict),
             Room(bytes) => placement.on_room(node, bytes),
             StageResult { shape, late } => {
                 tasks.on_result_shape(&shape);

@@ -160,6 +160,10 @@ impl RoomGate {
         }
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.verdict.is_crowded
+    }
+
     pub fn has_news(&self) -> bool {
         self.has_news
     }

@@ -63,11 +63,8 @@ impl Tasks {
     }
 
     /// A stage that is stopped takes back the tasks that nodes have not started. On a large cluster they may be most of it.
-    pub fn on_room_verdict(&mut self, ctx: &mut Context, objects: &mut Objects, verdict: RoomVerdict) {
+    pub fn on_room_verdict(&mut self, ctx: &mut Context, verdict: RoomVerdict) {
         let stopped = self.room.on_verdict(ctx, verdict);
-        if !stopped.is_empty() {
-            self.kept_stages.give_way(objects);
-        }
         let classes = stopped.iter().map(|template| {
             let (strategy, label_selector) = (template.strategy, template.label_selector.clone());
             (template.resources.clone(), Constraint { strategy, label_selector, spreads_actors: false })
@@ -98,6 +95,10 @@ impl Tasks {
         };
         self.room.report(ctx, objects, workload, is_tick);
         if is_tick {
+            // Past stages count as held, so they go as soon as any job waits.
+            if self.room.is_crowded() {
+                self.kept_stages.give_way(ctx.now(), objects);
+            }
             let at_once = self.room.may_be_too_large().then(|| self.least_needed_at_once(objects));
             self.room.note_needed_at_once(ctx.now(), at_once);
             self.room.mention_wait(ctx);
