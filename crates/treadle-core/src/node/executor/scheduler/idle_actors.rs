@@ -3,6 +3,8 @@
 //! The CPUs still count against that user, who can therefore never use them twice. An actor that is called runs at once, as a
 //! task does that wakes from `get`, and has its CPUs back by the next tick. See journal/idle-actors.md.
 
+use std::mem;
+
 use super::Scheduler;
 use crate::Set;
 use crate::protocol::ids::{JobId, OwnerId};
@@ -15,7 +17,7 @@ impl Scheduler {
             return;
         }
         let over_share = self.shares.users_over_their_share(|job| self.jobs[&job].cpu_used());
-        self.lent_by_users.clear();
+        let lent_before = mem::take(&mut self.lent_by_users);
         for (worker, (job, grant)) in &mut self.grants {
             let user = self.jobs.contains_key(job).then(|| self.shares.user_of(*job));
             let lender = user.filter(|it| over_share.contains(it) && idle.contains(worker) && grant.cpu_of_job() > 0);
@@ -26,6 +28,7 @@ impl Scheduler {
             }
             self.is_dirty |= self.slots.set_idle(grant, lender.is_some());
         }
+        self.is_dirty |= self.lent_by_users != lent_before;
     }
 
     /// Whether the regular slots have room for a task of this job, without the CPUs that the job's own user has lent.
