@@ -472,6 +472,14 @@ pub const WAIT_FOR_MORE_SHAPES: Duration = Duration::from_millis(100);
 /// The longest that a node holds a result back for its stage to be mapped.
 pub const WAIT_FOR_STAGE_PLAN: Duration = Duration::from_millis(1500);
 const _: () = assert!(fit_within(&[LONGEST_WAIT_FOR_ARRIVALS, WAIT_FOR_MORE_SHAPES, TICK], WAIT_FOR_STAGE_PLAN));
+/// The longest that a busy node holds a stripe back, for later results to fill its batch.
+pub const HOLD_STRIPES_FOR: Duration = Duration::from_secs(5);
+/// A stage that has had no task on a node for this long is taken to have ended there, although other stages go on.
+pub const STAGE_PAUSES_FOR: Duration = Duration::from_millis(500);
+/// A batch that is answered within this time costs no heartbeat. If none is, they all give up their places in flight.
+pub const BATCH_STALLS_AFTER: Duration = Duration::from_millis(500);
+/// A node whose outboxes have had a result for this long makes few more until it has caught up.
+pub const OUTBOXES_ARE_BEHIND_AFTER: Duration = HOLD_STRIPES_FOR.saturating_mul(2);
 /// A node that takes a stripe within this time of most others is not late.
 pub const STRIPE_IS_LATE_AFTER: Duration = Duration::from_millis(20);
 /// A node that is this late with a stripe holds up the stripe's maker.
