@@ -64,7 +64,9 @@ impl Fixture {
 
     /// Returns the holders of the first stripe, if the commit has ended.
     fn outcome(&mut self) -> Option<Result<Set<NodeId>, NoRoom>> {
-        let ReplicatorEvent::CommitEnded(_, result) = self.replicator.next_event()?;
+        let ReplicatorEvent::CommitEnded(_, result) = self.replicator.next_event()? else {
+            panic!("no stage has a plan")
+        };
         Some(result.map(|committed| match committed {
             Committed::At(locations) => locations.holders_of(0).into_iter().collect(),
             Committed::Restored => panic!("no rerun was committed"),
