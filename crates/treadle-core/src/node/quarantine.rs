@@ -107,7 +107,9 @@ impl Ward {
     }
 
     pub fn tick(&mut self, ctx: &mut Context, peers: &mut Peers, replicator: &mut Replicator, executor: &mut Executor) {
-        self.warned_by.retain(|&sibling, _| peers.health(ctx, sibling) < Health::GivenUp);
+        // A sibling that has been given up on may yet hear this node, and would wait for its answer without end.
+        let forgotten_from = |warning: &Option<_>| if warning.is_some() { Health::Dead } else { Health::GivenUp };
+        self.warned_by.retain(|&sibling, warning| peers.health(ctx, sibling) < forgotten_from(warning));
         self.warned_by.keys().for_each(|&sibling| peers.watch(ctx, sibling));
         if self.has_running_work {
             self.actors.retain(|&constructor, (probation, since)| {

@@ -108,8 +108,9 @@ pub(crate) struct Replicator {
     committer: Committer,
     stage_plans: StagePlans,
     /// The results in the outboxes whose owners have not been told so. An owner that is told sends another task, so none is while
-    /// the outboxes are behind.
+    /// the outboxes are full or behind.
     unannounced: VecDeque<AttemptId>,
+    are_outboxes_full: bool,
     are_outboxes_behind: bool,
     restorer: Restorer,
     /// The reruns whose stripes have been restored, and that have yet to be reported.
@@ -139,7 +140,9 @@ impl Replicator {
         if let Some(rerun) = self.restored.pop() {
             return Some(ReplicatorEvent::CommitEnded(rerun, Ok(Committed::Restored)));
         }
-        if let Some(attempt_id) = self.unannounced.pop_front_if(|_| !self.are_outboxes_behind) {
+        if let Some(attempt_id) =
+            self.unannounced.pop_front_if(|_| !self.are_outboxes_full && !self.are_outboxes_behind)
+        {
             return Some(ReplicatorEvent::ResultQueued(attempt_id));
         }
         let (attempt_id, result) = self.committer.next_ended()?;
@@ -444,6 +447,7 @@ impl Replicator {
         self.pusher.outboxes.flush_ended_stages(ctx.now(), has_tasks);
         // Work that may bring this node down would take the unsaved results with it.
         self.pusher.send_batches(ctx, store, is_open || self.pusher.refuges.is_exposed());
+        self.are_outboxes_full = self.pusher.outboxes.are_full(ctx);
     }
 
     pub fn flush_result(&mut self, attempt_id: AttemptId) {
@@ -453,6 +457,7 @@ impl Replicator {
     pub fn tick_outboxes(&mut self, ctx: &mut Context) {
         self.pusher.outboxes.tick(ctx.now());
         self.receiver.send_all_answers(ctx);
+        self.are_outboxes_full = self.pusher.outboxes.are_full(ctx);
         self.are_outboxes_behind = self.pusher.longest_in_outboxes(ctx.now()) >= OUTBOXES_ARE_BEHIND_AFTER;
     }
 

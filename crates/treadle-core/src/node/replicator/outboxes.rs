@@ -18,7 +18,7 @@ use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::message::RequestId;
 use crate::protocol::striping::StageId;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{BATCH_STALLS_AFTER, HOLD_STRIPES_FOR, STAGE_PAUSES_FOR};
+use crate::protocol::timing::{BATCH_STALLS_AFTER, BEAR_WITH_SINK_FOR, HOLD_STRIPES_FOR, STAGE_PAUSES_FOR};
 use crate::{Map, Set};
 
 /// A batch ends with the stripe that takes it to this size. Its reply and their acknowledgements then add a tenth to its packets.
@@ -42,6 +42,8 @@ pub(super) struct Outboxes {
     moved_at: Time,
     /// How many times in a row every batch has stalled. Each time doubles the places.
     stalls: u32,
+    /// How many outboxes there were when the latest result had been added.
+    sinks: usize,
     was_open: bool,
     /// Something has happened since the last call of `take_batches` that may let another go.
     has_news: bool,
@@ -113,7 +115,10 @@ impl Outboxes {
         };
         outbox.pushes.insert(position, push);
         outbox.bytes += push.bytes;
-        self.holding.extend(push.waits_for.map(|stage| (stage, push.since)));
+        if let Some(stage) = push.waits_for {
+            self.holding.insert(stage, push.since);
+            self.sinks = self.by_sink.len();
+        }
         self.has_news = true;
     }
 
@@ -147,6 +152,12 @@ impl Outboxes {
         if !ended.is_empty() {
             self.flush(|push| push.waits_for.is_some_and(|stage| ended.contains(&stage)));
         }
+    }
+
+    /// Whether most sinks have a whole batch waiting. Further results would make no batch larger, and could not be taken back if this
+    /// node slowed down.
+    pub fn are_full(&self, ctx: &Context) -> bool {
+        2 * self.by_sink.values().filter(|outbox| outbox.bytes >= ctx.scale().of(BATCH_BYTES)).count() > self.sinks
     }
 
     pub fn is_idle(&self) -> bool {
@@ -244,12 +255,16 @@ impl Outboxes {
     }
 
     /// Lists the batches by whose times their sinks may be judged. Many that are all waiting, with none overtaken, show only that
-    /// this node is slow.
+    /// this node is slow. And what a sink is not sent must be fetched later, so a late one is waited for while that costs nothing.
     pub fn telling_transfers(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {
         let is_overtaken = |batch: &Batch| self.delivered >= batch.overtaken_at;
         let others = Set::from_iter(self.in_flight.values().filter(|it| !is_overtaken(it)).map(|it| it.sink));
         let are_few = others.len() <= PLACES_FOR_A_CPU / 2;
-        let telling = self.in_flight.iter().filter(move |(_, batch)| are_few || is_overtaken(batch));
+        let awaited = Set::from_iter(self.in_flight.values().map(|batch| batch.sink));
+        let has_nothing_else =
+            (self.was_open || self.holding.is_empty()) && self.by_sink.keys().all(|it| awaited.contains(it));
+        let is_in_the_way = move |batch: &Batch| has_nothing_else || now - batch.sent_at >= BEAR_WITH_SINK_FOR;
+        let telling = self.in_flight.iter().filter(move |(_, it)| (are_few || is_overtaken(it)) && is_in_the_way(it));
         telling.map(move |(&id, batch)| (batch.sink, self.transfer(now, id)))
     }
 
