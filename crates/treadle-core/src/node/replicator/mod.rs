@@ -391,7 +391,7 @@ impl Replicator {
         while let Some(ended) = self.pusher.next_ended() {
             match ended.reason {
                 PushReason::SecondReplica { .. } => {
-                    self.stage_plans.note_taker(ended.stripe.attempt_id, ended.holder, ended.took);
+                    self.stage_plans.note_taker(ctx.now(), ended.stripe.attempt_id, ended.holder, ended.took);
                     let set = ReplicaSet::new(ended.holder, true).recomputable_if(ended.is_recomputable);
                     self.track(ctx, peers, store, ended.stripe.clone(), set);
                     self.committer.on_push_ended(ctx, peers, store, &mut self.pusher, ended);
@@ -457,6 +457,7 @@ impl Replicator {
     pub fn tick_outboxes(&mut self, ctx: &mut Context) {
         self.pusher.outboxes.tick(ctx.now());
         self.receiver.send_all_answers(ctx);
+        self.stage_plans.report_stragglers(ctx, self.pusher.results_behind_sinks());
         self.are_outboxes_full = self.pusher.outboxes.are_full(ctx);
         self.are_outboxes_behind = self.pusher.longest_in_outboxes(ctx.now()) >= OUTBOXES_ARE_BEHIND_AFTER;
     }

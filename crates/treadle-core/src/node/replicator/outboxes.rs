@@ -11,6 +11,7 @@
 //! They know pushes only by their ids. The `pusher` has the bytes, and decides where a stripe goes if its sink is late.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crate::node::cluster::Transfer;
 use crate::node::context::Context;
@@ -38,6 +39,8 @@ pub(super) struct Outboxes {
     holding: Map<StageId, Time>,
     /// The size of all the batches that have been answered in full.
     delivered: u64,
+    /// How long the latest answer took.
+    latest_took: Duration,
     /// When a batch was last answered, or stalled, or was the only one to be sent.
     moved_at: Time,
     /// How many times in a row every batch has stalled. Each time doubles the places.
@@ -154,10 +157,16 @@ impl Outboxes {
         }
     }
 
-    /// Whether most sinks have a whole batch waiting. Further results would make no batch larger, and could not be taken back if this
+    /// Whether most sinks have a whole batch waiting or in flight. Further results would make no batch larger, and could not be taken back if this
     /// node slowed down.
     pub fn are_full(&self, ctx: &Context) -> bool {
-        2 * self.by_sink.values().filter(|outbox| outbox.bytes >= ctx.scale().of(BATCH_BYTES)).count() > self.sinks
+        let mut flying = Map::<NodeId, u64>::default();
+        self.in_flight.values().for_each(|batch| *flying.entry(batch.sink).or_default() += batch.bytes);
+        let with_outboxes =
+            Vec::from_iter(self.by_sink.iter().map(|(sink, it)| it.bytes + flying.remove(sink).unwrap_or(0)));
+        let whole =
+            with_outboxes.into_iter().chain(flying.into_values()).filter(|&it| it >= ctx.scale().of(BATCH_BYTES));
+        2 * whole.count() > self.sinks
     }
 
     pub fn is_idle(&self) -> bool {
@@ -226,6 +235,7 @@ impl Outboxes {
     /// One of the batch's pushes has been answered.
     pub fn on_answered(&mut self, now: Time, id: BatchId) {
         (self.moved_at, self.stalls) = (now, 0);
+        self.latest_took = self.transfer(now, id).took;
         self.delivered += self.forget_push_of(id);
     }
 
@@ -249,6 +259,10 @@ impl Outboxes {
         self.stalls = if self.in_flight.is_empty() { 0 } else { self.stalls.min(u16::BITS) };
     }
 
+    pub fn busy_sinks(&self) -> Set<NodeId> {
+        self.in_flight.values().map(|batch| batch.sink).collect()
+    }
+
     pub fn transfer(&self, now: Time, id: BatchId) -> Transfer {
         let batch = &self.in_flight[&id];
         Transfer { took: now - batch.sent_at, bytes: batch.bytes }
@@ -260,11 +274,12 @@ impl Outboxes {
         let is_overtaken = |batch: &Batch| self.delivered >= batch.overtaken_at;
         let others = Set::from_iter(self.in_flight.values().filter(|it| !is_overtaken(it)).map(|it| it.sink));
         let are_few = others.len() <= PLACES_FOR_A_CPU / 2;
-        let awaited = Set::from_iter(self.in_flight.values().map(|batch| batch.sink));
+        let awaited = self.busy_sinks();
         let has_nothing_else =
             (self.was_open || self.holding.is_empty()) && self.by_sink.keys().all(|it| awaited.contains(it));
+        let stands_out = move |it: &Batch| is_overtaken(it) || (are_few && now - it.sent_at >= 2 * self.latest_took);
         let is_in_the_way = move |batch: &Batch| has_nothing_else || now - batch.sent_at >= BEAR_WITH_SINK_FOR;
-        let telling = self.in_flight.iter().filter(move |(_, it)| (are_few || is_overtaken(it)) && is_in_the_way(it));
+        let telling = self.in_flight.iter().filter(move |(_, it)| stands_out(it) && is_in_the_way(it));
         telling.map(move |(&id, batch)| (batch.sink, self.transfer(now, id)))
     }
 

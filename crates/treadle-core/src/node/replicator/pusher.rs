@@ -202,6 +202,16 @@ impl Pusher {
         self.outgoing.values().filter(is_unsent).map(|it| it.push.stripe.attempt_id).collect()
     }
 
+    /// Returns the results that wait only for sinks with batches in flight, and not for any turn, each with those sinks.
+    pub fn results_behind_sinks(&self) -> Map<AttemptId, Vec<NodeId>> {
+        let (busy, mut results) = (self.outboxes.busy_sinks(), Map::<AttemptId, Vec<NodeId>>::default());
+        for Outgoing { push, to, .. } in self.outgoing.values().filter(|it| it.passage != Passage::Alone) {
+            results.entry(push.stripe.attempt_id).or_default().extend(*to);
+        }
+        results.retain(|_, sinks| sinks.iter().all(|sink| busy.contains(sink)));
+        results
+    }
+
     /// Returns the age of the oldest stripe that went into the outboxes, and that no node has taken yet.
     pub fn longest_in_outboxes(&self, now: Time) -> Duration {
         self.outgoing.values().filter_map(|it| Some(now - it.push.queueing?.since)).max().unwrap_or_default()

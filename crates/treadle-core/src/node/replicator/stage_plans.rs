@@ -34,6 +34,7 @@ struct Unreported {
     shape: ResultShape,
     /// The nodes that have taken stripes, each with how long its batch was in flight. Waiting for a turn makes no sink late.
     takers: Vec<(NodeId, Duration)>,
+    last_taken_at: Time,
 }
 
 impl Unreported {
@@ -75,7 +76,7 @@ impl StagePlans {
                 return self.held.push((request, ctx.now() + WAIT_FOR_STAGE_PLAN));
             }
             Some(_) => {
-                let unreported = Unreported { shape: shape(), takers: Vec::new() };
+                let unreported = Unreported { shape: shape(), takers: Vec::new(), last_taken_at: ctx.now() };
                 self.unreported.insert(request.attempt_id, unreported);
             }
         }
@@ -89,9 +90,24 @@ impl StagePlans {
         Some((request, plan))
     }
 
-    pub fn note_taker(&mut self, attempt_id: AttemptId, taker: Option<NodeId>, took: Duration) {
+    pub fn note_taker(&mut self, now: Time, attempt_id: AttemptId, taker: Option<NodeId>, took: Duration) {
         if let Some(unreported) = self.unreported.get_mut(&attempt_id) {
             unreported.takers.extend(taker.map(|node| (node, took)));
+            unreported.last_taken_at = now;
+        }
+    }
+
+    /// Reports at once the results that have long waited for a few sinks alone. Later results pile up behind those sinks until the
+    /// owner has given them fewer indices.
+    pub fn report_stragglers(&mut self, ctx: &mut Context, awaited: Map<AttemptId, Vec<NodeId>>) {
+        for (attempt_id, sinks) in awaited {
+            let Some(Unreported { takers, last_taken_at, .. }) = self.unreported.get_mut(&attempt_id) else { continue };
+            let waited = ctx.now() - *last_taken_at;
+            if sinks.len() < takers.len() && waited > STRIPE_STRAGGLES_AFTER {
+                let longest = takers.iter().map(|&(_, took)| took).max().unwrap_or_default();
+                takers.extend(sinks.into_iter().map(|sink| (sink, longest + waited)));
+                self.report_shape(ctx, attempt_id);
+            }
         }
     }
 
