@@ -22,13 +22,14 @@ use crate::protocol::time::Time;
 use crate::protocol::timing::{BATCH_STALLS_AFTER, BEAR_WITH_SINK_FOR, HOLD_STRIPES_FOR, STAGE_PAUSES_FOR};
 use crate::{Map, Set};
 
-/// A batch ends with the stripe that takes it to this size. Its reply and their acknowledgements then add a tenth to its packets.
-const BATCH_BYTES: u64 = 2 << 20;
+/// A batch of this size is *whole*, and waits for no more stripes. Twice as much would save a twentieth of the packets, and would double
+/// what a machine that slows down has yet to send and to take.
+const WHOLE_BYTES: u64 = 1 << 20;
+/// A batch ends with the stripe that takes it to this size.
+const LARGEST_BYTES: u64 = 2 << 20;
 /// With three, bare TCP lost a fifth of its rate behind a few slow machines. With many more, each batch takes so long that it is
 /// acknowledged in parts, and small messages queue behind them all.
 const PLACES_FOR_A_CPU: usize = 8;
-/// Batches that are smaller than this share a place, or small stripes would each wait for a round trip.
-const PLACE_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Outboxes {
@@ -39,8 +40,8 @@ pub(super) struct Outboxes {
     holding: Map<StageId, Time>,
     /// The size of all the batches that have been answered in full.
     delivered: u64,
-    /// How long the latest answer took.
-    latest_took: Duration,
+    /// The last two sinks to answer, the later first, each with how long that took.
+    latest_answers: VecDeque<(NodeId, Duration)>,
     /// When a batch was last answered, or stalled, or was the only one to be sent.
     moved_at: Time,
     /// How many times in a row every batch has stalled. Each time doubles the places.
@@ -93,13 +94,13 @@ impl Outbox {
     fn is_ready(&self, ctx: &Context) -> bool {
         let first = self.first();
         first.waits_for.is_none()
-            || self.bytes >= ctx.scale().of(BATCH_BYTES)
+            || self.bytes >= ctx.scale().of(WHOLE_BYTES)
             || ctx.now() - first.since >= HOLD_STRIPES_FOR
     }
 
     fn take_batch(&mut self, ctx: &Context) -> (Vec<RequestId>, u64) {
         let (mut ids, mut bytes) = (Vec::new(), 0);
-        while let Some(push) = self.pushes.pop_front_if(|_| bytes < ctx.scale().of(BATCH_BYTES)) {
+        while let Some(push) = self.pushes.pop_front_if(|_| bytes < ctx.scale().of(LARGEST_BYTES)) {
             ids.push(push.id);
             bytes += push.bytes;
         }
@@ -165,7 +166,7 @@ impl Outboxes {
         let with_outboxes =
             Vec::from_iter(self.by_sink.iter().map(|(sink, it)| it.bytes + flying.remove(sink).unwrap_or(0)));
         let whole =
-            with_outboxes.into_iter().chain(flying.into_values()).filter(|&it| it >= ctx.scale().of(BATCH_BYTES));
+            with_outboxes.into_iter().chain(flying.into_values()).filter(|&it| it >= ctx.scale().of(WHOLE_BYTES));
         2 * whole.count() > self.sinks
     }
 
@@ -195,7 +196,8 @@ impl Outboxes {
                 (count, bytes) = (count + 1, bytes + batch.bytes);
             }
         }
-        let has_place = |count, bytes| count < places || bytes < places as u64 * ctx.scale().of(PLACE_BYTES);
+        // Batches that are not whole share places, or small stripes would each wait for a round trip.
+        let has_place = |count, bytes| count < places || bytes < places as u64 * ctx.scale().of(WHOLE_BYTES);
         if !has_place(count, bytes) {
             return Vec::new();
         }
@@ -235,7 +237,10 @@ impl Outboxes {
     /// One of the batch's pushes has been answered.
     pub fn on_answered(&mut self, now: Time, id: BatchId) {
         (self.moved_at, self.stalls) = (now, 0);
-        self.latest_took = self.transfer(now, id).took;
+        let sink = self.in_flight[&id].sink;
+        self.latest_answers.retain(|&(other, _)| other != sink);
+        self.latest_answers.push_front((sink, self.transfer(now, id).took));
+        self.latest_answers.truncate(2);
         self.delivered += self.forget_push_of(id);
     }
 
@@ -277,7 +282,11 @@ impl Outboxes {
         let awaited = self.busy_sinks();
         let has_nothing_else =
             (self.was_open || self.holding.is_empty()) && self.by_sink.keys().all(|it| awaited.contains(it));
-        let stands_out = move |it: &Batch| is_overtaken(it) || (are_few && now - it.sent_at >= 2 * self.latest_took);
+        let is_slower = move |batch: &Batch| {
+            let mut others = self.latest_answers.iter().filter(|(sink, _)| *sink != batch.sink);
+            others.next().is_none_or(|&(_, took)| now - batch.sent_at >= 2 * took)
+        };
+        let stands_out = move |it: &Batch| is_overtaken(it) || (are_few && is_slower(it));
         let is_in_the_way = move |batch: &Batch| has_nothing_else || now - batch.sent_at >= BEAR_WITH_SINK_FOR;
         let telling = self.in_flight.iter().filter(move |(_, it)| stands_out(it) && is_in_the_way(it));
         telling.map(move |(&id, batch)| (batch.sink, self.transfer(now, id)))

@@ -39,7 +39,7 @@ impl Fixture {
         ids.iter().for_each(|_| self.outboxes.on_answered(self.ctx.now(), *batch));
     }
 
-    fn tick_after(&mut self, time: std::time::Duration) {
+    fn tick_after(&mut self, time: Duration) {
         wait(&mut self.ctx, time);
         self.outboxes.tick(self.ctx.now());
     }
@@ -60,19 +60,22 @@ fn sinks(taken: &[Taken]) -> Vec<u32> {
 #[test]
 fn stripes_wait_until_their_batch_is_whole_or_the_outboxes_open_or_time_is_up() {
     let ends: [fn(&mut Fixture) -> bool; 3] = [
-        |fixture| (0..4).map(|_| fixture.add(stage(), 1..=400)).count() == 0,
+        |fixture| {
+            fixture.add(stage(), 1..=400);
+            false
+        },
         |_| true,
         |fixture| {
             fixture.tick_after(HOLD_STRIPES_FOR);
             false
         },
     ];
-    for (end, stripes) in ends.into_iter().zip([8, 4, 4]) {
-        let mut fixture = Fixture::with_results(4);
+    for (end, stripes) in ends.into_iter().zip([4, 3, 3]) {
+        let mut fixture = Fixture::with_results(3);
         assert!(fixture.take(false).is_empty());
         let is_open = end(&mut fixture);
         let taken = fixture.take(is_open);
-        assert!(sinks(&taken).into_iter().eq(1..=PLACES as u32));
+        assert!(taken.len() >= PLACES && sinks(&taken).into_iter().eq(1..=taken.len() as u32));
         assert!(taken.iter().all(|(.., ids)| ids.len() == stripes));
     }
 }
@@ -101,7 +104,7 @@ fn a_stage_is_flushed_when_it_has_no_task_left_but_beside_another_it_may_pause()
 
     let mut fixture = Fixture::with_results(1);
     fixture.outboxes.flush_ended_stages(fixture.ctx.now(), |_| false);
-    assert_eq!(fixture.take(false).len(), PLACES * (PLACE_BYTES / STRIPE) as usize);
+    assert_eq!(fixture.take(false).len(), PLACES * (WHOLE_BYTES / STRIPE) as usize);
 }
 
 #[test]
@@ -118,6 +121,33 @@ fn sinks_that_never_answer_keep_no_other_waiting_and_alone_are_judged() {
     }
     assert_eq!(answered, 360);
     assert!(fixture.telling().len() == 40 && fixture.telling().iter().all(is_slow));
+}
+
+#[test]
+fn a_late_sink_is_borne_with_while_there_is_other_work() {
+    let mut fixture = Fixture::with_results(4);
+    let mut under_way = VecDeque::from(fixture.take(true));
+    let (_, late, _) = under_way.pop_front().unwrap();
+    for time in [Duration::ZERO, BEAR_WITH_SINK_FOR] {
+        wait(&mut fixture.ctx, time);
+        for _ in 0..100 {
+            fixture.answer(&under_way.pop_front().unwrap());
+            under_way.extend(fixture.take(true));
+        }
+        assert_eq!(Vec::from_iter(fixture.telling()), Vec::from_iter((!time.is_zero()).then_some(late)));
+    }
+}
+
+#[test]
+fn the_outboxes_are_full_when_most_sinks_have_a_whole_batch_and_never_for_one_slow_sink() {
+    let mut fixture = Fixture::with_results(0);
+    for _ in 0..100 {
+        (0..4).for_each(|_| fixture.add(stage(), 1..=5));
+        let taken = fixture.take(false);
+        assert!(fixture.outboxes.are_full(&fixture.ctx));
+        taken.iter().filter(|(_, sink, _)| *sink != node(1)).for_each(|batch| fixture.answer(batch));
+        assert!(!fixture.outboxes.are_full(&fixture.ctx));
+    }
 }
 
 #[test]
