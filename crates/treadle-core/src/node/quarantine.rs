@@ -131,3 +131,26 @@ fn send(ctx: &mut Context, sibling: NodeId, message: SiblingMessage) {
         ctx.send_to_node(sibling, NodeToNode::Sibling(message));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::testing::{cluster_with, node, sent_to_nodes, wait};
+    use crate::protocol::timing::TICK;
+
+    #[test]
+    fn a_warning_is_answered_although_its_sender_has_been_given_up_on() {
+        let (sibling, id) = (NodeId::new(0, 1), RequestId(1));
+        let (mut ctx, mut cluster) = cluster_with([sibling, node(1)]);
+        while cluster.peers().health(&ctx, sibling) < Health::GivenUp {
+            cluster.peers_mut().watch(&ctx, sibling);
+            wait(&mut ctx, TICK);
+            cluster.run_failure_detector(&mut ctx, |_| false);
+        }
+        let (mut ward, mut executor) = (Ward::default(), Executor::new(ctx.member()));
+        ward.on_message(sibling, SiblingMessage::Warning(id));
+        ward.tick(&mut ctx, cluster.peers_mut(), &mut Replicator::default(), &mut executor);
+        let is_answer = |(_, it): &(_, NodeToNode)| matches!(it, NodeToNode::Sibling(SiblingMessage::Secured(_)));
+        assert!(sent_to_nodes(&mut ctx).iter().any(is_answer));
+    }
+}
