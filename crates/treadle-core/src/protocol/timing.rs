@@ -480,8 +480,11 @@ pub const HOLD_STRIPES_FOR: Duration = Duration::from_secs(5);
 pub const STAGE_PAUSES_FOR: Duration = Duration::from_millis(500);
 /// A batch that is answered within this time costs no heartbeat. If none is, they all give up their places in flight.
 pub const BATCH_STALLS_AFTER: Duration = Duration::from_millis(500);
-/// A node that has other work waits this long for a batch's answer, before that sink may be passed over.
-pub const BEAR_WITH_SINK_FOR: Duration = Duration::from_secs(4);
+/// A node waits this long for the answer to a batch before it passes that sink over, or this long if it has nothing else to do.
+pub const BEAR_WITH_SINK_FOR: Duration = Duration::from_secs(6);
+pub const BEAR_WITH_LAST_SINK_FOR: Duration = Duration::from_millis(1500);
+/// A stage's pieces are fetched from their makers if their sink has not sent them in this time.
+pub const ASK_MAKERS_AFTER: Duration = Duration::from_secs(3);
 /// A node whose outboxes have had a result for this long makes few more until it has caught up.
 pub const OUTBOXES_ARE_BEHIND_AFTER: Duration = HOLD_STRIPES_FOR.saturating_mul(2);
 /// A node that takes a stripe within this time of most others is not late.

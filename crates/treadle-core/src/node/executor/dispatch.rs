@@ -46,6 +46,9 @@ impl Executor {
                 break;
             }
         }
+        while let Some(attempt_id) = self.tasks.next_to_prefetch(ctx) {
+            self.fetch_inputs(ctx.now(), attempt_id);
+        }
         self.answer_creators(ctx, false);
         self.backpressure.check_all_again();
         self.signal_available(ctx);

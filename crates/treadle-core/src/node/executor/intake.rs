@@ -114,6 +114,8 @@ impl Executor {
             }
             if has_inputs && self.tasks.reserve_prefetch(ctx, attempt_id) {
                 self.fetch_inputs(ctx.now(), attempt_id);
+            } else if has_inputs && batch.call.is_none() {
+                self.tasks.await_prefetch(ctx, attempt_id);
             }
             last = Some(attempt_id);
         }

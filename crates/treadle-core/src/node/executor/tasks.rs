@@ -3,6 +3,7 @@
 //! The other modules of the executor read a [`Task`] freely, but only the [`TaskTable`] changes one.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::mem;
 use std::ops::Index;
 use std::sync::Arc;
@@ -32,11 +33,17 @@ const LEAST_INPUT_BYTES: u64 = 32 << 10;
 /// The pause between two tasks is not worth hiding if the tasks take longer than this.
 const PIPELINE_BELOW: Duration = Duration::from_millis(40);
 
+fn prefetch_budget(ctx: &Context) -> u64 {
+    PREFETCH_BYTES.min(ctx.member().store_bytes / 4)
+}
+
 #[derive(Debug, Default)]
 pub(super) struct TaskTable {
     tasks: SerialMap<AttemptId, Box<Task>>,
     /// The sum of the tasks' `prefetch_bytes`.
     prefetch_bytes: u64,
+    /// The tasks that found no room in that budget when they came, in order. Some may have started since.
+    awaiting_prefetch: VecDeque<AttemptId>,
     /// How many of the tasks each stage has.
     by_stage: Map<StageId, usize>,
 }
@@ -307,13 +314,35 @@ impl TaskTable {
     pub fn reserve_prefetch(&mut self, ctx: &Context, attempt_id: AttemptId) -> bool {
         let Some(task) = self.tasks.get_mut(&attempt_id) else { return false };
         let bytes = task.input_size.bytes;
-        let has_room = self.prefetch_bytes + bytes <= PREFETCH_BYTES.min(ctx.member().store_bytes / 4)
-            && (bytes == 0 || ctx.memory.shortfall() == 0);
+        let has_room =
+            self.prefetch_bytes + bytes <= prefetch_budget(ctx) && (bytes == 0 || ctx.memory.shortfall() == 0);
         if has_room {
             task.prefetch_bytes = bytes;
             self.prefetch_bytes += bytes;
         }
         has_room
+    }
+
+    pub fn await_prefetch(&mut self, ctx: &Context, attempt_id: AttemptId) {
+        if self.get(attempt_id).is_some_and(|task| task.input_size.bytes <= prefetch_budget(ctx)) {
+            self.awaiting_prefetch.push_back(attempt_id);
+        }
+    }
+
+    /// Returns a waiting task for whose inputs the budget now has room, and has been charged. Otherwise a node's slots would idle
+    /// through every fetch of all its readers but the first few.
+    pub fn next_to_prefetch(&mut self, ctx: &Context) -> Option<AttemptId> {
+        loop {
+            let &attempt_id = self.awaiting_prefetch.front()?;
+            let is_waiting = self.get(attempt_id).is_some_and(|it| it.state == TaskState::Queued && it.needs_inputs());
+            if is_waiting && !self.reserve_prefetch(ctx, attempt_id) {
+                return None;
+            }
+            self.awaiting_prefetch.pop_front();
+            if is_waiting {
+                return Some(attempt_id);
+            }
+        }
     }
 
     /// Takes back what has been fetched ahead for a task, and its share of the budget. The task will ask again.

@@ -68,6 +68,9 @@ const SCAN_FROM_BYTES: u64 = 64 << 20;
 const CACHE_UP_TO_INPUTS: usize = 16;
 /// A smaller fetch costs more in packets than in bytes.
 const ASK_MAKER_FROM_BYTES: u64 = 16 << 10;
+/// The same for a reader that has most of its inputs here. The rest are on one or two sinks, and with every maker to ask it would wait
+/// for the slowest of hundreds.
+const ASK_MAKER_FOR_THE_REST_FROM_BYTES: u64 = 1 << 20;
 /// In a longer read, a piece is cached if it is at least this large or is its record's only piece.
 const CACHE_FROM_BYTES: u64 = 64 << 10;
 
@@ -244,6 +247,8 @@ impl Reader {
             (request.verify, request.is_paced, request.is_scan) = (read.verify, is_bulk, is_scan);
             if asks_makers {
                 request.ask_maker_first(ctx, outcome);
+            } else {
+                request.is_of_stage = matches!(outcome, Outcome::Stored(locations) if locations.is_of_stage());
             }
             self.puller.start(ctx, peers, store, request);
         }
@@ -455,7 +460,9 @@ fn is_worth_asking_makers(ctx: &Context, sources: &Sources, missing: &[usize]) -
             bytes += locations.mean_piece_bytes();
         }
     }
-    bytes > ctx.scale().of(ASK_MAKER_FROM_BYTES) * makers.len() as u64
+    let least =
+        if 2 * missing.len() > sources.0.len() { ASK_MAKER_FROM_BYTES } else { ASK_MAKER_FOR_THE_REST_FROM_BYTES };
+    bytes > ctx.scale().of(least) * makers.len() as u64
 }
 
 /// Returns whether other readers on this node may want the same piece. A small piece from a long list is most likely

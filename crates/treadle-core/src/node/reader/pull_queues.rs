@@ -7,6 +7,7 @@
 //! This module neither chooses sources nor sends anything. `sources` and `puller` do that.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::gather::Purpose;
 use super::request::{CacheUse, PullRequest};
@@ -148,18 +149,19 @@ impl PullQueues {
         self.in_flight.values().filter_map(move |batch| batch.transfer(now))
     }
 
-    /// Withdraws the batches, sent or not, that `should_cancel` picks.
+    /// Withdraws the batches, sent or not, that `should_cancel` picks. It is told how long ago each was sent.
     pub fn cancel(
         &mut self,
         now: Time,
-        should_cancel: impl Fn(Source, &VecDeque<PullRequest>) -> bool,
+        should_cancel: impl Fn(Source, &VecDeque<PullRequest>, Duration) -> bool,
     ) -> Vec<PullBatch> {
-        let sent = self.in_flight.extract_if(|_, batch| should_cancel(batch.source, &batch.requests));
+        let sent =
+            self.in_flight.extract_if(|_, batch| should_cancel(batch.source, &batch.requests, now - batch.sent_at));
         let mut batches: Vec<PullBatch> = sent.map(|(_, batch)| batch).collect();
         batches.iter().for_each(|batch| self.discard(batch));
         for (&source, queues) in &mut self.sources {
             queues.paced.retain_mut(|queue| {
-                if should_cancel(source, &queue.requests) {
+                if should_cancel(source, &queue.requests, Duration::ZERO) {
                     let (options, requests) = (queue.options, std::mem::take(&mut queue.requests));
                     batches.push(PullBatch { source, options, requests, sent_at: now, charged_bytes: 0 });
                 }
@@ -326,7 +328,7 @@ mod tests {
         for (id, batch) in (0..).map(RequestId).zip(pulls.take_ready(NOW, Scale::default(), |_| false)) {
             pulls.mark_in_flight(id, batch);
         }
-        let cancelled = pulls.cancel(NOW, |_, _| true);
+        let cancelled = pulls.cancel(NOW, |_, _, _| true);
         assert_eq!(cancelled.iter().map(|batch| batch.requests.len()).sum::<usize>(), 1000);
         assert!(
             pulls.complete(RequestId(0)).is_none() && pulls.take_ready(NOW, Scale::default(), |_| false).is_empty()

@@ -391,8 +391,10 @@ impl Puller {
     pub fn review(&mut self, ctx: &mut Context, peers: &mut Peers, store: &mut Store) {
         let now = ctx.now();
         let given_up =
-            self.queues.cancel(now, |source, requests| sources::should_give_up(ctx, peers, source, requests));
-        let hedged = self.queues.cancel(now, |source, requests| sources::should_hedge(ctx, peers, source, requests));
+            self.queues.cancel(now, |source, requests, _| sources::should_give_up(ctx, peers, source, requests));
+        let hedged = self
+            .queues
+            .cancel(now, |source, requests, waited| sources::should_hedge(ctx, peers, source, requests, waited));
         for source in self.queues.sources().filter_map(Source::endpoint).collect::<Set<_>>() {
             peers.watch(ctx, source);
         }

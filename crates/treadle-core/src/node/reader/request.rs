@@ -43,6 +43,8 @@ pub(super) struct PullRequest {
     /// The request has been withdrawn from a slow holder. That is done only once, because the bytes that were asked for
     /// still come.
     pub is_hedged: bool,
+    /// The request asks a stage's sink first. That may have lost the index for being slow, and has no peer here to be compared with.
+    pub is_of_stage: bool,
     pub redirect: Redirect,
     /// The spill file from which the piece is being loaded.
     pub file: Option<FileId>,
@@ -129,6 +131,7 @@ impl PullRequest {
             holders,
             has_suspect_holder: false,
             is_hedged: false,
+            is_of_stage: false,
             redirect: Redirect::Refused,
             file: None,
             rare: None,

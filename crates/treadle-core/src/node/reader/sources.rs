@@ -4,15 +4,16 @@
 //! A slow holder is asked last. These functions keep no state of their own.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::gather::Purpose;
-use super::pull_queues::Source;
+use super::pull_queues::{STEP_BYTES, Source};
 use super::request::{CacheUse, PullRequest};
 use crate::node::cluster::Peers;
 use crate::node::context::Context;
 use crate::protocol::ids::{Endpoint, NodeId, OwnerId};
 use crate::protocol::member::Health;
-use crate::protocol::timing::LAST_HOLDER_WAIT;
+use crate::protocol::timing::{ASK_MAKERS_AFTER, LAST_HOLDER_WAIT};
 
 /// Removes the best holder that is worth asking from the request's list, together with the holders before it. Each
 /// of those is given to `on_passed_over`.
@@ -50,9 +51,21 @@ pub(super) fn owner(ctx: &Context, peers: &Peers, request: &PullRequest) -> Opti
 }
 
 /// Returns whether requests that wait for a slow holder should turn to their other holders.
-pub(super) fn should_hedge(ctx: &Context, peers: &Peers, source: Source, requests: &VecDeque<PullRequest>) -> bool {
+pub(super) fn should_hedge(
+    ctx: &Context,
+    peers: &Peers,
+    source: Source,
+    requests: &VecDeque<PullRequest>,
+    waited: Duration,
+) -> bool {
     let Source::Holder(node) = source else { return false };
-    requests.iter().all(|request| !request.is_hedged && has_better_holder(ctx, peers, node, &request.holders))
+    let is_overdue = |it: &PullRequest| {
+        it.is_of_stage
+            && it.expected_bytes <= STEP_BYTES
+            && waited >= ASK_MAKERS_AFTER
+            && has_good_holder(ctx, peers, &it.holders)
+    };
+    requests.iter().all(|it| !it.is_hedged && (is_overdue(it) || has_better_holder(ctx, peers, node, &it.holders)))
 }
 
 /// Returns whether requests should stop waiting for their source. The disk is never given up on here, because the store
@@ -72,10 +85,14 @@ pub(super) fn should_give_up(ctx: &Context, peers: &Peers, source: Source, reque
 
 /// Returns whether `node` is slow, and one of the `others` is neither slow nor unhealthy.
 fn has_better_holder(ctx: &Context, peers: &Peers, node: NodeId, others: &[NodeId]) -> bool {
+    node != ctx.me() && peers.is_slow(ctx, node) && has_good_holder(ctx, peers, others)
+}
+
+fn has_good_holder(ctx: &Context, peers: &Peers, holders: &[NodeId]) -> bool {
     let is_good = |&other: &NodeId| {
         other != ctx.me() && !peers.is_slow(ctx, other) && is_worth_waiting_for(ctx, peers, other.into())
     };
-    node != ctx.me() && peers.is_slow(ctx, node) && others.iter().any(is_good)
+    holders.iter().any(is_good)
 }
 
 fn is_worth_waiting_for(ctx: &Context, peers: &Peers, source: Endpoint) -> bool {

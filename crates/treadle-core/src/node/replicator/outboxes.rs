@@ -19,7 +19,9 @@ use crate::protocol::ids::{AttemptId, NodeId};
 use crate::protocol::message::RequestId;
 use crate::protocol::striping::StageId;
 use crate::protocol::time::Time;
-use crate::protocol::timing::{BATCH_STALLS_AFTER, BEAR_WITH_SINK_FOR, HOLD_STRIPES_FOR, STAGE_PAUSES_FOR};
+use crate::protocol::timing::{
+    BATCH_STALLS_AFTER, BEAR_WITH_LAST_SINK_FOR, BEAR_WITH_SINK_FOR, HOLD_STRIPES_FOR, STAGE_PAUSES_FOR,
+};
 use crate::{Map, Set};
 
 /// A batch of this size is *whole*, and waits for no more stripes. Twice as much would save a twentieth of the packets, and would double
@@ -30,6 +32,10 @@ const LARGEST_BYTES: u64 = 2 << 20;
 /// With three, bare TCP lost a fifth of its rate behind a few slow machines. With many more, each batch takes so long that it is
 /// acknowledged in parts, and small messages queue behind them all.
 const PLACES_FOR_A_CPU: usize = 8;
+/// A late batch has taken this many times as long as another sink's latest.
+const LATE_FROM_TIMES: u32 = 3;
+/// No more than one sink in this many is passed over at a time.
+const LATE_ONE_IN: usize = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Outboxes {
@@ -111,7 +117,7 @@ impl Outbox {
 
 /// These methods follow what waits.
 impl Outboxes {
-    pub fn add(&mut self, sink: NodeId, push: Queued) {
+    pub fn add(&mut self, now: Time, sink: NodeId, push: Queued) {
         let outbox = self.by_sink.entry(sink).or_default();
         let position = match push.waits_for {
             Some(_) => outbox.pushes.len(),
@@ -119,8 +125,8 @@ impl Outboxes {
         };
         outbox.pushes.insert(position, push);
         outbox.bytes += push.bytes;
-        if let Some(stage) = push.waits_for {
-            self.holding.insert(stage, push.since);
+        self.holding.extend(push.waits_for.map(|stage| (stage, now)));
+        if push.since == now {
             self.sinks = self.by_sink.len();
         }
         self.has_news = true;
@@ -273,23 +279,30 @@ impl Outboxes {
         Transfer { took: now - batch.sent_at, bytes: batch.bytes }
     }
 
-    /// Lists the batches by whose times their sinks may be judged. Many that are all waiting, with none overtaken, show only that
-    /// this node is slow. And what a sink is not sent must be fetched later, so a late one is waited for while that costs nothing.
-    pub fn telling_transfers(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {
-        let is_overtaken = |batch: &Batch| self.delivered >= batch.overtaken_at;
-        let others = Set::from_iter(self.in_flight.values().filter(|it| !is_overtaken(it)).map(|it| it.sink));
-        let are_few = others.len() <= PLACES_FOR_A_CPU / 2;
-        let awaited = self.busy_sinks();
-        let has_nothing_else =
-            (self.was_open || self.holding.is_empty()) && self.by_sink.keys().all(|it| awaited.contains(it));
-        let is_slower = move |batch: &Batch| {
-            let mut others = self.latest_answers.iter().filter(|(sink, _)| *sink != batch.sink);
-            others.next().is_none_or(|&(_, took)| now - batch.sent_at >= 2 * took)
+    /// Returns the sinks that are not worth waiting for, beside `passed_over` others.
+    ///
+    /// What a sink is not sent must be fetched later, in scraps. So one that is merely slow is waited for, while its owner gives it
+    /// fewer indices, unless its batch is the last thing that this node has to do. Many batches that all wait, with none overtaken, show
+    /// only that this node is slow.
+    pub fn late_sinks(&self, now: Time, passed_over: usize) -> Set<NodeId> {
+        let (busy, few) = (self.busy_sinks(), (self.sinks / LATE_ONE_IN).max(1));
+        let are_last = busy.len() <= few && self.holding.is_empty() && self.by_sink.keys().all(|it| busy.contains(it));
+        let patience = if are_last { BEAR_WITH_LAST_SINK_FOR } else { BEAR_WITH_SINK_FOR };
+        let is_late = |batch: &&Batch| {
+            let (took, mut others) = (now - batch.sent_at, self.latest_answers.iter().filter(|it| it.0 != batch.sink));
+            took >= patience
+                && (self.delivered >= batch.overtaken_at || are_last)
+                && others.next().is_none_or(|&(_, usual)| took >= usual * LATE_FROM_TIMES)
         };
-        let stands_out = move |it: &Batch| is_overtaken(it) || (are_few && is_slower(it));
-        let is_in_the_way = move |batch: &Batch| has_nothing_else || now - batch.sent_at >= BEAR_WITH_SINK_FOR;
-        let telling = self.in_flight.iter().filter(move |(_, it)| stands_out(it) && is_in_the_way(it));
-        telling.map(move |(&id, batch)| (batch.sink, self.transfer(now, id)))
+        let mut late = Vec::from_iter(self.in_flight.values().filter(is_late).map(|it| (it.sent_at, it.sink)));
+        late.sort_unstable();
+        let mut sinks = Set::default();
+        for (_, sink) in late {
+            if passed_over + sinks.len() < few {
+                sinks.insert(sink);
+            }
+        }
+        sinks
     }
 
     /// `pushes` has the sink of each push that uses the outboxes, and its batch if it has left.

@@ -48,6 +48,8 @@ pub(super) struct Pusher {
     pub refuges: Refuges,
     pub outboxes: Outboxes,
     outgoing: Map<RequestId, Outgoing>,
+    /// The sinks whose batches were late at the last review.
+    late: Set<NodeId>,
     /// The sinks that have yet to receive a batch which was hedged.
     backed_up: Map<NodeId, Receipt>,
     ended: VecDeque<EndedPush>,
@@ -189,10 +191,10 @@ impl Pusher {
         self.outgoing.values().map(|outgoing| (&outgoing.push.stripe, outgoing.push.reason))
     }
 
+    /// Lists the pushes that have left alone. The outboxes judge their own batches.
     pub fn in_flight(&self, now: Time) -> impl Iterator<Item = (NodeId, Transfer)> {
         let alone = self.outgoing.values().filter(|it| it.passage == Passage::Alone);
-        let alone = alone.filter_map(move |it| Some((it.to?, it.transfer(now, &self.outboxes))));
-        alone.chain(self.outboxes.telling_transfers(now))
+        alone.filter_map(move |it| Some((it.to?, it.transfer(now, &self.outboxes))))
     }
 
     /// Returns the results with a stripe that has yet to have its first turn.
@@ -309,7 +311,7 @@ impl Pusher {
                 }
                 Some(Queueing { stage, may_wait, since, has_left }) => {
                     let (attempt_id, waits_for) = (push.stripe.attempt_id, (may_wait && !has_left).then_some(stage));
-                    self.outboxes.add(node, Queued { id, attempt_id, bytes, waits_for, since });
+                    self.outboxes.add(ctx.now(), node, Queued { id, attempt_id, bytes, waits_for, since });
                     passage = Passage::Queued;
                 }
                 None => push.send_bytes(ctx, store, &self.refuges, node, id),
@@ -345,8 +347,14 @@ impl Pusher {
         Some(outgoing)
     }
 
-    fn is_slow(&self, ctx: &Context, peers: &Peers, node: NodeId) -> bool {
-        peers.is_slow(ctx, node) || self.backed_up.contains_key(&node)
+    /// A stripe's readers will look for it on its sink, so it takes more to turn a stripe away than any other replica.
+    fn is_slow(&self, ctx: &Context, peers: &Peers, push: &Push, node: NodeId) -> bool {
+        match push.queueing {
+            Some(_) => {
+                !may_push_to(ctx, peers, node) || self.late.contains(&node) || self.backed_up.contains_key(&node)
+            }
+            None => peers.is_slow(ctx, node),
+        }
     }
 
     /// The target is ready for the push's bytes, and has those before `from` already.
@@ -487,8 +495,8 @@ impl Pusher {
             PushReason::SecondReplica { intended, .. } => push
                 .queueing
                 .and_then(|Queueing { stage, .. }| {
-                    let is_ready = |node| is_promising(node) && !self.backed_up.contains_key(&node);
-                    self.targets.choose_in_stage(ctx, peers, (stage, push.stripe.indices.start), is_ready)
+                    let is_ready = |node| is_promising(node) && !self.is_slow(ctx, peers, push, node);
+                    self.targets.sinks_for(ctx, stage, push.stripe.indices.start).find(|&node| is_ready(node))
                 })
                 .or_else(|| self.targets.choose_in_node_set(ctx, peers, job, is_promising))
                 .or_else(|| self.targets.fallback_for(ctx, peers, intended).filter(|&node| is_promising(node))),
@@ -509,7 +517,7 @@ impl Pusher {
         push: &Push,
         to: NodeId,
     ) -> Option<NodeId> {
-        if !self.is_slow(ctx, peers, to) || !matches!(push.reason, PushReason::SecondReplica { .. }) {
+        if !self.is_slow(ctx, peers, push, to) || !matches!(push.reason, PushReason::SecondReplica { .. }) {
             return None;
         }
         let me = ctx.me();
@@ -521,7 +529,7 @@ impl Pusher {
         let (is_untried, now) = (push.untried(ctx.now(), peers), ctx.now());
         let is_allowed =
             |node: NodeId| node != to && is_as_safe(node) && is_untried(node) && !push.is_stalled(now, node);
-        self.next_target(ctx, peers, store, push, is_allowed).filter(|&node| !self.is_slow(ctx, peers, node))
+        self.next_target(ctx, peers, store, push, is_allowed).filter(|&node| !self.is_slow(ctx, peers, push, node))
     }
 
     fn end(&mut self, push: Push, holder: Option<NodeId>) {
@@ -579,6 +587,8 @@ impl Pusher {
     pub fn review(&mut self, ctx: &mut Context, peers: &mut Peers, store: &Store) {
         let (mut stuck, mut slow) = (Vec::new(), Vec::new());
         self.backed_up.retain(|_, receipt| !ctx.transport.is_delivered(*receipt));
+        let passed_over = self.backed_up.keys().filter(|&&sink| may_push_to(ctx, peers, sink)).count();
+        self.late = self.outboxes.late_sinks(ctx.now(), passed_over);
         for (&id, outgoing) in &self.outgoing {
             let is_possible = |&node: &NodeId| match outgoing.passage {
                 Passage::Queued => {
@@ -595,7 +605,8 @@ impl Pusher {
             {
                 peers.watch(ctx, node);
             }
-            slow.extend((outgoing.may_be_aimed_again() && self.is_slow(ctx, peers, node)).then_some((id, node)));
+            let is_slow = outgoing.may_be_aimed_again() && self.is_slow(ctx, peers, &outgoing.push, node);
+            slow.extend(is_slow.then_some((id, node)));
         }
         if !stuck.is_empty() {
             peers.probe_for_isolation(ctx);

@@ -60,21 +60,16 @@ impl TargetSelector {
         self.stage_maps.retain(|&(owner, _), _| !ctx.is_dead(owner));
     }
 
-    /// Chooses another sink for a stripe that begins at `index`. That is the one which its stage's latest map names, since the readers
-    /// will go there. Failing that it is any of the stage's sinks, so that no one node gets all that a late one would have.
-    pub fn choose_in_stage(
-        &self,
-        ctx: &mut Context,
-        peers: &Peers,
-        (stage, index): (StageId, u32),
-        is_allowed: impl Fn(NodeId) -> bool,
-    ) -> Option<NodeId> {
-        let map = self.stage_maps.get(&stage)?;
-        let count = map.stripes().len() as u32;
-        let from = ctx.rng.u32(..count.max(1));
-        let stripes = [map.stripe_of(index)].into_iter().chain(from..count).chain(0..from);
-        let mut sinks = stripes.filter_map(|stripe| map.node_of(stripe));
-        sinks.find(|&node| is_allowed(node) && may_push_to(ctx, peers, node) && !peers.is_slow(ctx, node))
+    /// Lists the sinks for a stripe that begins at `index`, the best first. That is the one which its stage's latest map names, since
+    /// the readers will go there. After it, half of the makers agree on one sink and half on another. So no node gets all that a late
+    /// one would have, and a reader still has few sources.
+    pub fn sinks_for(&self, ctx: &Context, stage: StageId, index: u32) -> impl Iterator<Item = NodeId> {
+        let goes_down = ctx.me().machine().count_ones() % 2 == 1;
+        self.stage_maps.get(&stage).into_iter().flat_map(move |map| {
+            let (first, count) = (map.stripe_of(index) as usize, map.stripes().len());
+            (0..count)
+                .map(move |step| map.stripes()[(first + if goes_down { count - step } else { step }) % count].node)
+        })
     }
 
     pub fn note_refusal(&mut self, now: Time, node: NodeId) {

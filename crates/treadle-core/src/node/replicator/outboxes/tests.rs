@@ -27,7 +27,7 @@ impl Fixture {
         for sink in sinks {
             let push =
                 Queued { id: self.ctx.new_request_id(), attempt_id, bytes: STRIPE, waits_for: Some(stage), since };
-            self.outboxes.add(node(sink), push);
+            self.outboxes.add(since, node(sink), push);
         }
     }
 
@@ -44,8 +44,8 @@ impl Fixture {
         self.outboxes.tick(self.ctx.now());
     }
 
-    fn telling(&self) -> Set<NodeId> {
-        self.outboxes.telling_transfers(self.ctx.now()).map(|(sink, _)| sink).collect()
+    fn late(&self) -> Set<NodeId> {
+        self.outboxes.late_sinks(self.ctx.now(), 0)
     }
 }
 
@@ -120,7 +120,11 @@ fn sinks_that_never_answer_keep_no_other_waiting_and_alone_are_judged() {
         }
     }
     assert_eq!(answered, 360);
-    assert!(fixture.telling().len() == 40 && fixture.telling().iter().all(is_slow));
+    fixture.outboxes.flush_ended_stages(fixture.ctx.now(), |_| false);
+    assert!(fixture.late().is_empty());
+    wait(&mut fixture.ctx, BEAR_WITH_LAST_SINK_FOR);
+    assert_eq!(fixture.outboxes.late_sinks(fixture.ctx.now(), 90).len(), 10);
+    assert!(fixture.late().len() == 40 && fixture.late().iter().all(is_slow));
 }
 
 #[test]
@@ -128,13 +132,13 @@ fn a_late_sink_is_borne_with_while_there_is_other_work() {
     let mut fixture = Fixture::with_results(4);
     let mut under_way = VecDeque::from(fixture.take(true));
     let (_, late, _) = under_way.pop_front().unwrap();
-    for time in [Duration::ZERO, BEAR_WITH_SINK_FOR] {
+    for time in [BEAR_WITH_LAST_SINK_FOR, BEAR_WITH_SINK_FOR] {
         wait(&mut fixture.ctx, time);
         for _ in 0..100 {
             fixture.answer(&under_way.pop_front().unwrap());
             under_way.extend(fixture.take(true));
         }
-        assert_eq!(Vec::from_iter(fixture.telling()), Vec::from_iter((!time.is_zero()).then_some(late)));
+        assert_eq!(Vec::from_iter(fixture.late()), Vec::from_iter((time == BEAR_WITH_SINK_FOR).then_some(late)));
     }
 }
 
@@ -155,8 +159,8 @@ fn when_nothing_is_answered_more_is_sent_and_no_sink_is_blamed() {
     let mut fixture = Fixture::with_results(4);
     let first = fixture.take(true);
     for times in [2, 4] {
-        fixture.tick_after(BATCH_STALLS_AFTER);
-        assert_eq!((fixture.take(true).len(), fixture.telling().len()), (times * PLACES, 0));
+        fixture.tick_after(BEAR_WITH_SINK_FOR);
+        assert_eq!((fixture.take(true).len(), fixture.late().len()), (times * PLACES, 0));
     }
     fixture.answer(&first[0]);
     assert!(fixture.take(true).is_empty());
