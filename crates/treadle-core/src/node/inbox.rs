@@ -299,6 +299,7 @@ impl Node {
                 replicator.make_spares(ctx, cluster.peers_mut(), owner, id, stripes, waits_for_room)
             }
             OwnerToNode::BackUpSpares(stripes) => replicator.back_up_spares(stripes),
+            OwnerToNode::CopyForCheckpoint { stripes, to } => replicator.copy_for_checkpoint(stripes, &to),
             OwnerToNode::WantSpares(job) => replicator.want_spares(ctx, store, job),
             OwnerToNode::FindReplicas(attempt_ids) => store.report_replicas_of(ctx, owner, &attempt_ids),
             OwnerToNode::FlushReports(id) => store.flush_reports(ctx, owner, id),
@@ -374,6 +375,8 @@ impl Node {
             NodeToNode::Welcome(updates) => cluster.on_welcome(ctx, node, updates),
             NodeToNode::Introduction(updates) => cluster.on_introduction(ctx, node, updates),
             NodeToNode::AddNeighbour => cluster.set_chosen_by(node, true),
+            NodeToNode::AddNeighbourUnlessCrowded => cluster.on_chosen_at_random(ctx, node),
+            NodeToNode::ChooseInstead(state) => cluster.choose_instead(ctx, node, state),
             NodeToNode::RemoveNeighbour => cluster.set_chosen_by(node, false),
             NodeToNode::Gossip(updates) => cluster.on_gossip(ctx, node, updates),
             NodeToNode::Run { state, expires_in } => self.runs.merge(ctx, cluster, store, &state, expires_in),
