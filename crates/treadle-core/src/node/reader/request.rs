@@ -106,10 +106,11 @@ impl PullRequest {
 
     /// A reader of one index of a mapped stage runs where that index is gathered, unless the node there was too slow, too full or
     /// too busy. Such a node is also the worst one to ask, whereas each maker has only as much as it had the time to make.
+    /// For what that node has made itself, the other holder is asked.
     pub fn ask_maker_first(&mut self, ctx: &Context, outcome: &Outcome) {
-        if let (Outcome::Stored(locations), [sink, maker]) = (outcome, &self.holders[..])
+        if let (Outcome::Stored(locations), [sink, other]) = (outcome, &self.holders[..])
             && locations.is_of_stage()
-            && *maker == locations.home
+            && [*sink, *other].contains(&locations.home)
             && !ctx.is_on_this_machine(*sink)
         {
             self.holders.reverse();
