@@ -127,6 +127,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [node-sets](node-sets.md) | Many jobs that start together divide the cluster. Partly replaced. | The median of ten jobs takes 20 to 23 s, against 16 s on separate clusters. |
 | [wide-stages](wide-stages.md) | A stage keeps to few links: its own home, or the grid beyond 128 nodes. | A machine of 400 sends 85 MiB/s, against 16 to 22. |
 | [stage-maps](stage-maps.md) | The owner maps each stage's indices to nodes, from its first results. | The quarter night sends 1.02 times its data, against 1.9. |
+| [outboxes](outboxes.md) | A node sends its stripes in batches, from one outbox for each sink, and does not wait for its slowest. | A quarter fewer packets, and a third of the small ones. |
 | [stragglers](stragglers.md) | A late node's readers are shared out, and read from the makers. | In a model, a machine that slows to a tenth adds 5 s to a job, against 56 s. |
 | [sharing-by-size](sharing-by-size.md) | Jobs keep their nodes while others come and go, and far larger jobs yield. | In a model, mixed jobs take 7.6 s, against 9.0 with least remaining work first. |
 

@@ -1,5 +1,7 @@
 # A stripe is followed by one small packet, not three
 
+> Stripes now leave in batches, with one reply each: see [outboxes](outboxes.md).
+
 ## The problem
 
 On one-core virtual machines a third of the busy time went to the network, whose cost is for each packet and hardly for each byte. A

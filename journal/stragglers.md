@@ -1,5 +1,7 @@
 # A shuffle does not wait for its slowest sink
 
+> [Outboxes](outboxes.md) later changed when a maker passes a sink over, and when a reader asks the makers.
+
 ## The problem
 
 Of 400 real one-core machines, two or three always had a tenth to a third of the others' speed. They got their CPU time, so
