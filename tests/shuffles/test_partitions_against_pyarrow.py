@@ -143,6 +143,8 @@ COMBINED = {
 }
 FUNCTIONS = COMBINED | dict.fromkeys(["one", "list", "distinct", "approximate_median", "tdigest"], (None,))
 
+UNSOUND = {"distinct": ("null", "dictionary"), "variance": "decimal", "stddev": "decimal"}
+
 
 def is_close(found, expected, scale):
     if not (isinstance(found, float) and isinstance(expected, float) and math.isfinite(expected)):
@@ -159,8 +161,8 @@ def test_a_grouping_is_pyarrows(monkeypatch, data):
     aggregations = []
     for function in data.draw(st.lists(st.sampled_from(list(FUNCTIONS)), min_size=not keys, max_size=3)):
         column = [] if function == "count_all" else data.draw(st.sampled_from(["a", "b", "b", *keys]))
-        if function == "distinct" and str(whole[column].type).startswith(("null", "dictionary")):
-            with pytest.raises(UnsupportedError, match="can abort"):
+        if function in UNSOUND and str(whole[column].type).startswith(UNSOUND[function]):
+            with pytest.raises(UnsupportedError, match="Cast"):
                 spread(data, whole).group_by(list(keys)).aggregate([(column, function)])
             return
         aggregations.append((column, function, data.draw(st.sampled_from(FUNCTIONS[function]))))
@@ -211,6 +213,25 @@ def test_a_sort_is_pyarrows(monkeypatch, data):
         found, expected = results
         assert rows_of(found) == rows_of(expected)
         assert found.schema.metadata == expected.schema.metadata
+
+
+@generated
+@given(data=st.data())
+def test_a_grouping_after_a_shuffle_on_some_of_its_keys_is_pyarrows(monkeypatch, data):
+    give_each_task(monkeypatch, data.draw(budgets))
+    key = data.draw(st.sampled_from([VALUES[1], VALUES[8]]))
+    left, right = (data.draw(whole_tables(dict.fromkeys(names, key))) for names in (["a", "b"], ["b", "c", "a"]))
+    options = {"left_suffix": "_l", "right_suffix": data.draw(st.sampled_from(["_r", None]))}
+    options |= {"join_type": data.draw(st.sampled_from(JOINS)), "coalesce_keys": data.draw(st.booleans())}
+    found = spread(data, left).join(spread(data, right), "a", data.draw(st.sampled_from("abc")), **options)
+    if data.draw(st.booleans()):
+        found = found.map(lambda table: table).repartition(found.schema.names[:2])
+    whole = found.map(lambda table: table).collect()
+    for keys in [*([name] for name in whole.column_names), whole.column_names[:3]]:
+        expected = whole.group_by(keys).aggregate([([], "count_all")])
+        assert Counter(rows_of(found.group_by(keys).aggregate([([], "count_all")]).collect())) == Counter(
+            rows_of(expected)
+        )
 
 
 def in_parts(table, count=20):
@@ -277,6 +298,29 @@ def test_repartition_keeps_each_key_whole_and_in_order_and_spreads_large_ids(mon
     assert pa.concat_tables(found).sort_by("key").equals(whole.sort_by("key"))
 
 
+@pytest.mark.parametrize("keys", [[], ["key"]])
+def test_the_spread_of_large_values_is_not_lost_in_the_rounding_of_their_sums(monkeypatch, keys):
+    give_each_task(monkeypatch, SHARE)
+    random = np.random.default_rng(0)
+    near = random.integers(400, size=20_000) * 256
+    whole = pa.table(
+        {"key": np.zeros(20_000, int), "at": 1_800_000_123 * 10**9 + near, "same": np.full(20_000, 1e18 / 3)}
+    )
+    found = in_parts(whole).group_by(keys).aggregate([("at", "stddev"), ("same", "variance")]).collect()
+    assert found["at_stddev"].to_pylist() == [pytest.approx(near.std())] and found["same_variance"].to_pylist() == [0]
+
+
+def test_names_that_are_there_twice_split_no_group(monkeypatch):
+    give_each_task(monkeypatch, 1000)
+    left, right = skewed(300), pa.table({"a": np.arange(300) % 7, "b": np.arange(300), "n": np.arange(300)})
+    options = {"keys": ["key", "key"], "right_keys": ["b", "a"], "join_type": "full outer"}
+    found, expected = in_parts(left).join(in_parts(right), **options), left.join(right, **options)
+    count = [([], "count_all")]
+    assert_same_rows(found.group_by("key").aggregate(count).collect(), expected.group_by("key").aggregate(count))
+    twice = in_parts(left).join(in_parts(left), "n", coalesce_keys=False)
+    assert twice.group_by([]).aggregate(count).collect().to_pydict() == {"count_all": [300]}
+
+
 def test_a_long_chain_of_joins_does_not_grow_without_end():
     found, one = in_parts(skewed(100), 2), pa.table({"key": [0]})
     for _ in range(600):
@@ -292,5 +336,7 @@ def test_what_cannot_be_sent_or_named_is_refused():
         table.sort_by([(pc.field("key"), "ascending")])
     with pytest.raises(pa.ArrowInvalid, match="'kye', but 0 columns"):
         table.group_by("kye")
+    with pytest.raises(UnsupportedError, match="one quantile"):
+        table.group_by([]).aggregate([("n", "tdigest", pc.TDigestOptions([0.1, 0.9]))])
     with pytest.raises(TypeError, match=r"from_pandas"):
         table.map(lambda it: it.to_pandas()).sort_by("key")
