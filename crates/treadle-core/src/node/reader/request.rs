@@ -43,6 +43,8 @@ pub(super) struct PullRequest {
     /// The request has been withdrawn from a slow holder. That is done only once, because the bytes that were asked for
     /// still come.
     pub is_hedged: bool,
+    /// The request asks a stage's sink first. That may have lost the index for being slow, and has no peer here to be compared with.
+    pub is_of_stage: bool,
     pub redirect: Redirect,
     /// The spill file from which the piece is being loaded.
     pub file: Option<FileId>,
@@ -104,10 +106,11 @@ impl PullRequest {
 
     /// A reader of one index of a mapped stage runs where that index is gathered, unless the node there was too slow, too full or
     /// too busy. Such a node is also the worst one to ask, whereas each maker has only as much as it had the time to make.
+    /// For what that node has made itself, the other holder is asked.
     pub fn ask_maker_first(&mut self, ctx: &Context, outcome: &Outcome) {
-        if let (Outcome::Stored(locations), [sink, maker]) = (outcome, &self.holders[..])
+        if let (Outcome::Stored(locations), [sink, other]) = (outcome, &self.holders[..])
             && locations.is_of_stage()
-            && *maker == locations.home
+            && [*sink, *other].contains(&locations.home)
             && !ctx.is_on_this_machine(*sink)
         {
             self.holders.reverse();
@@ -129,6 +132,7 @@ impl PullRequest {
             holders,
             has_suspect_holder: false,
             is_hedged: false,
+            is_of_stage: false,
             redirect: Redirect::Refused,
             file: None,
             rare: None,
