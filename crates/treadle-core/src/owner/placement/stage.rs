@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::balance::{Sink, balance};
 use super::laggards::Laggards;
-use super::sinks::{SENT_BYTES_PER_SECOND, StageSize, choose_sinks};
+use super::sinks::{SENT_BYTES_PER_SECOND, StageSize, choose_sinks, is_large};
 use super::stage_sizes::StageSizes;
 use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
@@ -21,7 +21,7 @@ use crate::protocol::resources::UNIT;
 use crate::protocol::ring::{Stretch, ring};
 use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, WAIT_FOR_MORE_SHAPES};
+use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, LONGEST_PAUSE_IN_A_STAGE, WAIT_FOR_MORE_SHAPES};
 use crate::{Map, Set};
 
 /// Fewer tasks than this are not worth a round trip to their owner.
@@ -43,6 +43,9 @@ const LEAST_MOVE_BYTES: u64 = 32 << 10;
 /// A task that runs for this many times as long as its result takes to send gains from more makers. The run time includes
 /// waiting for a core that is busy receiving, so the margin is wide.
 const CPU_BOUND_FROM: f64 = 8.0;
+/// A maker may have this much unsaved for each sink, which is two batches, and this much in all.
+const UNSAVED_BYTES_PER_SINK: u64 = 4 << 20;
+const MOST_UNSAVED_BYTES: u64 = 512 << 20;
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
@@ -199,7 +202,9 @@ impl Stage {
 
     /// The first results come while tasks are still being submitted. Most shuffles have as many writers as readers.
     fn expected_tasks(&self, now: Time) -> usize {
-        let at_least = if now - self.grown_at < WAIT_FOR_MORE_SHAPES { self.pieces as usize } else { 0 };
+        // A driver that has been submitting for long is short of CPU time, and makes longer pauses.
+        let pause = (self.grown_at - self.announced_at).clamp(WAIT_FOR_MORE_SHAPES, LONGEST_PAUSE_IN_A_STAGE);
+        let at_least = if now - self.grown_at < pause { self.pieces as usize } else { 0 };
         at_least.max(self.finished + self.unfinished.len())
     }
 
@@ -208,12 +213,24 @@ impl Stage {
         Some(self.sizes.mean_result_bytes()?.saturating_mul(self.expected_tasks(now) as u64))
     }
 
-    pub fn settled_stretch(&self) -> Option<Stretch> {
-        self.stretch.filter(|stretch| stretch.len > 0 && !self.has_ended_less_than(EARLY_ONE_IN))
+    pub fn is_large(&self, ctx: &Context) -> bool {
+        self.expected_bytes(ctx.now()).is_some_and(|bytes| is_large(ctx, bytes))
     }
 
-    pub fn has_sinks(&self) -> bool {
-        !self.sinks.is_empty()
+    pub fn made_eighths(&self) -> u8 {
+        (8 * self.finished / (self.finished + self.unfinished.len()).max(1)) as u8
+    }
+
+    /// How many unsaved tasks let a maker fill its batches. There are fewer towards the end, so that all makers end together.
+    pub fn maker_window(&self) -> Option<u32> {
+        let bytes = MOST_UNSAVED_BYTES.min(UNSAVED_BYTES_PER_SINK * self.sinks.len() as u64);
+        let to_fill = bytes.checked_div(self.sizes.mean_result_bytes()?)? as usize + 2;
+        let fair = self.unfinished.len() / (2 * self.makers.len().min(self.sinks.len())).max(1);
+        Some(to_fill.min(fair).max(1) as u32)
+    }
+
+    pub fn settled_stretch(&self) -> Option<Stretch> {
+        self.stretch.filter(|stretch| stretch.len > 0 && !self.has_ended_less_than(EARLY_ONE_IN))
     }
 
     /// Whether the sinks would set the pace, and not the makers, if a task takes this long to run.
@@ -333,7 +350,9 @@ impl Stage {
         let least_to_grow =
             if cluster_size > self.cluster_size { present.len() + 1 } else { present.len() * WORTH_GROWING_BY };
         let (kept, new): (Vec<NodeId>, Vec<NodeId>) = wanted.iter().partition(|node| present.contains(node));
-        if is_early && 8 * kept.len() < 7 * wanted.len().max(present.len()) {
+        // A node that two large stages share has twice the others' work, so their homes must meet exactly.
+        let kept_eighths_to_stay = if self.is_large(ctx) { 8 } else { 7 };
+        if is_early && 8 * kept.len() < kept_eighths_to_stay * wanted.len().max(present.len()) {
             // Keeping a few indices where they are would cut every later result into many more stripes.
             if 2 * kept.len() < wanted.len().max(present.len()) {
                 self.map = Striping::default();
