@@ -38,7 +38,10 @@ pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Op
     let (own, quotas) = (rivals.iter().position(|request| request.job == job)?, quotas(ring, &rivals)?);
     let homes = choose_homes(ring, &rivals);
     let mut positions = deal_nodes(ring.len(), &rivals, &homes, &quotas).swap_remove(own);
-    let widest = rivals.iter().zip(&homes).filter(|(it, home)| it.data.has_stage && home.len > MOST_SINKS && !is_far_smaller(it));
+    let widest = rivals
+        .iter()
+        .zip(&homes)
+        .filter(|(it, home)| it.data.has_stage && home.len > MOST_SINKS && !is_far_smaller(it));
     let spared = Vec::from_iter(widest.map(|(it, _)| it.job.driver.home));
     positions.retain(|&position| !spared.contains(&ring[position].id));
 
@@ -80,7 +83,11 @@ fn choose_homes(ring: &[&Member], rivals: &[&Request]) -> Vec<Stretch> {
     let large_homes = homes_of_large_stages(ring.len(), rivals);
     let home = |own: &&Request| {
         if let Some(&home) = large_homes.get(&own.job) {
-            return if super::is_trial_b() && own.data.sinks.is_none() { Stretch { len: ring.len(), ..home } } else { home };
+            return if super::is_trial_b() && own.data.sinks.is_none() {
+                Stretch { len: ring.len(), ..home }
+            } else {
+                home
+            };
         }
         let lasts = |it: &&Request| {
             it.data.stage_bytes.zip(own.data.stage_bytes).is_none_or(|(its, ours)| its >= ours / FAR_LARGER)
@@ -311,16 +318,45 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn a_job_that_keeps_to_its_home_leaves_the_rest_to_others_and_shares_it_rather_than_starve() {
+    fn a_job_that_can_use_few_nodes_leaves_the_rest_to_others() {
         let mut requests = jobs(&[2000; 3]);
         requests.iter_mut().for_each(|request| request.data.has_stage = true);
         requests[2].job.driver.home = NodeId::new(399, 0);
         for (job, len) in [(0, 20), (1, 24)] {
-            (requests[job].data.keeps_to_home, requests[job].data.sinks) = (true, Some(Stretch { start: 0, len }));
+            (requests[job].data.most_nodes, requests[job].data.sinks) = (Some(len), Some(Stretch { start: 0, len }));
         }
-        let (nodes, sets) = (cluster(400, 1), sets(cluster(400, 1), requests));
-        assert_eq!([0, 1].map(|job| sets[job].len()), [20, 12]);
-        assert!(sets[1].iter().all(|&node| node < nodes[24].member.id) && sets[2].len() >= 399 - 44);
+        let sets = sets(cluster(400, 1), requests);
+        assert_eq!([0, 1].map(|job| sets[job].len()), [20, 24]);
+        assert!(sets[2].len() >= 399 - 44 && sets[2].iter().all(|it| !sets[0].contains(it) && !sets[1].contains(it)));
+    }
+
+    /// One stage of 1 TB and eight of 131 GB, and so many of 8 GB.
+    fn heavy_night(small: usize) -> Vec<Request> {
+        let mut requests = jobs(&vec![2000; 9 + small]);
+        for (nth, Request { job, data, .. }) in requests.iter_mut().enumerate() {
+            let bytes = [1024, 131, 8][usize::from(nth > 0) + usize::from(nth > 8)] * 1_000_000_000;
+            (data.has_stage, data.stage_bytes, data.large_made_eighths) = (true, Some(bytes), (nth < 9).then_some(0));
+            job.driver.home = NodeId::new(nth as u32, 0);
+        }
+        requests
+    }
+
+    #[test]
+    fn large_stages_divide_the_ring_by_their_bytes_whatever_the_small_ones_do() {
+        let homes = |small| Vec::from_iter(shares(cluster(400, 1), heavy_night(small))[..9].iter().map(|it| it.home));
+        assert_eq!([0, 1].map(|job| homes(31)[job].len), [198, 25]);
+        assert_eq!(Set::from_iter(homes(31).iter().flat_map(|home| home.positions(400))).len(), 400);
+        assert!([0, 1, 9].into_iter().all(|small| homes(small) == homes(31)));
+    }
+
+    #[test]
+    fn large_stages_yield_to_small_ones_and_then_make_results_by_what_each_has_left() {
+        let with_small = sizes(cluster(400, 1), heavy_night(31));
+        assert!(with_small[..9].iter().sum::<usize>() < 30 && with_small[9..].iter().all(|&size| size >= 11));
+        let mut requests = heavy_night(0);
+        assert!(sizes(cluster(400, 1), requests.clone())[0].abs_diff(198) <= 2);
+        requests[1..].iter_mut().for_each(|it| it.data.large_made_eighths = Some(3));
+        assert!(sizes(cluster(400, 1), requests)[0] > 220);
     }
 
     #[test]

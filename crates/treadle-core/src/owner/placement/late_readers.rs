@@ -56,7 +56,9 @@ fn find_late_readers(now: Time, class: &SchedulingClass) -> Option<(Vec<usize>, 
     let helpers = Vec::from_iter(readings().filter(|&(_, node, it)| may_help(node, it)).map(|it| it.0));
     // Each reader that could move, with how soon it would end where it is.
     let mut movable = Vec::new();
-    for (position, node, reading) in readings().filter(|(_, it, _)| it.slots > 0 && it.recalling() == 0) {
+    for (position, node, reading) in
+        readings().filter(|(_, node, it)| node.slots > 0 && node.recalling() == 0 && !it.has_ended())
+    {
         let (pace, at_helper) = (reading.pace(now), usual_pace * node.slots + reading.time_to_send);
         let late_from = usual_time.mul_f64(LATE_BY).saturating_sub(reading.time(now));
         let least = late_from.max(at_helper * SOONER_BY).max(LEAST_GAIN);
@@ -67,7 +69,9 @@ fn find_late_readers(now: Time, class: &SchedulingClass) -> Option<(Vec<usize>, 
     let (mut late, mut work) = (BTreeMap::new(), Duration::ZERO);
     for (nth, (end, at_helper, position)) in movable.into_iter().enumerate() {
         // Helpers are given a little at a time, since others will be free soon.
-        if nth >= helpers.len() && work.checked_div(helpers.len() as u32).is_none_or(|it| it > HELP_FOR.min(end / SOONER_BY)) {
+        if nth >= helpers.len()
+            && work.checked_div(helpers.len() as u32).is_none_or(|it| it > HELP_FOR.min(end / SOONER_BY))
+        {
             break;
         }
         work += at_helper;

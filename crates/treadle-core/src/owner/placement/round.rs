@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use super::capacity::{LEAST_BATCH_WORK, NodeCapacity, WINDOW};
+use super::capacity::{NodeCapacity, WINDOW};
 use super::class::{ClassKey, SchedulingClass};
 use super::demand::{DECLARE_FROM_TASKS, DIVIDE_FROM_NODES};
 use super::quarantine::filling_order;
@@ -197,7 +197,6 @@ impl Placement {
     /// Counts the task of the latest offer against its node's room. `bytes` is what the node must keep in memory for it.
     pub fn accept_offer(&mut self, ctx: &Context, round: &Round, task: ReadyTask, bytes: u32) -> DispatchOptions {
         let is_first_of_stage = self.is_first_of_stage(ctx, task.template);
-        let maker_window = self.maker_window(task.template);
         let (key, class) = self.classes.get_index_mut(round.class).expect("the index is in range");
         let (position, function) = (round.offered.expect("an offer was made"), task.template.function);
         let estimate = self.estimates.usual(function);
@@ -208,8 +207,6 @@ impl Placement {
         let most_work = estimate.filter(|_| is_reader).map_or(MOST_WORK, |_| {
             (expected / READERS_WORK_DIVISOR).clamp(MOST_WORK / READERS_GO_DEEPER_BY, MOST_WORK)
         });
-        let makers_work = maker_window.map(|tasks| WINDOW * class.nodes[position].slots / tasks);
-        let most_work = makers_work.map_or(most_work, |work| work.max(LEAST_BATCH_WORK).min(most_work));
         let work = if fills_window { WINDOW } else { expected.clamp(LEAST_WORK, most_work) };
         let has_choice = round.pass() == Pass::IdleAnywhere && class.nodes.len() > 1;
         let is_long = |usual| usual >= SPILL_BACK_FROM && self.estimates.if_short(function).is_none();

@@ -21,7 +21,10 @@ use crate::protocol::resources::UNIT;
 use crate::protocol::ring::{Stretch, ring};
 use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
-use crate::protocol::timing::{ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, LONGEST_PAUSE_IN_A_STAGE, WAIT_FOR_MORE_SHAPES};
+use crate::protocol::timing::{
+    ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, LONGEST_PAUSE_IN_A_STAGE, STRIPE_IS_LATE_AFTER,
+    WAIT_FOR_MORE_SHAPES,
+};
 use crate::{Map, Set};
 
 /// Fewer tasks than this are not worth a round trip to their owner.
@@ -43,9 +46,6 @@ const LEAST_MOVE_BYTES: u64 = 32 << 10;
 /// A task that runs for this many times as long as its result takes to send gains from more makers. The run time includes
 /// waiting for a core that is busy receiving, so the margin is wide.
 const CPU_BOUND_FROM: f64 = 8.0;
-/// A maker may have this much unsaved for each sink, which is two batches, and this much in all.
-const UNSAVED_BYTES_PER_SINK: u64 = 4 << 20;
-const MOST_UNSAVED_BYTES: u64 = 512 << 20;
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
@@ -63,6 +63,7 @@ pub(super) struct Stage {
     sizes: StageSizes,
     laggards: Laggards,
     first_shape_at: Option<Time>,
+    last_report: Option<(NodeId, Time)>,
     /// The nodes that should take stripes, and the map over all of them, whether they take stripes just now or not.
     sinks: Vec<NodeId>,
     map: Striping,
@@ -143,10 +144,12 @@ impl Stage {
     }
 
     /// Returns whether the laggards have been found afresh.
-    pub fn add_result(&mut self, now: Time, shape: &ResultShape, late: &LateTakers) -> bool {
+    pub fn add_result(&mut self, now: Time, maker: NodeId, shape: &ResultShape, late: &LateTakers) -> bool {
         self.first_shape_at.get_or_insert(now);
         self.sizes.add(shape);
-        self.laggards.add(now, late)
+        // Results that were saved together had their stripes in the same batches, and so have only one thing to tell.
+        let is_repeat = |(last_maker, at)| last_maker == maker && now - at < STRIPE_IS_LATE_AFTER;
+        !self.last_report.replace((maker, now)).is_some_and(is_repeat) && self.laggards.add(now, late)
     }
 
     pub fn laggards(&self) -> Option<&Laggards> {
@@ -219,14 +222,6 @@ impl Stage {
 
     pub fn made_eighths(&self) -> u8 {
         (8 * self.finished / (self.finished + self.unfinished.len()).max(1)) as u8
-    }
-
-    /// How many unsaved tasks let a maker fill its batches. There are fewer towards the end, so that all makers end together.
-    pub fn maker_window(&self) -> Option<u32> {
-        let bytes = MOST_UNSAVED_BYTES.min(UNSAVED_BYTES_PER_SINK * self.sinks.len() as u64);
-        let to_fill = bytes.checked_div(self.sizes.mean_result_bytes()?)? as usize + 2;
-        let fair = self.unfinished.len() / (2 * self.makers.len().min(self.sinks.len())).max(1);
-        Some(to_fill.min(fair).max(1) as u32)
     }
 
     pub fn settled_stretch(&self) -> Option<Stretch> {
@@ -465,6 +460,7 @@ mod tests {
         for serial in 0..25 {
             stage.add_result(
                 ctx.now(),
+                sample_node(1),
                 &ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() },
                 &LateTakers::default(),
             );
@@ -542,7 +538,7 @@ mod tests {
         (0..50).for_each(|_| stage.add_adopted(ctx.now(), &earlier));
         stage.before_sending(&mut ctx, 0, sample_node(1));
         let shape = ResultShape { pieces: PIECES, bytes: 1 << 30, large_pieces: [].into() };
-        stage.add_result(ctx.now(), &shape, &LateTakers::default());
+        stage.add_result(ctx.now(), sample_node(1), &shape, &LateTakers::default());
         assert!(stage.plan_if_due(&mut ctx, &NodeSet::All));
         assert_eq!(stage.plan, StagePlan::Direct(earlier));
     }

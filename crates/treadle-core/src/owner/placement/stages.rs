@@ -38,11 +38,6 @@ impl Placement {
             && ctx.cluster().known_nodes().len() > ONE_ROW_UP_TO
     }
 
-    /// How many of this template's tasks a node may have at once, if they belong to a stage that has been mapped.
-    pub(super) fn maker_window(&self, template: &Template) -> Option<u32> {
-        self.stages.get(&stage_of(template)?)?.maker_window()
-    }
-
     pub fn on_finished(&mut self, ctx: &Context, serial: u64, template: &Template) {
         let Some(pieces) = stage_of(template) else { return };
         let Some(stage) = self.stages.get_mut(&pieces) else { return };
@@ -54,10 +49,17 @@ impl Placement {
         }
     }
 
-    pub fn on_result_shape(&mut self, ctx: &mut Context, objects: &Objects, shape: &ResultShape, late: &LateTakers) {
+    pub fn on_result_shape(
+        &mut self,
+        ctx: &mut Context,
+        objects: &Objects,
+        maker: NodeId,
+        shape: &ResultShape,
+        late: &LateTakers,
+    ) {
         let Some(stage) = self.stages.get_mut(&shape.pieces) else { return };
         let is_first = stage.expected_bytes(ctx.now()).is_none();
-        let is_sample_complete = stage.add_result(ctx.now(), shape, late);
+        let is_sample_complete = stage.add_result(ctx.now(), maker, shape, late);
         // The jobs that started with this one are about to settle their homes, and should know that it will yield to them.
         if stage.plan_if_due(ctx, self.demand.node_set()) || (is_first && stage.is_large(ctx)) {
             self.declare_again(ctx, objects);
