@@ -34,7 +34,7 @@ pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Op
     let goes_first = |it: &Request| !it.data.is_large() && is_far_smaller(it);
     let mut rivals =
         Vec::from_iter(requests.iter().filter(|it| it.job == job || !it.data.is_reading || goes_first(it)));
-    rivals.sort_unstable_by_key(|request| request.job);
+    rivals.sort_unstable_by_key(|request| request.place_in_line());
     let (own, quotas) = (rivals.iter().position(|request| request.job == job)?, quotas(ring, &rivals)?);
     let homes = choose_homes(ring, &rivals);
     let mut positions = deal_nodes(ring.len(), &rivals, &homes, &quotas).swap_remove(own);
@@ -96,7 +96,7 @@ fn choose_homes(ring: &[&Member], rivals: &[&Request]) -> Vec<Stretch> {
         let counts = |it: &&Request| lasts(it) && (is_laid(it) || it.arrived_at <= own.arrived_at);
         let lasting = Vec::from_iter(rivals.iter().copied().filter(counts));
         let laid = Vec::from_iter(lasting.iter().copied().filter(is_laid));
-        let place_in = |jobs: &[&Request]| jobs.partition_point(|other| other.job < own.job);
+        let place_in = |jobs: &[&Request]| jobs.partition_point(|other| other.place_in_line() < own.place_in_line());
         let layout = layouts.entry((own.data.has_stage, laid.len())).or_insert_with(|| homes_among(ring, &laid));
         let mut home = layout[place_in(&laid)];
         if own.data.sinks.is_none() {
@@ -167,8 +167,8 @@ fn least_loaded(loads: &[f64], stretch: Stretch) -> Stretch {
 /// large stages last. Nodes are shared only if the quotas add up to more than the ring.
 fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Stretch], quotas: &[usize]) -> Vec<Vec<usize>> {
     let (mut sets, mut users) = (vec![Vec::new(); homes.len()], vec![0; ring_len]);
-    let mut deal = |job: usize, len: usize, up_to: usize, other_users: usize| {
-        let mut candidates = Stretch { len, ..homes[job] }.positions(ring_len);
+    let mut deal = |job: usize, from: Stretch, up_to: usize, other_users: usize| {
+        let mut candidates = from.positions(ring_len);
         while sets[job].len() < up_to
             && let Some(position) = candidates.find(|it| users[*it] <= other_users && !sets[job].contains(it))
         {
@@ -176,16 +176,22 @@ fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Stretch], quotas: &[u
             sets[job].push(position);
         }
     };
+    // Even a brief stay leaves seconds of a large stage's work on a node. So one that yields keeps to the start of the ring,
+    // which the others' homes leave free, and does not follow the gaps between them.
+    let is_yielding = |job: usize| jobs[job].data.is_large() && 2 * quotas[job] < homes[job].len;
+    let first_choice = |job: usize| if is_yielding(job) { Stretch { start: 0, len: ring_len } } else { homes[job] };
     let mut order = Vec::from_iter(0..homes.len());
-    order.sort_by_key(|&job| (jobs[job].data.is_large(), homes[job].len));
-    order.iter().for_each(|&job| deal(job, homes[job].len, quotas[job], 0));
+    order.sort_by_key(|&job| (jobs[job].data.is_large(), first_choice(job).len));
+    order.iter().for_each(|&job| deal(job, first_choice(job), quotas[job], 0));
     for other_users in 0..=quotas.iter().sum::<usize>().div_ceil(ring_len) {
-        order.iter().for_each(|&job| deal(job, ring_len, quotas[job], other_users));
+        order
+            .iter()
+            .for_each(|&job| deal(job, Stretch { len: ring_len, ..first_choice(job) }, quotas[job], other_users));
     }
     // A job that could use no more nodes leaves some over in other homes.
     if jobs.iter().any(|job| job.data.most_nodes.is_some()) {
         let with_stages = order.iter().filter(|&&job| jobs[job].data.has_stage);
-        with_stages.for_each(|&job| deal(job, homes[job].len, ring_len, 0));
+        with_stages.for_each(|&job| deal(job, homes[job], ring_len, 0));
     }
     sets
 }

@@ -32,6 +32,13 @@ pub(super) struct Request {
     pub arrived_at: Time,
 }
 
+impl Request {
+    /// Shares are laid round the ring in this order.
+    pub fn place_in_line(&self) -> (bool, JobId) {
+        (!self.data.is_large(), self.job)
+    }
+}
+
 fn all_cpu(ring: &[&Member]) -> u64 {
     ring.iter().map(|member| member.resources.cpu).sum()
 }
