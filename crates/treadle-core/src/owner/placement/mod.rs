@@ -290,7 +290,7 @@ impl Placement {
         let stages = || self.stages.values().filter(|stage| stage.has_tasks() || (is_reading && stage.is_read()));
         let stage_bytes = stages().filter_map(|it| it.expected_bytes(now)).reduce(u64::saturating_add);
         let largest = stages().max_by_key(|it| it.expected_bytes(now));
-        let sinks = largest.and_then(Stage::settled_stretch);
+        let sinks = largest.and_then(|it| it.settled_stretch(now));
         let large_made_eighths = largest.filter(|it| it.is_large(ctx)).map(Stage::made_eighths);
         let would_link_to_many = |stage: &Stage| {
             ctx.cluster().known_nodes().len() > MOST_SINKS

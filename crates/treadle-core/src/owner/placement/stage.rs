@@ -22,8 +22,8 @@ use crate::protocol::ring::{Stretch, ring};
 use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
-    ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, LONGEST_PAUSE_IN_A_STAGE, STRIPE_IS_LATE_AFTER,
-    WAIT_FOR_MORE_SHAPES,
+    ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, HOME_SETTLES_IN, LONGEST_PAUSE_IN_A_STAGE,
+    STRIPE_IS_LATE_AFTER, WAIT_FOR_MORE_SHAPES,
 };
 use crate::{Map, Set};
 
@@ -33,6 +33,8 @@ const PLAN_FROM_TASKS: usize = 16;
 const SHAPES_TO_PLAN_BY: usize = 8;
 /// Until one task in this many has ended, the map follows the job's share wherever that goes.
 const EARLY_ONE_IN: usize = 16;
+/// While jobs keep arriving it follows for longer, since homes that settle at different moments overlap.
+const UNSETTLED_ONE_IN: usize = 6;
 /// After that it follows only a share that has grown to this many times the size, or a cluster that has grown.
 const WORTH_GROWING_BY: usize = 3;
 /// A node is avoided once this many results in a row have had to put its stripe elsewhere.
@@ -70,6 +72,8 @@ pub(super) struct Stage {
     /// Where the sinks were in the ring when they were chosen, and how many nodes the cluster had.
     stretch: Option<Stretch>,
     cluster_size: usize,
+    /// When the map last followed the job's share.
+    moved_at: Time,
     /// How many tasks had ended when the speeds were last judged.
     judged_at: usize,
     /// For each node that the latest results have passed over, how many of them have.
@@ -224,8 +228,12 @@ impl Stage {
         (8 * self.finished / (self.finished + self.unfinished.len()).max(1)) as u8
     }
 
-    pub fn settled_stretch(&self) -> Option<Stretch> {
-        self.stretch.filter(|stretch| stretch.len > 0 && !self.has_ended_less_than(EARLY_ONE_IN))
+    fn is_early(&self, now: Time) -> bool {
+        self.has_ended_less_than(if now - self.moved_at < HOME_SETTLES_IN { UNSETTLED_ONE_IN } else { EARLY_ONE_IN })
+    }
+
+    pub fn settled_stretch(&self, now: Time) -> Option<Stretch> {
+        self.stretch.filter(|stretch| stretch.len > 0 && !self.is_early(now))
     }
 
     /// Whether the sinks would set the pace, and not the makers, if a task takes this long to run.
@@ -273,7 +281,7 @@ impl Stage {
         self.avoided_until.retain(|_, until| ctx.now() < *until);
         self.dismiss_stragglers(ctx.now());
         self.find_sinks_in_ring(ctx);
-        let (is_early, is_in_first_half) = (self.has_ended_less_than(EARLY_ONE_IN), self.has_ended_less_than(2));
+        let (is_early, is_in_first_half) = (self.is_early(ctx.now()), self.has_ended_less_than(2));
         let is_judgement_due = !is_early && is_in_first_half && 4 * self.finished >= 7 * self.judged_at;
         if is_judgement_due {
             self.judged_at = self.finished;
@@ -345,14 +353,13 @@ impl Stage {
         let least_to_grow =
             if cluster_size > self.cluster_size { present.len() + 1 } else { present.len() * WORTH_GROWING_BY };
         let (kept, new): (Vec<NodeId>, Vec<NodeId>) = wanted.iter().partition(|node| present.contains(node));
-        // A node that two large stages share has twice the others' work, so their homes must meet exactly.
-        let kept_eighths_to_stay = if self.is_large(ctx) { 8 } else { 7 };
-        if is_early && 8 * kept.len() < kept_eighths_to_stay * wanted.len().max(present.len()) {
+        // A node that two stages share has twice the others' work, so their homes must meet exactly.
+        if is_early && kept.len() < wanted.len().max(present.len()) {
             // Keeping a few indices where they are would cut every later result into many more stripes.
             if 2 * kept.len() < wanted.len().max(present.len()) {
                 self.map = Striping::default();
             }
-            self.sinks = wanted;
+            (self.sinks, self.moved_at) = (wanted, ctx.now());
         } else if self.sinks.extract_if(.., |node| set.spares(*node)).count() > 0 || self.replace_lost_sinks(ctx, &new)
         {
             return true;
