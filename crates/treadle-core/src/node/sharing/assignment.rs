@@ -1,25 +1,20 @@
 //! Divides the nodes among the jobs. The division is a pure function of the list of nodes and the list of requests,
 //! whatever their order, so all nodes that have the same lists compute the same division.
 //!
-//! Each job has a *home*, which is the stretch of the ring that takes its stages' stripes. Jobs that start together lay their
-//! homes end to end. A home that is settled stays where it is, because moving data is dear, and later jobs take the stretches
-//! that have least to do. Then each job takes its quota of nodes for its tasks, from its own home as far as it can. So a job
-//! keeps its workers and its links while others come and go, and no other job's tasks hold up the nodes that it waits for.
+//! Each job takes its quota of nodes for its tasks, from its own home (`homes`) as far as it can. So a job keeps its workers
+//! and its links while others come and go, and no other job's tasks hold up the nodes that it waits for.
 
-use super::quotas::{FAR_LARGER, LEAST_NODES, Request, at_least_half_the_mean, nodes_wanted, quotas};
-use crate::Map;
+use super::homes::{Home, choose_homes, nodes_to_store};
+use super::quotas::{FAR_LARGER, Request, nodes_wanted, quotas};
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::member::Member;
-use crate::protocol::ring::{MOST_SINKS, Stretch};
-
-/// A job leaves its place in the ring only for nodes that take this much less, in what one node's tasks make.
-const WORTH_MOVING_FOR: f64 = 0.25;
+use crate::protocol::ring::{MOST_SINKS, widen};
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Share {
     /// The job's nodes, in ascending order.
     pub nodes: Vec<NodeId>,
-    pub home: Stretch,
+    pub home: Vec<NodeId>,
     pub spared: Vec<NodeId>,
     /// The job asked for more than it is given, so its share depends on how many other jobs there are.
     pub is_capped: bool,
@@ -41,22 +36,23 @@ pub(super) fn share_of(job: JobId, ring: &[&Member], requests: &[Request]) -> Op
     let widest = rivals
         .iter()
         .zip(&homes)
-        .filter(|(it, home)| it.data.has_stage && home.len > MOST_SINKS && !is_far_smaller(it));
+        .filter(|(it, home)| it.data.has_stage && home.len() > MOST_SINKS && !is_far_smaller(it));
     let spared = Vec::from_iter(widest.map(|(it, _)| it.job.driver.home));
     positions.retain(|&position| !spared.contains(&ring[position].id));
 
-    let (least, mut others) =
-        (nodes_for_stored_bytes(rivals[own], ring, requests), whole_ring_from(homes[own], ring.len()));
+    let least = nodes_for_stored_bytes(rivals[own], ring, requests);
+    let mut others = widen(homes[own].clone(), ring.len(), ring.len()).into_iter();
     while (positions.len() < least || is_in_one_failure_domain(positions.iter().copied(), ring))
         && let Some(other) = others.find(|other| !positions.contains(other))
     {
         positions.push(other);
     }
-    let mut home = homes[own];
-    while is_in_one_failure_domain(home.positions(ring.len()), ring) {
-        home.len += 1;
+    let mut home = homes[own].clone();
+    while is_in_one_failure_domain(home.iter().copied(), ring) {
+        home = widen(home.clone(), home.len() + 1, ring.len());
     }
-    let mut nodes: Vec<NodeId> = positions.into_iter().map(|position| ring[position].id).collect();
+    let [mut nodes, home] =
+        [positions, home].map(|it| Vec::from_iter(it.into_iter().map(|position| ring[position].id)));
     nodes.sort_unstable();
     Some(Share { nodes, home, spared, is_capped: nodes_wanted(ring, &rivals)[own] > quotas[own] })
 }
@@ -72,103 +68,12 @@ fn is_in_one_failure_domain(positions: impl Iterator<Item = usize> + Clone, ring
     })
 }
 
-fn whole_ring_from(home: Stretch, ring_len: usize) -> impl Iterator<Item = usize> {
-    Stretch { len: ring_len, ..home }.positions(ring_len)
-}
-
-/// A job's home is chosen as if the far smaller jobs had ended, since it will outlast them. Jobs with no stage come and go
-/// within seconds, so they never move a stage's home, and only those that were there first make it narrower.
-fn choose_homes(ring: &[&Member], rivals: &[&Request]) -> Vec<Stretch> {
-    let mut layouts = Map::<(bool, usize), Vec<Stretch>>::default();
-    let large_homes = homes_of_large_stages(ring.len(), rivals);
-    let home = |own: &&Request| {
-        if let Some(&home) = large_homes.get(&own.job) {
-            return if super::is_trial_b() && own.data.sinks.is_none() {
-                Stretch { len: ring.len(), ..home }
-            } else {
-                home
-            };
-        }
-        let lasts = |it: &&Request| {
-            it.data.stage_bytes.zip(own.data.stage_bytes).is_none_or(|(its, ours)| its >= ours / FAR_LARGER)
-        };
-        let is_laid = |it: &&Request| it.data.has_stage || !own.data.has_stage;
-        let counts = |it: &&Request| lasts(it) && (is_laid(it) || it.arrived_at <= own.arrived_at);
-        let lasting = Vec::from_iter(rivals.iter().copied().filter(counts));
-        let laid = Vec::from_iter(lasting.iter().copied().filter(is_laid));
-        let place_in = |jobs: &[&Request]| jobs.partition_point(|other| other.place_in_line() < own.place_in_line());
-        let layout = layouts.entry((own.data.has_stage, laid.len())).or_insert_with(|| homes_among(ring, &laid));
-        let mut home = layout[place_in(&laid)];
-        if own.data.sinks.is_none() {
-            let narrower = (lasting.len() > laid.len()).then(|| quotas(ring, &lasting)).flatten();
-            let len = narrower.map_or(home.len, |quotas| quotas[place_in(&lasting)]);
-            home.len = len.max(nodes_for_stage_bytes(own, ring, rivals));
-        }
-        home
-    };
-    rivals.iter().map(home).collect()
-}
-
-/// Large stages divide the whole ring between them, by their bytes. One that is half made will soon be out of the way.
-fn homes_of_large_stages(ring_len: usize, rivals: &[&Request]) -> Map<JobId, Stretch> {
-    let (lasting, ending): (Vec<&Request>, Vec<&Request>) =
-        rivals.iter().filter(|it| it.data.is_large()).partition(|it| it.data.large_made_eighths < Some(4));
-    let parts = at_least_half_the_mean(lasting.iter().map(|it| it.data.stage_bytes.unwrap_or(0) as f64).collect());
-    let (total, mut before) = (parts.iter().sum::<f64>(), 0.0);
-    let end_of = |part: f64| (part / total * ring_len as f64).round() as usize;
-    let width = |part: f64| {
-        let start = end_of(before);
-        before += part;
-        (end_of(before) - start).max(LEAST_NODES)
-    };
-    let homes = lay_homes(ring_len, &lasting, &Vec::from_iter(parts.into_iter().map(width)));
-    let kept = ending.iter().filter_map(|it| Some((it.job, it.data.sinks?)));
-    lasting.iter().map(|it| it.job).zip(homes).chain(kept).collect()
-}
-
-fn homes_among(ring: &[&Member], jobs: &[&Request]) -> Vec<Stretch> {
-    lay_homes(ring.len(), jobs, &quotas(ring, jobs).unwrap_or_else(|| vec![ring.len(); jobs.len()]))
-}
-
-/// Lays the shares end to end, and then moves those that are not settled out of the way of those that are.
-fn lay_homes(ring_len: usize, jobs: &[&Request], quotas: &[usize]) -> Vec<Stretch> {
-    let (total, mut end) = (ring_len.max(quotas.iter().sum()), 0);
-    let home = |(job, &quota): (&&Request, &usize)| {
-        let laid = Stretch { start: end * ring_len / total, len: quota };
-        end += quota;
-        job.data.sinks.unwrap_or(laid)
-    };
-    let (mut homes, mut loads) = (Vec::from_iter(jobs.iter().zip(quotas).map(home)), vec![0.0; ring_len]);
-    let add = |loads: &mut [f64], home: Stretch, makers: f64| {
-        home.positions(ring_len).for_each(|position| loads[position] += makers / home.len as f64)
-    };
-    homes.iter().zip(quotas).for_each(|(&home, &quota)| add(&mut loads, home, quota as f64));
-    for (job, home) in homes.iter_mut().enumerate().filter(|(job, _)| jobs[*job].data.sinks.is_none()) {
-        add(&mut loads, *home, -(quotas[job] as f64));
-        *home = least_loaded(&loads, *home);
-        add(&mut loads, *home, quotas[job] as f64);
-    }
-    homes
-}
-
-/// Returns the stretch of the same length that has the least load, unless that is hardly better.
-fn least_loaded(loads: &[f64], stretch: Stretch) -> Stretch {
-    let (mut excess, mut least, mut best) = (0.0, -WORTH_MOVING_FOR * stretch.len as f64, stretch);
-    for left in whole_ring_from(stretch, loads.len()) {
-        excess += loads[(left + stretch.len) % loads.len()] - loads[left];
-        if excess < least {
-            (least, best.start) = (excess, (left + 1) % loads.len());
-        }
-    }
-    best
-}
-
 /// Returns the positions of the nodes on which each job runs its tasks. The jobs with the narrowest homes choose first, and
 /// large stages last. Nodes are shared only if the quotas add up to more than the ring.
-fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Stretch], quotas: &[usize]) -> Vec<Vec<usize>> {
+fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Home], quotas: &[usize]) -> Vec<Vec<usize>> {
     let (mut sets, mut users) = (vec![Vec::new(); homes.len()], vec![0; ring_len]);
-    let mut deal = |job: usize, from: Stretch, up_to: usize, other_users: usize| {
-        let mut candidates = from.positions(ring_len);
+    let mut deal = |job: usize, from: &[usize], up_to: usize, other_users: usize| {
+        let mut candidates = from.iter().copied();
         while sets[job].len() < up_to
             && let Some(position) = candidates.find(|it| users[*it] <= other_users && !sets[job].contains(it))
         {
@@ -178,27 +83,22 @@ fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Stretch], quotas: &[u
     };
     // Even a brief stay leaves seconds of a large stage's work on a node. So one that yields keeps to the start of the ring,
     // which the others' homes leave free, and does not follow the gaps between them.
-    let is_yielding = |job: usize| jobs[job].data.is_large() && 2 * quotas[job] < homes[job].len;
-    let first_choice = |job: usize| if is_yielding(job) { Stretch { start: 0, len: ring_len } } else { homes[job] };
+    let is_yielding = |job: usize| jobs[job].data.is_large() && 2 * quotas[job] < homes[job].len();
+    let whole_ring = Vec::from_iter(0..ring_len);
+    let first_choice = |job: usize| if is_yielding(job) { &whole_ring } else { &homes[job] };
     let mut order = Vec::from_iter(0..homes.len());
-    order.sort_by_key(|&job| (jobs[job].data.is_large(), first_choice(job).len));
+    order.sort_by_key(|&job| (jobs[job].data.is_large(), first_choice(job).len()));
     order.iter().for_each(|&job| deal(job, first_choice(job), quotas[job], 0));
+    let from_homes = Vec::from_iter((0..homes.len()).map(|job| widen(first_choice(job).clone(), ring_len, ring_len)));
     for other_users in 0..=quotas.iter().sum::<usize>().div_ceil(ring_len) {
-        order
-            .iter()
-            .for_each(|&job| deal(job, Stretch { len: ring_len, ..first_choice(job) }, quotas[job], other_users));
+        order.iter().for_each(|&job| deal(job, &from_homes[job], quotas[job], other_users));
     }
     // A job that could use no more nodes leaves some over in other homes.
     if jobs.iter().any(|job| job.data.most_nodes.is_some()) {
         let with_stages = order.iter().filter(|&&job| jobs[job].data.has_stage);
-        with_stages.for_each(|&job| deal(job, homes[job], ring_len, 0));
+        with_stages.for_each(|&job| deal(job, &homes[job], ring_len, 0));
     }
     sets
-}
-
-fn nodes_to_store(bytes: u64, ring: &[&Member]) -> usize {
-    let mean_store = ring.iter().map(|member| member.store_bytes).sum::<u64>() / ring.len() as u64;
-    (bytes.div_ceil(mean_store.max(1)) as usize).min(ring.len())
 }
 
 /// A job whose objects would overflow its set's stores gets more nodes, if the cluster's stores are mostly empty. A stage's
@@ -207,13 +107,6 @@ fn nodes_for_stored_bytes(own: &Request, ring: &[&Member], requests: &[Request])
     let all_stored = requests.iter().map(|request| request.data.stored_bytes).sum();
     let may_grow = own.data.stage_bytes.is_none() && 2 * nodes_to_store(all_stored, ring) <= ring.len();
     if may_grow { nodes_to_store(own.data.stored_bytes, ring) } else { 0 }
-}
-
-/// A stage that would overflow its home's stores gets more nodes, up to its part of the bytes of all stages.
-fn nodes_for_stage_bytes(own: &Request, ring: &[&Member], rivals: &[&Request]) -> usize {
-    let Some(bytes) = own.data.stage_bytes else { return 0 };
-    let all: f64 = rivals.iter().filter_map(|request| request.data.stage_bytes).map(|bytes| bytes as f64).sum();
-    nodes_to_store(bytes, ring).min((ring.len() as f64 * bytes as f64 / all) as usize)
 }
 
 #[cfg(test)]
@@ -239,8 +132,21 @@ pub(super) mod tests {
 
     pub fn jobs(demands: &[u64]) -> Vec<Request> {
         let job = |nth| JobId { driver: OwnerId::driver(NodeId::new(0, 0), nth) };
-        let (claim, data, arrived_at) = Default::default();
-        (0..).zip(demands).map(|(nth, &cpu)| Request { job: job(nth), claim, cpu, data, arrived_at }).collect()
+        let (claim, arrived_at) = Default::default();
+        let request = |(nth, &cpu)| Request { job: job(nth), claim, cpu, data: Default::default(), arrived_at };
+        (0..).zip(demands).map(request).collect()
+    }
+
+    fn ids(machines: std::ops::Range<u32>) -> Vec<NodeId> {
+        machines.map(|machine| NodeId::new(machine, 0)).collect()
+    }
+
+    fn sorted(nodes: &[NodeId]) -> Vec<NodeId> {
+        Vec::from_iter(std::collections::BTreeSet::from_iter(nodes.iter().copied()))
+    }
+
+    fn settle(request: &mut Request, sinks: Vec<NodeId>) {
+        (request.data.sinks, request.data.is_settled) = (sinks.into(), true);
     }
 
     fn shares(nodes: Vec<MemberState>, requests: Vec<Request>) -> Vec<Share> {
@@ -281,7 +187,7 @@ pub(super) mod tests {
             request.data.stage_bytes = Some(STORE / 2 * [1000, 131, 8][usize::from(nth > 0) + usize::from(nth > 8)]);
         }
         let shares = shares(cluster(400, 1), requests);
-        assert_eq!([0, 1, 39].map(|job| shares[job].home.len), [400, 48, 13]);
+        assert_eq!([0, 1, 39].map(|job| shares[job].home.len()), [400, 48, 13]);
     }
 
     #[test]
@@ -297,11 +203,25 @@ pub(super) mod tests {
     #[test]
     fn a_job_keeps_its_settled_home_and_a_newcomer_takes_the_nodes_that_have_least_to_do() {
         let (nodes, mut requests) = (cluster(90, 1), jobs(&[2000; 3]));
-        requests[0].data.sinks = Some(Stretch { start: 60, len: 30 });
-        requests[1].data.sinks = Some(Stretch { start: 0, len: 30 });
-        let shares = shares(nodes.clone(), requests);
-        assert_eq!([0, 1, 2].map(|job| shares[job].home.start), [60, 0, 30]);
-        assert!(shares.iter().all(|it| it.home.of(&nodes).map(|state| state.member.id).eq(it.nodes.iter().copied())));
+        settle(&mut requests[0], ids(60..90));
+        settle(&mut requests[1], ids(0..30));
+        let shares = shares(nodes, requests);
+        assert_eq!([0, 1, 2].map(|job| sorted(&shares[job].home)), [60..90, 0..30, 30..60].map(ids));
+        assert!(shares.iter().all(|it| sorted(&it.home) == it.nodes));
+    }
+
+    #[test]
+    fn jobs_that_have_only_begun_keep_their_own_nodes_but_for_those_that_a_newcomer_needs() {
+        let (nodes, mut requests) = (cluster(12, 10), jobs(&[2000; 11]));
+        requests.iter_mut().for_each(|request| request.data.has_stage = true);
+        let newcomer = requests.remove(4);
+        let before = shares(nodes.clone(), requests.clone());
+        requests.iter_mut().zip(&before).for_each(|(it, share)| it.data.sinks = share.home.clone().into());
+        requests.push(newcomer);
+        let mut after = shares(nodes, requests);
+        assert_eq!(Set::from_iter(after.iter().flat_map(|it| &it.home)).len(), 120);
+        assert!(Set::from_iter(after.remove(4).home.iter().map(|node| node.machine())).len() > 4);
+        assert!(before.iter().zip(after).all(|(old, new)| old.home.starts_with(&new.home) && new.home.len() >= 10));
     }
 
     #[test]
@@ -317,10 +237,13 @@ pub(super) mod tests {
     fn jobs_with_no_stage_move_no_home_and_only_earlier_ones_narrow_it() {
         let mut requests = jobs(&[2000; 5]);
         [1, 4].into_iter().for_each(|job| requests[job].data.has_stage = true);
-        let homes = |requests: &[Request]| [1, 4].map(|job| shares(cluster(100, 1), requests.to_vec())[job].home);
-        assert_eq!(homes(&requests), [0, 50].map(|start| Stretch { start, len: 20 }));
+        let homes =
+            |requests: &[Request]| [1, 4].map(|job| sorted(&shares(cluster(100, 1), requests.to_vec())[job].home));
+        let narrow = homes(&requests);
+        assert!(narrow.iter().all(|home| home.len() == 20));
         [0, 2, 3].into_iter().for_each(|job| requests[job].arrived_at.0 += 1);
-        assert_eq!(homes(&requests), [0, 50].map(|start| Stretch { start, len: 50 }));
+        assert_eq!(homes(&requests), [0..50, 50..100].map(ids));
+        assert!(narrow.iter().zip(homes(&requests)).all(|(narrow, wide)| narrow.iter().all(|it| wide.contains(it))));
     }
 
     #[test]
@@ -329,7 +252,8 @@ pub(super) mod tests {
         requests.iter_mut().for_each(|request| request.data.has_stage = true);
         requests[2].job.driver.home = NodeId::new(399, 0);
         for (job, len) in [(0, 20), (1, 24)] {
-            (requests[job].data.most_nodes, requests[job].data.sinks) = (Some(len), Some(Stretch { start: 0, len }));
+            requests[job].data.most_nodes = Some(len as usize);
+            settle(&mut requests[job], ids(0..len));
         }
         let sets = sets(cluster(400, 1), requests);
         assert_eq!([0, 1].map(|job| sets[job].len()), [20, 24]);
@@ -349,9 +273,10 @@ pub(super) mod tests {
 
     #[test]
     fn large_stages_divide_the_ring_by_their_bytes_whatever_the_small_ones_do() {
-        let homes = |small| Vec::from_iter(shares(cluster(400, 1), heavy_night(small))[..9].iter().map(|it| it.home));
-        assert_eq!([0, 1].map(|job| homes(31)[job].len), [198, 25]);
-        assert_eq!(Set::from_iter(homes(31).iter().flat_map(|home| home.positions(400))).len(), 400);
+        let homes =
+            |small| Vec::from_iter(shares(cluster(400, 1), heavy_night(small))[..9].iter().map(|it| it.home.clone()));
+        assert_eq!([0, 1].map(|job| homes(31)[job].len()), [198, 25]);
+        assert_eq!(Set::from_iter(homes(31).into_iter().flatten()).len(), 400);
         assert!([0, 1, 9].into_iter().all(|small| homes(small) == homes(31)));
     }
 

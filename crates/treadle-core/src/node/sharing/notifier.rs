@@ -110,7 +110,7 @@ impl NodeSetNotifier {
                     NodeSet::Undecided
                 }
                 Some(share) => {
-                    NodeSet::Only { nodes: share.nodes.into(), home: share.home, spared: share.spared.into() }
+                    NodeSet::Only { nodes: share.nodes.into(), home: share.home.into(), spared: share.spared.into() }
                 }
             };
             if local.told.as_ref() != Some(&set) {

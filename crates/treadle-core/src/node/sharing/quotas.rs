@@ -22,7 +22,7 @@ pub(super) const FAR_LARGER: u64 = 5;
 const YIELDS_BY: u64 = 4;
 
 /// What all of one job's owners ask for together.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Request {
     pub job: JobId,
     pub claim: Claim,

@@ -290,20 +290,30 @@ impl Placement {
         let stages = || self.stages.values().filter(|stage| stage.has_tasks() || (is_reading && stage.is_read()));
         let stage_bytes = stages().filter_map(|it| it.expected_bytes(now)).reduce(u64::saturating_add);
         let largest = stages().max_by_key(|it| it.expected_bytes(now));
-        let sinks = largest.and_then(|it| it.settled_stretch(now));
+        let sinks: Arc<[NodeId]> = largest.map_or_else(Arc::default, |it| it.sinks().into());
+        let is_settled = largest.is_some_and(|it| it.is_settled(now));
         let large_made_eighths = largest.filter(|it| it.is_large(ctx)).map(Stage::made_eighths);
         let would_link_to_many = |stage: &Stage| {
             ctx.cluster().known_nodes().len() > MOST_SINKS
                 && !stage.is_large(ctx)
                 && self.run_time_if_only_running(stage).is_some_and(|it| stage.is_bound_by_sinks(it))
         };
-        let most_nodes = sinks.and_then(|home| match largest {
-            _ if is_reading => Some(home.len),
-            // The sinks would keep up with few more makers than that.
-            stage => stage.is_some_and(would_link_to_many).then_some(home.len * 3 / 2),
+        let most_nodes = largest.filter(|_| is_settled).and_then(|stage| match sinks.len() {
+            sinks if is_reading => Some(sinks),
+            // The sinks would keep up with few more makers than this.
+            sinks => would_link_to_many(stage).then_some(sinks * 3 / 2),
         });
         let (stored_bytes, has_stage) = (objects.stored_bytes(), stages().any(Stage::is_announced));
-        DataDemand { stored_bytes, has_stage, stage_bytes, large_made_eighths, sinks, most_nodes, is_reading }
+        DataDemand {
+            stored_bytes,
+            has_stage,
+            stage_bytes,
+            large_made_eighths,
+            sinks,
+            is_settled,
+            most_nodes,
+            is_reading,
+        }
     }
 
     /// Returns nothing if more tasks are ready than this stage has.

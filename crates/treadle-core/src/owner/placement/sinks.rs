@@ -1,13 +1,14 @@
 //! Which nodes take the stripes of a stage. See journal/stage-maps.md.
 //!
-//! They are a stretch of the ring. It begins as the job's home, which `node/sharing` chooses. A wider stretch
-//! evens out the load of jobs that end at different times, but costs more messages and links, so only large results get one.
+//! They begin with the job's home, which `node/sharing` chooses. Adding the next nodes of the ring
+//! evens out the load of jobs that end at different times, but costs more messages and links, so only large results get those.
 
+use crate::Map;
 use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::NodeSet;
 use crate::protocol::replica_locations::ONE_ROW_UP_TO;
-use crate::protocol::ring::{MOST_SINKS, Stretch, ring};
+use crate::protocol::ring::{MOST_SINKS, ring, widen};
 
 /// A smaller stripe costs more in packets and links than a second hop costs in bytes.
 const LEAST_STRIPE_BYTES: u64 = 96 << 10;
@@ -33,23 +34,26 @@ pub(super) fn is_large(ctx: &Context, stage_bytes: u64) -> bool {
 }
 
 /// Returns no nodes if the stripes should go through the grid.
-pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> (Stretch, Vec<NodeId>) {
+pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> Vec<NodeId> {
     let ring = ring(ctx.cluster().member_states());
-    let (makers, share) = match set {
-        NodeSet::Only { nodes, home, .. } => (nodes.len(), *home),
+    let (makers, home) = match set {
+        NodeSet::Only { nodes, home, .. } => {
+            let positions = Map::from_iter(ring.iter().enumerate().map(|(position, member)| (member.id, position)));
+            (nodes.len(), home.iter().filter_map(|node| positions.get(node)).copied().collect())
+        }
         NodeSet::All | NodeSet::Undecided => {
             let start = ring.iter().position(|it| it.id == ctx.driver_id().home).map_or(0, |own| own + 1);
-            (ring.len(), Stretch { start, len: ring.len() })
+            (ring.len(), Vec::from_iter((start..ring.len()).chain(0..start)))
         }
     };
     let is_large = is_large(ctx, size.result_bytes.saturating_mul(size.tasks as u64));
     let size = StageSize { result_bytes: ctx.scale().weigh(size.result_bytes), ..size };
-    let len = if is_large && fills(size, share.len) { share.len } else { width(size, makers, share.len, ring.len()) };
+    let len =
+        if is_large && fills(size, home.len()) { home.len() } else { width(size, makers, home.len(), ring.len()) };
     // A driver that feeds so many nodes keeps its own machine busy enough.
     let is_spared =
         |node: &NodeId| set.spares(*node) || (len > ONE_ROW_UP_TO && ctx.is_driver() && *node == ctx.node().id);
-    let stretch = Stretch { len, ..share };
-    (stretch, stretch.of(&ring).map(|member| member.id).filter(|node| !is_spared(node)).collect())
+    widen(home, len, ring.len()).into_iter().map(|position| ring[position].id).filter(|node| !is_spared(node)).collect()
 }
 
 /// Whether the stripes and the links of so many sinks would have at least half of the bytes that make them worthwhile.

@@ -18,7 +18,6 @@ use crate::protocol::member::MemberStatus;
 use crate::protocol::message::{NodeSet, OwnerToNode};
 use crate::protocol::replica_locations::{ONE_ROW_UP_TO, ReplicaLocations};
 use crate::protocol::resources::UNIT;
-use crate::protocol::ring::{Stretch, ring};
 use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
@@ -33,6 +32,8 @@ const PLAN_FROM_TASKS: usize = 16;
 const SHAPES_TO_PLAN_BY: usize = 8;
 /// Until one task in this many has ended, the map follows the job's share wherever that goes.
 const EARLY_ONE_IN: usize = 16;
+/// Until one in this many has, a large stage is mapped afresh whenever its home changes.
+const HARDLY_BEGUN_ONE_IN: usize = 128;
 /// While jobs keep arriving it follows for longer, since homes that settle at different moments overlap.
 const UNSETTLED_ONE_IN: usize = 6;
 /// After that it follows only a share that has grown to this many times the size, or a cluster that has grown.
@@ -69,8 +70,7 @@ pub(super) struct Stage {
     /// The nodes that should take stripes, and the map over all of them, whether they take stripes just now or not.
     sinks: Vec<NodeId>,
     map: Striping,
-    /// Where the sinks were in the ring when they were chosen, and how many nodes the cluster had.
-    stretch: Option<Stretch>,
+    /// How many nodes the cluster had when the sinks were chosen.
     cluster_size: usize,
     /// When the map last followed the job's share.
     moved_at: Time,
@@ -232,8 +232,12 @@ impl Stage {
         self.has_ended_less_than(if now - self.moved_at < HOME_SETTLES_IN { UNSETTLED_ONE_IN } else { EARLY_ONE_IN })
     }
 
-    pub fn settled_stretch(&self, now: Time) -> Option<Stretch> {
-        self.stretch.filter(|stretch| stretch.len > 0 && !self.is_early(now))
+    pub fn sinks(&self) -> &[NodeId] {
+        &self.sinks
+    }
+
+    pub fn is_settled(&self, now: Time) -> bool {
+        !self.sinks.is_empty() && !self.is_early(now)
     }
 
     /// Whether the sinks would set the pace, and not the makers, if a task takes this long to run.
@@ -280,7 +284,6 @@ impl Stage {
         }
         self.avoided_until.retain(|_, until| ctx.now() < *until);
         self.dismiss_stragglers(ctx.now());
-        self.find_sinks_in_ring(ctx);
         let (is_early, is_in_first_half) = (self.is_early(ctx.now()), self.has_ended_less_than(2));
         let is_judgement_due = !is_early && is_in_first_half && 4 * self.finished >= 7 * self.judged_at;
         if is_judgement_due {
@@ -314,13 +317,6 @@ impl Stage {
         }
     }
 
-    /// Every node that leaves or joins shifts the positions after its own.
-    fn find_sinks_in_ring(&mut self, ctx: &Context) {
-        let ring = ring(ctx.cluster().member_states());
-        let start = self.sinks.iter().find_map(|&sink| ring.iter().position(|member| member.id == sink));
-        self.stretch.iter_mut().for_each(|stretch| stretch.start = start.unwrap_or(stretch.start));
-    }
-
     /// What a sink needs for an even share of both replicas of the results that are still to be made.
     fn room_needed(&self) -> u64 {
         self.sizes.mean_result_bytes().unwrap_or(0).saturating_mul(2 * self.unfinished.len() as u64)
@@ -348,7 +344,7 @@ impl Stage {
     /// Adopts the sinks that would be chosen now, if that gains more than the move costs. Returns whether it did.
     fn follow_share(&mut self, ctx: &Context, set: &NodeSet, is_early: bool) -> bool {
         let (tasks, result_bytes) = (self.expected_tasks(ctx.now()), self.sizes.mean_result_bytes().unwrap_or(0));
-        let (stretch, wanted) = choose_sinks(ctx, set, StageSize { tasks, pieces: self.pieces, result_bytes });
+        let wanted = choose_sinks(ctx, set, StageSize { tasks, pieces: self.pieces, result_bytes });
         let (present, cluster_size) = (Set::from_iter(self.sinks.iter().copied()), ctx.cluster().known_nodes().len());
         let least_to_grow =
             if cluster_size > self.cluster_size { present.len() + 1 } else { present.len() * WORTH_GROWING_BY };
@@ -356,7 +352,8 @@ impl Stage {
         // A node that two stages share has twice the others' work, so their homes must meet exactly.
         if is_early && kept.len() < wanted.len().max(present.len()) {
             // Keeping a few indices where they are would cut every later result into many more stripes.
-            if 2 * kept.len() < wanted.len().max(present.len()) {
+            let has_hardly_begun = self.is_large(ctx) && self.has_ended_less_than(HARDLY_BEGUN_ONE_IN);
+            if has_hardly_begun || 2 * kept.len() < wanted.len().max(present.len()) {
                 self.map = Striping::default();
             }
             (self.sinks, self.moved_at) = (wanted, ctx.now());
@@ -368,7 +365,7 @@ impl Stage {
         } else {
             return false;
         }
-        (self.stretch, self.cluster_size) = (Some(stretch), cluster_size);
+        self.cluster_size = cluster_size;
         true
     }
 
