@@ -32,6 +32,7 @@
 //! - `demand`: this process's share of a busy cluster.
 //! - `sinks`: which nodes take a stage's stripes. `balance` gives each its indices, and `stage` says when that is done.
 //! - `laggards`: which of those nodes do not keep up. `late_readers` shares out the readers of such a node.
+//! - `pacing`: which makers get no more of a stage's tasks, so that all end together.
 
 mod backlog;
 mod balance;
@@ -44,6 +45,7 @@ mod group_views;
 mod laggards;
 mod late_readers;
 mod locality;
+mod pacing;
 mod quarantine;
 mod round;
 mod sinks;
@@ -294,9 +296,7 @@ impl Placement {
         let is_settled = largest.is_some_and(|it| it.is_settled(now));
         let large_made_eighths = largest.filter(|it| it.is_large(ctx)).map(Stage::made_eighths);
         let would_link_to_many = |stage: &Stage| {
-            ctx.cluster().known_nodes().len() > MOST_SINKS
-                && !stage.is_large(ctx)
-                && self.run_time_if_only_running(stage).is_some_and(|it| stage.is_bound_by_sinks(it))
+            ctx.cluster().known_nodes().len() > MOST_SINKS && !stage.is_large(ctx) && self.mostly_sends(stage)
         };
         let most_nodes = largest.filter(|_| is_settled).and_then(|stage| match sinks.len() {
             sinks if is_reading => Some(sinks),
@@ -316,12 +316,12 @@ impl Placement {
         }
     }
 
-    /// Returns nothing if more tasks are ready than this stage has.
-    fn run_time_if_only_running(&self, stage: &Stage) -> Option<Duration> {
+    /// Whether the ready tasks are all this stage's, and spend less time running than their results take to send.
+    fn mostly_sends(&self, stage: &Stage) -> bool {
         let ready: usize = self.confined_classes().map(|(_, class)| class.ready_tasks()).sum();
         let run_time = |class: &SchedulingClass| class.longest_run_time(|function| self.estimates.usual(function));
         let longest = self.confined_classes().try_fold(Duration::ZERO, |most, (_, it)| Some(most.max(run_time(it)?)));
-        longest.filter(|_| ready <= stage.unfinished_tasks())
+        ready <= stage.unfinished_tasks() && longest.is_some_and(|run_time| stage.is_bound_by_sinks(run_time))
     }
 
     pub fn is_in_node_set(&self, node: NodeId) -> bool {

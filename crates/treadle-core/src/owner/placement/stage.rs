@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use super::balance::{Sink, balance};
 use super::laggards::Laggards;
+use super::pacing::Pacing;
 use super::sinks::{SENT_BYTES_PER_SECOND, StageSize, choose_sinks, is_large};
 use super::stage_sizes::StageSizes;
 use crate::owner::session::Context;
@@ -22,7 +23,7 @@ use crate::protocol::striping::{LateTakers, ResultShape, StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::protocol::timing::{
     ARRIVALS_SETTLE_IN, AVOID_SINK_FOR, DISMISS_SINK_FOR, HOME_SETTLES_IN, LONGEST_PAUSE_IN_A_STAGE,
-    STRIPE_IS_LATE_AFTER, WAIT_FOR_MORE_SHAPES,
+    STRIPE_IS_LATE_AFTER, TICK, WAIT_FOR_MORE_SHAPES,
 };
 use crate::{Map, Set};
 
@@ -54,9 +55,12 @@ const FORGET_AFTER: Duration = Duration::from_secs(30);
 #[derive(Debug, Default)]
 pub(super) struct Stage {
     pieces: u32,
-    /// The unfinished tasks, each with whether it has been sent.
-    unfinished: Map<u64, bool>,
+    /// The unfinished tasks, each with the node that it was last sent to.
+    unfinished: Map<u64, Option<NodeId>>,
     sent: usize,
+    pacing: Pacing,
+    /// The makers that have all the tasks that they can save in time.
+    held_back: Vec<NodeId>,
     finished: usize,
     /// Whether readers have been placed since the last task ended. Further tasks then begin a new stage.
     is_read: bool,
@@ -101,7 +105,7 @@ impl Stage {
         if self.is_read {
             self.end(ctx);
         }
-        self.unfinished.insert(serial, false);
+        self.unfinished.insert(serial, None);
         self.grown_at = ctx.now();
         self.announce_if_large(ctx);
     }
@@ -122,14 +126,22 @@ impl Stage {
         if self.makers.insert(node, true) != Some(true) && self.is_announced() {
             ctx.send_to_node(node, OwnerToNode::PlanStage { pieces: self.pieces, plan: self.plan.clone() });
         }
-        if let Some(is_sent) = self.unfinished.get_mut(&serial) {
-            self.sent += usize::from(!mem::replace(is_sent, true));
+        if let Some(sent_to) = self.unfinished.get_mut(&serial) {
+            match sent_to.replace(node) {
+                Some(earlier) => self.pacing.remove_task(ctx.now(), earlier, false),
+                None => self.sent += 1,
+            }
+            self.pacing.add_task(ctx.now(), node);
         }
     }
 
     pub fn remove_task(&mut self, now: Time, serial: u64) {
-        if let Some(was_sent) = self.unfinished.remove(&serial) {
-            (self.finished, self.sent, self.used_at) = (self.finished + 1, self.sent - usize::from(was_sent), now);
+        if let Some(sent_to) = self.unfinished.remove(&serial) {
+            (self.finished, self.used_at) = (self.finished + 1, now);
+            if let Some(node) = sent_to {
+                self.sent -= 1;
+                self.pacing.remove_task(now, node, true);
+            }
         }
     }
 
@@ -158,6 +170,16 @@ impl Stage {
 
     pub fn laggards(&self) -> Option<&Laggards> {
         self.has_tasks().then_some(&self.laggards)
+    }
+
+    /// Finds the makers that should get no task for now. Returns whether there are any, or were.
+    pub fn pace_makers(&mut self, now: Time, mostly_sends: bool) -> bool {
+        let late = if mostly_sends { self.pacing.too_far_behind(now, self.unfinished.len()) } else { Vec::new() };
+        !(mem::replace(&mut self.held_back, late).is_empty() && self.held_back.is_empty())
+    }
+
+    pub fn rest_ends_at(&self, now: Time, node: NodeId) -> Option<Time> {
+        self.laggards()?.rest_ends_at(node).max(self.held_back.contains(&node).then(|| now + 2 * TICK))
     }
 
     /// Notes which nodes did not take their stripes. A result that followed the plan then shares the plan's memory.
@@ -435,8 +457,8 @@ impl Stage {
 
     pub fn check_invariants(&self) {
         assert_eq!(
-            self.sent,
-            self.unfinished.values().filter(|&&is_sent| is_sent).count(),
+            [self.sent, self.pacing.unsaved()],
+            [self.unfinished.values().flatten().count(); 2],
             "a stage's sent tasks are miscounted"
         );
         assert!(self.map.nodes().all(|node| self.sinks.contains(&node)), "a stage's map names a node that is no sink");
