@@ -56,7 +56,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    treadle_core::node::set_trial(std::env::var("TREADLE_TRIAL").ok());
     let passed = match Command::parse() {
         Command::Replay { seed } => replay(seed),
         Command::Grow { nodes } => {

@@ -6,6 +6,8 @@ use crate::protocol::member::{Member, MemberState, MemberStatus};
 
 /// More links than this cost a node more than a second hop does (journal/wide-stages.md).
 pub const MOST_SINKS: usize = 128;
+/// A large stage fills its links better, and gains from one hop up to this many (journal/large-stages.md).
+pub const MOST_SINKS_IF_LARGE: usize = 240;
 
 /// Cuts a list of positions to this length, or adds those that follow its first round the ring.
 pub fn widen(mut positions: Vec<usize>, len: usize, ring_len: usize) -> Vec<usize> {

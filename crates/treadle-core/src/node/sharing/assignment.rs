@@ -281,6 +281,15 @@ pub(super) mod tests {
     }
 
     #[test]
+    fn the_first_large_stage_to_show_its_size_does_not_take_the_whole_ring() {
+        let mut requests = heavy_night(31);
+        for Request { data, .. } in &mut requests[1..] {
+            (data.stage_bytes, data.large_made_eighths) = (None, None);
+        }
+        assert_eq!(shares(cluster(400, 1), requests)[0].home.len(), 10);
+    }
+
+    #[test]
     fn large_stages_yield_to_small_ones_and_then_make_results_by_what_each_has_left() {
         let with_small = sizes(cluster(400, 1), heavy_night(31));
         assert!(with_small[..9].iter().sum::<usize>() < 30 && with_small[9..].iter().all(|&size| size >= 11));

@@ -29,11 +29,7 @@ pub(super) fn choose_homes(ring: &[&Member], rivals: &[&Request]) -> Vec<Home> {
     let (mut large_homes, mut layouts) = (layout.of_large_stages(rivals), Map::<(bool, usize), Vec<Home>>::default());
     let home = |own: &&Request| {
         if let Some(home) = large_homes.remove(&own.job) {
-            return if super::is_trial_b() && !own.data.is_settled {
-                widen(home, ring.len(), ring.len())
-            } else {
-                home
-            };
+            return narrowed_for_unknown_stages(home, own, ring.len(), rivals);
         }
         let lasts = |it: &&Request| {
             it.data.stage_bytes.zip(own.data.stage_bytes).is_none_or(|(its, ours)| its >= ours / FAR_LARGER)
@@ -116,6 +112,15 @@ impl Layout<'_> {
         }
         homes
     }
+}
+
+/// The first large stage to show its size must not link its makers to every node. So a home grows only as far as it would if the
+/// stages that have yet to show theirs were as large.
+fn narrowed_for_unknown_stages(mut home: Home, own: &Request, ring_len: usize, rivals: &[&Request]) -> Home {
+    let unknown = rivals.iter().filter(|it| it.data.has_stage && it.data.stage_bytes.is_none()).count();
+    let len = ring_len * home.len() / (ring_len + unknown * home.len());
+    home.truncate(len.max(own.data.sinks.len()).max(LEAST_NODES));
+    home
 }
 
 pub(super) fn nodes_to_store(bytes: u64, ring: &[&Member]) -> usize {

@@ -25,13 +25,6 @@ use crate::protocol::ring::ring;
 use crate::protocol::time::Time;
 use crate::protocol::timing::DEMAND_LASTS;
 
-/// Temporary: whether large stages share all nodes (b), or have disjoint homes (a).
-pub static TRIAL_B: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
-
-fn is_trial_b() -> bool {
-    TRIAL_B.load(std::sync::atomic::Ordering::Relaxed)
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Sharing {
     notifier: NodeSetNotifier,

@@ -121,7 +121,7 @@ fn weights(requests: &[&Request]) -> Vec<u64> {
         let (before, after) = (sum(jobs), sum(others) * YIELDS_BY + sum(large));
         others.iter().for_each(|&(_, job)| weights[job] *= YIELDS_BY);
         jobs.iter().for_each(|&(_, job)| weights[job] = (weights[job] * before / after).max(1));
-        if !super::is_trial_b() && requests[jobs[(jobs.len() - 1) / 2].1].data.is_large() {
+        if requests[jobs[(jobs.len() - 1) / 2].1].data.is_large() {
             end_together(requests, jobs.iter().map(|&(_, job)| job), &mut weights);
         }
     }

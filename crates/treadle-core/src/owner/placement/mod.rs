@@ -79,7 +79,7 @@ use crate::protocol::failure::Failure;
 use crate::protocol::ids::{FunctionId, NodeId, ObjectId};
 use crate::protocol::message::{DataDemand, NodeSet};
 use crate::protocol::resources::Resources;
-use crate::protocol::ring::MOST_SINKS;
+use crate::protocol::ring::{MOST_SINKS, MOST_SINKS_IF_LARGE};
 use crate::protocol::task::{Constraint, Kind, Strategy, Template};
 use crate::protocol::time::Time;
 
@@ -295,13 +295,12 @@ impl Placement {
         let sinks: Arc<[NodeId]> = largest.map_or_else(Arc::default, |it| it.sinks().into());
         let is_settled = largest.is_some_and(|it| it.is_settled(now));
         let large_made_eighths = largest.filter(|it| it.is_large(ctx)).map(Stage::made_eighths);
-        let would_link_to_many = |stage: &Stage| {
-            ctx.cluster().known_nodes().len() > MOST_SINKS && !stage.is_large(ctx) && self.mostly_sends(stage)
-        };
+        let would_link_to_many =
+            |stage: &Stage| ctx.cluster().known_nodes().len() > MOST_SINKS && self.mostly_sends(stage);
         let most_nodes = largest.filter(|_| is_settled).and_then(|stage| match sinks.len() {
             sinks if is_reading => Some(sinks),
             // The sinks would keep up with few more makers than this.
-            sinks => would_link_to_many(stage).then_some(sinks * 3 / 2),
+            sinks => would_link_to_many(stage).then_some((sinks * 3 / 2).min(MOST_SINKS_IF_LARGE).max(sinks)),
         });
         let (stored_bytes, has_stage) = (objects.stored_bytes(), stages().any(Stage::is_announced));
         DataDemand {

@@ -8,7 +8,7 @@ use crate::owner::session::Context;
 use crate::protocol::ids::NodeId;
 use crate::protocol::message::NodeSet;
 use crate::protocol::replica_locations::ONE_ROW_UP_TO;
-use crate::protocol::ring::{MOST_SINKS, ring, widen};
+use crate::protocol::ring::{MOST_SINKS, MOST_SINKS_IF_LARGE, ring, widen};
 
 /// A smaller stripe costs more in packets and links than a second hop costs in bytes.
 const LEAST_STRIPE_BYTES: u64 = 96 << 10;
@@ -56,10 +56,11 @@ pub(super) fn choose_sinks(ctx: &Context, set: &NodeSet, size: StageSize) -> Vec
     widen(home, len, ring.len()).into_iter().map(|position| ring[position].id).filter(|node| !is_spared(node)).collect()
 }
 
-/// Whether the stripes and the links of so many sinks would have at least half of the bytes that make them worthwhile.
+/// Whether a large stage can have so many sinks: their stripes and links must have half of the bytes that make them worthwhile.
 fn fills(StageSize { tasks, pieces, result_bytes }: StageSize, sinks: usize) -> bool {
     let by_links = (result_bytes.saturating_mul(tasks as u64) / LEAST_LINK_BYTES).isqrt();
-    2 * by_links.min(result_bytes / LEAST_STRIPE_BYTES).min(pieces.into()) >= sinks as u64
+    sinks <= MOST_SINKS_IF_LARGE
+        && 2 * by_links.min(result_bytes / LEAST_STRIPE_BYTES).min(pieces.into()) >= sinks as u64
 }
 
 fn width(StageSize { tasks, pieces, result_bytes }: StageSize, makers: usize, share: usize, all: usize) -> usize {
