@@ -5,10 +5,13 @@
 //! and its links while others come and go, and no other job's tasks hold up the nodes that it waits for.
 
 use super::homes::{Home, choose_homes, nodes_to_store};
-use super::quotas::{FAR_LARGER, Request, nodes_wanted, quotas};
+use super::quotas::{FAR_LARGER, LEAST_NODES, Request, YIELDS_BY, nodes_wanted, quotas};
+use crate::Set;
 use crate::protocol::ids::{JobId, NodeId};
 use crate::protocol::member::Member;
 use crate::protocol::ring::{MOST_SINKS, widen};
+
+const YIELDING_MAKERS_ONE_IN: usize = 8;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Share {
@@ -69,7 +72,8 @@ fn is_in_one_failure_domain(positions: impl Iterator<Item = usize> + Clone, ring
 }
 
 /// Returns the positions of the nodes on which each job runs its tasks. The jobs with the narrowest homes choose first, and
-/// large stages last. Nodes are shared only if the quotas add up to more than the ring.
+/// large stages last. On a large cluster those keep to their homes, since each further maker is a peer of every sink.
+/// Nodes are shared only if the quotas add up to more than the ring, or such a stage would get under a quarter of its own.
 fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Home], quotas: &[usize]) -> Vec<Vec<usize>> {
     let (mut sets, mut users) = (vec![Vec::new(); homes.len()], vec![0; ring_len]);
     let mut deal = |job: usize, from: &[usize], up_to: usize, other_users: usize| {
@@ -81,24 +85,46 @@ fn deal_nodes(ring_len: usize, jobs: &[&Request], homes: &[Home], quotas: &[usiz
             sets[job].push(position);
         }
     };
-    // Even a brief stay leaves seconds of a large stage's work on a node. So one that yields keeps to the start of the ring,
-    // which the others' homes leave free, and does not follow the gaps between them.
-    let is_yielding = |job: usize| jobs[job].data.is_large() && 2 * quotas[job] < homes[job].len();
-    let whole_ring = Vec::from_iter(0..ring_len);
-    let first_choice = |job: usize| if is_yielding(job) { &whole_ring } else { &homes[job] };
+    let keeps_to_home = |job: usize| jobs[job].data.is_large() && ring_len > MOST_SINKS;
+    let most = Vec::from_iter((0..jobs.len()).map(|job| most_makers(job, jobs, homes, ring_len)));
     let mut order = Vec::from_iter(0..homes.len());
-    order.sort_by_key(|&job| (jobs[job].data.is_large(), first_choice(job).len()));
-    order.iter().for_each(|&job| deal(job, first_choice(job), quotas[job], 0));
-    let from_homes = Vec::from_iter((0..homes.len()).map(|job| widen(first_choice(job).clone(), ring_len, ring_len)));
+    order.sort_by_key(|&job| (jobs[job].data.is_large(), homes[job].len()));
+    order.iter().for_each(|&job| deal(job, &homes[job], quotas[job].min(most[job]), 0));
+    let reach = |job: usize| if keeps_to_home(job) { homes[job].len() } else { ring_len };
+    let within_reach = Vec::from_iter((0..jobs.len()).map(|job| widen(homes[job].clone(), reach(job), ring_len)));
+    let least = |job: usize| most[job].min(if keeps_to_home(job) { quotas[job].div_ceil(4) } else { quotas[job] });
     for other_users in 0..=quotas.iter().sum::<usize>().div_ceil(ring_len) {
-        order.iter().for_each(|&job| deal(job, &from_homes[job], quotas[job], other_users));
+        order.iter().for_each(|&job| deal(job, &within_reach[job], least(job), other_users));
     }
-    // A job that could use no more nodes leaves some over in other homes.
-    if jobs.iter().any(|job| job.data.most_nodes.is_some()) {
+    // A job that can use no more nodes leaves some over in other homes.
+    if (0..jobs.len()).any(|job| jobs[job].data.most_nodes.is_some() || keeps_to_home(job)) {
         let with_stages = order.iter().filter(|&&job| jobs[job].data.has_stage);
-        with_stages.for_each(|&job| deal(job, &homes[job], ring_len, 0));
+        with_stages.for_each(|&job| deal(job, &homes[job], most[job], 0));
     }
     sets
+}
+
+/// Every maker of a large stage slows all of its sinks. So until it has settled, it leaves idle nodes idle while its user's
+/// far smaller stages are at work on much of its home.
+fn most_makers(job: usize, jobs: &[&Request], homes: &[Home], ring_len: usize) -> usize {
+    let (own, home) = (jobs[job], &homes[job]);
+    if !own.data.is_large() || own.data.is_settled {
+        return ring_len;
+    }
+    let goes_first = |it: &Request| {
+        let is_far_smaller = it.data.stage_bytes < own.data.stage_bytes.map(|bytes| bytes / FAR_LARGER);
+        let is_as_urgent = it.claim.priority.hundredths() >= own.claim.priority.hundredths();
+        it.data.stage_bytes.is_some()
+            && !it.data.is_large()
+            && is_far_smaller
+            && it.claim.user == own.claim.user
+            && is_as_urgent
+    };
+    let at_work = Set::from_iter(jobs.iter().zip(homes).filter(|(it, _)| goes_first(it)).flat_map(|(_, its)| its));
+    let shared = home.iter().filter(|position| at_work.contains(position)).count();
+    let weights: usize = jobs.iter().map(|it| if goes_first(it) { YIELDS_BY as usize } else { 1 }).sum();
+    let while_yielding = home.len().div_ceil(YIELDING_MAKERS_ONE_IN).max(ring_len / weights).max(LEAST_NODES);
+    if 4 * shared > home.len() { while_yielding } else { ring_len }
 }
 
 /// A job whose objects would overflow its set's stores gets more nodes, if the cluster's stores are mostly empty. A stage's
@@ -112,7 +138,6 @@ fn nodes_for_stored_bytes(own: &Request, ring: &[&Member], requests: &[Request])
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
-    use crate::Set;
     use crate::protocol::ids::OwnerId;
     use crate::protocol::member::{MemberState, MemberStatus};
     use crate::protocol::ring::ring;
@@ -275,7 +300,7 @@ pub(super) mod tests {
     fn large_stages_divide_the_ring_by_their_bytes_whatever_the_small_ones_do() {
         let homes =
             |small| Vec::from_iter(shares(cluster(400, 1), heavy_night(small))[..9].iter().map(|it| it.home.clone()));
-        assert_eq!([0, 1].map(|job| homes(31)[job].len()), [198, 25]);
+        assert_eq!([0, 1].map(|job| homes(31)[job].len()), [223, 22]);
         assert_eq!(Set::from_iter(homes(31).into_iter().flatten()).len(), 400);
         assert!([0, 1, 9].into_iter().all(|small| homes(small) == homes(31)));
     }
@@ -290,13 +315,33 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn large_stages_yield_to_small_ones_and_then_make_results_by_what_each_has_left() {
-        let with_small = sizes(cluster(400, 1), heavy_night(31));
-        assert!(with_small[..9].iter().sum::<usize>() < 30 && with_small[9..].iter().all(|&size| size >= 11));
-        let mut requests = heavy_night(0);
-        assert!(sizes(cluster(400, 1), requests.clone())[0].abs_diff(198) <= 2);
-        requests[1..].iter_mut().for_each(|it| it.data.large_made_eighths = Some(3));
-        assert!(sizes(cluster(400, 1), requests)[0] > 220);
+    fn large_stages_yield_to_small_ones_and_then_make_results_in_their_own_homes() {
+        let is_at_home = |it: &Share| it.nodes.iter().all(|node| it.home.contains(node));
+        let (with_small, alone) = (shares(cluster(400, 1), heavy_night(31)), shares(cluster(400, 1), heavy_night(0)));
+        assert!(with_small[..9].iter().all(|it| is_at_home(it) && it.nodes.len() <= 4));
+        assert!(with_small[9..].iter().all(|it| it.nodes.len() >= 11));
+        assert_eq!(with_small.iter().map(|it| it.nodes.len()).sum::<usize>(), 399);
+        assert!(alone.iter().all(|it| is_at_home(it) && it.nodes.len() + 1 >= it.home.len()));
+    }
+
+    #[test]
+    fn a_large_stage_that_has_only_begun_leaves_nodes_idle_while_its_users_small_stages_use_its_sinks() {
+        let mut requests = heavy_night(8);
+        for (nth, request) in (0..).zip(&mut requests[9..]) {
+            settle(request, ids(12 * nth..12 * (nth + 1)));
+            request.data.most_nodes = Some(12);
+        }
+        assert!(sizes(cluster(400, 1), requests.clone())[0] <= 28);
+        requests[0].claim.user = UserId::of("ann");
+        assert!(sizes(cluster(400, 1), requests)[0] > 100);
+    }
+
+    #[test]
+    fn on_a_small_cluster_large_stages_get_makers_by_what_each_has_left() {
+        let mut requests = heavy_night(0).split_off(7);
+        assert_eq!(sizes(cluster(100, 1), requests.clone()), [50, 50]);
+        requests[1].data.large_made_eighths = Some(3);
+        assert!(sizes(cluster(100, 1), requests)[0].abs_diff(59) <= 1);
     }
 
     #[test]

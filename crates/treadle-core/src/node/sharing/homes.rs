@@ -26,10 +26,10 @@ struct Layout<'r> {
 /// within seconds, so they never move a stage's home, and only those that were there first make it narrower.
 pub(super) fn choose_homes(ring: &[&Member], rivals: &[&Request]) -> Vec<Home> {
     let layout = Layout { ring, positions: ring.iter().enumerate().map(|(nth, member)| (member.id, nth)).collect() };
-    let (mut large_homes, mut layouts) = (layout.of_large_stages(rivals), Map::<(bool, usize), Vec<Home>>::default());
+    let (large_homes, mut layouts) = (layout.of_large_stages(rivals), Map::<(bool, usize), Vec<Home>>::default());
     let home = |own: &&Request| {
-        if let Some(home) = large_homes.remove(&own.job) {
-            return narrowed_for_unknown_stages(home, own, ring.len(), rivals);
+        if let Some(home) = large_homes.get(&own.job) {
+            return narrowed_for_unknown_stages(home.clone(), own, ring.len(), rivals);
         }
         let lasts = |it: &&Request| {
             it.data.stage_bytes.zip(own.data.stage_bytes).is_none_or(|(its, ours)| its >= ours / FAR_LARGER)
@@ -39,7 +39,8 @@ pub(super) fn choose_homes(ring: &[&Member], rivals: &[&Request]) -> Vec<Home> {
         let lasting = Vec::from_iter(rivals.iter().copied().filter(counts));
         let laid = Vec::from_iter(lasting.iter().copied().filter(is_laid));
         let place_in = |jobs: &[&Request]| jobs.partition_point(|other| other.place_in_line() < own.place_in_line());
-        let homes = layouts.entry((own.data.has_stage, laid.len())).or_insert_with(|| layout.by_quotas(&laid));
+        let homes =
+            layouts.entry((own.data.has_stage, laid.len())).or_insert_with(|| layout.by_quotas(&laid, &large_homes));
         let home = homes[place_in(&laid)].clone();
         if own.data.is_settled {
             return home;
@@ -52,12 +53,12 @@ pub(super) fn choose_homes(ring: &[&Member], rivals: &[&Request]) -> Vec<Home> {
 }
 
 impl Layout<'_> {
-    /// The widths are in proportion to the stages' bytes. A stage that is half made will soon be out of the way.
+    /// The widths are in proportion to the stages' costs. A stage that is half made will soon be out of the way.
     fn of_large_stages(&self, rivals: &[&Request]) -> Map<JobId, Home> {
         let is_ending = |it: &&Request| it.data.large_made_eighths >= Some(4) && it.data.is_settled;
         let (ending, lasting): (Vec<&Request>, Vec<_>) =
             rivals.iter().copied().filter(|it| it.data.is_large()).partition(is_ending);
-        let parts = at_least_half_the_mean(lasting.iter().map(|it| it.data.stage_bytes.unwrap_or(0) as f64).collect());
+        let parts = at_least_half_the_mean(lasting.iter().map(|it| it.cost()).collect());
         let (total, mut before) = (parts.iter().sum::<f64>(), 0.0);
         let end_of = |part: f64| (part / total * self.ring.len() as f64).round() as usize;
         let width = |part: f64| {
@@ -65,25 +66,27 @@ impl Layout<'_> {
             before += part;
             (end_of(before) - start).max(LEAST_NODES)
         };
-        let homes = self.deal(&lasting, &Vec::from_iter(parts.into_iter().map(width)), 0);
-        let kept = ending.iter().flat_map(|&it| self.deal(&[it], &[1], 0).pop().map(|home| (it.job, home)));
+        let homes = self.deal(&lasting, &Vec::from_iter(parts.into_iter().map(width)), &[]);
+        let kept = ending.iter().flat_map(|&it| self.deal(&[it], &[1], &[]).pop().map(|home| (it.job, home)));
         lasting.iter().map(|it| it.job).zip(homes).chain(kept).collect()
     }
 
-    /// The large stages among these jobs come first, and are left the start of the ring for their tasks.
-    fn by_quotas(&self, jobs: &[&Request]) -> Vec<Home> {
+    /// The large stages among these jobs come first. Each is left a few nodes of its own home for its tasks.
+    fn by_quotas(&self, jobs: &[&Request], large_homes: &Map<JobId, Home>) -> Vec<Home> {
         let quotas = quotas(self.ring, jobs).unwrap_or_else(|| vec![self.ring.len(); jobs.len()]);
         let large = jobs.partition_point(|it| it.data.is_large());
+        let taken = jobs[..large].iter().zip(&quotas).flat_map(|(it, &quota)| large_homes[&it.job].iter().take(quota));
         let mut homes = vec![Home::new(); large];
-        homes.extend(self.deal(&jobs[large..], &quotas[large..], quotas[..large].iter().sum()));
+        homes.extend(self.deal(&jobs[large..], &quotas[large..], &Vec::from_iter(taken.copied())));
         homes
     }
 
-    /// Jobs that have no home yet lay theirs end to end, after the first `taken` positions.
-    fn deal(&self, jobs: &[&Request], quotas: &[usize], taken: usize) -> Vec<Home> {
+    /// Jobs that have no home yet lay theirs end to end, around the positions that are taken.
+    fn deal(&self, jobs: &[&Request], quotas: &[usize], taken: &[usize]) -> Vec<Home> {
         let ring_len = self.ring.len();
-        let (total, mut end) = (ring_len.max(taken + quotas.iter().sum::<usize>()), taken);
-        let mut loads = Vec::from_iter((0..ring_len).map(|position| f64::from(position < taken * ring_len / total)));
+        let (total, mut end) = (ring_len.max(quotas.iter().sum()), 0);
+        let mut loads = vec![0.0; ring_len];
+        taken.iter().for_each(|&position| loads[position] += 1.0);
         let len_of = |job: usize| if jobs[job].data.is_settled { jobs[job].data.sinks.len() } else { quotas[job] };
         let add = |loads: &mut [f64], job: usize, home: &Home, sign: f64| {
             home.iter().for_each(|&position| loads[position] += sign * quotas[job] as f64 / len_of(job) as f64)

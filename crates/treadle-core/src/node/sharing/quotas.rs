@@ -19,7 +19,7 @@ const MOST_ERROR: u64 = 8;
 /// One stage is far larger than another if it has this many times the bytes.
 pub(super) const FAR_LARGER: u64 = 5;
 /// A far larger job's weight is divided by this.
-const YIELDS_BY: u64 = 4;
+pub(super) const YIELDS_BY: u64 = 4;
 
 /// What all of one job's owners ask for together.
 #[derive(Clone, Debug)]
@@ -36,6 +36,12 @@ impl Request {
     /// Shares are laid round the ring in this order.
     pub fn place_in_line(&self) -> (bool, JobId) {
         (!self.data.is_large(), self.job)
+    }
+
+    /// What a large stage costs. A wider home pays more for each byte, since its nodes have more peers.
+    pub fn cost(&self) -> f64 {
+        let bytes = self.data.stage_bytes.unwrap_or(0) as f64;
+        bytes * bytes.sqrt().sqrt().sqrt()
     }
 }
 
@@ -130,10 +136,8 @@ fn weights(requests: &[&Request]) -> Vec<u64> {
 
 /// Divides what the large stages among these jobs weigh together by what each has left to do, which includes its readers.
 fn end_together(requests: &[&Request], jobs: impl Iterator<Item = usize>, weights: &mut [u64]) {
-    let work = |job: usize| {
-        let DataDemand { stage_bytes, large_made_eighths, .. } = requests[job].data;
-        Some((job, stage_bytes? as f64 * f64::from(10 - large_made_eighths?.min(8))))
-    };
+    let work =
+        |job: usize| Some((job, requests[job].cost() * f64::from(10 - requests[job].data.large_made_eighths?.min(8))));
     let (jobs, works): (Vec<usize>, Vec<f64>) = jobs.filter_map(work).unzip();
     let priority = |job: usize| requests[job].claim.priority.hundredths() as f64;
     let parts = Vec::from_iter(jobs.iter().zip(at_least_half_the_mean(works)).map(|(&job, it)| it * priority(job)));

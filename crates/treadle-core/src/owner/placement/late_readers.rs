@@ -16,7 +16,9 @@ use crate::protocol::time::Time;
 use crate::protocol::timing::TICK;
 
 /// A reader is late if it would end after this many times the usual node's time.
-const LATE_BY: f64 = 1.25;
+const LATE_BY: f64 = 1.5;
+/// A helper fetches a reader's inputs in small pieces from every maker's disk, which takes this many times as long as sending them.
+const FETCHING_SLOWER_BY: u32 = 3;
 /// It moves if a helper would end it this many times sooner. The margin is for what it costs the makers.
 const SOONER_BY: u32 = 2;
 const LEAST_GAIN: Duration = TICK;
@@ -59,7 +61,8 @@ fn find_late_readers(now: Time, class: &SchedulingClass) -> Option<(Vec<usize>, 
     for (position, node, reading) in
         readings().filter(|(_, node, it)| node.slots > 0 && node.recalling() == 0 && !it.has_ended())
     {
-        let (pace, at_helper) = (reading.pace(now), usual_pace * node.slots + reading.time_to_send);
+        let (pace, at_helper) =
+            (reading.pace(now), usual_pace * node.slots + reading.time_to_send * FETCHING_SLOWER_BY);
         let late_from = usual_time.mul_f64(LATE_BY).saturating_sub(reading.time(now));
         let least = late_from.max(at_helper * SOONER_BY).max(LEAST_GAIN);
         let ends = (node.slots + 1..=node.backlog() as u32).rev().map(|nth| pace * nth);

@@ -78,8 +78,8 @@ use crate::Map;
 use crate::protocol::failure::Failure;
 use crate::protocol::ids::{FunctionId, NodeId, ObjectId};
 use crate::protocol::message::{DataDemand, NodeSet};
-use crate::protocol::resources::Resources;
-use crate::protocol::ring::{MOST_SINKS, MOST_SINKS_IF_LARGE};
+use crate::protocol::resources::{Resources, UNIT};
+use crate::protocol::ring::MOST_SINKS;
 use crate::protocol::task::{Constraint, Kind, Strategy, Template};
 use crate::protocol::time::Time;
 
@@ -282,7 +282,10 @@ impl Placement {
             tasks += ready;
             cpu += key.resources.cpu * (ready as u64).min(self.slots_worth_using(class).map_or(u64::MAX, u64::from));
         }
-        if tasks < DECLARE_FROM_TASKS { 0 } else { cpu }
+        // A node is busy with a stage's task until the result has been saved, which may be long after the task has run.
+        let unsaved: usize = self.stages.values().filter(|it| it.is_announced()).map(Stage::sent_tasks).sum();
+        let is_saving = unsaved > 0 && self.demand.is_declared();
+        if tasks < DECLARE_FROM_TASKS && !is_saving { 0 } else { cpu.max(unsaved as u64 * UNIT) }
     }
 
     fn data_demand(&self, ctx: &Context, objects: &Objects) -> DataDemand {
@@ -299,8 +302,9 @@ impl Placement {
             |stage: &Stage| ctx.cluster().known_nodes().len() > MOST_SINKS && self.mostly_sends(stage);
         let most_nodes = largest.filter(|_| is_settled).and_then(|stage| match sinks.len() {
             sinks if is_reading => Some(sinks),
+            sinks if stage.is_large(ctx) => would_link_to_many(stage).then_some(sinks),
             // The sinks would keep up with few more makers than this.
-            sinks => would_link_to_many(stage).then_some((sinks * 3 / 2).min(MOST_SINKS_IF_LARGE).max(sinks)),
+            sinks => would_link_to_many(stage).then_some(sinks * 3 / 2),
         });
         let (stored_bytes, has_stage) = (objects.stored_bytes(), stages().any(Stage::is_announced));
         DataDemand {

@@ -268,6 +268,10 @@ impl Stage {
         run_time.as_secs_f64() < CPU_BOUND_FROM * time_to_send
     }
 
+    pub fn sent_tasks(&self) -> usize {
+        self.sent
+    }
+
     pub fn unfinished_tasks(&self) -> usize {
         self.unfinished.len()
     }
