@@ -121,27 +121,6 @@ fn run(jobs: &[NightJob], speeds: &[f64], wave: Option<Wave>, slow: &[(Duration,
             jobs.get(nth).is_some_and(|job| elapsed >= job.starts_after && drivers[nth].is_submitting(job))
         };
         if elapsed.as_millis().is_multiple_of(BUSY_SAMPLE.as_millis()) {
-            if std::env::var("NIGHT_LOG").is_ok() {
-                let sent = |of: fn(u64, u64) -> u64| {
-                    cluster
-                        .hosts
-                        .iter()
-                        .map(|it| it.node.report().counters)
-                        .map(|it| of(it.bytes_pushed, it.bytes_fetched))
-                        .sum::<u64>()
-                        >> 30
-                };
-                let busy =
-                    machines.iter().map(|machine| machine.busy_s).sum::<f64>() - busy_so_far.last().unwrap_or(&0.0);
-                eprintln!(
-                    "{elapsed:?} busy {:.0} pushed {} fetched {} peers {:.0} ends {:?}",
-                    busy / 5.0,
-                    sent(|a, _| a),
-                    sent(|_, b| b),
-                    cluster.mean(|host| host.linked.len()),
-                    Vec::from_iter(ends.iter().map(|it: &Option<Duration>| it.map_or(0, |it| it.as_secs())))
-                );
-            }
             busy_so_far.push(machines.iter().map(|machine| machine.busy_s).sum::<f64>());
         }
         let for_drivers = cluster.step_with_costs(&mut machines, jobs, is_submitting);
@@ -226,6 +205,15 @@ mod tests {
         let report = run(&[job(400, 64 << 10)], &[1.0; 70], None, &[]);
         // A hot index has over three times a node's due. Half of what a node stores is first replicas.
         assert!(report.bytes_sent_over_data < 1.1 && report.fullest_over_mean < 2.2, "{report:?}");
+    }
+
+    #[test]
+    fn large_stages_end_together_after_the_small_ones_and_make_one_hop() {
+        let jobs = [job(400, 512 << 10), job(400, 256 << 10), job(400, 16 << 10), job(400, 16 << 10)];
+        let report = run(&jobs, &[8.0; 16], None, &[]);
+        let [larger, large, small, _] = report.jobs_s[..] else { panic!("there are four jobs") };
+        assert!(5.0 * small < large && larger.max(large) < 1.25 * larger.min(large), "{report:?}");
+        assert!(report.bytes_sent_over_data < 1.1, "{report:?}");
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //! needed.
 //!
 //! The replicator sends small stripes along a row, and the router relays through the nodes where rows and columns meet.
-//! Both use the same grid, so they share their links.
+//! Both use the same grid, so they share their links, unless the stripes' columns can be whole machines.
 
 use std::ops::Range;
 use std::sync::Arc;
