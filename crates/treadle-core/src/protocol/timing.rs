@@ -125,6 +125,18 @@ const _: () = assert!(fit_within(&[HARMLESS_PAUSE, TICK, SEARCH_TAKES], GIVE_UP_
 
 // Transfers between nodes.
 
+/// A path of large packets is taken for a tunnel if no round trip was shorter than this. Loopback's take a few microseconds.
+pub const TUNNELS_ROUND_TRIP_FROM: Duration = Duration::from_micros(100);
+/// How long a tunnelled link waits for the next packet of a burst before it reads, for each link of its node that has bursts.
+pub const AWAIT_NEXT_PACKET_FOR: Duration = Duration::from_millis(4);
+/// The longest that such a link leaves bytes unread. After 40 ms the kernel would acknowledge them anyway.
+pub const LONGEST_READ_DELAY: Duration = Duration::from_millis(30);
+/// By this time after a link's last read, the kernel has sent its delayed acknowledgement.
+pub const LINK_RESTS_AFTER: Duration = Duration::from_millis(100);
+/// The time over which a bulk link's speed is judged, to decide whether it uses several connections.
+pub const FAST_LINK_PERIOD: Duration = Duration::from_millis(500);
+/// How long it goes on using them after it was last found to be fast.
+pub const LINK_STAYS_FAST_FOR: Duration = Duration::from_secs(2);
 /// How often the progress of a link is sampled while it has data to deliver.
 pub const LINK_SAMPLE_PERIOD: Duration = TICK;
 /// A link is failing once its bad samples exceed its good ones by this long, while its peer still answers heartbeats.
@@ -331,10 +343,20 @@ const _: () = assert!(fit_within(
     &[SEARCH_FOR_ROOM_FOR.saturating_mul(4), OWNERS_MAKE_ROOM_WITHIN.saturating_mul(4)],
     PROMISED_LIMIT
 ));
+/// A node gossips the first change at once, and later ones in batches this far apart.
+pub const GOSSIP_INTERVAL: Duration = Duration::from_millis(50);
+/// News that nodes have arrived can wait for longer, so that a crowd of them does not keep every node awake.
+pub fn arrivals_interval(members: usize) -> Duration {
+    Duration::from_millis(members.min(1000) as u64)
+}
 /// For this long after a suspect holder has answered again, no shorter silence starts a repair.
 pub const REMEMBER_FALSE_ALARMS_FOR: Duration = Duration::from_secs(60);
-/// For this long after one of its holders is lost, an owner keeps the inputs of a stage until the next stage has ended.
+/// For this long after one of its holders is lost, an owner keeps every past stage of its chain and takes more checkpoints.
 pub const EXPECT_MORE_LOSSES_FOR: Duration = Duration::from_secs(300);
+/// The least time between two checkpoints of a chain. A wave repeats a part of each stage that has run since the last.
+pub const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
+/// How often a holder is asked again for the copies that a checkpoint still lacks.
+pub const ASK_FOR_CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// How long a draining co-holder may make no progress with a repair before it is no longer counted on.
 pub const REPAIR_STALLED_AFTER: Duration = GIVE_UP_AFTER;
 /// How long an owner waits for the nodes to say whether they have a replica that it has not heard of.
