@@ -33,8 +33,8 @@ const PLAN_FROM_TASKS: usize = 16;
 const SHAPES_TO_PLAN_BY: usize = 8;
 /// Until one task in this many has ended, the map follows the job's share wherever that goes.
 const EARLY_ONE_IN: usize = 16;
-/// Until one in this many has, a large stage is mapped afresh whenever its home changes.
-const HARDLY_BEGUN_ONE_IN: usize = 128;
+/// Until one in this many has been sent, a large stage is mapped afresh whenever its home changes.
+const HARDLY_BEGUN_ONE_IN: usize = 48;
 /// While jobs keep arriving it follows for longer, since homes that settle at different moments overlap.
 const UNSETTLED_ONE_IN: usize = 6;
 /// After that it follows only a share that has grown to this many times the size, or a cluster that has grown.
@@ -378,7 +378,8 @@ impl Stage {
         // A node that two stages share has twice the others' work, so their homes must meet exactly.
         if is_early && kept.len() < wanted.len().max(present.len()) {
             // Keeping a few indices where they are would cut every later result into many more stripes.
-            let has_hardly_begun = self.is_large(ctx) && self.has_ended_less_than(HARDLY_BEGUN_ONE_IN);
+            let has_hardly_begun =
+                self.is_large(ctx) && (self.finished + self.sent) * HARDLY_BEGUN_ONE_IN < self.unfinished.len();
             if has_hardly_begun || 2 * kept.len() < wanted.len().max(present.len()) {
                 self.map = Striping::default();
             }
