@@ -21,6 +21,9 @@ so they do not show what placement gains by itself. The 278 s before them were o
 | b, at the same commit | 7 jobs failed or were unfinished at 175 | 22 to 86 | 55; 45 to 55 | 11,612 | 399 |
 | a, a little later | 2 jobs were unfinished at 165 | 17 to 56 | 67; 35 | 1,890 | 392 |
 
+On 100 machines, in turn with the earlier code, the quarter night took about 110 s against 144, and sent 1.07 times its data. Its small jobs took 18 to 36 s.
+That is one run of each, and of all the changes together. The run began 10 s late, which has been subtracted.
+
 **These machines pay for every peer.** Their tunnel sends a packet a second to each one that was lately contacted, and splits full packets when there are many. So b lost, though its
 readers would overlap the other jobs' maps. And a had as many peers as b, because its makers roamed. In the model, which prices no peer, the two were level on the quarter night: 131 and 132 s, against 134 before.
 
@@ -57,7 +60,8 @@ The code is in `node/sharing` (`homes`, `assignment`, `quotas`) and `owner/place
   No stage counts for under half the mean, which bounds how long it waits for a far larger one.
 - On over 128 nodes a large stage makes only at home, until no other job wants nodes. With over 240 sinks it still takes the grid, so a lone job of 1 TB on 400 machines is as it was.
 - Until a sixteenth is made, it uses an eighth of its home while its user's far smaller stages are at work on over a quarter of that home.
-- If up to 64 machines have many nodes each, the grid's columns are the machines, so the second hop crosses no network. Only a unit test shows that.
+- If a few machines have many nodes each, the grid's columns are the machines, so the second hop crosses no network. That has not been timed.
+  With 64 machines of four nodes it raised a node's peers to 80, and a machine's isolation cost more, so the row may be at most twice the square grid's.
 
 **The grid for data stays.** A small stage that is alone on a large cluster would spend longer making links than making a second hop.
 

@@ -299,6 +299,21 @@ mod tests {
     }
 
     #[test]
+    fn the_readers_of_a_column_that_is_one_isolated_machine_do_not_wait_until_it_is_given_up_on() {
+        let mut cluster = LockstepCluster::start_on_machines_of(8, 96);
+        let partitioned_at = cluster.now + 18 * STEP;
+        let shuffled = cluster.shuffle_as(true, 480, |cluster| {
+            if cluster.now == partitioned_at {
+                cluster.hosts[40..48].iter_mut().for_each(|host| host.unreachable_until = partitioned_at + TIME_LIMIT);
+            }
+        });
+        assert!(
+            shuffled.speculative_attempts > 0 && shuffled.simulated_s < GIVE_UP_AFTER.as_secs_f64(),
+            "{shuffled:?}"
+        );
+    }
+
+    #[test]
     fn a_reader_that_is_isolated_does_not_turn_to_every_first_copy() {
         for is_idempotent in [true, false] {
             let shuffled = LockstepCluster::start(NODES).shuffle_as(is_idempotent, SIZE, |cluster| {

@@ -125,7 +125,9 @@ fn machines_as_columns(nodes: &[NodeId], one_row_up_to: usize) -> Option<Vec<Ran
     let most = machines.iter().map(Range::len).max()?;
     machines.retain(|machine| 4 * machine.len() >= 3 * most);
     let has_most_nodes = 8 * machines.iter().map(Range::len).sum::<usize>() >= 7 * nodes.len();
-    (has_most_nodes && most > 1 && most.max(machines.len()) <= one_row_up_to).then_some(machines)
+    // A much longer row than the square grid's would cost more in peers than it saves in bytes.
+    let is_short = machines.len() <= 2 * nodes.len().isqrt();
+    (has_most_nodes && is_short && most > 1 && most.max(machines.len()) <= one_row_up_to).then_some(machines)
 }
 
 /// A few relays. As a path, it lists the nodes between the two ends in order, so a direct link has none.
