@@ -39,6 +39,8 @@ The model is `treadle-sim night heavy 400`, one run each. Each row includes thos
 | **Large stages make only at home. A job keeps its nodes while its results wait in outboxes. Large stages begin slowly.** | **14 to 27** | 76; 183 |
 
 In that last run 97% of the cores were busy from 30 to 80 s, the maps ended at about 85 s, and under 1% of the bytes had made a second hop by then.
+A later run had three machines at half speed and one at a fifth. It sent 1.045 times its data, and eight large jobs ended at 115 to 127 s. The ninth took 141 s, and its home was at the
+end of the ring, where the slow machines were. The model's reading took over 30 s with half of the cores idle, which we did not trace. Nearly every link was first used by a push, and 68 of a node's 198 were made in the first 5 s.
 
 - **Homes that were stretches of the ring all shifted with each late job.** A job then had 190 tasks on 57 nodes, and 10% of its results on nodes that it had left. Every reader
   had to fetch, behind the large stages' pushes. Homes that settled at different moments overlapped.
@@ -65,8 +67,8 @@ The code is in `node/sharing` (`homes`, `assignment`, `quotas`) and `owner/place
 
 **The grid for data stays.** A small stage that is alone on a large cluster would spend longer making links than making a second hop.
 
-**The price.** A middle job ends with the largest one, and not at half time. All large stages read at once at the end, when the network has nothing to do. A home cannot use
-the nodes of a job that ends early for anything but making. A demand now carries its sinks, which is up to 2 KB of gossip every 3 s.
+**The price.** A middle job ends with the largest one, and not at half time. All large stages read at once at the end, when the network has nothing to do. A home that is
+slow cannot have its readers run by the nodes of a job that has ended. A demand now carries its sinks, which is up to 2 KB of gossip every 3 s.
 
 ## Wrong guesses
 
