@@ -22,7 +22,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [main-job](main-job.md) | Tune for one shuffle of 4 million futures. | Ray took 206 to 270 s for it, against 4.3 s when it was rewritten by hand. |
 | [record-per-task](record-per-task.md) | Keep metadata for each task, not each object. | The driver peaks at 243 MiB, against Ray's 21 GiB. |
 | [no-head-node](no-head-node.md) | No node decides for the others that a node is dead. | A gossip library accused 737 of 900 healthy nodes after a partition. |
-| [forming](forming.md) | A crowd joins through sponsors. The rest of the design is not in the product yet. | With all of it, forming 100 machines cost each 3,200 packets, against 27,700. |
+| [forming](forming.md) | A crowd joins through sponsors, and its arrivals are gossiped in batches. | Forming 100 machines costs each 4,000 packets, against 27,700. |
 | [re-entrancy](re-entrancy.md) | The core is a state machine that takes no callbacks. | No rival was built. Ray's queued callbacks each waited 5.7 s. |
 | [channels](channels.md) | Exactly-once channels with flow control run end to end, above TCP. | No rival was built. |
 | [readiness-batches](readiness-batches.md) | Notifications are batched as they pile up, with no timer. | 851 packets for a million results, and 0.26 ms against a timer's 10.75 ms for one. |

@@ -1,9 +1,5 @@
 # A crowd joins through sponsors, and the vanished go dormant
 
-> Only the sponsors, the changes to `up` and the wait before facts are compared are in the product. The rest is in 9db71498: the rule for
-> catching up, the batches of arrivals, crowded neighbours and dormancy. Its last change put one simulated node at 41 links, where a test allows 39,
-> and there was no time to run the simulator again. **Every figure below for the new design is of that whole,** and the part by itself is not measured.
-
 ## The problem
 
 At b26e5de2, 1,200 nodes on 400 one-core machines all joined through one address in the same second, and never formed a
@@ -21,41 +17,49 @@ Packets and connections count, since a real machine of that kind pays about 0.3 
 | | Seconds | Packets: median machine; first | Connections: median; first |
 |---|---|---|---|
 | 6351fa91 | 16.5 | 27,700; 43,100 | 383; 586 |
-| With no comparing of the facts about ids (an experiment, like the next three rows) | 5.6 | 3,100; 17,800 | 25; 266 |
-| And sponsors, crowded neighbours and batches of arrivals | 3.4 | 2,400; 11,400 | 43; 271 |
-| The same, after one node had joined and left | **unformed at 20** | 81,900; 81,800 | 1,328; 1,361 |
-| And such a node makes nobody catch up | 3.4 | 2,700; 11,000 | 52; 284 |
-| All of it, with the facts compared once the crowd has arrived | 2.5 | 3,200; 12,400 | 64; 297 |
+| With no comparing of the facts about ids (an experiment) | 5.6 | 3,100; 17,800 | 25; 266 |
+| Sponsors, and the facts compared once the crowd has arrived | 4.6 | 6,300; 21,900 | 58; 281 |
+| The same, after one node had joined and left | **unformed at 25** | 141,600; 213,900 | 1,998; 1,867 |
+| **And batches of arrivals, crowded neighbours and the rule for catching up** (5080eccd) | 3.1 | 4,000; 17,500 | 56; 298 |
+| The same, after one node had joined and left | 2.7 | 4,000; 14,300 | 61; 301 |
 
-Our guess was that the first node was the limit. It was the least of four causes.
+The batches and the crowded neighbours were not measured apart. Our guess was that the first node was the limit. It was the least of four causes.
 
 1. **One failure made everybody ask everybody.** A newcomer caught up whenever any member was listed as dead or silent. So the
    first `up` that timed out, and stopped its nodes, had each later newcomer question every member. That caused more timeouts,
    and each death began every round afresh. Now a loss counts only once a replica or a driver is listed.
 2. **The grid moves with every newcomer.** A message to a far node goes through a relay, and the relays change whenever the
-   number of members does. Each comparison of facts, and each question, therefore opened two links, with their heartbeats.
-   Both now wait while a crowd is arriving, unless a job or a drain needs the facts.
+   number of members does. Each comparison of facts therefore opened two links, with their heartbeats.
+   It now waits while a crowd is arriving, unless a job or a drain needs the facts.
 3. **Gossip woke every node 20 times a second for each neighbour,** for as long as nodes kept joining, which slowed the joins.
    Arrivals now go in batches a millisecond apart for each member, up to a second. Any other news still goes within 50 ms.
 4. **The first nodes did work for everybody.** The first made two handshakes and sent two lists of all members for each newcomer.
    It now takes in eight a second, and names an earlier newcomer to each of the others. The earliest members were also
-   everybody's gossip neighbours. One that nine have chosen now asks the later ones to choose again.
+   everybody's gossip neighbours. One that nine have chosen now passes each later chooser on to an earlier one, two to each.
+   So they form a tree, and no group of newcomers can end up knowing only each other.
 
 Sponsors cost the first node one handshake for each newcomer, which no design avoids. We did not build a version that names any
 member at random: when a crowd arrives there are no members yet, and newcomers would be passed from one busy node to the next.
 
+### A wrong guess about links
+
+A test allows the eighth node of 256 to open 39 links in 22 s of isolation, and with the new gossip it opened 40. We took those for its many neighbours,
+and had newcomers choose among the later half of the members (223d7467). That made it 47. Most of the links are the sample that an isolated node
+probes, and the relays for those probes, and each neighbour is one probe that needs no relay. An isolated node now chooses no new neighbours at random, since it
+already looks for any node that answers. That makes it 39. A node that joined later opens over 50.
+
 ## On real machines
 
-Only they could say whether 20 s is enough when each packet costs so much. In one run, 400 one-core machines started three nodes
-each in the same second. `up` returned after 5 s on the median machine and 6 s at the 90th percentile, with no error. A driver on the
-first machine listed all 1,200 as alive **20 s after the start,** or 17 s by its own clock. That machine had sent 30,600 packets, and the
+Only they could say whether 20 s is enough when each packet costs so much. **The one run was of an earlier build of the same ideas, whose code is lost.**
+On one machine that build cost the median machine 3,200 packets and the first 12,400, so today's may be slower.
+
+400 one-core machines started three nodes each in the same second. `up` returned after 5 s on the median machine and 6 s at the 90th percentile, with no error.
+A driver on the first machine listed all 1,200 as alive **20 s after the start,** or 17 s by its own clock. That machine had sent 30,600 packets, and the
 median one 369, so the first machine is still what takes the time. We did not watch the cluster settle.
-We suspect that most newcomers chose its nodes as neighbours, since they knew few others. A newcomer now takes two of its three from the
-latest members, which has not been run on real machines.
 
 ## A thousand nodes on one machine
 
-| `treadle up --nodes` | 6351fa91 | Now |
+| `treadle up --nodes` | 6351fa91 | That earlier build |
 |---|---|---|
 | 400: seconds; the nodes' CPU seconds | 21.4; 128 | 4.4; 26 |
 | 1,000 | failed after 74 s | 13; 130 |
