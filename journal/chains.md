@@ -59,8 +59,22 @@ The rates behind them, 10 MB/s and a twentieth of the time, are judgements and w
 
 ## On real processes
 
-Five shuffles on 100 machines lost a tenth in the last stage and took 66 s, before the last rule above. Each past stage repeated 45 of its 500 tasks.
-That is one run of a development build, on seven cores of a busy machine.
+These are single runs of a development build, with sleeping tasks, on seven cores of a 32-core machine whose load is given. Every answer was right.
+
+| Case | Aim | Result | Load |
+|---|---|---|---|
+| 19 shuffles on 30 machines, whose tasks alone take 320 s, lose a tenth every 120 s | 1.6 times the calm time | 388 s. No stage repeated over 12 of its 120 tasks. | 94 |
+| Five shuffles on 100 machines lose a tenth in the last, before reruns took idle nodes | 65 s | **66 s.** Each past stage repeated 45 of its 500 tasks. | 40 |
+| The same, with that rule | 65 s | **71 and 84 s** | 166, 135 |
+| The same chain, idempotent, while one machine is replaced every 2 s | twice the calm time | **In the fifth of six stages at 130 s,** having repeated under a tenth of each. Two earlier runs had not ended either. | 234 |
+| A chain of 31 s on 40 machines, one of which is replaced every 2 s | | **In the fifth stage at 150 s,** having run the first three times over | 93 |
+
+So the long chain is cured, and the other two aims are missed. The load hides what the rule for reruns gains. With it, the simulator takes 68 s for a wave in the last stage.
+Of that, 15 s is the wait before a task may run twice, and most of the rest is one round of reruns for each stage.
+
+Under steady replacement the simulator ends in 74 s, and real nodes run out of CPU: the hundred used six of the seven cores, and the forty went from one core to
+five and a half, with a third of a core in the driver. **That is not traced.** Each loss has every kept stage repaired, and each newcomer has every replica verified,
+so what is kept may be part of the cause. A profile of that run on a quiet machine is the next step, and then leaving past stages out of both.
 
 ## What is left
 
