@@ -122,9 +122,14 @@ impl Objects {
                 <= budget_for_arguments(ctx).min(ctx.value_memory_budget() as u64 / 2)
     }
 
+    /// The driver is being told where this worker's records are, for the last time. Restoring an argument would delete those replicas.
+    pub fn note_handover(&mut self) {
+        self.is_handed_over = true;
+    }
+
     /// Serves an argument from this process's own copy from now on. Returns `false` if there is none.
     pub fn restore_argument(&mut self, ctx: &mut Context, id: RecordId) -> bool {
-        let Some(piece) = self.kept_arguments.get(id).cloned() else { return false };
+        let Some(piece) = self.kept_arguments.get(id).filter(|_| !self.is_handed_over).cloned() else { return false };
         if !self.owns(id) {
             // Its creator may come back, and then has the last word on where the record is.
             self.table[id].set_remade(true);

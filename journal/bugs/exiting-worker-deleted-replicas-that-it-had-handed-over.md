@@ -1,0 +1,24 @@
+# A worker deleted the replicas of an argument just after it had handed them over
+
+## How it showed
+
+A large argument that a worker had passed by value was read as `NoCopy` by the driver, although no machine had been lost. The worker's node had been paused for 37 s.
+
+Found by the simulator, in seed 3000000238 at 87734043, where [outboxes](../outboxes.md) had changed the timing.
+
+## The cause
+
+The worker woke, was retired, and sent the driver its records. Before the driver's answer came, it judged the argument's holders to be out of reach, and turned to its own copy.
+That deletes the replicas and stores the value afresh. It then exited on the driver's answer, and the driver had only the old locations. The new replicas were collected as orphans.
+
+## The fix
+
+A worker restores no argument once its handover has been sent (`owner/objects/values.rs`).
+
+## The cost
+
+A reader in that moment waits for the holders, as it would a moment later.
+
+## The test
+
+`a_worker_restores_no_argument_once_its_handover_has_been_sent` in `owner/inheritance/mod.rs`.
