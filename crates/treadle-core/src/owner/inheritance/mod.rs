@@ -394,7 +394,7 @@ mod tests {
             let (mut objects, large) = (Objects::new(ctx.id()), Bytes::from(vec![7; 200 << 10]));
             let [small, argument] = [Bytes::from("value"), large.clone()]
                 .map(|value| objects.put(&mut ctx, value, Vec::new(), true).record);
-            objects.keep_argument(&ctx, argument, large);
+            objects.arguments_mut().insert(ctx.now(), argument, large, u64::MAX);
             if hands_over {
                 let estate = |_: &mut Objects| Estate { records: Set::from_iter([small]), ..Estate::default() };
                 inheritance.advance_handover(&mut ctx, &mut objects, false, estate);
