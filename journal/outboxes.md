@@ -59,7 +59,16 @@ whose batches were whole at 2 MiB, and which had nothing else of the round's wor
 The extra bytes were fetches. Results that were saved together each blamed the sinks of the same late batch, so the owner moved indices for nothing.
 The small stripes gained less because their nodes ran out of tasks while the driver answered, and an idle node does not wait.
 
-MODEL
+These are the model's seconds, in one run each. It charges little for a packet, so it shows the waiting.
+
+| Night | Before | f5732a53 | b8dbaafa |
+|---|---|---|---|
+| `equal 10` | 18.9 | 17.1 | 17.7 |
+| With a machine at 0.3 | 21.9 | 18.8 | 19.9 |
+| At 0.1 | 20.7 | 20.3 | 27.9 |
+| At 0.1 from the ninth second | 24.5 | 25.6 | 26.2 |
+| `mixed 50`, the mean job | 8.5 | 7.5 | 7.1 |
+| `alone 100` | 3.5 | 3.8 | 3.5 |
 
 On 400 real machines, f5732a53 with the first builds of the other changes took the heavy night from 278 s to 152.5 s, on a floor of 52.
 
