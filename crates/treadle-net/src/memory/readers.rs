@@ -42,7 +42,7 @@ fn reopen(bytes: &[u8], old: &FileLocation, is_locked: bool) -> io::Result<FileL
     if is_locked {
         lock(&file, libc::F_OFD_SETLK, libc::F_RDLCK)?;
     }
-    let location = FileLocation { file, offset: old.offset, is_locked };
+    let location = FileLocation { file, is_locked, ..*old };
     replace_description(bytes, &location);
     Ok(location)
 }

@@ -25,6 +25,8 @@ pub(crate) struct FileLocation {
     pub offset: u64,
     /// Whether this description holds the lock by which `readers` knows of those who were given it.
     pub is_locked: bool,
+    /// Whether the bytes are in a [`Mapping::read_only`], and not in the mapping through which this process wrote them.
+    pub is_read_only: bool,
 }
 
 /// Maps the first address of each mapping that can be passed on to the mapping's end and its location in its file.
@@ -83,7 +85,8 @@ pub(crate) fn map(file: OwnedFd, offset: u64, len: usize) -> io::Result<Bytes> {
     let lead = offset as usize % page_size();
     let offset = offset - lead as u64;
     let mapping = Mapping::read_only(file.as_fd(), offset, lead + len)?;
-    let location = has_room().then(|| FileLocation { file: Arc::new(file), offset, is_locked: false });
+    let location =
+        has_room().then(|| FileLocation { file: Arc::new(file), offset, is_locked: false, is_read_only: true });
     let view = View::publish(Arc::new(mapping), location).slice(lead..);
     if fewer_than_eighths(7) { Ok(view) } else { Buffer::copy_of(&view) }
 }
@@ -113,10 +116,18 @@ pub fn private_view(bytes: &[u8]) -> io::Result<Option<Bytes>> {
     if !fewer_than_eighths(6) {
         return Ok(None);
     }
-    let map_again = |FileLocation { file, offset, .. }| {
+    let map_again = |FileLocation { file, offset, is_read_only, .. }| {
         let lead = offset as usize % page_size();
-        let mapping = Mapping::copy_on_write(file.as_fd(), offset - lead as u64, lead + bytes.len()).ok()?;
-        Some(View::publish(Arc::new(mapping), None).slice(lead..))
+        let (start, len) = (bytes.as_ptr().addr() - lead, lead + bytes.len());
+        // The checksum has just touched every page, and mapping them again would take longer than most tasks take to read them.
+        //
+        // SAFETY: `bytes` keep their mapping alive, and lie in its pages as they lie in their file's.
+        let moved =
+            is_read_only.then(|| unsafe { Mapping::taking_pages_of(start..start + len.next_multiple_of(page_size())) });
+        let mapping = moved
+            .and_then(Result::ok)
+            .or_else(|| Mapping::copy_on_write(file.as_fd(), offset - lead as u64, len).ok())?;
+        Some(View::publish(Arc::new(mapping), None).slice(lead..len))
     };
     locate(bytes).and_then(map_again).map_or_else(|| Buffer::copy_of(bytes), Ok).map(Some)
 }
@@ -152,7 +163,10 @@ impl WritableMemfd {
 
     pub fn freeze(self) -> Bytes {
         let file = if self.is_cached_when_frozen { memfd_cache::keep(self.file, &self.mapping) } else { self.file };
-        View::publish(self.mapping, Some(FileLocation { file: Arc::new(file), offset: 0, is_locked: false }))
+        View::publish(
+            self.mapping,
+            Some(FileLocation { file: Arc::new(file), offset: 0, is_locked: false, is_read_only: false }),
+        )
     }
 }
 
@@ -190,4 +204,26 @@ pub(super) fn drop_in_background(memory: impl Send + 'static) {
     let thread = thread::Builder::new().name("treadle-free".into()).stack_size(BURST_STACK_BYTES);
     // If no thread can be started, the closure is dropped on this thread, which frees the memory too.
     let _ = thread.spawn(move || drop(memory));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_to_a_private_view_reaches_neither_the_file_nor_any_other_view() {
+        let mut buffer = Buffer::shared(3 << 20).unwrap();
+        buffer.fill(7);
+        let written = buffer.freeze();
+        let received = map(locate(&written).unwrap().file.try_clone().unwrap(), 5000, (2 << 20) + 1).unwrap();
+        let is_intact = |bytes: &Bytes| bytes.iter().all(|&byte| byte == 7);
+        for source in [&received, &received, &received.slice(9000..), &written] {
+            assert!(is_intact(source));
+            let view = private_view(source).unwrap().unwrap();
+            assert!(view.len() == source.len() && is_intact(&view));
+            // SAFETY: a private view is writable, and nothing else reads this one.
+            unsafe { pointer(view.as_ptr().addr()).write_bytes(9, view.len()) };
+            assert!(is_intact(&received) && is_intact(&written));
+        }
+    }
 }
