@@ -51,6 +51,15 @@ The times vary with the machine's load, and show only that nothing large was los
 - **Its window starts at 2 MiB,** which also bounds what the kernel holds for a link. After 16 MiB with no rest it gets 8 MiB, as other links have.
 - `TCP_QUICKACK` is cleared after each read, and again when the link rests.
 
+## On 400 real machines
+
+The first version ran beside three other changes, so its own gain there is not known. The night's packets were counted outside the tunnel, which adds its own
+and cuts ours in two when a node has many peers: 34 a MiB at the peak, and 44 in all. The mean machine's node used 29 s of CPU in two nights, against 46 before
+all four changes. The model allows 18.
+
+We suspected fresh pages, since 220 of the machines came near the level at which a node gives its freed pages back. But while the maps ran, a node's share
+of its core was 18 to 20% at every level of available memory. The available memory did fall by about 1 GiB, which may be the pool growing beyond its store. Nothing was changed for that.
+
 ## Wrong guesses
 
 - `SO_RCVLOWAT` looked like the way to be woken once for a frame. We did not build it, because the kernel acknowledges at once whenever less than that mark is unread.

@@ -42,6 +42,23 @@ last two files of 16 to 512 MiB, for about a second. Every byte is still summed 
 
 The cost is up to 1 GiB for each process, for that second, which the store does not count.
 
+## A reader maps a value once
+
+A reader verified a value through one mapping, and then gave the task a second, private one, in which every page faulted again. That made a sum of
+256 MiB take 33 ms and not 12. The first mapping is now private too, and `mremap` with `MREMAP_DONTUNMAP` moves its page table to the task's.
+
+| In the `quick` profile | Before | Now |
+|---|---|---|
+| A worker's CPU ms to read and sum 256 MiB, on a very busy machine | 187, 193, 203 | 158, 149, 153 |
+| Put and read, MiB/s: six runs in turn with b26e5de2, on a quiet machine | 2,740 (2,570-2,960) | 3,070 (2,690-3,250) |
+
+Ray 2.61 had 2,310 (1,350-2,750) in twelve runs between those. **So that is 1.3 times Ray, and the aim of twice is missed.** The first two of the eight puts
+fill new files, at 85 ms and not 13, and every reader still faults once for each 64 KiB as it verifies.
+
+Huge pages would remove both. In a small C program, `MADV_COLLAPSE` gave a memory file of 256 MiB its pages in 21 ms against 180, a reader mapped it in 1.3 ms
+against 28, and freeing it took 1 ms against 80. It was not built. Pages that a virtual machine's host had taken back cost 557 ms on one thread, and
+120 on eight against 80 for small ones. And a reader that has huge pages turned off, [as workers do](out-of-core-sort.md), still took 25 ms.
+
 ## Wrong guesses
 
 The first design assumed that a file could not be reused safely, since no message says that a view has ended. It
