@@ -13,8 +13,11 @@ use treadle_core::protocol::wire;
 
 use crate::error::{Error, Result};
 use crate::key::{ClusterKey, Proof, Purpose};
-use crate::link::LinkEnd;
 use crate::version::Version;
+
+/// Names one end of a link. Only the two ends know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LinkEnd(pub(crate) [u8; 16]);
 
 /// The identity of the side that dialled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

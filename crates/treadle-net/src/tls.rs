@@ -24,7 +24,11 @@ use tokio::net::TcpStream;
 
 use crate::error::Result;
 use crate::handshake::Binding;
-use crate::link::records::{HEADER_BYTES, Secret, record_bytes};
+
+/// The length of a record's header.
+pub(crate) const HEADER_BYTES: usize = 5;
+
+pub(crate) type Secret = [u8; 32];
 
 fn provider() -> Arc<CryptoProvider> {
     let (cipher_suites, kx_groups) = (vec![cipher_suite::TLS13_AES_128_GCM_SHA256], vec![kx_group::X25519]);
@@ -119,6 +123,11 @@ impl fmt::Debug for Secrets {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Secrets").finish_non_exhaustive()
     }
+}
+
+/// Returns the length of the record that begins with this header.
+pub(crate) fn record_bytes(header: &[u8; HEADER_BYTES]) -> usize {
+    HEADER_BYTES + usize::from(u16::from_be_bytes([header[3], header[4]]))
 }
 
 /// A socket whose reads stop at the end of each record, so that rustls holds none of the bytes that follow the handshake.

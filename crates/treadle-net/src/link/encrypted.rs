@@ -11,11 +11,12 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 
 use super::pacing::{self, Due, Pacer};
-use super::records::{self, HEADER_BYTES, Keys, LONGEST_RECORD_BYTES, Opened};
-use super::{LinkEnd, read_once};
+use super::read_once;
+use super::records::{self, Keys, LONGEST_RECORD_BYTES, Opened};
 use crate::error::{Error, Result};
 use crate::framing::{FrameReader, FrameWriter, Received, with_scratch};
-use crate::tls::{Secrets, WholeRecords};
+use crate::handshake::LinkEnd;
+use crate::tls::{HEADER_BYTES, Secrets, WholeRecords};
 
 /// The amount that is written or read at once. It is enough to spread the cost of the system call, and little enough to
 /// stay in the CPU's cache.

@@ -4,7 +4,7 @@ mod connector;
 mod encrypted;
 mod pacing;
 mod progress;
-pub(crate) mod records;
+mod records;
 mod strands;
 
 use std::io;
@@ -27,7 +27,7 @@ pub(crate) use connector::start_tls;
 pub use connector::{AuthenticatedCaller, Connector};
 pub(crate) use progress::DriverLinkMeter;
 pub use progress::ProgressMeter;
-pub use strands::{LinkEnd, Trunk};
+pub use strands::Trunk;
 
 use self::encrypted::{BATCH_BYTES, Encrypted};
 use self::strands::Strands;

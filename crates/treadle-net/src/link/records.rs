@@ -10,8 +10,8 @@ use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKe
 use aws_lc_rs::hmac;
 
 use crate::error::{Error, Result};
+use crate::tls::{HEADER_BYTES, Secret, record_bytes};
 
-pub(crate) const HEADER_BYTES: usize = 5;
 const TAG_BYTES: usize = 16;
 const MOST_PLAINTEXT_BYTES: usize = 1 << 14;
 /// The header, the content's type and the tag.
@@ -27,8 +27,6 @@ const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
 const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
 const KEY_UPDATE_WITH_REQUEST: [u8; 5] = [24, 0, 0, 1, 1];
-
-pub(crate) type Secret = [u8; 32];
 
 /// The keys of one direction.
 pub(super) struct Keys {
@@ -49,11 +47,6 @@ pub(super) enum Opened {
     KeyUpdate {
         asks_for_ours: bool,
     },
-}
-
-/// Returns the length of the record that begins with this header.
-pub(crate) fn record_bytes(header: &[u8; HEADER_BYTES]) -> usize {
-    HEADER_BYTES + usize::from(u16::from_be_bytes([header[3], header[4]]))
 }
 
 /// Takes the first record off `bytes`, if all of it is there.

@@ -12,7 +12,6 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::timeout;
@@ -22,15 +21,11 @@ use treadle_core::protocol::timing::{CONNECT_LIMIT, FAST_LINK_PERIOD, LINK_SAMPL
 use super::{Connector, Link};
 use crate::error::{Error, Result};
 use crate::framing::{Assemblies, PARCEL_BYTES, Parcel};
-use crate::handshake::Hello;
+use crate::handshake::{Hello, LinkEnd};
 use crate::socket;
 
 /// A link is fast if it sends this much within [`FAST_LINK_PERIOD`]. One that does so for each of its connections gets twice as many.
 const FAST_BYTES: usize = 32 << 20;
-
-/// Names one end of a link. Only the two ends know it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LinkEnd(pub(crate) [u8; 16]);
 
 /// What a link's trunk keeps of its strands. Dropping it ends them.
 #[derive(Debug)]
