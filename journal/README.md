@@ -22,7 +22,7 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [main-job](main-job.md) | Tune for one shuffle of 4 million futures. | Ray took 206 to 270 s for it, against 4.3 s when it was rewritten by hand. |
 | [record-per-task](record-per-task.md) | Keep metadata for each task, not each object. | The driver peaks at 243 MiB, against Ray's 21 GiB. |
 | [no-head-node](no-head-node.md) | No node decides for the others that a node is dead. | A gossip library accused 737 of 900 healthy nodes after a partition. |
-| [forming](forming.md) | A crowd joins through sponsors. The rest of the design is not in the product yet. | With all of it, forming 100 machines cost each 3,200 packets, against 27,700. |
+| [forming](forming.md) | A crowd joins through sponsors, and its arrivals are gossiped in batches. | Forming 100 machines costs each 4,000 packets, against 27,700. |
 | [re-entrancy](re-entrancy.md) | The core is a state machine that takes no callbacks. | No rival was built. Ray's queued callbacks each waited 5.7 s. |
 | [channels](channels.md) | Exactly-once channels with flow control run end to end, above TCP. | No rival was built. |
 | [readiness-batches](readiness-batches.md) | Notifications are batched as they pile up, with no timer. | 851 packets for a million results, and 0.26 ms against a timer's 10.75 ms for one. |
@@ -127,7 +127,9 @@ Start with [the main job](main-job.md), [a record for each task](record-per-task
 | [node-sets](node-sets.md) | Many jobs that start together divide the cluster. Partly replaced. | The median of ten jobs takes 20 to 23 s, against 16 s on separate clusters. |
 | [background-packets](background-packets.md) | A node with many peers pings only its neighbours, and those that are overdue or in doubt. | 69 background packets a second, against 445. |
 | [wide-stages](wide-stages.md) | A stage keeps to few links: its own home, or the grid beyond 128 nodes. | A machine of 400 sends 85 MiB/s, against 16 to 22. |
+| [large-stages](large-stages.md) | Stages of 32 GiB or more get disjoint homes by their sizes, beneath the small jobs. | The heavy night took 152 s, and did not finish with every stage on all nodes. |
 | [stage-maps](stage-maps.md) | The owner maps each stage's indices to nodes, from its first results. | The quarter night sends 1.02 times its data, against 1.9. |
+| [outboxes](outboxes.md) | A node sends its stripes in batches, from one outbox for each sink, and does not wait for its slowest. | A quarter fewer packets, and a third of the small ones. |
 | [stragglers](stragglers.md) | A late node's readers are shared out, and read from the makers. | In a model, a machine that slows to a tenth adds 5 s to a job, against 56 s. |
 | [sharing-by-size](sharing-by-size.md) | Jobs keep their nodes while others come and go, and far larger jobs yield. | In a model, mixed jobs take 7.6 s, against 9.0 with least remaining work first. |
 

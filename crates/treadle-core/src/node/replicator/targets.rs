@@ -14,7 +14,7 @@ use crate::node::cluster::{Grid, LocalHealth, Peers};
 use crate::node::context::Context;
 use crate::protocol::ids::{Endpoint, JobId, NodeId};
 use crate::protocol::member::MemberStatus;
-use crate::protocol::striping::{STRIPE_FROM_PIECES, StagePlan, Striping};
+use crate::protocol::striping::{STRIPE_FROM_PIECES, StageId, StagePlan, Striping};
 use crate::protocol::time::Time;
 use crate::{Map, Set};
 
@@ -34,6 +34,8 @@ pub(super) struct TargetSelector {
     used_at: Time,
     /// The nodes of each job that is confined to some. None of these lists is empty.
     node_sets: Map<JobId, Arc<[NodeId]>>,
+    /// The latest map of each stage that this node makes results for.
+    stage_maps: Map<StageId, Striping>,
     /// When each node last refused a replica, unless it has stored one since.
     refused_at: Map<NodeId, Time>,
 }
@@ -45,6 +47,29 @@ impl TargetSelector {
 
     pub fn set_node_set(&mut self, job: JobId, nodes: Arc<[NodeId]>) {
         _ = if nodes.is_empty() { self.node_sets.remove(&job) } else { self.node_sets.insert(job, nodes) };
+    }
+
+    pub fn follow_plan(&mut self, stage: StageId, plan: &StagePlan) {
+        _ = match plan {
+            StagePlan::Direct(map) => self.stage_maps.insert(stage, map.clone()),
+            _ => self.stage_maps.remove(&stage),
+        };
+    }
+
+    pub fn forget_dead_owners(&mut self, ctx: &Context) {
+        self.stage_maps.retain(|&(owner, _), _| !ctx.is_dead(owner));
+    }
+
+    /// Lists the sinks for a stripe that begins at `index`, the best first. That is the one which its stage's latest map names, since
+    /// the readers will go there. After it, half of the makers agree on one sink and half on another. So no node gets all that a late
+    /// one would have, and a reader still has few sources.
+    pub fn sinks_for(&self, ctx: &Context, stage: StageId, index: u32) -> impl Iterator<Item = NodeId> {
+        let goes_down = ctx.me().machine().count_ones() % 2 == 1;
+        self.stage_maps.get(&stage).into_iter().flat_map(move |map| {
+            let (first, count) = (map.stripe_of(index) as usize, map.stripes().len());
+            (0..count)
+                .map(move |step| map.stripes()[(first + if goes_down { count - step } else { step }) % count].node)
+        })
     }
 
     pub fn note_refusal(&mut self, now: Time, node: NodeId) {
